@@ -1,0 +1,5 @@
+//! Identifiers, objects and signed formats.
+
+mod id;
+
+pub use id::*;
