@@ -1,1 +1,20 @@
-//! See ARCHITECTURE.md.
+//! Plumbing that every node and command shares: durable files, HTTP, TOML diagnostics and hints.
+
+pub mod client;
+pub mod fs;
+pub mod hint;
+pub mod server;
+pub mod toml_file;
+pub mod wire;
+
+mod timeouts;
+mod tls;
+
+pub use client::{ClientOptions, build_client};
+pub use hint::{WithHint, format_error, get_hint};
+pub use prometheus_client::registry::Registry;
+pub use server::{Listener, ServerLimits, create_monitoring_router};
+pub use tls::TlsConfig;
+pub use tokio_util::sync::CancellationToken;
+pub use toml_file::{Diagnostic, TomlFile, load_toml};
+pub use wire::{Borsh, HttpError, RequestError};

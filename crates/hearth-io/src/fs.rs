@@ -1,0 +1,242 @@
+//! Durable file operations. Every error names its path.
+//!
+//! After a failed fsync the kernel may have dropped the dirty pages, so callers must stop writing
+//! to that file instead of retrying.
+
+use std::fs::{Permissions, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use tempfile::NamedTempFile;
+
+/// Name prefix of the temporary files that a crash can leave beside a destination.
+pub const TEMPORARY_PREFIX: &str = ".tmp-";
+const PUBLIC_MODE: u32 = 0o644;
+const SECRET_MODE: u32 = 0o600;
+
+fn add_path(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| {
+        io::Error::new(
+            error.kind(),
+            format!("cannot write {}: {error}", path.display()),
+        )
+    }
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent()
+        .filter(|parent| !parent.as_os_str().is_empty())
+        .unwrap_or(Path::new("."))
+}
+
+/// Makes the creations, renames and removals inside `directory` durable.
+pub fn sync_directory(directory: &Path) -> io::Result<()> {
+    fs_err::File::open(directory)?.sync_all()
+}
+
+/// Makes every completed write to the file system that holds `path` durable.
+pub fn sync_file_system(path: &Path) -> io::Result<()> {
+    rustix::fs::syncfs(fs_err::File::open(path)?.file())
+        .map_err(io::Error::from)
+        .map_err(add_path(path))
+}
+
+/// Creates `directory` and its missing ancestors, durably.
+pub fn create_directory(directory: &Path) -> io::Result<()> {
+    if directory.is_dir() {
+        return Ok(());
+    }
+    let parent = get_parent(directory);
+    if parent != directory {
+        create_directory(parent)?;
+    }
+    match fs_err::create_dir(directory) {
+        Err(error) if !directory.is_dir() => Err(error),
+        _ => sync_directory(parent),
+    }
+}
+
+/// A file that appears at its destination only when committed, and is removed when dropped.
+#[derive(Debug)]
+pub struct PendingFile(NamedTempFile);
+
+impl PendingFile {
+    /// Creates the file in `directory`, which must be on the destination's file system.
+    pub fn create_in(directory: &Path) -> io::Result<Self> {
+        Self::create_with_mode(directory, PUBLIC_MODE)
+    }
+
+    fn create_with_mode(directory: &Path, mode: u32) -> io::Result<Self> {
+        let mut builder = tempfile::Builder::new();
+        builder
+            .prefix(TEMPORARY_PREFIX)
+            .permissions(Permissions::from_mode(mode));
+        builder
+            .tempfile_in(directory)
+            .map(Self)
+            .map_err(add_path(directory))
+    }
+
+    pub fn as_file(&self) -> &std::fs::File {
+        self.0.as_file()
+    }
+
+    /// Replaces `destination`. After a power loss it holds either the old or the new content.
+    pub fn commit(self, destination: &Path) -> io::Result<()> {
+        self.as_file().sync_all().map_err(add_path(destination))?;
+        self.commit_unsynced(destination)?;
+        sync_directory(get_parent(destination))
+    }
+
+    /// Replaces `destination` without fsync, for data that is verified on read and recomputable.
+    pub fn commit_unsynced(self, destination: &Path) -> io::Result<()> {
+        self.0
+            .persist(destination)
+            .map(drop)
+            .map_err(|failure| add_path(destination)(failure.error))
+    }
+}
+
+impl Write for PendingFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+fn stage_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<PendingFile> {
+    let mut file = PendingFile::create_with_mode(get_parent(path), mode)?;
+    file.write_all(contents).map_err(add_path(path))?;
+    Ok(file)
+}
+
+/// Atomically and durably replaces `path`, creating its parent directories.
+pub fn write_durable(path: &Path, contents: &[u8]) -> io::Result<()> {
+    create_directory(get_parent(path))?;
+    stage_file(path, contents, PUBLIC_MODE)?.commit(path)
+}
+
+/// Atomically replaces `path` without fsync. A power loss can leave the file truncated.
+pub fn write_atomic(path: &Path, contents: &[u8]) -> io::Result<()> {
+    fs_err::create_dir_all(get_parent(path))?;
+    stage_file(path, contents, PUBLIC_MODE)?.commit_unsynced(path)
+}
+
+/// Durably creates `path` with mode 0600. Fails with `AlreadyExists` rather than replace a secret.
+pub fn create_secret_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    create_directory(get_parent(path))?;
+    let file = stage_file(path, contents, SECRET_MODE)?;
+    file.as_file().sync_all().map_err(add_path(path))?;
+    file.0
+        .persist_noclobber(path)
+        .map_err(|failure| add_path(path)(failure.error))?;
+    sync_directory(get_parent(path))
+}
+
+/// Atomically and durably points the symlink `link` at `target`.
+pub fn replace_symlink(link: &Path, target: &Path) -> io::Result<()> {
+    let temporary = tempfile::Builder::new()
+        .prefix(TEMPORARY_PREFIX)
+        .make_in(get_parent(link), |path| {
+            std::os::unix::fs::symlink(target, path)
+        })
+        .map_err(add_path(link))?;
+    temporary
+        .persist(link)
+        .map_err(|failure| add_path(link)(failure.error))?;
+    sync_directory(get_parent(link))
+}
+
+/// Reads a whole file, failing with `FileTooLarge` beyond `max_bytes`.
+pub fn read_limited(path: &Path, max_bytes: u64) -> io::Result<Vec<u8>> {
+    let mut contents = Vec::new();
+    fs_err::File::open(path)?
+        .take(max_bytes.saturating_add(1))
+        .read_to_end(&mut contents)?;
+    if contents.len() as u64 > max_bytes {
+        let message = format!("{} exceeds the limit of {max_bytes} bytes", path.display());
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+    }
+    Ok(contents)
+}
+
+/// Maps `NotFound` to `None`.
+pub fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Removes the temporary files that a crash left directly in `directory`.
+pub fn remove_temporary_files(directory: &Path) -> io::Result<()> {
+    for entry in fs_err::read_dir(directory)? {
+        let entry = entry?;
+        if entry
+            .file_name()
+            .as_encoded_bytes()
+            .starts_with(TEMPORARY_PREFIX.as_bytes())
+        {
+            ignore_not_found(fs_err::remove_file(entry.path()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Exclusive use of a directory, released on drop or process exit.
+#[derive(Debug)]
+pub struct DirectoryLock(std::fs::File);
+
+impl DirectoryLock {
+    /// Creates `directory` if needed. Fails with `ResourceBusy` if another process holds the lock.
+    pub fn acquire(directory: &Path) -> io::Result<Self> {
+        let file = open_directory(directory)?;
+        match file.try_lock() {
+            Ok(()) => Ok(Self(file)),
+            Err(TryLockError::Error(error)) => Err(add_path(directory)(error)),
+            Err(TryLockError::WouldBlock) => {
+                let message = format!("{} is in use by another process", directory.display());
+                Err(io::Error::new(io::ErrorKind::ResourceBusy, message))
+            }
+        }
+    }
+
+    /// Like [`Self::acquire`], but blocks until the lock is free.
+    pub fn acquire_blocking(directory: &Path) -> io::Result<Self> {
+        let file = open_directory(directory)?;
+        file.lock().map_err(add_path(directory))?;
+        Ok(Self(file))
+    }
+}
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // A child between fork and exec shares the descriptor, so closing alone may not unlock.
+        let _ = self.0.unlock();
+    }
+}
+
+fn open_directory(directory: &Path) -> io::Result<std::fs::File> {
+    create_directory(directory)?;
+    Ok(fs_err::File::open(directory)?.into_parts().0)
+}
+
+/// Raises the soft limit on open files to the hard limit, and returns the limit in effect.
+pub fn raise_open_file_limit() -> u64 {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        tracing::warn!(%error, "cannot raise RLIMIT_NOFILE");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

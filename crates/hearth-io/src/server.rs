@@ -1,0 +1,235 @@
+//! The HTTP/1.1 listener of every node: bounded, optionally TLS, with graceful shutdown.
+
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use axum::extract::{ConnectInfo, DefaultBodyLimit};
+use axum::http::{Request, header};
+use axum::routing::get;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+
+use crate::timeouts::{TimedBody, TimedStream};
+use crate::{CancellationToken, HttpError, Registry, TlsConfig, WithHint};
+
+const BACKLOG: u32 = 65_535;
+/// Bounds a request's head, and each connection's read and write buffers.
+const MAX_BUFFER_BYTES: usize = 256 << 10;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Handlers have no timeout, so a long poll bounds its own wait.
+#[derive(Debug, Clone, Copy)]
+pub struct ServerLimits {
+    /// Further connections wait in the backlog. At most 7/8 of `RLIMIT_NOFILE` is used.
+    pub max_connections: usize,
+    /// For buffering extractors; a route overrides it with `DefaultBodyLimit`. A handler that
+    /// streams the body enforces its own limit.
+    pub max_body_bytes: usize,
+    /// For a TLS handshake, and from a connection becoming idle to the end of the next request head.
+    pub header_timeout: Duration,
+    /// Longest stall of a request body or a response. Below 1 KiB/s, stalls accumulate.
+    pub stall_timeout: Duration,
+    /// Time that requests in flight get after shutdown begins.
+    pub shutdown_timeout: Duration,
+}
+
+impl Default for ServerLimits {
+    fn default() -> Self {
+        Self {
+            max_connections: 65_536,
+            max_body_bytes: 16 << 20,
+            header_timeout: Duration::from_secs(30),
+            stall_timeout: Duration::from_secs(30),
+            shutdown_timeout: Duration::from_secs(1),
+        }
+    }
+}
+
+pub struct Listener {
+    listener: TcpListener,
+    address: SocketAddr,
+    acceptor: Option<TlsAcceptor>,
+    limits: ServerLimits,
+}
+
+impl Listener {
+    /// Binds `address`; port 0 picks a free port. Must be called inside a tokio runtime.
+    pub fn bind(address: SocketAddr, tls: Option<&TlsConfig>) -> anyhow::Result<Self> {
+        let acceptor = tls.map(crate::tls::create_acceptor).transpose()?;
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        let listener = socket
+            .bind(address)
+            .and_then(|()| socket.listen(BACKLOG))
+            .with_context(|| format!("cannot listen on {address}"))
+            .with_hint("set `listen` to a free port on one of this machine's addresses")?;
+        Ok(Self {
+            address: listener.local_addr()?,
+            listener,
+            acceptor,
+            limits: ServerLimits::default(),
+        })
+    }
+
+    #[must_use]
+    pub fn with_limits(self, limits: ServerLimits) -> Self {
+        Self { limits, ..self }
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Returns `http://ADDRESS` or `https://ADDRESS`, without a trailing slash.
+    pub fn get_url(&self) -> String {
+        format!(
+            "{}://{}",
+            if self.acceptor.is_some() {
+                "https"
+            } else {
+                "http"
+            },
+            self.address
+        )
+    }
+
+    /// Serves `router` until `shutdown`. Handlers can extract `ConnectInfo<SocketAddr>`.
+    /// Dropping the future closes every connection.
+    pub async fn serve(self, router: Router, shutdown: CancellationToken) {
+        let Self {
+            listener,
+            acceptor,
+            limits,
+            ..
+        } = self;
+        let file_limit = usize::try_from(crate::fs::raise_open_file_limit()).unwrap_or(usize::MAX);
+        let max_connections = limits.max_connections.min(file_limit / 8 * 7);
+        // `with_state` builds the routes once instead of for each request.
+        let router = router
+            .layer(DefaultBodyLimit::max(limits.max_body_bytes))
+            .with_state(());
+        let mut connections = JoinSet::new();
+        loop {
+            let accepted = tokio::select! {
+                () = shutdown.cancelled() => break,
+                Some(_) = connections.join_next() => continue,
+                accepted = listener.accept(), if connections.len() < max_connections => accepted,
+            };
+            match accepted {
+                Ok((stream, peer)) => {
+                    let connection = Connection {
+                        router: router.clone(),
+                        peer,
+                        limits,
+                        shutdown: shutdown.child_token(),
+                    };
+                    connections.spawn(connection.serve_socket(stream, acceptor.clone()));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+        drop(listener);
+        let drain = async { while connections.join_next().await.is_some() {} };
+        let _ = tokio::time::timeout(limits.shutdown_timeout, drain).await;
+        connections.shutdown().await;
+    }
+}
+
+struct Connection {
+    router: Router,
+    peer: SocketAddr,
+    limits: ServerLimits,
+    shutdown: CancellationToken,
+}
+
+impl Connection {
+    async fn serve_socket(self, stream: TcpStream, acceptor: Option<TlsAcceptor>) {
+        let _ = stream.set_nodelay(true);
+        let stream = TimedStream::new(stream, self.limits.stall_timeout);
+        let Some(acceptor) = acceptor else {
+            return self.serve_http(stream).await;
+        };
+        // Boxed so that plain connections do not carry the TLS state's size.
+        Box::pin(async move {
+            match tokio::time::timeout(self.limits.header_timeout, acceptor.accept(stream)).await {
+                Ok(Ok(stream)) => self.serve_http(stream).await,
+                Ok(Err(error)) => {
+                    tracing::debug!(peer = %self.peer, %error, "TLS handshake failed")
+                }
+                Err(_) => tracing::debug!(peer = %self.peer, "TLS handshake timed out"),
+            }
+        })
+        .await;
+    }
+
+    async fn serve_http(self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let Self {
+            router,
+            peer,
+            limits,
+            shutdown,
+        } = self;
+        let router = TowerToHyperService::new(router);
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(ConnectInfo(peer));
+            router.call(request.map(|body| TimedBody::new(body, limits.stall_timeout)))
+        });
+        let mut builder = hyper::server::conn::http1::Builder::new();
+        builder
+            .timer(TokioTimer::new())
+            .header_read_timeout(limits.header_timeout)
+            .max_buf_size(MAX_BUFFER_BYTES);
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        let result = match shutdown.run_until_cancelled(connection.as_mut()).await {
+            Some(result) => result,
+            None => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        if let Err(error) = result {
+            tracing::debug!(%peer, %error, "connection ended with an error");
+        }
+    }
+}
+
+/// Routes `/metrics` (OpenMetrics) and `/health`, which answers 503 with the reason that
+/// `check_health` gives while the node is not ready.
+pub fn create_monitoring_router(
+    registry: Registry,
+    check_health: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
+) -> Router {
+    let registry = Arc::new(registry);
+    let get_metrics = move || async move {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .map_err(HttpError::internal)?;
+        let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+        Ok::<_, HttpError>(([(header::CONTENT_TYPE, content_type)], text))
+    };
+    let get_health = move || async move {
+        check_health()
+            .map(|()| "ok\n")
+            .map_err(HttpError::unavailable)
+    };
+    Router::new()
+        .route("/health", get(get_health))
+        .route("/metrics", get(get_metrics))
+}

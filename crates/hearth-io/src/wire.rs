@@ -1,0 +1,168 @@
+//! Borsh bodies and plain-text errors, for both ends of an HTTP request.
+
+use std::fmt::Display;
+
+use axum::extract::{FromRequest, Request};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+const MAX_ERROR_BYTES: usize = 4096;
+const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
+
+/// Encodes `value` in memory.
+///
+/// # Panics
+/// If `value` holds a NaN or a collection of 2^32 elements, which no decoded value does.
+pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("value is representable in borsh")
+}
+
+/// A handler's error: a status code with a plain-text message.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("{message} (HTTP {})", status.as_u16())]
+pub struct HttpError {
+    pub status: StatusCode,
+    pub message: String,
+}
+
+impl HttpError {
+    pub fn new(status: StatusCode, message: impl Display) -> Self {
+        Self {
+            status,
+            message: format!("{message:#}"),
+        }
+    }
+
+    pub fn bad_request(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    pub fn forbidden(message: impl Display) -> Self {
+        Self::new(StatusCode::FORBIDDEN, message)
+    }
+
+    pub fn not_found(message: impl Display) -> Self {
+        Self::new(StatusCode::NOT_FOUND, message)
+    }
+
+    pub fn unavailable(message: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
+
+    pub fn internal(message: impl Display) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, message)
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        (
+            self.status,
+            [(header::X_CONTENT_TYPE_OPTIONS, "nosniff")],
+            self.message,
+        )
+            .into_response()
+    }
+}
+
+/// Extractor and response for a borsh body. Requests obey axum's `DefaultBodyLimit`.
+#[derive(Debug, Clone)]
+pub struct Borsh<T>(pub T);
+
+impl<S: Send + Sync, T: BorshDeserialize> FromRequest<S> for Borsh<T> {
+    type Rejection = HttpError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, HttpError> {
+        let body = Bytes::from_request(request, state)
+            .await
+            .map_err(|rejection| HttpError::new(rejection.status(), rejection.body_text()))?;
+        borsh::from_slice(&body)
+            .map(Self)
+            .map_err(|error| HttpError::bad_request(format!("malformed request body: {error}")))
+    }
+}
+
+impl<T: BorshSerialize> IntoResponse for Borsh<T> {
+    fn into_response(self) -> Response {
+        encode(&self.0).into_response()
+    }
+}
+
+/// Why a request produced no usable response.
+#[derive(Debug, thiserror::Error)]
+pub enum RequestError {
+    /// The server may or may not have processed the request.
+    #[error(transparent)]
+    Transport(#[from] reqwest::Error),
+    #[error(transparent)]
+    Status(#[from] HttpError),
+    #[error("response exceeds the limit of {max_bytes} bytes")]
+    TooLarge { max_bytes: usize },
+    #[error("malformed response body")]
+    Malformed(#[source] std::io::Error),
+}
+
+impl RequestError {
+    pub fn get_status(&self) -> Option<StatusCode> {
+        match self {
+            Self::Status(error) => Some(error.status),
+            _ => None,
+        }
+    }
+}
+
+/// Reads the body of `response`, stopping as soon as it exceeds `max_bytes`.
+pub async fn read_body(
+    mut response: reqwest::Response,
+    max_bytes: usize,
+) -> Result<Bytes, RequestError> {
+    let declared_bytes = response.content_length().unwrap_or(0);
+    if declared_bytes > max_bytes as u64 {
+        return Err(RequestError::TooLarge { max_bytes });
+    }
+    let mut body = Vec::with_capacity((declared_bytes as usize).min(MAX_PREALLOCATED_BYTES));
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > max_bytes {
+            return Err(RequestError::TooLarge { max_bytes });
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body.into())
+}
+
+/// Turns a status other than 2xx into [`RequestError::Status`] with the server's message.
+pub async fn check_status(response: reqwest::Response) -> Result<reqwest::Response, RequestError> {
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let body = read_body(response, MAX_ERROR_BYTES)
+        .await
+        .unwrap_or_default();
+    let message = match String::from_utf8_lossy(&body).trim() {
+        "" => status
+            .canonical_reason()
+            .unwrap_or("request failed")
+            .to_owned(),
+        text => crate::hint::escape_control_characters(text),
+    };
+    Err(HttpError { status, message }.into())
+}
+
+/// Sends `request` and returns the body of a successful response.
+pub async fn fetch_bytes(
+    request: reqwest::RequestBuilder,
+    max_bytes: usize,
+) -> Result<Bytes, RequestError> {
+    read_body(check_status(request.send().await?).await?, max_bytes).await
+}
+
+/// Sends `request` and decodes the body of a successful response. Use [`encode`] for the request body.
+pub async fn fetch_borsh<T: BorshDeserialize>(
+    request: reqwest::RequestBuilder,
+    max_bytes: usize,
+) -> Result<T, RequestError> {
+    borsh::from_slice(&fetch_bytes(request, max_bytes).await?).map_err(RequestError::Malformed)
+}
