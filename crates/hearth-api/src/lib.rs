@@ -1,1 +1,14 @@
-//! See ARCHITECTURE.md.
+//! The HTTP protocols between roles, the log's client and the trust file.
+//!
+//! Request and response bodies are borsh (`hearth_io::Borsh`) unless a path says otherwise. The
+//! `/v1` prefix is their version.
+
+pub mod log;
+pub mod mirror;
+pub mod scheduler;
+
+mod log_client;
+mod trust_file;
+
+pub use log_client::{LogClient, LogError, UrlOverrides};
+pub use trust_file::{format_trust_file, read_trust_file};

@@ -1,0 +1,121 @@
+//! The log's API. Every replica also serves C2SP tlog-tiles (`/checkpoint`, `/tile/...`) and source
+//! blobs under the paths that a mirror uses.
+//!
+//! A replica that is recovering, or cannot meet a read's consistency, answers 503.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{
+    Amendment, BlobId, ChannelName, Entry, MultiSigned, ObjectId, Release, RosterUpdate, Signed,
+};
+use serde::{Deserialize, Serialize};
+
+/// `POST`: `Vec<Submission>` to `Vec<AppendResult>`, applied in order. The response follows an
+/// fsync on a majority. A follower answers 421 and names the leader in [`LEADER_HEADER`].
+pub const APPEND_PATH: &str = "/v1/append";
+/// `GET` with [`EntriesQuery`]: an [`EntryPage`] of committed leaves, which a cosigned checkpoint
+/// may not cover yet.
+pub const ENTRIES_PATH: &str = "/v1/entries";
+/// `GET` with [`CheckpointQuery`]: the newest checkpoint that a majority has cosigned, as text.
+pub const CHECKPOINT_PATH: &str = "/checkpoint";
+/// `GET`: a linearizable [`LogState`].
+pub const STATE_PATH: &str = "/v1/state";
+/// `POST`: `Vec<ObjectId>` to one `bool` each, which is true if the log holds the object. A lagging
+/// replica may answer false.
+pub const HAS_OBJECTS_PATH: &str = "/v1/has-objects";
+/// `GET <path>/<action id>` with [`ReadQuery`]: an [`ActionHistory`], or its JSON form with the
+/// verdict for `Accept: application/json`.
+pub const ACTIONS_PATH: &str = "/v1/actions";
+
+/// Holds the leader's replica id.
+pub const LEADER_HEADER: &str = "hearth-leader";
+/// The maximum number of submissions in one request.
+pub const MAX_APPEND_LENGTH: usize = 4096;
+/// The maximum size of a request or response body.
+pub const MAX_BODY_BYTES: usize = 16 << 20;
+/// The maximum `wait_ms` of a long poll.
+pub const MAX_WAIT_MS: u64 = 30_000;
+
+pub type AppendResult = Result<Receipt, Rejection>;
+
+/// Acknowledges that a majority stores a submission.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Receipt {
+    /// The index of the leaf that holds the submission, or that made it redundant.
+    pub index: u64,
+    pub is_duplicate: bool,
+}
+
+/// Why the log refused a submission.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the signature is invalid")]
+    InvalidSignature,
+    #[error("the signer is not authorized: {0}")]
+    Unauthorized(String),
+    #[error("the action is not scheduled")]
+    NotScheduled,
+    #[error("the log does not hold object {0}")]
+    MissingObject(ObjectId),
+    #[error("fewer than a majority of replicas hold blob {0}")]
+    MissingBlob(BlobId),
+    /// The submission does not follow the current head of its chain.
+    #[error("{0}")]
+    Conflict(String),
+    /// The same submission can succeed later.
+    #[error("the signer exceeded its rate limit")]
+    RateLimited,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct EntriesQuery {
+    pub start: u64,
+    /// How long to wait for the leaf at `start` before answering with an empty page.
+    #[serde(default)]
+    pub wait_ms: u64,
+}
+
+/// Consecutive leaves from the requested index.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntryPage {
+    /// The number of leaves that this replica has.
+    pub log_size: u64,
+    pub leaves: Vec<Vec<u8>>,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct CheckpointQuery {
+    /// The smallest acceptable tree size. Without it the read is linearizable.
+    pub min_size: Option<u64>,
+    /// How long to wait for `min_size` before answering 503.
+    #[serde(default)]
+    pub wait_ms: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct ReadQuery {
+    /// The size of the caller's newest checkpoint. Without it the read is linearizable.
+    pub min_size: Option<u64>,
+}
+
+/// The heads of the log's chains.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct LogState {
+    pub log_size: u64,
+    pub amendments: Vec<MultiSigned<Amendment>>,
+    pub roster_updates: Vec<MultiSigned<RosterUpdate>>,
+    /// Each channel's latest release, with its leaf index.
+    pub releases: BTreeMap<ChannelName, (u64, Signed<Release>)>,
+}
+
+/// Every entry about one action under a cosigned checkpoint.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ActionHistory {
+    pub checkpoint_size: u64,
+    /// `Schedule`, `Seed`, `Record`, `Evidence` and `Provisional` entries with their leaf indexes,
+    /// in log order. It is empty for an action that is not scheduled.
+    pub entries: Vec<(u64, Entry)>,
+}

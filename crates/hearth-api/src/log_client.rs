@@ -1,0 +1,328 @@
+//! A client of the replicated log that finds the leader and retries across replicas.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use hearth_core::{
+    ActionId, Charter, CharterError, DecodeError, Entry, ObjectId, Roster, RosterError, Submission,
+};
+use hearth_io::RequestError;
+use hearth_io::wire::{check_status, encode, read_body};
+use parking_lot::RwLock;
+use reqwest::RequestBuilder;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::log::{
+    ACTIONS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH, ENTRIES_PATH,
+    EntryPage, HAS_OBJECTS_PATH, LEADER_HEADER, LogState, MAX_BODY_BYTES, Receipt, Rejection,
+    STATE_PATH,
+};
+
+/// How long one call retries across replicas by default.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The first attempt's timeout. It doubles with each round over the replicas, so a paused leader
+/// is left quickly and a slow link still succeeds.
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+
+/// Maps a URL in the charter to the URL that this node dials instead.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UrlOverrides(pub BTreeMap<String, String>);
+
+impl UrlOverrides {
+    pub fn resolve_url(&self, charter_url: &str) -> String {
+        self.0
+            .get(charter_url)
+            .map_or(charter_url, String::as_str)
+            .to_owned()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    /// An append may or may not have been stored. Repeating it is safe.
+    #[error("no log replica answered in time; the last one tried was {url}")]
+    Unavailable { url: String, source: RequestError },
+    #[error("the log refused the entry: {0}")]
+    Rejected(#[from] Rejection),
+    #[error("the log returned an invalid entry")]
+    InvalidEntry(#[from] DecodeError),
+    #[error("the log returned a response that does not match the request")]
+    InvalidResponse,
+    #[error("the log's amendments do not follow the trust file")]
+    InvalidCharter(#[from] CharterError),
+    #[error("the log's roster is invalid")]
+    InvalidRoster(#[from] RosterError),
+}
+
+#[derive(Debug)]
+struct Replicas {
+    overrides: UrlOverrides,
+    /// Each replica's id and URL.
+    endpoints: RwLock<Vec<(u64, String)>>,
+    /// The replicas to try first, as indexes modulo the number of endpoints.
+    leader_index: AtomicUsize,
+    reader_index: AtomicUsize,
+}
+
+/// Clones share the connection pool and the knowledge of the leader.
+#[derive(Debug, Clone)]
+pub struct LogClient {
+    http: reqwest::Client,
+    replicas: Arc<Replicas>,
+    timeout: Duration,
+}
+
+impl LogClient {
+    pub fn new(http: reqwest::Client, charter: &Charter, overrides: UrlOverrides) -> Self {
+        let replicas = Replicas {
+            overrides,
+            endpoints: RwLock::default(),
+            leader_index: AtomicUsize::new(0),
+            reader_index: AtomicUsize::new(rand::random::<u16>().into()),
+        };
+        let client = Self {
+            http,
+            replicas: Arc::new(replicas),
+            timeout: DEFAULT_TIMEOUT,
+        };
+        client.update_replicas(charter);
+        client
+    }
+
+    /// Sets how long one call retries before it returns [`LogError::Unavailable`].
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Dials the replicas of `charter` from now on.
+    pub fn update_replicas(&self, charter: &Charter) {
+        let overrides = &self.replicas.overrides;
+        *self.replicas.endpoints.write() = (charter.replicas.iter())
+            .map(|replica| (replica.id, overrides.resolve_url(&replica.url)))
+            .collect();
+    }
+
+    /// Returns the URLs that this client dials.
+    pub fn list_urls(&self) -> Vec<String> {
+        self.replicas
+            .endpoints
+            .read()
+            .iter()
+            .map(|(_, url)| url.clone())
+            .collect()
+    }
+
+    /// Appends `submissions` in order and returns one result for each.
+    pub async fn append_batch(
+        &self,
+        submissions: &[Submission],
+    ) -> Result<Vec<AppendResult>, LogError> {
+        let body = Bytes::from(encode(&submissions));
+        let leader_index = &self.replicas.leader_index;
+        let create_request = |url: &str| {
+            self.http
+                .post([url, APPEND_PATH].concat())
+                .body(body.clone())
+        };
+        let response = self
+            .send(leader_index, Duration::ZERO, create_request)
+            .await?;
+        // The leader is the first replica to have each entry.
+        self.replicas
+            .reader_index
+            .store(leader_index.load(Relaxed), Relaxed);
+        let results: Vec<AppendResult> = decode_body(&response)?;
+        (results.len() == submissions.len())
+            .then_some(results)
+            .ok_or(LogError::InvalidResponse)
+    }
+
+    pub async fn append(&self, submission: Submission) -> Result<Receipt, LogError> {
+        Ok(self.append_batch(&[submission]).await?.remove(0)?)
+    }
+
+    /// Returns committed leaves from index `start`, waiting up to `wait` for the first.
+    ///
+    /// After an empty page the next call asks another replica, so a follower with a `wait` of about
+    /// a second soon leaves a replica that is cut off.
+    pub async fn fetch_leaves(&self, start: u64, wait: Duration) -> Result<EntryPage, LogError> {
+        let path = format!("{ENTRIES_PATH}?start={start}&wait_ms={}", wait.as_millis());
+        let page: EntryPage = decode_body(&self.get(&path, wait).await?)?;
+        if page.leaves.is_empty() {
+            self.replicas.reader_index.fetch_add(1, Relaxed);
+        }
+        Ok(page)
+    }
+
+    /// [`Self::fetch_leaves`], decoded. Also returns the replica's log size.
+    pub async fn fetch_entries(
+        &self,
+        start: u64,
+        wait: Duration,
+    ) -> Result<(Vec<Entry>, u64), LogError> {
+        let page = self.fetch_leaves(start, wait).await?;
+        let entries = page.leaves.iter().map(|leaf| hearth_core::decode(leaf));
+        Ok((entries.collect::<Result<_, _>>()?, page.log_size))
+    }
+
+    /// Returns the text of a cosigned checkpoint, which the caller verifies. With `min_size`, one
+    /// attempt waits up to `wait` for that size; without it the read is linearizable.
+    pub async fn fetch_checkpoint(
+        &self,
+        min_size: Option<u64>,
+        wait: Duration,
+    ) -> Result<Bytes, LogError> {
+        let query = min_size.map(|size| format!("?min_size={size}&wait_ms={}", wait.as_millis()));
+        self.get(
+            &[CHECKPOINT_PATH, &query.unwrap_or_default()].concat(),
+            wait,
+        )
+        .await
+    }
+
+    pub async fn fetch_state(&self) -> Result<LogState, LogError> {
+        decode_body(&self.get(STATE_PATH, Duration::ZERO).await?)
+    }
+
+    /// Returns the current charter and roster with the state that they come from, and dials that
+    /// charter's replicas from now on.
+    pub async fn fetch_heads(
+        &self,
+        genesis: &Charter,
+    ) -> Result<(Charter, Roster, LogState), LogError> {
+        let (state, network) = (self.fetch_state().await?, genesis.compute_network_id());
+        let charter = (state.amendments.iter())
+            .try_fold(genesis.clone(), |charter, amendment| {
+                charter.apply_amendment(&network, amendment)
+            })?;
+        let roster = (state.roster_updates.iter())
+            .try_fold(Roster::default(), |roster, update| {
+                roster.apply_update(&update.body)
+            })?;
+        self.update_replicas(&charter);
+        Ok((charter, roster, state))
+    }
+
+    /// Returns whether the log holds each of `ids`.
+    pub async fn check_objects(&self, ids: &[ObjectId]) -> Result<Vec<bool>, LogError> {
+        let body = Bytes::from(encode(&ids));
+        let create_request = |url: &str| {
+            self.http
+                .post([url, HAS_OBJECTS_PATH].concat())
+                .body(body.clone())
+        };
+        let response = self
+            .send(&self.replicas.reader_index, Duration::ZERO, create_request)
+            .await?;
+        let flags: Vec<bool> = decode_body(&response)?;
+        (flags.len() == ids.len())
+            .then_some(flags)
+            .ok_or(LogError::InvalidResponse)
+    }
+
+    pub async fn fetch_action(
+        &self,
+        action: &ActionId,
+        min_size: Option<u64>,
+    ) -> Result<ActionHistory, LogError> {
+        let query = min_size
+            .map(|size| format!("?min_size={size}"))
+            .unwrap_or_default();
+        decode_body(
+            &self
+                .get(&format!("{ACTIONS_PATH}/{action}{query}"), Duration::ZERO)
+                .await?,
+        )
+    }
+
+    /// Returns the body at `path`, which starts with a slash, from any replica that serves it.
+    pub async fn get(&self, path: &str, wait: Duration) -> Result<Bytes, LogError> {
+        let create_request = |url: &str| self.http.get([url, path].concat());
+        self.send(&self.replicas.reader_index, wait, create_request)
+            .await
+    }
+
+    /// Tries the replicas from `preferred_index` on until one succeeds or the timeout passes, and
+    /// leaves `preferred_index` at the one that succeeded.
+    async fn send(
+        &self,
+        preferred_index: &AtomicUsize,
+        wait: Duration,
+        create_request: impl Fn(&str) -> RequestBuilder,
+    ) -> Result<Bytes, LogError> {
+        let deadline = Instant::now() + self.timeout;
+        let mut index = preferred_index.load(Relaxed);
+        // Replicas that did not answer in this round. Hints that name them are stale.
+        let mut silent_indexes = Vec::new();
+        let (mut attempt_count, mut round_count) = (0, 0);
+        loop {
+            let (url, replica_count) = {
+                let endpoints = self.replicas.endpoints.read();
+                index %= endpoints.len();
+                (endpoints[index].1.clone(), endpoints.len())
+            };
+            let timeout = (FIRST_ATTEMPT_TIMEOUT * (1 << round_count.min(4))).min(self.timeout);
+            let (leader_id, result) = send_once(create_request(&url).timeout(timeout + wait)).await;
+            let source = match result {
+                Ok(body) => {
+                    preferred_index.store(index, Relaxed);
+                    return Ok(body);
+                }
+                Err(error) => error,
+            };
+            if Instant::now() >= deadline {
+                preferred_index.store(index + 1, Relaxed);
+                return Err(LogError::Unavailable { url, source });
+            }
+            if source.get_status().is_none() {
+                silent_indexes.push(index);
+            }
+            index = leader_id
+                .and_then(|id| {
+                    self.replicas
+                        .endpoints
+                        .read()
+                        .iter()
+                        .position(|each| each.0 == id)
+                })
+                .filter(|hint| *hint != index && !silent_indexes.contains(hint))
+                .unwrap_or(index + 1);
+            attempt_count += 1;
+            if attempt_count % replica_count == 0 {
+                round_count += 1;
+                silent_indexes.clear();
+                let delay = (Duration::from_millis(25) * round_count).min(MAX_RETRY_DELAY);
+                tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            }
+        }
+    }
+}
+
+/// Returns the leader that the replica names, if any, and the response body.
+async fn send_once(request: RequestBuilder) -> (Option<u64>, Result<Bytes, RequestError>) {
+    let response = match request.send().await {
+        Ok(response) => response,
+        Err(error) => return (None, Err(error.into())),
+    };
+    let leader_id = response
+        .headers()
+        .get(LEADER_HEADER)
+        .and_then(|value| value.to_str().ok()?.parse().ok());
+    let body = async { read_body(check_status(response).await?, 2 * MAX_BODY_BYTES).await };
+    (leader_id, body.await)
+}
+
+fn decode_body<T: BorshDeserialize>(body: &[u8]) -> Result<T, LogError> {
+    borsh::from_slice(body).map_err(|_| LogError::InvalidResponse)
+}
