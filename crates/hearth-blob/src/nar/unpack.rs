@@ -1,0 +1,148 @@
+//! Creates the files of an archive on disk.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Timespec, Timestamps};
+
+use super::{NarParser, NarVisitor};
+use crate::BlobError;
+
+const DIRECTORY_MODE: Mode = Mode::from_raw_mode(0o755);
+const EXECUTABLE_MODE: Mode = Mode::from_raw_mode(0o555);
+const FILE_MODE: Mode = Mode::from_raw_mode(0o444);
+/// One second after the epoch, as in Nix: some programs treat a time of zero as missing.
+const FIXED_TIME: Timespec = Timespec {
+    tv_sec: 1,
+    tv_nsec: 0,
+};
+const FIXED_TIMES: Timestamps = Timestamps {
+    last_access: FIXED_TIME,
+    last_modification: FIXED_TIME,
+};
+
+/// A [`NarVisitor`] that creates the tree at a path that does not exist yet.
+///
+/// Every node is created exclusively, relative to its parent's descriptor, so nothing is written
+/// through a symlink. Modes and times are fixed, because builds can observe them. Nothing is
+/// synced, and after an error the caller removes the partial tree with [`remove_tree`].
+pub struct Unpacker {
+    destination: PathBuf,
+    directories: Vec<OwnedFd>,
+    file: Option<File>,
+    /// False once the root directory has shown that the umask leaves our modes alone.
+    needs_chmod: bool,
+}
+
+impl Unpacker {
+    /// Returns a parser that unpacks the bytes pushed into it to `destination`.
+    pub fn create(destination: impl Into<PathBuf>) -> NarParser<Self> {
+        NarParser::new(Self {
+            destination: destination.into(),
+            directories: Vec::new(),
+            file: None,
+            needs_chmod: true,
+        })
+    }
+
+    /// Runs `create` with the parent descriptor and relative path of the node `name`.
+    fn create_node<T>(
+        &self,
+        name: &[u8],
+        create: impl FnOnce(BorrowedFd<'_>, &[u8]) -> rustix::io::Result<T>,
+    ) -> io::Result<T> {
+        let result = match self.directories.last() {
+            Some(parent) => create(parent.as_fd(), name),
+            None => create(CWD, self.destination.as_os_str().as_bytes()),
+        };
+        result.map_err(|errno| self.add_context(errno.into()))
+    }
+
+    fn add_context(&self, error: io::Error) -> io::Error {
+        let message = format!("cannot unpack to {:?}: {error}", self.destination);
+        io::Error::new(error.kind(), message)
+    }
+}
+
+impl NarVisitor for Unpacker {
+    fn begin_directory(&mut self, name: &[u8]) -> io::Result<()> {
+        let directory = self.create_node(name, |parent, path| {
+            rustix::fs::mkdirat(parent, path, DIRECTORY_MODE)?;
+            let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            rustix::fs::openat(parent, path, flags, Mode::empty())
+        })?;
+        if self.directories.is_empty() {
+            let mode = Mode::from_raw_mode(rustix::fs::fstat(&directory)?.st_mode);
+            self.needs_chmod = mode != DIRECTORY_MODE;
+        }
+        if self.needs_chmod {
+            rustix::fs::fchmod(&directory, DIRECTORY_MODE)?;
+        }
+        self.directories.push(directory);
+        Ok(())
+    }
+
+    fn end_directory(&mut self) -> io::Result<()> {
+        if let Some(directory) = self.directories.pop() {
+            rustix::fs::futimens(directory, &FIXED_TIMES)?;
+        }
+        Ok(())
+    }
+
+    fn begin_file(&mut self, name: &[u8], executable: bool) -> io::Result<()> {
+        let mode = if executable {
+            EXECUTABLE_MODE
+        } else {
+            FILE_MODE
+        };
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let file = self.create_node(name, |parent, path| {
+            rustix::fs::openat(parent, path, flags, mode)
+        })?;
+        if self.needs_chmod {
+            rustix::fs::fchmod(&file, mode)?;
+        }
+        self.file = Some(file.into());
+        Ok(())
+    }
+
+    fn write_contents(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self.file.as_ref().ok_or(io::ErrorKind::InvalidInput)?;
+        file.write_all(bytes)
+            .map_err(|error| self.add_context(error))
+    }
+
+    fn end_file(&mut self) -> io::Result<()> {
+        if let Some(file) = self.file.take() {
+            rustix::fs::futimens(file, &FIXED_TIMES)?;
+        }
+        Ok(())
+    }
+
+    fn add_symlink(&mut self, name: &[u8], target: &[u8]) -> io::Result<()> {
+        self.create_node(name, |parent, path| {
+            rustix::fs::symlinkat(target, parent, path)?;
+            rustix::fs::utimensat(parent, path, &FIXED_TIMES, AtFlags::SYMLINK_NOFOLLOW)
+        })
+    }
+}
+
+/// Unpacks an archive held in memory to `destination`, which must not exist.
+pub fn unpack_nar(nar: &[u8], destination: &Path) -> Result<(), BlobError> {
+    let mut parser = Unpacker::create(destination);
+    parser.push(nar)?;
+    parser.finish().map(drop)
+}
+
+/// Removes the file, symlink or directory at `path`. A missing path is not an error.
+pub fn remove_tree(path: &Path) -> io::Result<()> {
+    match fs_err::symlink_metadata(path) {
+        Ok(metadata) if metadata.is_dir() => fs_err::remove_dir_all(path),
+        Ok(_) => fs_err::remove_file(path),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+    }
+}

@@ -1,0 +1,27 @@
+//! The stored blob format: what mirrors keep on disk and send over HTTP.
+//!
+//! ```text
+//! u32 0x184D2A58   zstd skippable frame, so `zstd -d` turns the file into the NAR
+//! u32              size of the rest of the header
+//! "HRTB", u32 1    format and version
+//! u64              NAR size
+//! per frame:       u32 stored size, u32 CRC-32 of the stored bytes, 32-byte BLAKE3 chaining value
+//! per frame:       a zstd frame of the next `FRAME_BYTES` of the NAR
+//! ```
+//!
+//! A frame is a whole subtree of the BLAKE3 tree, so the chaining values merge into the blob id and
+//! then authenticate each frame by itself. Sizes and checksums are not authenticated: two valid
+//! copies of a blob may differ in them.
+
+mod decode;
+mod encode;
+mod index;
+
+pub use decode::{Decoder, decode_nar};
+pub use encode::{Encoder, encode_nar, encode_path};
+pub use index::{FrameIndex, PREAMBLE_BYTES, get_header_size, get_max_stored_size, parse_preamble};
+
+/// The NAR bytes in every frame but the last. It must be a power of two of at least 1,024.
+pub const FRAME_BYTES: usize = 512 << 10;
+/// The largest NAR archive, whose header takes 5 MiB.
+pub const MAX_BLOB_BYTES: u64 = 64 << 30;
