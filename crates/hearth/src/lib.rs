@@ -1,1 +1,89 @@
-//! See ARCHITECTURE.md.
+//! The `hearth` command line.
+//!
+//! Commands write data to stdout through [`context::Context`], and progress, warnings and errors to
+//! stderr. They hold no logic that a library user would need.
+
+mod commands;
+mod context;
+mod exit;
+
+use std::ffi::OsString;
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+use crate::commands::Command;
+use crate::context::Context;
+
+/// Builds packages on untrusted machines, and installs them only after verifying the evidence.
+#[derive(Parser)]
+#[command(name = "hearth", version, after_long_help = exit::EXIT_STATUS_HELP)]
+struct Cli {
+    #[command(flatten)]
+    global: GlobalArguments,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Global options")]
+struct GlobalArguments {
+    /// Print the result, or the error, as JSON on stdout.
+    #[arg(long, global = true)]
+    json: bool,
+    /// Print no progress on stderr.
+    #[arg(long, short, global = true)]
+    quiet: bool,
+    /// Keep all client state in this directory instead of the XDG directories.
+    #[arg(
+        long,
+        global = true,
+        env = "HEARTH_HOME",
+        hide_env_values = true,
+        value_name = "DIRECTORY"
+    )]
+    home: Option<PathBuf>,
+}
+
+/// Runs the command line `arguments`, whose first element is the program name.
+pub fn run(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
+    let Cli { global, command } = match Cli::try_parse_from(arguments) {
+        Ok(cli) => cli,
+        Err(error) => {
+            // A closed pipe leaves nowhere to report the failure.
+            let _ = error.print();
+            return ExitCode::from(error.exit_code() as u8);
+        }
+    };
+    initialize_logging(&command);
+    hearth_io::fs::raise_open_file_limit();
+    let context = Context::new(global);
+    match command.run(&context) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit::report_error(&error, &context),
+    }
+}
+
+/// Logs to stderr. `$HEARTH_LOG` sets the filter, and `$HEARTH_LOG_FORMAT=json` the format.
+fn initialize_logging(command: &Command) {
+    let filter = EnvFilter::try_from_env("HEARTH_LOG")
+        .unwrap_or_else(|_| EnvFilter::new(command.get_default_log_filter()));
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(is_color_enabled());
+    // A program that embeds this library may have installed its own subscriber.
+    let _ = match std::env::var("HEARTH_LOG_FORMAT").as_deref() {
+        Ok("json") => builder.json().try_init(),
+        _ => builder.try_init(),
+    };
+}
+
+/// Whether stderr is a terminal and `$NO_COLOR` is unset or empty. Stdout never has color.
+fn is_color_enabled() -> bool {
+    std::io::stderr().is_terminal()
+        && std::env::var_os("NO_COLOR").is_none_or(|value| value.is_empty())
+}

@@ -1,0 +1,46 @@
+//! One module per command. Each has a clap `Arguments` type, whose doc comment is the help text,
+//! and `fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>`.
+
+mod completions;
+
+use crate::context::Context;
+
+macro_rules! define_commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub(crate) enum Command {
+            $($variant($module::Arguments),)*
+        }
+
+        impl Command {
+            pub(crate) fn run(self, context: &Context) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(arguments) => $module::run(arguments, context),)*
+                }
+            }
+        }
+    };
+}
+
+// The help lists the commands in this order.
+define_commands! {
+    // For everyone.
+
+    // For developers.
+
+    // For auditors.
+
+    // For maintainers.
+
+    // For operators.
+
+    // For shells.
+    Completions => completions,
+}
+
+impl Command {
+    /// Returns the `tracing` filter that applies when `$HEARTH_LOG` is unset.
+    pub(crate) fn get_default_log_filter(&self) -> &'static str {
+        "error"
+    }
+}

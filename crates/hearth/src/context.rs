@@ -1,0 +1,170 @@
+//! What every command receives: output streams, state directories and a runtime.
+
+use std::fmt::Display;
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Context as _;
+use hearth_client::Directories;
+use hearth_io::WithHint;
+use hearth_io::hint::escape_control_characters;
+use serde::Serialize;
+
+use crate::GlobalArguments;
+
+/// The global options. Everything printed through it is escaped for terminals.
+pub(crate) struct Context {
+    global: GlobalArguments,
+    has_printed_report: AtomicBool,
+}
+
+impl Context {
+    pub(crate) fn new(global: GlobalArguments) -> Self {
+        Self {
+            global,
+            has_printed_report: AtomicBool::new(false),
+        }
+    }
+
+    pub(crate) fn has_printed_report(&self) -> bool {
+        self.has_printed_report.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn is_json(&self) -> bool {
+        self.global.json
+    }
+
+    /// Returns the directories under `--home`, or else the XDG directories.
+    #[allow(dead_code)]
+    pub(crate) fn get_directories(&self) -> anyhow::Result<Directories> {
+        match &self.global.home {
+            Some(home) => Ok(Directories::under(&std::path::absolute(home)?)),
+            None => Directories::from_environment()
+                .context("cannot find the home directory")
+                .with_hint("set $HOME, or pass --home DIRECTORY"),
+        }
+    }
+
+    /// Runs `future` on a new multi-threaded runtime. No runtime thread exists before this call.
+    #[allow(dead_code)]
+    pub(crate) fn block_on<T>(
+        &self,
+        future: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        tokio::runtime::Runtime::new()
+            .context("cannot start the async runtime")?
+            .block_on(future)
+    }
+
+    /// Prints a command's result on stdout: `report` under `--json`, or else `format_text(report)`.
+    pub(crate) fn print_report<T: Serialize + ?Sized>(
+        &self,
+        report: &T,
+        format_text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        self.has_printed_report.store(true, Ordering::Relaxed);
+        let text = if self.is_json() {
+            escape_json(&serde_json::to_string_pretty(report)?)
+        } else {
+            escape_control_characters(&format_text(report))
+        };
+        if !text.is_empty() {
+            writeln!(std::io::stdout().lock(), "{}", text.trim_end_matches('\n'))?;
+        }
+        Ok(())
+    }
+
+    /// Prints a line on stderr, unless `--quiet` is set.
+    #[allow(dead_code)]
+    pub(crate) fn print_progress(&self, message: impl Display) {
+        if !self.global.quiet {
+            print_on_stderr(&message.to_string());
+        }
+    }
+
+    /// Prints a line on stderr, even if `--quiet` is set.
+    #[allow(dead_code)]
+    pub(crate) fn print_warning(&self, message: impl Display) {
+        print_labeled("warning", YELLOW, message);
+    }
+}
+
+pub(crate) const RED: u8 = 31;
+const YELLOW: u8 = 33;
+pub(crate) const CYAN: u8 = 36;
+
+/// Prints `label: message` on stderr, with the label in the ANSI color `color_code` if enabled.
+pub(crate) fn print_labeled(label: &str, color_code: u8, message: impl Display) {
+    let _ = if crate::is_color_enabled() {
+        write!(std::io::stderr(), "\x1b[1;{color_code}m{label}\x1b[0m: ")
+    } else {
+        write!(std::io::stderr(), "{label}: ")
+    };
+    print_on_stderr(&message.to_string());
+}
+
+/// Ignores write errors, which would make `eprintln!` panic.
+fn print_on_stderr(text: &str) {
+    let _ = writeln!(std::io::stderr(), "{}", escape_control_characters(text));
+}
+
+/// Escapes the non-ASCII characters of `json`, among which are C1 controls and bidirectional
+/// overrides. They occur only inside strings, so the value is unchanged.
+fn escape_json(json: &str) -> String {
+    let mut escaped = String::with_capacity(json.len());
+    for character in json.chars() {
+        if character < '\x7f' {
+            escaped.push(character);
+        } else {
+            for unit in character.encode_utf16(&mut [0; 2]) {
+                escaped.push_str(&format!("\\u{unit:04x}"));
+            }
+        }
+    }
+    escaped
+}
+
+/// Aligns `rows` in columns. Line breaks inside a cell are escaped, so a cell cannot forge a row.
+#[allow(dead_code)]
+pub(crate) fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let escape_cell = |cell: String| {
+        escape_control_characters(&cell)
+            .replace('\n', "\\n")
+            .replace('\t', " ")
+    };
+    let rows: Vec<_> = rows.into_iter().map(|row| row.map(escape_cell)).collect();
+    let widths: [usize; N] = std::array::from_fn(|index| {
+        let lengths = rows.iter().map(|row| row[index].chars().count());
+        lengths.max().unwrap_or(0).min(MAX_COLUMN_WIDTH)
+    });
+    let format_row = |row: &[String; N]| {
+        let cells = row
+            .iter()
+            .zip(widths)
+            .map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(format_row).collect()
+}
+
+/// A longer cell overflows its column instead of padding every other row.
+const MAX_COLUMN_WIDTH: usize = 72;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escaped_json_keeps_its_value() {
+        let text = "caf\u{e9} \u{9b}31m \u{202e} \u{1f600} \x7f";
+        let escaped = escape_json(&serde_json::to_string(text).unwrap());
+        assert!(escaped.bytes().all(|byte| (b' '..=b'~').contains(&byte)));
+        assert_eq!(serde_json::from_str::<String>(&escaped).unwrap(), text);
+    }
+
+    #[test]
+    fn table_cell_cannot_add_a_row() {
+        let rows = [["a", "1\nb  2\x1b[2J"], ["long", "3"]].map(|row| row.map(str::to_owned));
+        assert_eq!(format_table(rows), "a     1\\nb  2\\u{1b}[2J\nlong  3\n");
+    }
+}

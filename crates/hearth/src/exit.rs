@@ -1,0 +1,103 @@
+//! Exit statuses, and the one place that prints a command's error.
+
+use std::fmt;
+use std::process::ExitCode;
+
+use hearth_io::{Diagnostic, get_hint};
+use serde::Serialize;
+
+use crate::context::{CYAN, Context, RED, print_labeled};
+
+pub(crate) const EXIT_STATUS_HELP: &str = "\
+Exit status:
+  0  success
+  1  unexpected failure, such as an I/O error
+  2  invalid arguments or input files
+  3  refused: a result failed verification or does not meet the policy
+  4  unavailable: no node gave a usable answer; a retry may succeed
+  5  the log showed two inconsistent histories";
+
+/// Why a command failed. [`EXIT_STATUS_HELP`] describes each value.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(dead_code)]
+pub(crate) enum ExitStatus {
+    Failure = 1,
+    InvalidInput = 2,
+    Refused = 3,
+    Unavailable = 4,
+    InconsistentLog = 5,
+}
+
+/// Displays exactly as the wrapped error.
+#[derive(Debug)]
+struct ClassifiedError {
+    status: ExitStatus,
+    error: anyhow::Error,
+}
+
+impl fmt::Display for ClassifiedError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.error)
+    }
+}
+
+impl std::error::Error for ClassifiedError {
+    fn source(&self) -> Option<&(dyn std::error::Error + 'static)> {
+        self.error.source()
+    }
+}
+
+impl ExitStatus {
+    /// Makes `error` exit with this status. Add any hint before this call.
+    pub(crate) fn wrap_error(self, error: impl Into<anyhow::Error>) -> anyhow::Error {
+        ClassifiedError {
+            status: self,
+            error: error.into(),
+        }
+        .into()
+    }
+}
+
+/// [`ExitStatus::wrap_error`] for results. Without it a [`Diagnostic`] exits with
+/// [`ExitStatus::InvalidInput`] and any other error with [`ExitStatus::Failure`].
+#[allow(dead_code)]
+pub(crate) trait WithExitStatus<T> {
+    fn with_exit_status(self, status: ExitStatus) -> anyhow::Result<T>;
+}
+
+impl<T, E: Into<anyhow::Error>> WithExitStatus<T> for Result<T, E> {
+    fn with_exit_status(self, status: ExitStatus) -> anyhow::Result<T> {
+        self.map_err(|error| status.wrap_error(error))
+    }
+}
+
+/// Prints `error` on stderr, and on stdout too under `--json`.
+pub(crate) fn report_error(error: &anyhow::Error, context: &Context) -> ExitCode {
+    // The reader of stdout has all that it asked for, as in `hearth list | head`.
+    let io_error = error
+        .chain()
+        .next()
+        .and_then(|cause| cause.downcast_ref::<std::io::Error>());
+    if io_error.is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe) {
+        return ExitCode::from(128 + 13);
+    }
+    let classified = error.downcast_ref::<ClassifiedError>();
+    let status = match classified {
+        Some(classified) => classified.status,
+        None if error.chain().any(|cause| cause.is::<Diagnostic>()) => ExitStatus::InvalidInput,
+        None => ExitStatus::Failure,
+    };
+    let message = format!("{error:#}");
+    let hint = get_hint(error).or_else(|| get_hint(&classified?.error));
+    print_labeled("error", RED, &message);
+    if let Some(hint) = hint {
+        print_labeled("hint", CYAN, hint);
+    }
+    if context.is_json() && !context.has_printed_report() {
+        let report =
+            serde_json::json!({"error": {"kind": status, "message": message, "hint": hint}});
+        let _ = context.print_report(&report, |_| String::new());
+    }
+    ExitCode::from(status as u8)
+}
