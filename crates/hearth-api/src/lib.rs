@@ -6,6 +6,7 @@
 pub mod log;
 pub mod mirror;
 pub mod scheduler;
+pub mod status;
 
 mod log_client;
 mod trust_file;

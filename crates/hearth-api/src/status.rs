@@ -1,0 +1,81 @@
+//! The progress reports that every scheduler node serves as JSON. They are advisory: no install
+//! depends on them.
+
+use hearth_core::{ActionId, BlobRef, ChannelName, OperatorName, PackageName};
+pub use hearth_ledger::{PackageStatus, Progress};
+use serde::{Deserialize, Serialize};
+
+/// `GET <path>/<channel>` with [`ReleaseQuery`]: a [`ReleaseStatus`]. The answer is 404 for a
+/// release that this node has not read yet, and 503 while it replays the log.
+pub const RELEASES_PATH: &str = "/v1/releases";
+/// `GET`: a [`NodeStatus`].
+pub const NODE_STATUS_PATH: &str = "/v1/status";
+/// The maximum length of each list of packages in a [`ReleaseStatus`].
+pub const MAX_LISTED_PACKAGE_COUNT: usize = 50;
+/// The maximum size of a response.
+pub const MAX_STATUS_BYTES: usize = 16 << 20;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseQuery {
+    /// The default is the channel's latest release.
+    pub sequence: Option<u64>,
+    /// Restricts the report to this package and the build graph below it.
+    pub package: Option<PackageName>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ReleaseStatus {
+    pub channel: ChannelName,
+    pub sequence: u64,
+    pub is_superseded: bool,
+    /// Why the release cannot be built, such as a dependency cycle.
+    pub error: Option<String>,
+    pub progress: Progress,
+    /// The package that the query names.
+    pub package: Option<PackageReport>,
+    /// Disputed, failed and inconclusive packages, those that block the most first.
+    pub blockers: Vec<PackageReport>,
+    /// Packages that are being built, those with the longest remaining dependency chain first.
+    pub building: Vec<PackageReport>,
+    /// The predicted time until [`Progress::is_settled`]. Only the active planner has one.
+    pub estimated_remaining_ms: Option<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct PackageReport {
+    pub name: PackageName,
+    pub status: PackageStatus,
+    pub action: Option<ActionId>,
+    /// The accepted output.
+    pub output: Option<BlobRef>,
+    /// The number of direct and indirect dependents in the release.
+    pub dependent_count: u32,
+    /// Each output with its vouchers, the largest group first.
+    pub outputs: Vec<OutputReport>,
+    /// Each failure log with the operators that reported it.
+    pub failures: Vec<OutputReport>,
+    /// What the action waits for, or why it is no longer built. Escape it before display.
+    pub detail: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputReport {
+    pub blob: BlobRef,
+    pub operators: Vec<OperatorName>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The number of log entries that this node has applied.
+    pub log_size: u64,
+    /// Whether this node is the active planner. The counts below cover the network if it is, and
+    /// are zero otherwise.
+    pub is_planner: bool,
+    pub online_operator_count: u64,
+    pub online_machine_count: u64,
+    pub online_slot_count: u64,
+    /// Actions that still need a draw or a run, at any priority.
+    pub open_action_count: u64,
+    pub queued_run_count: u64,
+    pub running_run_count: u64,
+}
