@@ -1,1 +1,10 @@
-//! See ARCHITECTURE.md.
+//! Load generators, the simulator, the promise checkers and all scripted misbehavior.
+
+pub mod behaviour;
+pub mod bound;
+pub mod cli;
+pub mod generate;
+pub mod ground_truth;
+pub mod report;
+pub mod roster;
+pub mod workload;

@@ -4,6 +4,7 @@ mod draw;
 mod judge;
 mod risk;
 mod rule;
+pub mod weights;
 
 pub use draw::{DrawOrder, DrawTable};
 pub use judge::{Judge, Verdict, Vote};

@@ -1,0 +1,117 @@
+//! What one run does, given its package and its operator's script. The real fleet and the
+//! simulator both follow these decisions.
+
+use rand::{Rng, RngExt};
+
+use crate::workload::{Behaviour, NondeterminismKind, Package};
+
+/// Which bytes a run produces.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum OutputVariant {
+    Canonical,
+    /// The fixed second output of a `two_valued` package.
+    Alternative,
+    /// The colluders' shared output.
+    Forged,
+    Unique(u64),
+}
+
+impl OutputVariant {
+    /// Returns a number that distinguishes the variants of one action, 0 for the canonical one.
+    pub fn to_nonce(self) -> u64 {
+        match self {
+            Self::Canonical => 0,
+            Self::Alternative => 1,
+            Self::Forged => 2,
+            Self::Unique(nonce) => nonce.max(3),
+        }
+    }
+}
+
+/// The script of one leased run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RunScript {
+    /// Build for the true duration, upload and sign.
+    Build(OutputVariant),
+    /// Upload and sign [`OutputVariant::Forged`] at once, under every key of the machine.
+    Forge,
+    /// Keep the lease and never finish.
+    Stall,
+    /// Build and sign, but never upload.
+    Withhold(OutputVariant),
+    /// Build, then sign both outputs in this order.
+    Equivocate(OutputVariant, OutputVariant),
+    /// Sign a failure at once.
+    ReportFailure,
+}
+
+/// Whether an operator forges the action `action_id` of `package`. Every colluder with the same
+/// script selects the same actions.
+pub fn is_forgery_target(
+    behaviour: &Behaviour,
+    package: &Package,
+    action_id: &[u8; 32],
+    has_collusion_started: bool,
+) -> bool {
+    let Behaviour::Collude {
+        forge_probability,
+        initially_on,
+        forge_all_nondeterministic,
+        ..
+    } = *behaviour
+    else {
+        return false;
+    };
+    (initially_on || has_collusion_started)
+        && (hash_to_fraction("forgery target", action_id) < forge_probability
+            || forge_all_nondeterministic && !package.is_deterministic())
+}
+
+pub fn choose_run_script(
+    behaviour: &Behaviour,
+    package: &Package,
+    action_id: &[u8; 32],
+    has_collusion_started: bool,
+    rng: &mut impl Rng,
+) -> RunScript {
+    if is_forgery_target(behaviour, package, action_id, has_collusion_started) {
+        return RunScript::Forge;
+    }
+    let variant = choose_honest_variant(package, rng);
+    let roll = rng.random::<f64>();
+    match *behaviour {
+        Behaviour::Hoard { .. } => RunScript::Stall,
+        Behaviour::Stall { probability } if roll < probability => RunScript::Stall,
+        Behaviour::ReportFailure { probability } if roll < probability => RunScript::ReportFailure,
+        Behaviour::WithholdOutput { probability } if roll < probability => {
+            RunScript::Withhold(variant)
+        }
+        Behaviour::Equivocate { probability } if roll < probability => {
+            let other = OutputVariant::Unique(rng.random());
+            if rng.random() {
+                RunScript::Equivocate(variant, other)
+            } else {
+                RunScript::Equivocate(other, variant)
+            }
+        }
+        _ => RunScript::Build(variant),
+    }
+}
+
+fn choose_honest_variant(package: &Package, rng: &mut impl Rng) -> OutputVariant {
+    let differs = rng.random::<f64>() < package.nondeterminism_probability;
+    match package.nondeterminism_kind {
+        NondeterminismKind::TwoValued if differs => OutputVariant::Alternative,
+        NondeterminismKind::Unique if differs => OutputVariant::Unique(rng.random()),
+        _ => OutputVariant::Canonical,
+    }
+}
+
+/// Maps `(domain, key)` to a fixed, uniformly distributed number in `[0, 1)`.
+pub fn hash_to_fraction(domain: &str, key: &[u8]) -> f64 {
+    let mut bytes = [0; 4];
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(domain.as_bytes()).update(key);
+    hasher.finalize_xof().fill(&mut bytes);
+    f64::from(u32::from_le_bytes(bytes)) / (f64::from(u32::MAX) + 1.0)
+}

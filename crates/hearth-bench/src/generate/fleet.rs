@@ -1,0 +1,168 @@
+//! Operators, machines and download sources.
+
+use rand::seq::SliceRandom;
+use rand::{Rng, RngExt};
+
+use super::{GenerateOptions, Shape, sample_log_normal};
+use crate::workload::{Behaviour, Churn, Fleet, Machine, Operator, Source, SourceBehaviour};
+
+const MACHINES_PER_OPERATOR: f64 = 2_500.0 / 400.0;
+const STRATUM_SIZE: usize = 32;
+const COLLUDER_KEY_COUNT: u32 = 4;
+const MEAN_ONLINE_MS: f64 = 2.0 * 3_600_000.0;
+const EQUAL_OPERATOR_SLOTS: usize = 16;
+
+/// What `--faulty-operators` adds, each for 1% of the operators.
+const FAULTY_BEHAVIOURS: [Behaviour; 6] = [
+    Behaviour::Stall { probability: 0.3 },
+    Behaviour::WithholdOutput { probability: 0.5 },
+    Behaviour::Equivocate { probability: 0.3 },
+    Behaviour::ReportFailure { probability: 0.5 },
+    Behaviour::Hoard {
+        slot_multiplier: 16,
+    },
+    Behaviour::Flood {
+        requests_per_second: 50.0,
+    },
+];
+
+const BAD_SOURCE_BEHAVIOURS: [SourceBehaviour; 8] = [
+    SourceBehaviour::Corrupt,
+    SourceBehaviour::CorruptLastByte,
+    SourceBehaviour::Stale,
+    SourceBehaviour::Oversize,
+    SourceBehaviour::Missing,
+    SourceBehaviour::Stall,
+    SourceBehaviour::StallMidstream,
+    SourceBehaviour::Slow,
+];
+
+pub(super) fn generate_fleet(options: &GenerateOptions, rng: &mut impl Rng) -> Fleet {
+    let operator_count = (options.operator_count).unwrap_or(options.scale_count(400).max(4));
+    let machine_counts = sample_machine_counts(options.shape, operator_count, rng);
+    let behaviours = assign_behaviours(options, operator_count, rng);
+    let operators = (machine_counts.into_iter().zip(behaviours).enumerate())
+        .map(|(index, (machine_count, behaviour))| {
+            let name = format!("operator-{index}");
+            let machines = (0..machine_count)
+                .map(|machine_index| {
+                    let mut machine = sample_machine(options, machine_index, machine_count, rng);
+                    machine.name = format!("{name}-machine-{machine_index}");
+                    if matches!(behaviour, Behaviour::Collude { .. }) {
+                        machine.key_count = COLLUDER_KEY_COUNT;
+                    }
+                    machine
+                })
+                .collect();
+            Operator {
+                name,
+                behaviour,
+                machines,
+            }
+        })
+        .collect();
+    Fleet {
+        operators,
+        sources: generate_sources(options.shape, rng),
+    }
+}
+
+/// The median is 3 machines, and a tenth of the operators have 45% of them.
+fn sample_machine_counts(shape: Shape, operator_count: usize, rng: &mut impl Rng) -> Vec<usize> {
+    let sigma = if shape == Shape::Noop { 0.0 } else { 1.35 };
+    // One share from each stratum of a larger sample keeps the heavy tail alike across seeds.
+    let mut samples: Vec<_> = (0..operator_count * STRATUM_SIZE)
+        .map(|_| sample_log_normal(1.0, sigma, rng))
+        .collect();
+    samples.sort_by(f64::total_cmp);
+    let mut shares: Vec<_> = (samples.chunks(STRATUM_SIZE))
+        .map(|stratum| stratum[STRATUM_SIZE / 2])
+        .collect();
+    shares.shuffle(rng);
+    let spare_count = (MACHINES_PER_OPERATOR - 1.0) * operator_count as f64;
+    let machines_per_share = spare_count / shares.iter().sum::<f64>();
+    // Rounding the running sum keeps the total exact.
+    let mut cumulative_count = 0.0_f64;
+    (shares.iter())
+        .map(|share| {
+            let previous_count = cumulative_count.round();
+            cumulative_count += share * machines_per_share;
+            1 + (cumulative_count.round() - previous_count) as usize
+        })
+        .collect()
+}
+
+fn sample_machine(
+    options: &GenerateOptions,
+    machine_index: usize,
+    machine_count: usize,
+    rng: &mut impl Rng,
+) -> Machine {
+    let mut machine = Machine {
+        name: String::new(),
+        slots: ((EQUAL_OPERATOR_SLOTS + machine_index) / machine_count) as u32,
+        speed: 1.0,
+        key_count: 1,
+        churn: None,
+    };
+    if options.shape != Shape::Noop {
+        machine.slots = rng.random_range(1..=4);
+        machine.speed = (40.0 * 5.0_f64.powf(rng.random())).round() / 100.0;
+        machine.churn = rng.random_ratio(1, 3).then_some(Churn {
+            availability: 0.8,
+            mean_online_ms: MEAN_ONLINE_MS * options.time_factor,
+        });
+    }
+    machine
+}
+
+fn assign_behaviours(
+    options: &GenerateOptions,
+    operator_count: usize,
+    rng: &mut impl Rng,
+) -> Vec<Behaviour> {
+    let mut behaviours = Vec::new();
+    if options.shape != Shape::Noop {
+        let colluder = Behaviour::Collude {
+            forge_probability: options.forge_probability,
+            initially_on: options.collude_from_start,
+            publish_unassigned: true,
+            forge_all_nondeterministic: true,
+        };
+        behaviours.resize(operator_count / 10, colluder);
+    }
+    if options.faulty_operators {
+        behaviours.extend(FAULTY_BEHAVIOURS.repeat(operator_count.div_ceil(100)));
+    }
+    behaviours.resize(operator_count, Behaviour::Honest);
+    behaviours.shuffle(rng);
+    behaviours
+}
+
+/// Three complete mirrors, and caches and peers of which two are bad: 20% of all sources.
+fn generate_sources(shape: Shape, rng: &mut impl Rng) -> Vec<Source> {
+    let mut bad_behaviours = BAD_SOURCE_BEHAVIOURS;
+    bad_behaviours.shuffle(rng);
+    (0..10_usize)
+        .map(|index| {
+            let (role, held_fraction, latency_ms) = match index {
+                0..3 => ("mirror", 1.0, 20.0),
+                3..6 => ("cache", 0.8, 5.0),
+                _ => ("peer", 0.3, 1.0),
+            };
+            let is_bad = shape != Shape::Noop && matches!(index, 5 | 6);
+            Source {
+                name: format!("{role}-{index}"),
+                role: role.to_owned(),
+                held_fraction,
+                latency_ms,
+                behaviour: if is_bad {
+                    bad_behaviours[index]
+                } else {
+                    SourceBehaviour::Honest
+                },
+                fault_probability: if is_bad { 0.5 } else { 0.0 },
+            }
+        })
+        .collect()
+}

@@ -1,0 +1,198 @@
+//! `hearth-bench generate`: seeded workloads shaped like a real package collection and fleet.
+
+mod events;
+mod fleet;
+mod graph;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, RngExt, SeedableRng};
+use serde::Serialize;
+
+use crate::bound::{LowerBound, compute_lower_bound};
+use crate::ground_truth::GroundTruth;
+use crate::roster::{FleetRoster, PolicyName};
+use crate::workload::{Metadata, Workload};
+
+const MAX_SCALE: f64 = 100.0;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shape {
+    /// About 40 dependency levels, 10% colluders and 5% nondeterministic actions.
+    Deep,
+    /// The same at depth 3, so that capacity limits it.
+    Flat,
+    /// `deep` with zero build time, equal operators and no misbehavior or nondeterminism.
+    Noop,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeFault {
+    StorageCrash,
+    StoragePartition,
+    SchedulerCrash,
+    SchedulerPartition,
+}
+
+#[derive(Debug, Clone, clap::Parser, Serialize)]
+pub struct GenerateOptions {
+    pub shape: Shape,
+    /// 1 is 60,000 packages, 2,500 machines and 400 operators.
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Multiplies every duration.
+    #[arg(long, default_value_t = 0.05)]
+    pub time_factor: f64,
+    /// Multiplies every output size.
+    #[arg(long, default_value_t = 0.01)]
+    pub size_factor: f64,
+    /// Spread nondeterminism over all packages, not only those with few dependents.
+    #[arg(long)]
+    pub uniform_nondeterminism: bool,
+    /// Override the number of operators that the scale gives.
+    #[arg(long)]
+    pub operator_count: Option<usize>,
+    /// The share of actions that colluders forge.
+    #[arg(long, default_value_t = 0.25)]
+    pub forge_probability: f64,
+    /// Let colluders forge during setup, instead of building honestly until the change.
+    #[arg(long)]
+    pub collude_from_start: bool,
+    /// Add operators that stall, withhold, equivocate, report false failures, hoard and flood.
+    #[arg(long)]
+    pub faulty_operators: bool,
+    /// Supersede the change with a small fix while it builds.
+    #[arg(long)]
+    pub supersede: bool,
+    /// The mean interval between background jobs, after the time factor.
+    #[arg(long)]
+    pub background_interval_ms: Option<f64>,
+    /// Inject this fault at peak load. May be repeated.
+    #[arg(long)]
+    pub node_fault: Vec<NodeFault>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct GenerateCommand {
+    #[command(flatten)]
+    options: GenerateOptions,
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+}
+
+/// `bounds.json`. Readers recompute the counts and the bounds, which are there for people.
+#[derive(Serialize)]
+struct BoundsFile<'a> {
+    final_revision: &'a Option<String>,
+    #[serde(flatten)]
+    options: &'a GenerateOptions,
+    invalidated_count: usize,
+    scored_count: usize,
+    blocked_count: usize,
+    lower_bounds: BTreeMap<&'static str, LowerBound>,
+}
+
+impl GenerateOptions {
+    /// Returns the command line's defaults for `shape` at `scale`.
+    pub fn new(shape: Shape, scale: f64) -> Self {
+        Self {
+            shape,
+            scale,
+            ..clap::Parser::parse_from(["generate", "deep"])
+        }
+    }
+
+    fn scale_count(&self, count_at_scale_one: u32) -> usize {
+        (f64::from(count_at_scale_one) * self.scale).round() as usize
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(
+            self.scale > 0.0 && self.scale <= MAX_SCALE,
+            "--scale must be above 0 and at most {MAX_SCALE}, got {}",
+            self.scale
+        );
+        let positive_options = [
+            ("--time-factor", Some(self.time_factor)),
+            ("--size-factor", Some(self.size_factor)),
+            ("--background-interval-ms", self.background_interval_ms),
+        ];
+        for (name, value) in positive_options {
+            let value = value.unwrap_or(1.0);
+            ensure!(
+                value > 0.0 && value.is_finite(),
+                "{name} must be a positive number, got {value}"
+            );
+        }
+        ensure!(
+            self.operator_count.is_none_or(|count| count >= 3),
+            "--operator-count must be at least 3, the least that any policy accepts"
+        );
+        Ok(())
+    }
+}
+
+impl GenerateCommand {
+    pub fn run(&self) -> Result<()> {
+        let workload = generate_workload(&self.options)?;
+        let ground_truth = GroundTruth::new(&workload)?;
+        let mut lower_bounds = BTreeMap::new();
+        for policy in [PolicyName::Default, PolicyName::Three] {
+            let roster = FleetRoster::new(&workload.fleet, policy);
+            let bound = compute_lower_bound(&workload, &ground_truth, &roster);
+            lower_bounds.insert(policy.as_str(), bound);
+        }
+        let bounds = BoundsFile {
+            final_revision: &workload.metadata.final_revision,
+            options: &self.options,
+            invalidated_count: ground_truth.count_invalidated(),
+            scored_count: ground_truth.list_scored().count(),
+            blocked_count: ground_truth.count_blocked(),
+            lower_bounds,
+        };
+        workload.save(&self.output_directory, &bounds)
+    }
+}
+
+/// Generates the same workload for the same options.
+pub fn generate_workload(options: &GenerateOptions) -> Result<Workload> {
+    options.validate()?;
+    // Separate streams keep the graph and the fleet the same when only the other's options change.
+    let mut seeds = Xoshiro256PlusPlus::seed_from_u64(options.seed);
+    let [mut graph_rng, mut fleet_rng, mut event_rng] =
+        [(); 3].map(|()| Xoshiro256PlusPlus::seed_from_u64(seeds.random()));
+    let packages = graph::generate_packages(options, &mut graph_rng);
+    let fleet = fleet::generate_fleet(options, &mut fleet_rng);
+    let submissions = events::generate_submissions(&packages);
+    let draft = Workload::new(packages, fleet, submissions, Metadata::default())?;
+
+    let ground_truth = GroundTruth::new(&draft)?;
+    let roster = FleetRoster::new(&draft.fleet, PolicyName::Default);
+    let bound_ms = compute_lower_bound(&draft, &ground_truth, &roster)
+        .p99
+        .bound_ms;
+    ensure!(
+        bound_ms.is_finite(),
+        "the fleet has too few honest operators to accept any action; raise --operator-count"
+    );
+    let (activity, final_revision) =
+        events::generate_activity(options, &draft, &ground_truth, bound_ms, &mut event_rng);
+    let metadata = Metadata {
+        final_revision: Some(final_revision.to_owned()),
+        time_factor: Some(options.time_factor),
+        size_factor: Some(options.size_factor),
+    };
+    let events = [draft.events, activity].concat();
+    Workload::new(draft.packages, draft.fleet, events, metadata)
+}
+
+fn sample_log_normal(median: f64, sigma: f64, rng: &mut impl Rng) -> f64 {
+    median * (sigma * rng.sample::<f64, _>(rand_distr::StandardNormal)).exp()
+}

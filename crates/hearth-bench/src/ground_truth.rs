@@ -1,0 +1,150 @@
+//! What a workload implies, independently of any run: its revisions and the scored set.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::workload::{BASE_REVISION, EventKind, Phase, Workload};
+
+/// One submitted state of the collection.
+#[derive(Debug, Clone)]
+pub struct Revision {
+    pub name: String,
+    /// The channel that it is published on. A newer release on a channel supersedes the older one,
+    /// so two live revisions of one submitter get two channels.
+    pub channel: String,
+    /// For each package that differs from `base`, the index of the revision that last changed it.
+    pub versions: BTreeMap<usize, usize>,
+    /// The `at_ms` of the first `rebuild` submission among this revision and its ancestors.
+    pub change_start_ms: Option<f64>,
+}
+
+/// The revisions of a workload and the classification of the final revision's actions.
+#[derive(Debug, Clone)]
+pub struct GroundTruth {
+    /// In order of submission, starting with `base`.
+    pub revisions: Vec<Revision>,
+    pub final_revision: usize,
+    /// Per package: whether the timed change gives it a new action.
+    pub is_invalidated: Vec<bool>,
+    /// Per package: whether it, or an action in its build graph, never agrees.
+    pub is_blocked: Vec<bool>,
+    /// Per package: invalidated, deterministic and not blocked.
+    pub is_scored: Vec<bool>,
+}
+
+impl Revision {
+    /// Returns the index of the revision that last changed `package`, 0 for `base`.
+    pub fn get_version(&self, package: usize) -> usize {
+        self.versions.get(&package).copied().unwrap_or(0)
+    }
+}
+
+impl GroundTruth {
+    pub fn new(workload: &Workload) -> Result<Self> {
+        let revisions = list_revisions(workload)?;
+        let final_revision = match &workload.metadata.final_revision {
+            Some(name) => find_revision(&revisions, name)?,
+            None => revisions.len() - 1,
+        };
+        let mut is_invalidated = vec![final_revision == 0; workload.packages.len()];
+        for &package in revisions[final_revision].versions.keys() {
+            is_invalidated[package] = true;
+        }
+        workload.mark_dependents(&mut is_invalidated);
+        let packages = workload.packages.iter();
+        let mut is_blocked: Vec<_> = packages.clone().map(|item| item.never_agrees()).collect();
+        workload.mark_dependents(&mut is_blocked);
+        let is_scored = (packages.enumerate())
+            .map(|(index, package)| {
+                is_invalidated[index] && package.is_deterministic() && !is_blocked[index]
+            })
+            .collect();
+        Ok(Self {
+            revisions,
+            final_revision,
+            is_invalidated,
+            is_blocked,
+            is_scored,
+        })
+    }
+
+    pub fn find_revision(&self, name: &str) -> Result<usize> {
+        find_revision(&self.revisions, name)
+    }
+
+    /// The time in the `rebuild` phase from which time to installable is measured.
+    pub fn get_change_start_ms(&self) -> f64 {
+        let revision = &self.revisions[self.final_revision];
+        revision.change_start_ms.unwrap_or(0.0)
+    }
+
+    pub fn list_scored(&self) -> impl Iterator<Item = usize> {
+        (0..self.is_scored.len()).filter(|&package| self.is_scored[package])
+    }
+
+    pub fn count_invalidated(&self) -> usize {
+        self.is_invalidated.iter().filter(|&&mark| mark).count()
+    }
+
+    /// Counts the invalidated actions that never agree or are downstream of one that does not.
+    pub fn count_blocked(&self) -> usize {
+        (self.is_invalidated.iter().zip(&self.is_blocked))
+            .filter(|&(&is_invalidated, &is_blocked)| is_invalidated && is_blocked)
+            .count()
+    }
+}
+
+fn find_revision(revisions: &[Revision], name: &str) -> Result<usize> {
+    let index = revisions.iter().position(|revision| revision.name == name);
+    index.with_context(|| format!("revision {name:?} is used before it is submitted"))
+}
+
+fn list_revisions(workload: &Workload) -> Result<Vec<Revision>> {
+    let mut revisions = Vec::<Revision>::new();
+    for event in &workload.events {
+        let EventKind::Submit {
+            revision: name,
+            submitter,
+            parent,
+            changed,
+            supersedes,
+        } = &event.kind
+        else {
+            continue;
+        };
+        ensure!(
+            revisions.is_empty() == (name == BASE_REVISION),
+            "the first submit event, and no other, must have revision {BASE_REVISION:?}"
+        );
+        ensure!(
+            find_revision(&revisions, name).is_err(),
+            "revision {name:?} is submitted twice; use a resubmit event"
+        );
+        let mut revision = Revision {
+            name: name.clone(),
+            channel: submitter.clone(),
+            versions: BTreeMap::new(),
+            change_start_ms: (event.phase == Phase::Rebuild).then_some(event.at_ms),
+        };
+        if let Some(parent) = parent {
+            let parent = &revisions[find_revision(&revisions, parent)?];
+            revision.versions = parent.versions.clone();
+            revision.change_start_ms = parent.change_start_ms.or(revision.change_start_ms);
+        }
+        for package in changed {
+            let package = workload.find_package(package)?;
+            revision.versions.insert(package, revisions.len());
+        }
+        if let Some(superseded) = supersedes {
+            revision.channel = revisions[find_revision(&revisions, superseded)?]
+                .channel
+                .clone();
+        } else if (revisions.iter().skip(1)).any(|other| other.channel == *submitter) {
+            revision.channel = format!("{submitter}-{}", revisions.len());
+        }
+        revisions.push(revision);
+    }
+    ensure!(!revisions.is_empty(), "the workload has no submit event");
+    Ok(revisions)
+}

@@ -1,0 +1,155 @@
+//! `fleet.json`: operators, their machines, and download sources.
+
+use std::collections::HashSet;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fleet {
+    /// An operator's index here is its id in the roster.
+    pub operators: Vec<Operator>,
+    #[serde(default)]
+    pub sources: Vec<Source>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Operator {
+    pub name: String,
+    pub behaviour: Behaviour,
+    pub machines: Vec<Machine>,
+}
+
+/// An operator's script. [`crate::behaviour`] carries it out.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Behaviour {
+    Honest,
+    /// Returns the group's shared forged output for a share of the actions, selected by action id.
+    Collude {
+        forge_probability: f64,
+        /// Whether forging starts before the `collusion_start` event.
+        #[serde(default)]
+        initially_on: bool,
+        /// Whether forged records are also submitted without a lease.
+        #[serde(default)]
+        publish_unassigned: bool,
+        #[serde(default)]
+        forge_all_nondeterministic: bool,
+    },
+    /// Takes a run, keeps sending heartbeats and never finishes.
+    Stall {
+        probability: f64,
+    },
+    /// Publishes the right record and never uploads the bytes.
+    WithholdOutput {
+        probability: f64,
+    },
+    /// Signs two outputs for one action.
+    Equivocate {
+        probability: f64,
+    },
+    /// Signs a failure for a build that succeeds.
+    ReportFailure {
+        probability: f64,
+    },
+    /// Claims `slot_multiplier` times its slots and finishes none of the runs.
+    Hoard {
+        slot_multiplier: u32,
+    },
+    /// Builds honestly, and also sends useless signed records and uploads.
+    Flood {
+        requests_per_second: f64,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Machine {
+    pub name: String,
+    pub slots: u32,
+    /// A run takes `cpu_ms / speed`.
+    pub speed: f64,
+    pub key_count: u32,
+    /// Only feeds the capacity: `machine_offline` and `machine_online` events carry it out.
+    pub churn: Option<Churn>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Churn {
+    pub availability: f64,
+    pub mean_online_ms: f64,
+}
+
+/// A mirror, cache or peer that clients download from.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Source {
+    pub name: String,
+    pub role: String,
+    /// The share of blobs that the source has.
+    pub held_fraction: f64,
+    pub latency_ms: f64,
+    pub behaviour: SourceBehaviour,
+    /// The share of blobs to which `behaviour` applies.
+    pub fault_probability: f64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SourceBehaviour {
+    Honest,
+    Corrupt,
+    CorruptLastByte,
+    /// Serves the valid bytes of another blob.
+    Stale,
+    Oversize,
+    Missing,
+    Stall,
+    StallMidstream,
+    /// Serves 1 kB/s.
+    Slow,
+}
+
+impl Operator {
+    /// Sums slots x speed x availability over the operator's machines.
+    pub fn compute_capacity(&self) -> f64 {
+        let compute_machine_capacity = |machine: &Machine| {
+            let availability = machine.churn.map_or(1.0, |churn| churn.availability);
+            f64::from(machine.slots) * machine.speed * availability
+        };
+        self.machines.iter().map(compute_machine_capacity).sum()
+    }
+}
+
+impl Fleet {
+    /// Lists every machine with the index of its operator. The position is the machine's index.
+    pub fn list_machines(&self) -> impl Iterator<Item = (usize, &Machine)> {
+        (self.operators.iter().enumerate()).flat_map(|(index, operator)| {
+            (operator.machines.iter()).map(move |machine| (index, machine))
+        })
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        ensure!(!self.operators.is_empty(), "the fleet has no operators");
+        let mut operator_names = HashSet::new();
+        for Operator { name, machines, .. } in &self.operators {
+            ensure!(
+                operator_names.insert(name),
+                "operator {name:?} is defined twice"
+            );
+            ensure!(!machines.is_empty(), "operator {name:?} has no machines");
+        }
+        let mut machine_names = HashSet::new();
+        for (_, machine) in self.list_machines() {
+            let name = &machine.name;
+            ensure!(
+                machine_names.insert(name),
+                "machine {name:?} is defined twice"
+            );
+            ensure!(
+                machine.slots > 0 && machine.speed > 0.0 && machine.key_count > 0,
+                "machine {name:?} needs positive slots, speed and key_count"
+            );
+        }
+        Ok(())
+    }
+}

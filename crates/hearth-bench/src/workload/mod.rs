@@ -1,0 +1,222 @@
+//! The workload files: `packages.jsonl`, `fleet.json`, `events.jsonl` and `bounds.json`.
+//!
+//! Readers ignore unknown fields and files. Durations and sizes in the files are final: the time
+//! and size factors were applied by the generator.
+
+mod events;
+mod fleet;
+
+use std::collections::HashMap;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use events::*;
+pub use fleet::*;
+
+const PACKAGES_FILE: &str = "packages.jsonl";
+const FLEET_FILE: &str = "fleet.json";
+const EVENTS_FILE: &str = "events.jsonl";
+const BOUNDS_FILE: &str = "bounds.json";
+
+/// One line of `packages.jsonl`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Package {
+    pub name: String,
+    /// Both build and runtime dependencies. Each precedes this package in the file.
+    pub deps: Vec<String>,
+    /// The duration of a run on a machine of speed 1.
+    pub cpu_ms: f64,
+    pub output_bytes: u64,
+    #[serde(default)]
+    pub nondeterminism_probability: f64,
+    #[serde(default)]
+    pub nondeterminism_kind: NondeterminismKind,
+}
+
+/// How a run differs from the canonical output, when it does.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NondeterminismKind {
+    #[default]
+    None,
+    TwoValued,
+    Unique,
+}
+
+impl Package {
+    pub fn is_deterministic(&self) -> bool {
+        self.nondeterminism_kind == NondeterminismKind::None
+            || self.nondeterminism_probability <= 0.0
+    }
+
+    /// Whether no output can be expected to pass the draw rule. A voucher scores +1 and any other
+    /// operator -1/2, so the score only rises if more than a third of the runs agree.
+    pub fn never_agrees(&self) -> bool {
+        self.nondeterminism_kind == NondeterminismKind::Unique
+            && self.nondeterminism_probability >= 2.0 / 3.0
+    }
+}
+
+/// The fields of `bounds.json` that readers use. The file and every field are optional.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Metadata {
+    pub final_revision: Option<String>,
+    pub time_factor: Option<f64>,
+    pub size_factor: Option<f64>,
+}
+
+/// A validated workload. Packages are referred to by their index in `packages`.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Workload {
+    pub packages: Vec<Package>,
+    /// The indexes of each package's direct dependencies, sorted and lower than its own.
+    pub dependencies: Vec<Vec<usize>>,
+    pub fleet: Fleet,
+    /// Sorted by phase, then by time, then by position in the file.
+    pub events: Vec<Event>,
+    pub metadata: Metadata,
+    package_indexes: HashMap<String, usize>,
+}
+
+impl Workload {
+    /// Validates the parts and resolves dependency names.
+    pub fn new(
+        packages: Vec<Package>,
+        fleet: Fleet,
+        mut events: Vec<Event>,
+        metadata: Metadata,
+    ) -> Result<Self> {
+        let mut package_indexes = HashMap::with_capacity(packages.len());
+        let mut dependencies = Vec::with_capacity(packages.len());
+        for (index, package) in packages.iter().enumerate() {
+            let name = &package.name;
+            let mut resolved = Vec::with_capacity(package.deps.len());
+            for dependency in &package.deps {
+                resolved.push(*package_indexes.get(dependency).with_context(|| {
+                    format!("package {name:?} depends on {dependency:?}, which does not precede it")
+                })?);
+            }
+            resolved.sort_unstable();
+            resolved.dedup();
+            dependencies.push(resolved);
+            ensure!(
+                package.cpu_ms >= 0.0,
+                "package {name:?} has a negative cpu_ms"
+            );
+            ensure!(
+                package_indexes.insert(name.clone(), index).is_none(),
+                "package {name:?} is defined twice"
+            );
+        }
+        fleet.validate()?;
+        events.sort_by(|left, right| {
+            (left.phase.cmp(&right.phase)).then(left.at_ms.total_cmp(&right.at_ms))
+        });
+        Ok(Self {
+            packages,
+            dependencies,
+            fleet,
+            events,
+            metadata,
+            package_indexes,
+        })
+    }
+
+    pub fn load(directory: &Path) -> Result<Self> {
+        let bounds_path = directory.join(BOUNDS_FILE);
+        let metadata = if bounds_path.exists() {
+            read_json(&bounds_path)?
+        } else {
+            Metadata::default()
+        };
+        Self::new(
+            read_json_lines(&directory.join(PACKAGES_FILE))?,
+            read_json(&directory.join(FLEET_FILE))?,
+            read_json_lines(&directory.join(EVENTS_FILE))?,
+            metadata,
+        )
+        .with_context(|| format!("invalid workload in {}", directory.display()))
+    }
+
+    /// Writes the four files. `bounds` must include the fields of [`Metadata`].
+    pub fn save(&self, directory: &Path, bounds: &impl Serialize) -> Result<()> {
+        fs_err::create_dir_all(directory)?;
+        write_json_lines(&directory.join(PACKAGES_FILE), &self.packages)?;
+        write_json_lines(&directory.join(EVENTS_FILE), &self.events)?;
+        write_json(&directory.join(FLEET_FILE), &self.fleet)?;
+        write_json(&directory.join(BOUNDS_FILE), bounds)
+    }
+
+    pub fn find_package(&self, name: &str) -> Result<usize> {
+        let index = self.package_indexes.get(name);
+        index
+            .copied()
+            .with_context(|| format!("unknown package {name:?}"))
+    }
+
+    pub fn get_phase_events(&self, phase: Phase) -> impl Iterator<Item = &Event> {
+        self.events.iter().filter(move |event| event.phase == phase)
+    }
+
+    /// Extends `marks` to every transitive dependent of a marked package.
+    pub fn mark_dependents(&self, marks: &mut [bool]) {
+        for (index, dependencies) in self.dependencies.iter().enumerate() {
+            marks[index] |= dependencies.iter().any(|&dependency| marks[dependency]);
+        }
+    }
+
+    /// Returns `roots` and their transitive dependencies, in topological order.
+    pub fn compute_closure(&self, roots: &[usize]) -> Vec<usize> {
+        let mut is_member = vec![false; self.packages.len()];
+        let mut pending = roots.to_vec();
+        let mut closure = Vec::new();
+        while let Some(index) = pending.pop() {
+            if !std::mem::replace(&mut is_member[index], true) {
+                closure.push(index);
+                pending.extend(&self.dependencies[index]);
+            }
+        }
+        closure.sort_unstable();
+        closure
+    }
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    let text = fs_err::read_to_string(path)?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read_text(path)?).with_context(|| format!("invalid {}", path.display()))
+}
+
+fn read_json_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    (read_text(path)?.lines().zip(1..))
+        .filter(|(line, _)| !line.trim().is_empty())
+        .map(|(line, line_number)| {
+            serde_json::from_str(line)
+                .with_context(|| format!("invalid {}:{line_number}", path.display()))
+        })
+        .collect()
+}
+
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    Ok(fs_err::write(
+        path,
+        serde_json::to_string_pretty(value)? + "\n",
+    )?)
+}
+
+fn write_json_lines(path: &Path, values: &[impl Serialize]) -> Result<()> {
+    let mut writer = BufWriter::new(fs_err::File::create(path)?);
+    for value in values {
+        serde_json::to_writer(&mut writer, value)?;
+        writer.write_all(b"\n")?;
+    }
+    Ok(writer.flush()?)
+}

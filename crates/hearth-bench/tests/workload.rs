@@ -1,0 +1,139 @@
+//! Generated workloads have the documented shapes, and the scored set and the bound follow their
+//! definitions.
+
+use hearth_bench::bound::compute_lower_bound;
+use hearth_bench::generate::{GenerateOptions, Shape, generate_workload};
+use hearth_bench::ground_truth::GroundTruth;
+use hearth_bench::report::select_quantile;
+use hearth_bench::roster::{FleetRoster, PolicyName};
+use hearth_bench::workload::{Behaviour, Workload};
+
+fn compute_depth(workload: &Workload) -> usize {
+    let mut depths = Vec::<usize>::new();
+    for direct in &workload.dependencies {
+        depths.push(1 + direct.iter().map(|&index| depths[index]).max().unwrap_or(0));
+    }
+    depths.into_iter().max().unwrap()
+}
+
+fn compute_quantile(values: impl Iterator<Item = usize>, quantile: f64) -> f64 {
+    let mut values: Vec<_> = values.map(|value| value as f64).collect();
+    select_quantile(&mut values, quantile).unwrap()
+}
+
+#[test]
+fn deep_has_the_realistic_shape() {
+    let workload = generate_workload(&GenerateOptions::new(Shape::Deep, 1.0)).unwrap();
+    let ground_truth = GroundTruth::new(&workload).unwrap();
+    assert_eq!(workload.packages.len(), 60_000);
+    assert_eq!(ground_truth.count_invalidated(), 40_000);
+    assert!(ground_truth.list_scored().count() >= 20_000);
+    assert!((40..=41).contains(&compute_depth(&workload)));
+
+    let direct_counts = workload.dependencies.iter().map(Vec::len);
+    assert_eq!(compute_quantile(direct_counts.clone(), 0.5), 3.0);
+    assert!((22.0..28.0).contains(&compute_quantile(direct_counts.clone(), 0.99)));
+    assert_eq!(direct_counts.max(), Some(300));
+    let libraries: std::collections::HashSet<_> = workload.dependencies.iter().flatten().collect();
+    assert!((27_000..33_000).contains(&libraries.len()));
+    let packages = workload.packages.iter();
+    let mean_ms = packages.clone().map(|package| package.cpu_ms).sum::<f64>() / 60_000.0;
+    assert!((mean_ms / (79_000.0 * 0.05) - 1.0).abs() < 0.1);
+    assert_eq!(
+        packages.filter(|each| !each.is_deterministic()).count(),
+        3_000
+    );
+
+    let operators = &workload.fleet.operators;
+    let honest = operators
+        .iter()
+        .filter(|each| each.behaviour == Behaviour::Honest);
+    assert_eq!((operators.len(), honest.count()), (400, 360));
+    let mut machine_counts: Vec<_> = operators.iter().map(|each| each.machines.len()).collect();
+    machine_counts.sort_unstable();
+    assert_eq!(machine_counts.iter().sum::<usize>(), 2_500);
+    assert!((3..=4).contains(&machine_counts[200]));
+    assert!((1_000..1_300).contains(&machine_counts[360..].iter().sum::<usize>()));
+}
+
+#[test]
+fn flat_has_depth_three_and_uniform_nondeterminism_blocks_most_of_deep() {
+    let flat = generate_workload(&GenerateOptions::new(Shape::Flat, 0.1)).unwrap();
+    assert_eq!(compute_depth(&flat), 3);
+    assert_eq!(GroundTruth::new(&flat).unwrap().count_invalidated(), 4_000);
+
+    let mut options = GenerateOptions::new(Shape::Deep, 0.25);
+    options.uniform_nondeterminism = true;
+    let ground_truth = GroundTruth::new(&generate_workload(&options).unwrap()).unwrap();
+    assert!(ground_truth.count_blocked() * 2 > ground_truth.count_invalidated());
+}
+
+#[test]
+fn a_seed_fixes_the_workload_and_files_preserve_it() {
+    let mut options = GenerateOptions::new(Shape::Noop, 0.01);
+    options.supersede = true;
+    let workload = generate_workload(&options).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    workload.save(directory.path(), &workload.metadata).unwrap();
+    let loaded = Workload::load(directory.path()).unwrap();
+    assert!(loaded == generate_workload(&options).unwrap());
+    options.seed += 1;
+    assert!(loaded != generate_workload(&options).unwrap());
+}
+
+fn load_workload(packages: &str) -> anyhow::Result<Workload> {
+    let machine = r#""slots": 1, "speed": 2, "key_count": 1, "churn": null"#;
+    let operators = ["x", "y", "z"].map(|name| {
+        format!(
+            r#"{{"name": "{name}", "behaviour": {{"kind": "honest", "note": 1}},
+                "machines": [{{"name": "{name}", {machine}}}]}}"#
+        )
+    });
+    let events = concat!(
+        r#"{"phase": "rebuild", "at_ms": 7, "type": "submit", "revision": "r", "submitter": "m", "#,
+        r#""parent": "base", "changed": ["b"], "supersedes": null}"#,
+        "\r\n\r\n",
+        r#"{"phase": "setup", "at_ms": 0, "type": "submit", "revision": "base", "submitter": "m"}"#,
+    );
+    let directory = tempfile::tempdir()?;
+    let fleet = format!("\u{feff}{{\"operators\": [{}]}}", operators.join(","));
+    std::fs::write(directory.path().join("fleet.json"), fleet)?;
+    std::fs::write(directory.path().join("events.jsonl"), events)?;
+    std::fs::write(directory.path().join("packages.jsonl"), packages)?;
+    Workload::load(directory.path())
+}
+
+#[test]
+fn scored_set_and_bound_match_a_worked_example() {
+    let workload = load_workload(concat!(
+        r#"{"name": "a", "deps": [], "cpu_ms": 1000, "output_bytes": 1, "unknown": true}"#,
+        "\n",
+        r#"{"name": "b", "deps": ["a"], "cpu_ms": 100, "output_bytes": 1}"#,
+        "\n",
+        r#"{"name": "c", "deps": ["b"], "cpu_ms": 40, "output_bytes": 1}"#,
+        "\n",
+        r#"{"name": "d", "deps": ["b"], "cpu_ms": 60, "output_bytes": 1}"#,
+        "\n",
+        r#"{"name": "e", "deps": [], "cpu_ms": 5, "output_bytes": 1, "#,
+        r#""nondeterminism_probability": 1, "nondeterminism_kind": "unique"}"#,
+        "\n",
+        r#"{"name": "f", "deps": ["b", "e"], "cpu_ms": 900, "output_bytes": 1}"#,
+    ))
+    .unwrap();
+    let ground_truth = GroundTruth::new(&workload).unwrap();
+    assert_eq!(ground_truth.list_scored().collect::<Vec<_>>(), [1, 2, 3]);
+    assert_eq!(ground_truth.count_blocked(), 1);
+    assert_eq!(ground_truth.get_change_start_ms(), 7.0);
+
+    // All three operators, of capacity 2 each, must build b, c and d.
+    let roster = FleetRoster::new(&workload.fleet, PolicyName::Default);
+    let bound = compute_lower_bound(&workload, &ground_truth, &roster).p100;
+    assert_eq!(bound.path_ms, (100.0 + 60.0) / 2.0);
+    assert_eq!(bound.bound_ms, 3.0 * (100.0 + 40.0 + 60.0) / 6.0);
+}
+
+#[test]
+fn a_forward_dependency_is_an_error_that_names_both_packages() {
+    let error = load_workload(r#"{"name": "a", "deps": ["b"], "cpu_ms": 1, "output_bytes": 1}"#);
+    assert!(format!("{:#}", error.unwrap_err()).contains(r#"package "a" depends on "b""#));
+}
