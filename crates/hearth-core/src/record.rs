@@ -61,6 +61,9 @@ pub struct LoggedRecord {
     pub signature: Signature,
     pub operator: OperatorId,
     pub standing: Standing,
+    /// The leaf index of the action's first `Schedule` entry. A later entry may list the action
+    /// again, so this is how a client knows which seed counts.
+    pub schedule_index: u64,
 }
 
 /// The signature of a vouching record inside [`Evidence`].
