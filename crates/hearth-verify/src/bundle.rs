@@ -1,0 +1,73 @@
+//! The evidence for a set of packages, and the request for it. Both are encoded with
+//! [`hearth_core::encode`].
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{
+    ActionId, BlobRef, ChannelName, DrawPolicy, PackageName, PublicKey, Recipe, TrieProof,
+};
+use hearth_tlog::{Hash, MultiProof, SignedCheckpoint};
+
+/// The maximum encoded size of a bundle. An action takes about 1.3 kB.
+pub const MAX_BUNDLE_BYTES: usize = 128 << 20;
+/// The maximum number of [`BundleRequest::accepted_fingerprints`].
+pub const MAX_FINGERPRINT_COUNT: usize = 32_768;
+
+/// Says which evidence a client needs. A source that ignores any part of it can only cause a
+/// refusal.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct BundleRequest {
+    pub channel: ChannelName,
+    /// `None` asks for the channel's latest release.
+    pub release_sequence: Option<u64>,
+    pub packages: BTreeSet<PackageName>,
+    /// The size of the client's newest checkpoint, or 0.
+    pub known_size: u64,
+    /// If the network's target policy does not imply this one, single records are included.
+    pub draw: Option<DrawPolicy>,
+    /// The operators of the client's named rules, whose single records are included.
+    pub root_keys: BTreeSet<PublicKey>,
+    /// Includes every record of every action, and the operators' subscriptions.
+    pub is_detailed: bool,
+    /// [`compute_fingerprint`] of results for which the client needs no evidence.
+    pub accepted_fingerprints: BTreeSet<u64>,
+}
+
+/// A short name for an accepted result. A collision only omits evidence that the client needed.
+pub fn compute_fingerprint(action: &ActionId, output: &BlobRef) -> u64 {
+    let read_prefix = |id: &[u8; 32]| u64::from_le_bytes(std::array::from_fn(|index| id[index]));
+    read_prefix(&action.0) ^ read_prefix(&output.id.0)
+}
+
+/// An encoded [`hearth_core::Entry`] and its index in the log.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Leaf {
+    pub index: u64,
+    pub bytes: Vec<u8>,
+}
+
+/// Links the client's checkpoint to the bundle's.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Consistency {
+    /// The root of the first `known_size` leaves of the bundle's tree. Stating it separates an
+    /// invalid proof from a valid proof of a different history.
+    pub prefix_root: Hash,
+    pub proof: Vec<Hash>,
+}
+
+/// Everything that a client needs to judge the build graph of some packages offline.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bundle {
+    pub checkpoint: SignedCheckpoint,
+    /// Present exactly if `known_size` is not 0.
+    pub consistency: Option<Consistency>,
+    /// In log order: every amendment and roster update, one release, and the entries about the
+    /// graph's actions and their witnesses' keys.
+    pub leaves: Vec<Leaf>,
+    pub inclusion_proof: MultiProof,
+    /// The requested packages and all that they depend on, dependencies first.
+    pub recipes: Vec<Arc<Recipe>>,
+    pub trie_proof: TrieProof,
+}

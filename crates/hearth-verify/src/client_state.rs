@@ -1,0 +1,116 @@
+//! What a client remembers between commands, so that its answers never go backward.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{ActionId, BlobRef, ChannelName, CharterHash};
+use hearth_tlog::SignedCheckpoint;
+
+use crate::{MAX_FINGERPRINT_COUNT, Status, VerifiedGraph, compute_fingerprint};
+
+/// The most accepted results kept. The least recently used are dropped and verified again.
+const MAX_ACCEPTED_COUNT: usize = 100_000;
+
+/// Belongs to one network. Store it with [`hearth_core::encode`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClientState {
+    /// The newest checkpoint. Every later bundle must extend it.
+    pub checkpoint: Option<SignedCheckpoint>,
+    /// The sequence and hash of the newest charter. Replaced keys never count again.
+    pub charter: Option<(u32, CharterHash)>,
+    /// The newest release of each channel.
+    pub release_sequences: BTreeMap<ChannelName, u64>,
+    /// The policy under which every result in `accepted` was verified.
+    policy_hash: [u8; 32],
+    accepted: BTreeMap<ActionId, AcceptedResult>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct AcceptedResult {
+    output: BlobRef,
+    /// The checkpoint size of the last graph that held the action.
+    last_used_size: u64,
+}
+
+impl ClientState {
+    /// Remembers `graph`, whether or not its packages can be installed. No field goes backward.
+    pub fn record_graph(&mut self, graph: &VerifiedGraph) {
+        let size = graph.checkpoint.checkpoint.size;
+        if size > self.get_known_size() {
+            self.checkpoint = Some(graph.checkpoint.clone());
+        }
+        self.charter = self
+            .charter
+            .max(Some((graph.charter.sequence, graph.charter.compute_hash())));
+        let sequence = self
+            .release_sequences
+            .entry(graph.release.channel.clone())
+            .or_default();
+        *sequence = graph.release.sequence.max(*sequence);
+
+        if self.policy_hash != graph.policy_hash {
+            self.policy_hash = graph.policy_hash;
+            self.accepted.clear();
+        }
+        for package in &graph.packages {
+            if let (Some(action), Status::Accepted { output }) = (package.action, &package.status) {
+                self.accepted.insert(
+                    action,
+                    AcceptedResult {
+                        output: *output,
+                        last_used_size: size,
+                    },
+                );
+            }
+        }
+        if self.accepted.len() > MAX_ACCEPTED_COUNT {
+            self.accepted = self.list_recent(MAX_ACCEPTED_COUNT).into_iter().collect();
+        }
+    }
+
+    /// The size of the newest checkpoint, or 0.
+    pub fn get_known_size(&self) -> u64 {
+        self.checkpoint
+            .as_ref()
+            .map_or(0, |signed| signed.checkpoint.size)
+    }
+
+    pub(crate) fn get_accepted(
+        &self,
+        policy_hash: &[u8; 32],
+        action: &ActionId,
+    ) -> Option<BlobRef> {
+        let result = self
+            .accepted
+            .get(action)
+            .filter(|_| self.policy_hash == *policy_hash)?;
+        Some(result.output)
+    }
+
+    pub(crate) fn list_fingerprints(&self, policy_hash: &[u8; 32]) -> BTreeSet<u64> {
+        if self.policy_hash != *policy_hash {
+            return BTreeSet::new();
+        }
+        let results = self.list_recent(MAX_FINGERPRINT_COUNT);
+        results
+            .iter()
+            .map(|(action, result)| compute_fingerprint(action, &result.output))
+            .collect()
+    }
+
+    fn list_recent(&self, max_count: usize) -> Vec<(ActionId, AcceptedResult)> {
+        let mut results: Vec<_> = self
+            .accepted
+            .iter()
+            .map(|(action, result)| (*action, *result))
+            .collect();
+        if results.len() > max_count {
+            results.select_nth_unstable_by_key(max_count, |(_, result)| {
+                Reverse(result.last_used_size)
+            });
+            results.truncate(max_count);
+        }
+        results
+    }
+}

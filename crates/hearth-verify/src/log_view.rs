@@ -1,0 +1,258 @@
+//! The part of the log that a bundle shows, replayed in order from the genesis charter.
+//!
+//! Each entry is authorized by the charter and the roster as they stood at its index, so a
+//! rotated key stays valid for what it signed before.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use hearth_core::{
+    ActionId, BlobRef, Charter, CharterHash, Entry, Evidence, KeyIndex, LoggedRecord, NetworkId,
+    OperatorId, Platform, PublicKey, Release, Roster, RosterUpdate, Seed, Signable, Signed,
+    Subscription, decode,
+};
+
+use crate::signatures::SignatureQueue;
+use crate::{EvidenceError, Leaf};
+
+/// A delegated builder key.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct BuilderKey {
+    pub(crate) operator: OperatorId,
+    pub(crate) key: PublicKey,
+    /// The key that signed the delegation.
+    pub(crate) root_key: PublicKey,
+}
+
+/// The entries about one action.
+#[derive(Debug, Default)]
+pub(crate) struct ActionEntries {
+    pub(crate) evidence: Option<Evidence>,
+    pub(crate) provisional: Option<BlobRef>,
+    pub(crate) records: Vec<LoggedRecord>,
+    /// The first `Schedule` entry shown, which need not be the first in the log.
+    shown_schedule_index: Option<u64>,
+}
+
+pub(crate) struct LogView {
+    pub(crate) network: NetworkId,
+    pub(crate) charter: Charter,
+    pub(crate) roster: Roster,
+    pub(crate) release: Option<Release>,
+    pub(crate) subscriptions: BTreeMap<OperatorId, Subscription>,
+    pub(crate) revoked_keys: HashSet<PublicKey>,
+    pub(crate) actions: HashMap<ActionId, ActionEntries>,
+    roster_updates: Vec<RosterUpdate>,
+    keys: HashMap<KeyIndex, BuilderKey>,
+    /// Both by the index of the `Schedule` entry.
+    roster_sequences: HashMap<u64, u32>,
+    seeds: HashMap<u64, Seed>,
+}
+
+/// Verifies the chain of amendments among `leaves`. Returns the last charter, and the hash of each
+/// charter by sequence.
+pub(crate) fn replay_amendments(
+    genesis: &Charter,
+    leaves: &[Leaf],
+) -> Result<(Charter, Vec<CharterHash>), EvidenceError> {
+    let network = genesis.compute_network_id();
+    let (mut charter, mut hashes) = (genesis.clone(), vec![genesis.compute_hash()]);
+    for leaf in leaves {
+        if let Entry::Amendment(amendment) = decode(&leaf.bytes)? {
+            charter = charter.apply_amendment(&network, &amendment)?;
+            hashes.push(charter.compute_hash());
+        }
+    }
+    Ok((charter, hashes))
+}
+
+impl LogView {
+    /// Replays `leaves`, which [`replay_amendments`] accepted. Single signatures are not checked but added to `signatures`.
+    pub(crate) fn replay(
+        genesis: &Charter,
+        leaves: &[Leaf],
+        signatures: &mut SignatureQueue,
+    ) -> Result<Self, EvidenceError> {
+        let mut view = Self {
+            network: genesis.compute_network_id(),
+            charter: genesis.clone(),
+            roster: Roster::default(),
+            release: None,
+            subscriptions: BTreeMap::new(),
+            revoked_keys: HashSet::new(),
+            actions: HashMap::new(),
+            roster_updates: Vec::new(),
+            keys: HashMap::new(),
+            roster_sequences: HashMap::new(),
+            seeds: HashMap::new(),
+        };
+        for leaf in leaves {
+            view.apply_entry(leaf.index, decode(&leaf.bytes)?, signatures)?;
+        }
+        Ok(view)
+    }
+
+    fn apply_entry(
+        &mut self,
+        index: u64,
+        entry: Entry,
+        signatures: &mut SignatureQueue,
+    ) -> Result<(), EvidenceError> {
+        match entry {
+            Entry::Amendment(amendment) => {
+                // `replay_amendments` has checked its signatures.
+                self.charter = self.charter.apply_change(amendment.body.change)?;
+            }
+            Entry::Roster(update) => {
+                update.verify(&self.network, &self.charter.curators)?;
+                self.roster = self.roster.apply_update(&update.body)?;
+                self.roster_updates.push(update.body);
+            }
+            Entry::Delegation {
+                delegation,
+                key_index,
+            } => {
+                let (operator, key) = (delegation.body.operator, delegation.body.key);
+                self.queue_operator_entry(index, operator, &delegation, signatures)?;
+                self.keys.insert(
+                    key_index,
+                    BuilderKey {
+                        operator,
+                        key,
+                        root_key: delegation.signer,
+                    },
+                );
+            }
+            Entry::Revocation(revocation) => {
+                self.queue_operator_entry(
+                    index,
+                    revocation.body.operator,
+                    &revocation,
+                    signatures,
+                )?;
+                self.revoked_keys.insert(revocation.body.key);
+            }
+            Entry::Subscription(subscription) => {
+                let operator = subscription.body.operator;
+                self.queue_operator_entry(index, operator, &subscription, signatures)?;
+                self.subscriptions.insert(operator, subscription.body);
+            }
+            Entry::Release(release) => {
+                if !self
+                    .charter
+                    .is_publisher(&release.body.channel, &release.signer)
+                {
+                    return Err(EvidenceError::Unauthorized {
+                        kind: Release::DOMAIN,
+                        index,
+                    });
+                }
+                self.queue_signature(&release, signatures);
+                if self.release.replace(release.body).is_some() {
+                    return Err(EvidenceError::Malformed("it holds two releases"));
+                }
+            }
+            Entry::Schedule {
+                schedule,
+                roster_sequence,
+            } => {
+                self.roster_sequences.insert(index, roster_sequence);
+                for action in schedule.body.compute_action_ids() {
+                    self.get_entries(action)
+                        .shown_schedule_index
+                        .get_or_insert(index);
+                }
+            }
+            Entry::Seed(entry) => {
+                self.seeds.insert(entry.schedule_index, entry.seed);
+            }
+            Entry::Record(logged) => self.get_entries(logged.record.action).records.push(logged),
+            Entry::Evidence(evidence) => {
+                let action = evidence.action;
+                self.get_entries(action).evidence.get_or_insert(evidence);
+            }
+            Entry::Provisional(Signed { body, .. }) => {
+                self.get_entries(body.action)
+                    .provisional
+                    .get_or_insert(body.output);
+            }
+            Entry::Genesis(_) | Entry::Objects(_) => {
+                return Err(EvidenceError::Malformed(
+                    "it holds a genesis or an objects entry",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn get_entries(&mut self, action: ActionId) -> &mut ActionEntries {
+        self.actions.entry(action).or_default()
+    }
+
+    fn queue_operator_entry<T: Signable>(
+        &self,
+        index: u64,
+        operator: OperatorId,
+        signed: &Signed<T>,
+        signatures: &mut SignatureQueue,
+    ) -> Result<(), EvidenceError> {
+        if self
+            .roster
+            .get_operator(operator)
+            .is_none_or(|listed| listed.root_key != signed.signer)
+        {
+            return Err(EvidenceError::Unauthorized {
+                kind: T::DOMAIN,
+                index,
+            });
+        }
+        self.queue_signature(signed, signatures);
+        Ok(())
+    }
+
+    fn queue_signature<T: Signable>(&self, signed: &Signed<T>, signatures: &mut SignatureQueue) {
+        signatures.push(
+            signed.body.to_message(&self.network),
+            [(signed.signer, signed.signature)],
+        );
+    }
+
+    pub(crate) fn get_key(&self, index: KeyIndex) -> Result<BuilderKey, EvidenceError> {
+        self.keys
+            .get(&index)
+            .copied()
+            .ok_or(EvidenceError::MissingDelegation(index))
+    }
+
+    /// The seed and the roster sequence of an action's draw, if the bundle shows them.
+    ///
+    /// Wherever there is a vote to judge, they come from a leaf that the replicas derived, never
+    /// from the source's choice among the `Schedule` entries that list the action.
+    pub(crate) fn find_draw(&self, entries: &ActionEntries) -> Option<(Seed, u32)> {
+        if let Some(evidence) = &entries.evidence {
+            return Some((evidence.seed, evidence.roster_sequence));
+        }
+        let first_record = entries.records.first();
+        let index = first_record
+            .map(|logged| logged.schedule_index)
+            .or(entries.shown_schedule_index)?;
+        Some((
+            *self.seeds.get(&index)?,
+            *self.roster_sequences.get(&index)?,
+        ))
+    }
+
+    /// The weights on `platform` after the first `sequence` roster updates.
+    pub(crate) fn get_weights(
+        &self,
+        sequence: u32,
+        platform: &Platform,
+    ) -> Result<Vec<u32>, EvidenceError> {
+        let updates = (self.roster_updates.get(..sequence as usize))
+            .ok_or(EvidenceError::Malformed("it lacks the roster of a draw"))?;
+        let mut weights = vec![0; self.roster.operators.len()];
+        for (id, operator) in updates.iter().flat_map(|update| &update.changes) {
+            weights[id.0 as usize] = operator.weights.get(platform).copied().unwrap_or(0);
+        }
+        Ok(weights)
+    }
+}
