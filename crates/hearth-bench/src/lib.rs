@@ -5,6 +5,8 @@ pub mod bound;
 pub mod cli;
 pub mod generate;
 pub mod ground_truth;
+pub mod recipes;
 pub mod report;
 pub mod roster;
+pub mod source;
 pub mod workload;

@@ -1,0 +1,52 @@
+//! The recipes that a workload publishes.
+//!
+//! They state no duration and no nondeterminism, so neither the scheduler nor a client can see
+//! them. Scripted builders look those up by package name.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use hearth_core::{DependencyKind, Job, NondeterminismKind, Platform, Recipe, SyntheticJob};
+
+use crate::ground_truth::Revision;
+use crate::workload::Workload;
+
+/// Returns the recipes of `base`, indexed like `workload.packages`.
+pub fn create_base_recipes(workload: &Workload) -> Result<Vec<Arc<Recipe>>> {
+    let mut recipes = Vec::<Arc<Recipe>>::with_capacity(workload.packages.len());
+    for (package, dependencies) in workload.packages.iter().zip(&workload.dependencies) {
+        let mut recipe = create_recipe(&package.name, package.output_bytes)?;
+        recipe.dependencies = (dependencies.iter())
+            .map(|&index| (recipes[index].name.clone(), DependencyKind::Runtime))
+            .collect();
+        recipes.push(Arc::new(recipe));
+    }
+    Ok(recipes)
+}
+
+/// Returns `base_recipes` with a new version for each package that `revision` changes.
+pub fn apply_revision(base_recipes: &[Arc<Recipe>], revision: &Revision) -> Vec<Arc<Recipe>> {
+    let mut recipes = base_recipes.to_vec();
+    for (&package, version) in &revision.versions {
+        Arc::make_mut(&mut recipes[package]).version = version.to_string();
+    }
+    recipes
+}
+
+/// Returns a recipe without dependencies, such as a background job's.
+pub fn create_recipe(name: &str, output_bytes: u64) -> Result<Recipe> {
+    Ok(Recipe {
+        name: name.parse()?,
+        version: "0".to_owned(),
+        description: String::new(),
+        platform: Platform::get_host(),
+        retry: 0,
+        dependencies: Default::default(),
+        job: Job::Synthetic(SyntheticJob {
+            cpu_ms: 0,
+            output_bytes,
+            nondeterminism_ppm: 0,
+            nondeterminism_kind: NondeterminismKind::None,
+        }),
+    })
+}
