@@ -9,8 +9,8 @@ use hearth_core::{BlobId, BlobRef};
 use tempfile::NamedTempFile;
 
 use crate::{
-    BlobError, Decoder, Encoder, FRAME_BYTES, PREAMBLE_BYTES, hash_path, parse_preamble,
-    remove_tree, write_nar,
+    BlobError, Decoder, Encoder, FRAME_BYTES, PREAMBLE_BYTES, VerifiedFrame, hash_path,
+    parse_preamble, remove_tree, write_nar,
 };
 
 const BLOBS_DIRECTORY: &str = "blobs";
@@ -160,6 +160,15 @@ impl BlobDirectory {
         })
     }
 
+    /// Starts inserting a blob from verified frames, which may come from different copies.
+    pub fn begin_copy(&self, blob: BlobRef) -> Result<PendingCopy, BlobError> {
+        Ok(PendingCopy {
+            directory: self.clone(),
+            id: blob.id,
+            encoder: Encoder::new(blob, self.create_temporary_file()?)?,
+        })
+    }
+
     fn create_temporary_file(&self) -> io::Result<NamedTempFile> {
         tempfile::Builder::new()
             .permissions(std::fs::Permissions::from_mode(0o644))
@@ -209,5 +218,25 @@ impl PendingBlob {
     pub fn commit(self) -> Result<(), BlobError> {
         self.decoder.finish()?;
         Ok(self.directory.commit_file(self.id, self.file)?)
+    }
+}
+
+/// A frame-by-frame insertion in progress. Dropping it leaves nothing behind.
+pub struct PendingCopy {
+    directory: BlobDirectory,
+    id: BlobId,
+    encoder: Encoder<NamedTempFile>,
+}
+
+impl PendingCopy {
+    pub fn push(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError> {
+        Ok(self.encoder.copy_frame(frame)?)
+    }
+
+    /// Checks that the frames were those of the blob, in order, and makes it visible.
+    pub fn commit(self) -> Result<(), BlobError> {
+        Ok(self
+            .directory
+            .commit_file(self.id, self.encoder.finish()?)?)
     }
 }

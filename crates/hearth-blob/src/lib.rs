@@ -9,13 +9,13 @@ mod error;
 mod nar;
 mod stored;
 
-pub use directory::{BlobDirectory, Durability, PendingBlob, get_blob_path};
+pub use directory::{BlobDirectory, Durability, PendingBlob, PendingCopy, get_blob_path};
 pub use error::BlobError;
 pub use nar::{
     MAX_DEPTH, MAX_ENTRY_COUNT, MAX_NAME_BYTES, MAX_TARGET_BYTES, NarParser, NarVisitor, Tree,
     Unpacker, hash_path, remove_tree, unpack_nar, write_file_nar, write_nar,
 };
 pub use stored::{
-    Decoder, Encoder, FRAME_BYTES, FrameIndex, MAX_BLOB_BYTES, PREAMBLE_BYTES, decode_nar,
-    encode_nar, encode_path, get_header_size, get_max_stored_size, parse_preamble,
+    Decoder, Encoder, FRAME_BYTES, FrameIndex, MAX_BLOB_BYTES, PREAMBLE_BYTES, VerifiedFrame,
+    decode_nar, encode_nar, encode_path, get_header_size, get_max_stored_size, parse_preamble,
 };

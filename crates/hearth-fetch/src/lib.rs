@@ -1,1 +1,39 @@
-//! See ARCHITECTURE.md.
+//! Moves blobs over HTTP: the [`Fetcher`], the [`Uploader`] and the [`server`] routes.
+//!
+//! No source is trusted. A blob's id and size come from the caller, and no byte reaches a
+//! destination before it is authenticated against them.
+
+mod authorization;
+mod error;
+mod fetcher;
+mod frame_reader;
+mod ranking;
+mod sink;
+mod source;
+mod stream;
+mod transfer;
+mod upload;
+
+pub mod server;
+
+pub use authorization::{SourceUpload, UploadAuthorization};
+pub use error::{Failure, FetchError, SourceFailure};
+pub use fetcher::{FetchOptions, Fetcher};
+pub use ranking::SourceReport;
+pub use sink::Destination;
+pub use source::{COPY_COUNT, Location, Source, SourceRole, rank_mirrors};
+pub use upload::{Content, UploadError, Uploader};
+
+/// Runs blocking `work` off the async threads.
+pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    join_task(tokio::task::spawn_blocking(work)).await
+}
+
+/// Awaits a task that only a runtime shutdown can cancel, and propagates its panic.
+async fn join_task<T>(task: impl Future<Output = Result<T, tokio::task::JoinError>>) -> T {
+    match task.await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => std::future::pending().await,
+    }
+}

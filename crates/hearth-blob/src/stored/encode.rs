@@ -8,7 +8,7 @@ use hearth_core::BlobRef;
 use zstd::zstd_safe::{self, CCtx};
 
 use super::index::check_size;
-use super::{FrameIndex, get_header_size};
+use super::{FrameIndex, VerifiedFrame, get_header_size};
 use crate::{BlobError, write_nar};
 
 const COMPRESSION_LEVEL: i32 = 3;
@@ -44,6 +44,13 @@ impl<W: Write + Seek> Encoder<W> {
         self.output.write_all(&self.index.encode_header())?;
         self.output.rewind()?;
         Ok(self.output)
+    }
+
+    /// Appends a frame from another copy of the blob. Do not mix this with `write`.
+    pub(crate) fn copy_frame(&mut self, frame: &VerifiedFrame) -> io::Result<()> {
+        self.index
+            .push_frame(frame.stored.len(), frame.checksum, frame.hash);
+        self.output.write_all(&frame.stored)
     }
 
     fn write_frame(&mut self, nar: &[u8]) -> io::Result<()> {

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
+use bytes::Bytes;
 use hearth_core::{BlobId, BlobRef};
 use zstd::zstd_safe::{self, DCtx};
 
@@ -36,6 +37,25 @@ struct Frame {
 pub struct FrameIndex {
     blob: BlobRef,
     frames: Vec<Frame>,
+}
+
+/// A frame that is known to belong to its blob, in both of its forms.
+#[derive(Debug)]
+pub struct VerifiedFrame {
+    pub(super) stored: Bytes,
+    pub(super) checksum: u32,
+    pub(super) hash: ChainingValue,
+    nar: Vec<u8>,
+}
+
+impl VerifiedFrame {
+    pub fn get_nar(&self) -> &[u8] {
+        &self.nar
+    }
+
+    pub fn get_stored_size(&self) -> usize {
+        self.stored.len()
+    }
 }
 
 /// Returns the size of the header of a blob whose NAR has `nar_size` bytes.
@@ -134,6 +154,22 @@ impl FrameIndex {
             return Err(self.refuse(format!("frame {frame_index} does not match its hash")));
         }
         Ok(nar)
+    }
+
+    /// [`Self::decode_frame`], keeping the stored bytes for a copy that needs no recompression.
+    pub fn verify_frame(
+        &self,
+        frame_index: usize,
+        stored: Bytes,
+    ) -> Result<VerifiedFrame, BlobError> {
+        let nar = self.decode_frame(frame_index, &stored)?;
+        let Frame { checksum, hash, .. } = self.frames[frame_index];
+        Ok(VerifiedFrame {
+            stored,
+            checksum,
+            hash,
+            nar,
+        })
     }
 
     pub(super) fn new(blob: BlobRef) -> Self {

@@ -19,7 +19,9 @@ mod index;
 
 pub use decode::{Decoder, decode_nar};
 pub use encode::{Encoder, encode_nar, encode_path};
-pub use index::{FrameIndex, PREAMBLE_BYTES, get_header_size, get_max_stored_size, parse_preamble};
+pub use index::{
+    FrameIndex, PREAMBLE_BYTES, VerifiedFrame, get_header_size, get_max_stored_size, parse_preamble,
+};
 
 /// The NAR bytes in every frame but the last. It must be a power of two of at least 1,024.
 pub const FRAME_BYTES: usize = 512 << 10;

@@ -1,0 +1,276 @@
+//! The public fetch interface.
+
+use std::cmp::Reverse;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use hearth_blob::{BlobDirectory, BlobError, MAX_BLOB_BYTES, VerifiedFrame};
+use hearth_core::BlobRef;
+use parking_lot::{Mutex, RwLock};
+use tokio::task::JoinSet;
+
+use crate::frame_reader::BlobContext;
+use crate::ranking::{SourceList, SourceState, Speed};
+use crate::sink::{DestinationSink, Sink, WriterSink};
+use crate::transfer::Transfer;
+use crate::{Destination, FetchError, Source, SourceReport, join_task, run_blocking};
+
+/// A request is hedged when it runs this many times slower than is typical.
+const HEDGE_LATENCY_FACTOR: u32 = 4;
+const HEDGE_RATE_FACTOR: f64 = 8.0;
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A request at this rate is never hedged.
+const SUFFICIENT_BYTES_PER_SECOND: f64 = 4e6;
+
+#[derive(Debug, Clone, Copy)]
+pub struct FetchOptions {
+    /// The most blobs that one [`Fetcher::fetch_many`] call transfers at once.
+    pub max_concurrency: usize,
+    /// The shortest wait before a slow request is repeated at another source.
+    pub min_hedge_delay: Duration,
+    /// The longest silence of a request. Below 2 KiB/s, silences accumulate.
+    pub stall_timeout: Duration,
+    /// For how long without progress unreachable sources are tried again.
+    pub retry_window: Duration,
+}
+
+impl Default for FetchOptions {
+    fn default() -> Self {
+        Self {
+            max_concurrency: 64,
+            min_hedge_delay: Duration::from_millis(250),
+            stall_timeout: Duration::from_secs(6),
+            retry_window: Duration::from_secs(8),
+        }
+    }
+}
+
+/// The state that the clones of a [`Fetcher`] share.
+#[derive(Debug)]
+pub(crate) struct Engine {
+    pub(crate) http: reqwest::Client,
+    pub(crate) options: FetchOptions,
+    pub(crate) received_bytes: AtomicU64,
+    verified_bytes: AtomicU64,
+    sources: RwLock<Arc<SourceList>>,
+    /// The speed over all sources.
+    typical_speed: Mutex<Speed>,
+}
+
+impl Engine {
+    pub(crate) fn get_sources(&self) -> Arc<SourceList> {
+        self.sources.read().clone()
+    }
+
+    pub(crate) fn get_typical_speed(&self) -> Speed {
+        *self.typical_speed.lock()
+    }
+
+    /// Returns an interval, and the bytes that a request must receive in it to avoid a hedge.
+    pub(crate) fn get_hedge_threshold(&self) -> (Duration, u64) {
+        let typical = self.get_typical_speed();
+        let interval = (typical.get_latency() * HEDGE_LATENCY_FACTOR)
+            .min(MAX_HEDGE_DELAY)
+            .max(self.options.min_hedge_delay);
+        let rate =
+            (typical.get_bytes_per_second() / HEDGE_RATE_FACTOR).min(SUFFICIENT_BYTES_PER_SECOND);
+        (interval, (rate * interval.as_secs_f64()) as u64 + 1)
+    }
+
+    pub(crate) fn record_latency(&self, source: &SourceState, latency: Duration) {
+        source.health.lock().speed.record_latency(latency);
+        self.typical_speed.lock().record_latency(latency);
+    }
+
+    pub(crate) fn record_transfer(
+        &self,
+        source: &SourceState,
+        byte_count: usize,
+        elapsed: Duration,
+    ) {
+        source
+            .health
+            .lock()
+            .speed
+            .record_transfer(byte_count, elapsed);
+        self.typical_speed
+            .lock()
+            .record_transfer(byte_count, elapsed);
+    }
+
+    pub(crate) fn record_delivery(&self, source: &SourceState, frame: &VerifiedFrame) {
+        source.record_delivery(frame.get_stored_size());
+        self.verified_bytes
+            .fetch_add(frame.get_nar().len() as u64, Relaxed);
+    }
+}
+
+/// Downloads and verifies blobs. It runs no task while idle, and its clones share connections and
+/// measurements. Dropping a future cancels its fetch.
+#[derive(Debug, Clone)]
+pub struct Fetcher {
+    engine: Arc<Engine>,
+}
+
+impl Fetcher {
+    pub fn new(http: reqwest::Client, sources: Vec<Source>) -> Self {
+        Self::with_options(http, sources, FetchOptions::default())
+    }
+
+    pub fn with_options(
+        http: reqwest::Client,
+        sources: Vec<Source>,
+        options: FetchOptions,
+    ) -> Self {
+        let engine = Arc::new(Engine {
+            http,
+            options,
+            received_bytes: AtomicU64::new(0),
+            verified_bytes: AtomicU64::new(0),
+            sources: RwLock::new(Arc::new(SourceList::new(sources, &SourceList::default()))),
+            typical_speed: Mutex::default(),
+        });
+        Self { engine }
+    }
+
+    /// Replaces the sources for blobs that have not started. Unchanged ones keep their history.
+    pub fn set_sources(&self, sources: Vec<Source>) {
+        let mut current = self.engine.sources.write();
+        *current = Arc::new(SourceList::new(sources, &current));
+    }
+
+    /// Returns one report for each current source.
+    pub fn get_source_reports(&self) -> Vec<SourceReport> {
+        let create_report = |state: &Arc<SourceState>| SourceReport {
+            source: state.get_location().to_string(),
+            ..state.health.lock().report.clone()
+        };
+        self.engine
+            .get_sources()
+            .states
+            .iter()
+            .map(create_report)
+            .collect()
+    }
+
+    /// Returns the NAR bytes verified so far, for progress displays.
+    pub fn get_verified_bytes(&self) -> u64 {
+        self.engine.verified_bytes.load(Relaxed)
+    }
+
+    pub async fn fetch(&self, blob: BlobRef, destination: Destination) -> Result<(), FetchError> {
+        self.fetch_to_sink(blob, DestinationSink::Unopened(blob, destination))
+            .await
+    }
+
+    /// [`Self::fetch`] to a [`Destination::Path`].
+    pub async fn fetch_to_path(
+        &self,
+        blob: BlobRef,
+        path: impl Into<PathBuf>,
+    ) -> Result<(), FetchError> {
+        self.fetch(blob, Destination::Path(path.into())).await
+    }
+
+    /// [`Self::fetch`] to a [`Destination::Directory`].
+    pub async fn fetch_to_directory(
+        &self,
+        blob: BlobRef,
+        directory: &BlobDirectory,
+    ) -> Result<(), FetchError> {
+        self.fetch(blob, Destination::Directory(directory.clone()))
+            .await
+    }
+
+    /// Returns the whole NAR. The caller decides whether `blob.size` fits in memory.
+    pub async fn fetch_nar(&self, blob: BlobRef) -> Result<Vec<u8>, FetchError> {
+        let sink = WriterSink {
+            writer: Vec::new(),
+            is_blocking: false,
+        };
+        self.fetch_to_sink(blob, sink).await
+    }
+
+    /// Writes the NAR to `writer`, which may block. After an error it holds an authentic prefix.
+    pub async fn fetch_to_writer<W: Write + Send + 'static>(
+        &self,
+        blob: BlobRef,
+        writer: W,
+    ) -> Result<W, FetchError> {
+        self.fetch_to_sink(
+            blob,
+            WriterSink {
+                writer,
+                is_blocking: true,
+            },
+        )
+        .await
+    }
+
+    /// Fetches all `jobs` concurrently, largest first, and calls `on_complete` with the index of
+    /// each as it finishes. The first error cancels the rest; finished destinations stay.
+    pub async fn fetch_many(
+        &self,
+        jobs: Vec<(BlobRef, Destination)>,
+        mut on_complete: impl FnMut(usize),
+    ) -> Result<(), FetchError> {
+        let mut jobs: Vec<_> = jobs.into_iter().enumerate().collect();
+        jobs.sort_by_key(|(_, (blob, _))| Reverse(blob.size));
+        let (mut jobs, mut tasks) = (jobs.into_iter(), JoinSet::new());
+        loop {
+            let free_count = self.engine.options.max_concurrency.max(1) - tasks.len();
+            for (job_index, (blob, destination)) in jobs.by_ref().take(free_count) {
+                let fetcher = self.clone();
+                tasks.spawn(
+                    async move { fetcher.fetch(blob, destination).await.map(|()| job_index) },
+                );
+            }
+            let Some(result) = tasks.join_next().await else {
+                return Ok(());
+            };
+            match join_task(async { result }).await {
+                Ok(job_index) => on_complete(job_index),
+                Err(error) => {
+                    tasks.shutdown().await;
+                    return Err(error);
+                }
+            }
+        }
+    }
+
+    async fn fetch_to_sink<S: Sink>(
+        &self,
+        blob: BlobRef,
+        mut sink: S,
+    ) -> Result<S::Output, FetchError> {
+        let wrap_error = |source| FetchError::Destination { blob, source };
+        if !(1..=MAX_BLOB_BYTES).contains(&blob.size) {
+            return Err(wrap_error(BlobError::InvalidSize(blob.size)));
+        }
+        let context = BlobContext::new(blob, self.engine.get_sources());
+        let frames = 0..context.get_frame_count();
+        let mut transfer = Transfer::new(self.engine.clone(), context, frames);
+        let is_blocking = sink.is_blocking();
+        while let Some(frame) = transfer.fetch_frame().await? {
+            let write = move || sink.write_frame(&frame).map(|()| sink);
+            sink = run_step(is_blocking, write).await.map_err(wrap_error)?;
+        }
+        run_step(is_blocking, || sink.finish())
+            .await
+            .map_err(wrap_error)
+    }
+}
+
+async fn run_step<T: Send + 'static>(
+    is_blocking: bool,
+    step: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if is_blocking {
+        run_blocking(step).await
+    } else {
+        step()
+    }
+}

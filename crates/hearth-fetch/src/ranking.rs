@@ -1,0 +1,272 @@
+//! What a fetcher has measured about its sources, and the choice of the next one.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use hearth_core::BlobRef;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::Instant;
+
+use crate::{COPY_COUNT, Failure, Location, Source, SourceRole, rank_mirrors};
+
+/// The weight of a new sample in each moving average.
+const SAMPLE_WEIGHT: f64 = 0.2;
+/// A failed source is demoted for this long, doubled for each earlier consecutive demotion.
+const FIRST_DEMOTION: Duration = Duration::from_secs(3);
+const MAX_DEMOTION_DOUBLINGS: u32 = 4;
+/// A source that sent corrupt data is the last resort for this long.
+const CORRUPTION_DEMOTION: Duration = Duration::from_secs(600);
+/// A transfer that is both smaller and shorter than this measures buffering, not throughput.
+const MIN_RATE_SAMPLE: (usize, Duration) = (64 << 10, Duration::from_millis(100));
+/// Assumed for a source until any source has been measured.
+const DEFAULT_LATENCY_SECONDS: f64 = 0.02;
+const DEFAULT_BYTES_PER_SECOND: f64 = 512e3;
+/// Bounds the penalty for missing blobs, so that a source that fills up is tried again.
+const MIN_HIT_RATIO: f64 = 0.02;
+
+/// What one source has delivered and how it has failed.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct SourceReport {
+    /// The source's URL or path.
+    pub source: String,
+    /// Stored bytes that passed verification.
+    pub byte_count: u64,
+    pub missing_count: u64,
+    pub corrupt_count: u64,
+    pub slow_count: u64,
+    pub unavailable_count: u64,
+    /// The latest corruption if there was one, or else the latest failure. Never `Missing`.
+    pub failure: Option<Failure>,
+}
+
+/// Moving averages of a single request's speed.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Speed {
+    latency_seconds: Option<f64>,
+    bytes_per_second: Option<f64>,
+}
+
+impl Speed {
+    pub(crate) fn get_latency(&self) -> Duration {
+        Duration::from_secs_f64(self.latency_seconds.unwrap_or(DEFAULT_LATENCY_SECONDS))
+    }
+
+    pub(crate) fn get_bytes_per_second(&self) -> f64 {
+        self.bytes_per_second.unwrap_or(DEFAULT_BYTES_PER_SECOND)
+    }
+
+    pub(crate) fn record_latency(&mut self, latency: Duration) {
+        add_sample(&mut self.latency_seconds, latency.as_secs_f64());
+    }
+
+    pub(crate) fn record_transfer(&mut self, byte_count: usize, elapsed: Duration) {
+        if byte_count >= MIN_RATE_SAMPLE.0 || elapsed >= MIN_RATE_SAMPLE.1 {
+            // Averaging the inverse keeps reads from a full socket buffer from dominating.
+            let mut seconds_per_byte = self.bytes_per_second.map(f64::recip);
+            let sample = elapsed.as_secs_f64().max(1e-6) / byte_count.max(1) as f64;
+            add_sample(&mut seconds_per_byte, sample);
+            self.bytes_per_second = seconds_per_byte.map(f64::recip);
+        }
+    }
+
+    fn estimate_seconds(&self, typical: &Self, byte_count: u64) -> f64 {
+        let known = Self {
+            latency_seconds: self.latency_seconds.or(typical.latency_seconds),
+            bytes_per_second: self.bytes_per_second.or(typical.bytes_per_second),
+        };
+        known.get_latency().as_secs_f64() + byte_count as f64 / known.get_bytes_per_second()
+    }
+}
+
+fn add_sample(average: &mut Option<f64>, sample: f64) {
+    *average = Some(average.map_or(sample, |old| old + SAMPLE_WEIGHT * (sample - old)));
+}
+
+/// Sources are tried in this order, and by estimated time within a tier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    Nearby,
+    Holder,
+    OtherMirror,
+    Demoted,
+    Fallback,
+    DemotedFallback,
+    Corrupt,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Health {
+    pub(crate) speed: Speed,
+    pub(crate) report: SourceReport,
+    miss_ratio: f64,
+    demotion_count: u32,
+    demoted_until: Option<Instant>,
+    distrusted_until: Option<Instant>,
+}
+
+/// A source with its measurements.
+#[derive(Debug)]
+pub(crate) struct SourceState {
+    pub(crate) source: Source,
+    pub(crate) health: Mutex<Health>,
+    request_count: AtomicU32,
+}
+
+impl SourceState {
+    pub(crate) fn get_location(&self) -> &Location {
+        &self.source.location
+    }
+
+    pub(crate) fn record_delivery(&self, byte_count: usize) {
+        let mut health = self.health.lock();
+        health.report.byte_count += byte_count as u64;
+        health.miss_ratio *= 1.0 - SAMPLE_WEIGHT;
+        if health
+            .demoted_until
+            .is_some_and(|end| end <= Instant::now())
+        {
+            (health.demoted_until, health.demotion_count) = (None, 0);
+        }
+    }
+
+    pub(crate) fn record_failure(&self, failure: &Failure) {
+        let (mut health, now) = (self.health.lock(), Instant::now());
+        match failure {
+            Failure::Pending => return,
+            Failure::Missing => {
+                health.report.missing_count += 1;
+                health.miss_ratio += SAMPLE_WEIGHT * (1.0 - health.miss_ratio);
+                return;
+            }
+            Failure::Corrupt(_) => {
+                health.report.corrupt_count += 1;
+                health.distrusted_until = Some(now + CORRUPTION_DEMOTION);
+            }
+            Failure::Slow => health.report.slow_count += 1,
+            Failure::Unavailable(_) => health.report.unavailable_count += 1,
+        }
+        tracing::debug!(source = %self.source.location, %failure, "source failed");
+        if health.report.corrupt_count == 0 || !failure.is_transient() {
+            health.report.failure = Some(failure.clone());
+        }
+        // Concurrent requests fail together, and count as one demotion.
+        if health.demoted_until.is_none_or(|end| end <= now) {
+            let doubling_count = health.demotion_count.min(MAX_DEMOTION_DOUBLINGS);
+            health.demoted_until = Some(now + FIRST_DEMOTION * (1 << doubling_count));
+            health.demotion_count += 1;
+        }
+    }
+
+    fn compute_rank(
+        &self,
+        is_holder: bool,
+        typical: &Speed,
+        size: u64,
+        now: Instant,
+    ) -> (Tier, f64) {
+        let health = self.health.lock();
+        let is_demoted = health.demoted_until.is_some_and(|end| now < end);
+        let tier = match self.source.role {
+            _ if health.distrusted_until.is_some_and(|end| now < end) => Tier::Corrupt,
+            SourceRole::Fallback if is_demoted => Tier::DemotedFallback,
+            SourceRole::Fallback => Tier::Fallback,
+            _ if is_demoted => Tier::Demoted,
+            SourceRole::Nearby => Tier::Nearby,
+            _ if is_holder => Tier::Holder,
+            _ => Tier::OtherMirror,
+        };
+        let queue_length = f64::from(self.request_count.load(Relaxed) + 1);
+        let hit_ratio = (1.0 - health.miss_ratio).max(MIN_HIT_RATIO);
+        let seconds = health.speed.estimate_seconds(typical, size);
+        (tier, queue_length * seconds / hit_ratio)
+    }
+}
+
+/// Counts one request against its source's load until it is dropped.
+#[derive(Debug)]
+pub(crate) struct SourceLease {
+    pub(crate) index: usize,
+    pub(crate) state: Arc<SourceState>,
+}
+
+impl Drop for SourceLease {
+    fn drop(&mut self) {
+        self.state.request_count.fetch_sub(1, Relaxed);
+    }
+}
+
+/// An immutable list of sources, whose measurements are shared with later lists.
+#[derive(Debug, Default)]
+pub(crate) struct SourceList {
+    pub(crate) states: Vec<Arc<SourceState>>,
+    /// The index and the charter URL of each mirror.
+    mirror_indexes: Vec<usize>,
+    mirror_urls: Vec<String>,
+}
+
+impl SourceList {
+    /// Keeps the first entry for each location, and what `previous` knows about it.
+    pub(crate) fn new(sources: Vec<Source>, previous: &Self) -> Self {
+        let mut list = Self::default();
+        for source in sources {
+            let duplicate_index =
+                (list.states.iter()).position(|state| state.source.location == source.location);
+            if let SourceRole::Mirror { charter_url } = &source.role {
+                list.mirror_indexes
+                    .push(duplicate_index.unwrap_or(list.states.len()));
+                list.mirror_urls.push(charter_url.clone());
+            }
+            if duplicate_index.is_none() {
+                let known = previous.states.iter().find(|state| state.source == source);
+                list.states.push(known.cloned().unwrap_or_else(|| {
+                    Arc::new(SourceState {
+                        source,
+                        health: Mutex::default(),
+                        request_count: AtomicU32::new(0),
+                    })
+                }));
+            }
+        }
+        list
+    }
+
+    /// Leases the best source for `blob` among those whose index `is_eligible` accepts.
+    pub(crate) fn select_source(
+        &self,
+        blob: BlobRef,
+        typical: &Speed,
+        is_eligible: impl Fn(usize) -> bool,
+    ) -> Option<SourceLease> {
+        let holder_ranks =
+            (self.mirror_urls.len() > COPY_COUNT).then(|| rank_mirrors(blob.id, &self.mirror_urls));
+        let is_holder = |index: usize| match (&holder_ranks, &self.states[index].source.role) {
+            (Some(ranks), SourceRole::Mirror { .. }) => {
+                (ranks[..COPY_COUNT].iter()).any(|&rank| self.mirror_indexes[rank] == index)
+            }
+            _ => true,
+        };
+        let now = Instant::now();
+        // Ties between mirrors start at an offset that depends on the blob, so that idle clients
+        // spread out. Other sources keep the order in which they were listed.
+        let first_index = match self.mirror_indexes.as_slice() {
+            indexes @ [0, ..] => indexes[usize::from(blob.id.0[0]) % indexes.len()],
+            _ => 0,
+        };
+        let (_, index) = (first_index..self.states.len())
+            .chain(0..first_index)
+            .filter(|&index| is_eligible(index))
+            .map(|index| {
+                let state = &self.states[index];
+                (
+                    state.compute_rank(is_holder(index), typical, blob.size, now),
+                    index,
+                )
+            })
+            .min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
+        let state = self.states[index].clone();
+        state.request_count.fetch_add(1, Relaxed);
+        Some(SourceLease { index, state })
+    }
+}

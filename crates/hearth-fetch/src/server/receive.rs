@@ -1,0 +1,63 @@
+//! Stores the body of an upload.
+
+use std::io::ErrorKind;
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use hearth_blob::{BlobDirectory, BlobError, FRAME_BYTES, PendingBlob};
+use hearth_core::BlobRef;
+use hearth_io::HttpError;
+
+use crate::run_blocking;
+
+/// Verifies `body` as the stored form of `blob` while it arrives, and inserts it. The caller has
+/// authorized the upload. The body's size is bounded by `blob.size`, and memory use by one frame.
+pub async fn receive_blob(
+    directory: &BlobDirectory,
+    blob: BlobRef,
+    body: Body,
+) -> Result<(), HttpError> {
+    let mut stream = body.into_data_stream();
+    let mut pending: Option<PendingBlob> = None;
+    loop {
+        // Chunks are gathered, so that a small blob takes one trip to a blocking thread.
+        let (mut chunks, mut size, mut is_complete) = (Vec::<Bytes>::new(), 0, false);
+        while size < FRAME_BYTES && chunks.len() < MAX_CHUNK_COUNT && !is_complete {
+            let chunk = stream.try_next().await.map_err(HttpError::bad_request)?;
+            size += chunk.as_ref().map_or(0, Bytes::len);
+            is_complete = chunk.is_none();
+            chunks.extend(chunk);
+        }
+        let directory = directory.clone();
+        let write = move || {
+            let mut pending = pending.map_or_else(|| directory.begin_insert(blob), Ok)?;
+            chunks.iter().try_for_each(|chunk| pending.push(chunk))?;
+            if is_complete {
+                pending.commit().map(|()| None)
+            } else {
+                Ok(Some(pending))
+            }
+        };
+        pending = run_blocking(write).await.map_err(convert_error)?;
+        if is_complete {
+            return Ok(());
+        }
+    }
+}
+
+/// Each chunk may pin a whole read buffer, however short it is.
+const MAX_CHUNK_COUNT: usize = 16;
+
+fn convert_error(error: BlobError) -> HttpError {
+    let BlobError::Io(error) = error else {
+        return HttpError::bad_request(error);
+    };
+    tracing::warn!(%error, "cannot store an upload");
+    let status = match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => StatusCode::INSUFFICIENT_STORAGE,
+        _ => StatusCode::INTERNAL_SERVER_ERROR,
+    };
+    HttpError::new(status, format!("cannot store the blob: {}", error.kind()))
+}

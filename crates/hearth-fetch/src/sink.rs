@@ -1,0 +1,138 @@
+//! Where verified frames go.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use hearth_blob::{
+    BlobDirectory, BlobError, NarParser, PendingCopy, Unpacker, VerifiedFrame, remove_tree,
+};
+use hearth_core::BlobRef;
+use hearth_io::fs::TEMPORARY_PREFIX;
+use rustix::fs::{CWD, RenameFlags};
+
+/// What to do with a fetched blob. A failed or cancelled fetch leaves nothing behind.
+#[derive(Debug, Clone)]
+pub enum Destination {
+    /// Unpack beside this path, which must not exist, and then rename the tree to it. Nothing is
+    /// synced. A killed process leaves a name that starts with [`TEMPORARY_PREFIX`].
+    Path(PathBuf),
+    /// Insert the stored form.
+    Directory(BlobDirectory),
+    /// Verify the blob and drop it.
+    Discard,
+}
+
+/// Consumes the frames of one blob in order. Its methods may block.
+pub(crate) trait Sink: Send + 'static {
+    type Output: Send + 'static;
+
+    /// Returns whether the sink may wait for a disk.
+    fn is_blocking(&self) -> bool;
+    fn write_frame(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError>;
+    fn finish(self) -> Result<Self::Output, BlobError>;
+}
+
+pub(crate) struct WriterSink<W> {
+    pub(crate) writer: W,
+    pub(crate) is_blocking: bool,
+}
+
+impl<W: Write + Send + 'static> Sink for WriterSink<W> {
+    type Output = W;
+
+    fn is_blocking(&self) -> bool {
+        self.is_blocking
+    }
+
+    fn write_frame(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError> {
+        Ok(self.writer.write_all(frame.get_nar())?)
+    }
+
+    fn finish(self) -> Result<W, BlobError> {
+        Ok(self.writer)
+    }
+}
+
+/// Touches the disk only when the first frame arrives.
+pub(crate) enum DestinationSink {
+    Unopened(BlobRef, Destination),
+    Unpacking(NarParser<Unpacker>, TemporaryTree),
+    Copying(PendingCopy),
+}
+
+impl Sink for DestinationSink {
+    type Output = ();
+
+    fn is_blocking(&self) -> bool {
+        !matches!(self, Self::Unopened(_, Destination::Discard))
+    }
+
+    fn write_frame(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError> {
+        *self = match self {
+            Self::Unopened(_, Destination::Discard) => return Ok(()),
+            Self::Unpacking(parser, _) => return parser.push(frame.get_nar()),
+            Self::Copying(copy) => return copy.push(frame),
+            Self::Unopened(blob, Destination::Directory(directory)) => {
+                Self::Copying(directory.begin_copy(*blob)?)
+            }
+            Self::Unopened(_, Destination::Path(destination)) => {
+                let tree = TemporaryTree::new(destination);
+                Self::Unpacking(Unpacker::create(&tree.path), tree)
+            }
+        };
+        self.write_frame(frame)
+    }
+
+    fn finish(self) -> Result<(), BlobError> {
+        match self {
+            Self::Unopened(..) => Ok(()),
+            Self::Unpacking(parser, tree) => parser.finish().and_then(|_| Ok(tree.commit()?)),
+            Self::Copying(copy) => copy.commit(),
+        }
+    }
+}
+
+/// A unique name beside a destination, which is deleted unless it is committed.
+pub(crate) struct TemporaryTree {
+    path: PathBuf,
+    destination: PathBuf,
+    is_committed: bool,
+}
+
+impl TemporaryTree {
+    fn new(destination: &Path) -> Self {
+        let name = format!("{TEMPORARY_PREFIX}{:016x}", rand::random::<u64>());
+        Self {
+            path: destination.with_file_name(name),
+            destination: destination.to_owned(),
+            is_committed: false,
+        }
+    }
+
+    fn commit(mut self) -> io::Result<()> {
+        let (from, to) = (&self.path, &self.destination);
+        match rustix::fs::renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE) {
+            // NFS and some FUSE file systems do not support the flag.
+            Err(rustix::io::Errno::INVAL) if to.symlink_metadata().is_err() => {
+                fs_err::rename(from, to)?;
+            }
+            Err(errno) => {
+                let message = format!("cannot rename {from:?} to {to:?}: {errno}");
+                return Err(io::Error::new(errno.kind(), message));
+            }
+            Ok(()) => {}
+        }
+        self.is_committed = true;
+        Ok(())
+    }
+}
+
+impl Drop for TemporaryTree {
+    fn drop(&mut self) {
+        if !self.is_committed
+            && let Err(error) = remove_tree(&self.path)
+        {
+            tracing::warn!(%error, "cannot remove a partial download");
+        }
+    }
+}

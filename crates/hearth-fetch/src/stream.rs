@@ -1,0 +1,227 @@
+//! The bytes of one response or file, read under a minimum rate.
+
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use hearth_blob::{FRAME_BYTES, get_blob_path, get_max_stored_size};
+use hearth_core::BlobRef;
+use reqwest::{RequestBuilder, Response, StatusCode, header};
+use tokio::time::Instant;
+
+use crate::fetcher::Engine;
+use crate::ranking::SourceState;
+use crate::server::SIZE_HEADER;
+use crate::{Failure, Location, run_blocking};
+
+/// A request that stays below this rate uses up its stall timeout.
+pub(crate) const MIN_BYTES_PER_SECOND: f64 = 2048.0;
+
+/// What a request needs from the transfer that makes it.
+#[derive(Clone)]
+pub(crate) struct RequestContext {
+    pub(crate) engine: Arc<Engine>,
+    /// The bytes that all requests of the transfer have received, verified or not.
+    pub(crate) received_bytes: Arc<AtomicU64>,
+}
+
+enum Body {
+    Http(Response),
+    File {
+        file: Arc<std::fs::File>,
+        range: Range<u64>,
+    },
+}
+
+pub(crate) struct ByteStream {
+    context: RequestContext,
+    body: Body,
+    /// Received bytes that have not been read yet.
+    pending: Bytes,
+    /// The offset of the next byte to read, in the stored file.
+    pub(crate) offset: u64,
+    /// False if the body is the whole file, whatever range was requested.
+    pub(crate) is_partial: bool,
+    /// How long the source may still stay silent. Received bytes earn time back.
+    stall_allowance: Duration,
+}
+
+impl ByteStream {
+    /// Requests `range` of a stored blob, or all of it.
+    pub(crate) async fn open(
+        context: RequestContext,
+        source: &SourceState,
+        blob: BlobRef,
+        range: Option<Range<u64>>,
+    ) -> Result<Self, Failure> {
+        let max_size = get_max_stored_size(blob.size);
+        match source.get_location() {
+            Location::Http(url) => {
+                let url = format!("{url}/{}", get_blob_path(blob.id));
+                let mut request = context.engine.http.get(url).header(SIZE_HEADER, blob.size);
+                if let Some(Range { start, end }) = range {
+                    request = request.header(header::RANGE, format!("bytes={start}-{}", end - 1));
+                }
+                let mut stream = Self::send(context, source, request, max_size).await?;
+                if stream.is_partial {
+                    stream.offset = range.map_or(0, |range| range.start);
+                }
+                Ok(stream)
+            }
+            Location::Directory(root) => {
+                let path = root.join(get_blob_path(blob.id));
+                let open_file = run_blocking(move || {
+                    let file = fs_err::File::open(path)?;
+                    io::Result::Ok((file.metadata()?.len(), Arc::new(file.into_file())))
+                });
+                let opened = tokio::time::timeout(context.engine.options.stall_timeout, open_file);
+                let (size, file) = match opened.await.map_err(|_| Failure::Slow)? {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Failure::Missing),
+                    result => result.map_err(Failure::from_error),
+                }?;
+                check_size(size, max_size)?;
+                let is_partial = range.is_some();
+                let range = range.unwrap_or(0..size);
+                let offset = range.start;
+                Ok(Self {
+                    offset,
+                    ..Self::new(context, Body::File { file, range }, is_partial)
+                })
+            }
+        }
+    }
+
+    /// Sends `request`, whose body may have up to `max_size` bytes.
+    pub(crate) async fn send(
+        context: RequestContext,
+        source: &SourceState,
+        request: RequestBuilder,
+        max_size: u64,
+    ) -> Result<Self, Failure> {
+        let (engine, started_at) = (&context.engine, Instant::now());
+        let response = tokio::time::timeout(engine.options.stall_timeout, request.send())
+            .await
+            .map_err(|_| Failure::Slow)?
+            .map_err(Failure::from_error)?;
+        let status = response.status();
+        if status.is_success() || status == StatusCode::NOT_FOUND {
+            engine.record_latency(source, started_at.elapsed());
+        }
+        match status {
+            StatusCode::OK | StatusCode::PARTIAL_CONTENT => {}
+            StatusCode::NOT_FOUND | StatusCode::GONE => return Err(Failure::Missing),
+            StatusCode::ACCEPTED => return Err(Failure::Pending),
+            StatusCode::RANGE_NOT_SATISFIABLE => return Err(report_truncation()),
+            _ => return Err(Failure::Unavailable(format!("HTTP {status}"))),
+        }
+        check_size(response.content_length().unwrap_or(0), max_size)?;
+        let is_partial = status == StatusCode::PARTIAL_CONTENT;
+        Ok(Self::new(context, Body::Http(response), is_partial))
+    }
+
+    fn new(context: RequestContext, body: Body, is_partial: bool) -> Self {
+        Self {
+            stall_allowance: context.engine.options.stall_timeout,
+            context,
+            body,
+            pending: Bytes::new(),
+            offset: 0,
+            is_partial,
+        }
+    }
+
+    pub(crate) async fn read_exact(&mut self, size: usize) -> Result<Bytes, Failure> {
+        self.offset += size as u64;
+        if self.pending.is_empty() && size > 0 {
+            self.receive_chunk(size).await?;
+        }
+        if self.pending.len() >= size {
+            return Ok(self.pending.split_to(size));
+        }
+        let mut buffer = Vec::with_capacity(size);
+        loop {
+            let part_size = self.pending.len().min(size - buffer.len());
+            buffer.extend_from_slice(&self.pending[..part_size]);
+            self.pending.advance(part_size);
+            if buffer.len() == size {
+                return Ok(buffer.into());
+            }
+            self.receive_chunk(size - buffer.len()).await?;
+        }
+    }
+
+    /// Discards the bytes before `offset`, which only a server that ignores ranges sends.
+    pub(crate) async fn skip_to(&mut self, offset: u64) -> Result<(), Failure> {
+        while self.offset < offset {
+            let size = (offset - self.offset).min(FRAME_BYTES as u64);
+            self.read_exact(size as usize).await?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the empty `pending` with at least one byte.
+    async fn receive_chunk(&mut self, missing_size: usize) -> Result<(), Failure> {
+        let started_at = Instant::now();
+        let chunk = tokio::time::timeout(self.stall_allowance, self.body.read_chunk(missing_size));
+        self.pending = chunk.await.map_err(|_| Failure::Slow)??;
+        let size = self.pending.len() as u64;
+        if size == 0 {
+            return Err(report_truncation());
+        }
+        let RequestContext {
+            engine,
+            received_bytes,
+        } = &self.context;
+        let credit = Duration::from_secs_f64(size as f64 / MIN_BYTES_PER_SECOND);
+        self.stall_allowance = (self.stall_allowance.saturating_sub(started_at.elapsed()) + credit)
+            .min(engine.options.stall_timeout);
+        received_bytes.fetch_add(size, Relaxed);
+        engine.received_bytes.fetch_add(size, Relaxed);
+        Ok(())
+    }
+}
+
+impl Body {
+    /// Returns no bytes at the end of the body.
+    async fn read_chunk(&mut self, missing_size: usize) -> Result<Bytes, Failure> {
+        match self {
+            Self::Http(response) => {
+                let chunk = response.chunk().await.map_err(Failure::from_error)?;
+                Ok(chunk.unwrap_or_default())
+            }
+            Self::File { file, range } => {
+                let (file, offset) = (file.clone(), range.start);
+                let remaining_size = range.end.saturating_sub(offset);
+                let size = match remaining_size {
+                    size if size <= FRAME_BYTES as u64 => size as usize,
+                    _ => missing_size,
+                };
+                let read = run_blocking(move || {
+                    let mut buffer = vec![0; size];
+                    let read_size = file.read_at(&mut buffer, offset)?;
+                    buffer.truncate(read_size);
+                    io::Result::Ok(Bytes::from(buffer))
+                });
+                let chunk = read.await.map_err(Failure::from_error)?;
+                range.start += chunk.len() as u64;
+                Ok(chunk)
+            }
+        }
+    }
+}
+
+fn check_size(size: u64, max_size: u64) -> Result<(), Failure> {
+    if size > max_size {
+        let reason = format!("its {size} bytes exceed the maximum of {max_size}");
+        return Err(Failure::Corrupt(reason));
+    }
+    Ok(())
+}
+
+fn report_truncation() -> Failure {
+    Failure::Corrupt("it is truncated".into())
+}

@@ -1,0 +1,236 @@
+//! Gets a run of frames from whichever source delivers them.
+//!
+//! Each frame is a race. It starts with one request, and gains another whenever one fails or
+//! progress is poor. The first to deliver an authentic frame continues with the next, so a failure
+//! never costs more than one frame.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use hearth_blob::{BlobError, FrameIndex, VerifiedFrame};
+use tokio::time::Instant;
+
+use crate::fetcher::Engine;
+use crate::frame_reader::{BlobContext, FrameReader};
+use crate::stream::{MIN_BYTES_PER_SECOND, RequestContext};
+use crate::{Failure, FetchError, SourceFailure, run_blocking};
+
+/// Up to this NAR size, decoding costs less than the handoff to a blocking thread.
+pub(crate) const MAX_INLINE_BYTES: u64 = 64 << 10;
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// While requests make some progress, the client's own link may be the limit, and more hedges
+/// would only divide it. So the second and later hedges wait this long.
+const REPEATED_HEDGE_INTERVAL: Duration = Duration::from_secs(4);
+/// The slowest upstream rate for which a client waits for a cache to fill.
+const MIN_FILL_BYTES_PER_SECOND: u64 = 1 << 20;
+
+type Attempt = BoxFuture<'static, (usize, Result<(FrameReader, Bytes), Failure>)>;
+
+pub(crate) struct Transfer {
+    context: RequestContext,
+    blob_context: Arc<BlobContext>,
+    /// The frames that have not been returned yet.
+    frames: Range<usize>,
+    /// The winner of the previous frame.
+    reader: Option<FrameReader>,
+    /// The latest failure of each source, by index.
+    failures: BTreeMap<usize, Failure>,
+}
+
+#[derive(Default)]
+struct Race {
+    attempts: FuturesUnordered<Attempt>,
+    /// Source indexes in the order in which this round asked them.
+    asked_indexes: Vec<usize>,
+    /// The subset whose attempts are unfinished, in the same order.
+    active_indexes: Vec<usize>,
+}
+
+impl Race {
+    fn add_attempt(
+        &mut self,
+        source_index: usize,
+        open: impl Future<Output = Result<FrameReader, Failure>> + Send + 'static,
+    ) {
+        self.asked_indexes.push(source_index);
+        self.active_indexes.push(source_index);
+        self.attempts.push(Box::pin(async move {
+            let read = async {
+                let mut reader = open.await?;
+                let stored = reader.read_frame().await?;
+                Ok((reader, stored))
+            };
+            (source_index, read.await)
+        }));
+    }
+}
+
+impl Transfer {
+    pub(crate) fn new(
+        engine: Arc<Engine>,
+        blob_context: Arc<BlobContext>,
+        frames: Range<usize>,
+    ) -> Self {
+        let received_bytes = Arc::default();
+        Self {
+            context: RequestContext {
+                engine,
+                received_bytes,
+            },
+            blob_context,
+            frames,
+            reader: None,
+            failures: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the next frame, or `None` after the last.
+    pub(crate) async fn fetch_frame(&mut self) -> Result<Option<VerifiedFrame>, FetchError> {
+        if self.frames.is_empty() {
+            return Ok(None);
+        }
+        let (started_at, mut retry_delay) = (Instant::now(), FIRST_RETRY_DELAY);
+        loop {
+            if let Some(frame) = self.run_race().await {
+                self.frames.start += 1;
+                if self.frames.is_empty() {
+                    self.reader = None;
+                }
+                return Ok(Some(frame));
+            }
+            if started_at.elapsed() + retry_delay >= self.get_retry_window() {
+                return Err(self.create_error());
+            }
+            tokio::time::sleep(retry_delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
+        }
+    }
+
+    /// Asks each source at most once for the next frame.
+    async fn run_race(&mut self) -> Option<VerifiedFrame> {
+        let mut race = Race::default();
+        match self.reader.take() {
+            Some(reader) => race.add_attempt(reader.lease.index, async { Ok(reader) }),
+            None => self.ask_next_source(&mut race),
+        }
+        let mut hedged_at = Instant::now();
+        loop {
+            let (interval, min_byte_count) = self.context.engine.get_hedge_threshold();
+            let earlier_bytes = self.context.received_bytes.load(Relaxed);
+            let Ok(finished) = tokio::time::timeout(interval, race.attempts.next()).await else {
+                let byte_count = self.context.received_bytes.load(Relaxed) - earlier_bytes;
+                let stall_rate = MIN_BYTES_PER_SECOND * race.attempts.len() as f64;
+                let may_hedge = race.attempts.len() == 1
+                    || (byte_count as f64) < stall_rate * interval.as_secs_f64()
+                    || hedged_at.elapsed() >= REPEATED_HEDGE_INTERVAL;
+                if byte_count < min_byte_count && may_hedge {
+                    self.ask_next_source(&mut race);
+                    hedged_at = Instant::now();
+                }
+                continue;
+            };
+            let (source_index, result) = finished?;
+            match self.verify_result(result).await {
+                Ok(frame) => {
+                    let overtaken = race
+                        .active_indexes
+                        .iter()
+                        .take_while(|&&index| index != source_index);
+                    overtaken.for_each(|&index| self.record_failure(index, Failure::Slow));
+                    return Some(frame);
+                }
+                Err(failure) => {
+                    race.active_indexes.retain(|&index| index != source_index);
+                    self.record_failure(source_index, failure);
+                    self.ask_next_source(&mut race);
+                }
+            }
+        }
+    }
+
+    fn ask_next_source(&self, race: &mut Race) {
+        let is_eligible = |index| {
+            !race.asked_indexes.contains(&index)
+                && !matches!(self.failures.get(&index), Some(Failure::Corrupt(_)))
+        };
+        let BlobContext { blob, sources, .. } = &*self.blob_context;
+        let typical = self.context.engine.get_typical_speed();
+        if let Some(lease) = sources.select_source(*blob, &typical, is_eligible) {
+            let (context, blob_context) = (self.context.clone(), self.blob_context.clone());
+            race.add_attempt(
+                lease.index,
+                FrameReader::open(context, blob_context, lease, self.frames.clone()),
+            );
+        }
+    }
+
+    async fn verify_result(
+        &mut self,
+        result: Result<(FrameReader, Bytes), Failure>,
+    ) -> Result<VerifiedFrame, Failure> {
+        let (reader, stored) = result?;
+        let frame = verify_frame(reader.index.clone(), self.frames.start, stored).await?;
+        self.context
+            .engine
+            .record_delivery(&reader.lease.state, &frame);
+        self.failures.remove(&reader.lease.index);
+        self.reader = Some(reader);
+        Ok(frame)
+    }
+
+    fn record_failure(&mut self, source_index: usize, failure: Failure) {
+        self.blob_context.sources.states[source_index].record_failure(&failure);
+        self.failures.insert(source_index, failure);
+    }
+
+    /// Returns for how long after the previous frame a new race may start.
+    fn get_retry_window(&self) -> Duration {
+        let retry_window = self.context.engine.options.retry_window;
+        let fill_time =
+            Duration::from_secs(self.blob_context.blob.size / MIN_FILL_BYTES_PER_SECOND);
+        let get_window = |failure: &Failure| match failure {
+            Failure::Pending => retry_window + fill_time,
+            _ if failure.is_transient() => retry_window,
+            _ => Duration::ZERO,
+        };
+        self.failures
+            .values()
+            .map(get_window)
+            .max()
+            .unwrap_or_default()
+    }
+
+    fn create_error(&self) -> FetchError {
+        let BlobContext { blob, sources, .. } = &*self.blob_context;
+        let mut failures: Vec<_> = (self.failures.iter())
+            .map(|(&index, failure)| SourceFailure {
+                source: sources.states[index].get_location().to_string(),
+                failure: failure.clone(),
+            })
+            .collect();
+        failures.sort_by_key(|each| each.failure == Failure::Missing);
+        FetchError::Unavailable {
+            blob: *blob,
+            failures,
+        }
+    }
+}
+
+async fn verify_frame(
+    index: Arc<FrameIndex>,
+    frame_index: usize,
+    stored: Bytes,
+) -> Result<VerifiedFrame, BlobError> {
+    if index.get_blob().size <= MAX_INLINE_BYTES {
+        return index.verify_frame(frame_index, stored);
+    }
+    run_blocking(move || index.verify_frame(frame_index, stored)).await
+}
