@@ -1,0 +1,162 @@
+//! Pid 1 of the sandbox: sets up the root and the identity, starts the shell and waits for it.
+
+use std::convert::Infallible;
+use std::ffi::CString;
+use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::os::fd::AsRawFd;
+
+use hearth_core::SandboxProfile;
+use rustix::fs::Mode;
+use rustix::net::{AddressFamily, SocketType};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
+
+use super::monitor::fork_process;
+use super::{exit_process, filter, mounts, seal};
+use crate::error::{Context, check_errno};
+use crate::protocol::{Report, Request, send_message};
+
+pub(super) const HOST_NAME: &str = "localhost";
+pub(super) const DOMAIN_NAME: &str = "(none)";
+
+pub(super) fn run_init(request: &Request, reports: &PipeWriter) {
+    let report = run_shell(request, reports).unwrap_or_else(|error| Report::Failed(error.to_string()));
+    if send_message(reports, &report).is_ok() {
+        // The monitor takes a last sample of the remaining processes, and then kills init.
+        loop {
+            std::thread::park();
+        }
+    }
+}
+
+fn run_shell(request: &Request, reports: &PipeWriter) -> io::Result<Report> {
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    process::umask(Mode::from_raw_mode(0o022));
+    let supervisor_mounts = match mounts::mount_root(request) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            return Ok(Report::NamespacesRestricted(error.to_string()));
+        }
+        result => result?,
+    };
+    rustix::system::sethostname(HOST_NAME.as_bytes()).context("sethostname")?;
+    rustix::system::setdomainname(DOMAIN_NAME.as_bytes()).context("setdomainname")?;
+    enable_loopback().context("enable the loopback interface")?;
+    // This fails if the monitor died before the parent death signal was set.
+    send_message(reports, &Report::Ready)?;
+
+    let (start_reader, mut start_writer) = io::pipe()?;
+    let Some(shell_pid) = fork_process()? else {
+        drop(start_writer);
+        let Err(error) = execute_shell(request, start_reader);
+        let _ = send_message(reports, &Report::Failed(error.to_string()));
+        exit_process(1);
+    };
+    match &request.profile {
+        SandboxProfile::Isolated { .. } => {
+            start_writer.write_all(&[0])?;
+            reap_until_exit(shell_pid)
+        }
+        SandboxProfile::Sealed(parameters) => {
+            let supervisor = seal::Supervisor::attach(shell_pid, parameters, &request.limits, supervisor_mounts)?;
+            start_writer.write_all(&[0])?;
+            supervisor.run()
+        }
+    }
+}
+
+fn reap_until_exit(shell_pid: Pid) -> io::Result<Report> {
+    loop {
+        if let Some((pid, status)) = process::wait(WaitOptions::empty()).context("wait")?
+            && pid == shell_pid
+        {
+            return Ok(create_exit_report(status.as_raw()));
+        }
+    }
+}
+
+pub(super) fn create_exit_report(wait_status: i32) -> Report {
+    Report::Exited(match libc::WIFEXITED(wait_status) {
+        true => libc::WEXITSTATUS(wait_status),
+        false => 128 + libc::WTERMSIG(wait_status),
+    })
+}
+
+fn enable_loopback() -> io::Result<()> {
+    let socket = rustix::net::socket(AddressFamily::INET, SocketType::DGRAM, None)?;
+    let mut name = [0; libc::IFNAMSIZ];
+    name[..2].copy_from_slice(&b"lo".map(|byte| byte as libc::c_char));
+    let flags = libc::__c_anonymous_ifr_ifru { ifru_flags: libc::IFF_UP as i16 };
+    let request = libc::ifreq { ifr_name: name, ifr_ifru: flags };
+    // SAFETY: SIOCSIFFLAGS reads one `ifreq`.
+    check_errno(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS as _, &raw const request) })?;
+    Ok(())
+}
+
+/// Replaces all inherited process state. The capabilities go at `execve`, since the user is not 0.
+fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<Infallible> {
+    let is_sealed = matches!(request.profile, SandboxProfile::Sealed(_));
+    let convert_strings = |strings: &[String]| -> io::Result<Vec<_>> {
+        let pointers = strings.iter().map(|text| Ok(CString::new(text.as_str())?.into_raw().cast_const()));
+        pointers.chain([Ok(std::ptr::null())]).collect()
+    };
+    let arguments = convert_strings(&request.arguments)?;
+    let environment = convert_strings(&request.environment)?;
+    let filter = filter::compile_filter(is_sealed);
+
+    if request.is_interactive {
+        rustix::stdio::dup2_stdin(io::stderr())?;
+        rustix::stdio::dup2_stderr(io::stdout())?;
+    } else {
+        rustix::stdio::dup2_stdin(fs_err::File::open("/dev/null")?.file())?;
+        process::setsid().context("setsid")?;
+    }
+    std::env::set_current_dir("/build")?;
+    set_resource_limits(request)?;
+    reset_signals();
+    let persona = if is_sealed { libc::ADDR_NO_RANDOMIZE } else { 0 };
+    // SAFETY: `personality` takes no pointer.
+    check_errno(unsafe { libc::personality(persona as _) }).context("personality")?;
+    rustix::thread::set_no_new_privs(true)?;
+    start_signal.read_exact(&mut [0])?;
+    filter::install_filter(&filter)?;
+    // SAFETY: both arrays hold NUL-terminated strings that are never freed, and end with null.
+    unsafe { libc::execve(arguments[0], arguments.as_ptr(), environment.as_ptr()) };
+
+    let error = io::Error::last_os_error();
+    let recipe_errors = [libc::ENOENT, libc::ENOTDIR, libc::ENOEXEC, libc::EACCES, libc::ELOOP, libc::E2BIG];
+    if !error.raw_os_error().is_some_and(|code| recipe_errors.contains(&code)) {
+        return Err(error).context("execve");
+    }
+    eprintln!("hearth: cannot execute /bin/sh from the root dependency: {error}");
+    exit_process(127)
+}
+
+fn set_resource_limits(request: &Request) -> io::Result<()> {
+    // The last two are backstops, above the limits at which the monitor ends the build.
+    let process_count = request.limits.process_count.saturating_mul(2).saturating_add(16);
+    let file_bytes = request.limits.disk_bytes.saturating_add(1);
+    for (resource, soft_limit, hard_limit) in [
+        (Resource::Core, 0, 0),
+        (Resource::Stack, 8 << 20, u64::MAX),
+        (Resource::Nofile, 1024, 4096),
+        (Resource::Nproc, process_count, process_count),
+        (Resource::Fsize, file_bytes, file_bytes),
+    ] {
+        let ceiling = process::getrlimit(resource).maximum.unwrap_or(u64::MAX);
+        let limit = Rlimit { current: Some(soft_limit.min(ceiling)), maximum: Some(hard_limit.min(ceiling)) };
+        process::setrlimit(resource, limit).context(format_args!("setrlimit {resource:?}"))?;
+    }
+    Ok(())
+}
+
+/// Ignored and blocked signals survive `execve`, so they would depend on how the caller started.
+fn reset_signals() {
+    // The kernel's `sigaction` and `sigset_t`, all zero: SIG_DFL, and the empty set. The C library's
+    // wrappers would skip the signals that it reserves.
+    let zeroed = [0u64; 4];
+    for signal in 1..=64 {
+        // SAFETY: `zeroed` is as large as the structure that the kernel reads.
+        unsafe { libc::syscall(libc::SYS_rt_sigaction, signal, zeroed.as_ptr(), 0usize, 8usize) };
+    }
+    // SAFETY: as above.
+    unsafe { libc::syscall(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, zeroed.as_ptr(), 0usize, 8usize) };
+}

@@ -1,0 +1,90 @@
+//! Code that runs in a fresh, single-threaded execution of the current binary.
+//!
+//! A process with threads cannot enter a user namespace, and cannot safely allocate after `fork`.
+//! So the caller executes `/proc/self/exe` with [`ROLE_VARIABLE`] set, and a constructor takes over
+//! before `main`. Any binary that links this crate, including a test, is thus its own helper.
+
+pub(crate) mod host_view;
+mod namespaces;
+
+// The system call filter and the stubs are specific to x86-64.
+cfg_select! {
+    target_arch = "x86_64" => {
+        mod filter;
+        mod init;
+        mod monitor;
+        mod mounts;
+        mod procfs;
+        mod seal;
+        mod usage;
+    }
+    _ => {}
+}
+
+use std::process::Command;
+
+const ROLE_VARIABLE: &str = "HEARTH_SANDBOX_ROLE";
+
+#[derive(Clone, Copy)]
+pub(crate) enum Role {
+    Monitor,
+    HostView,
+}
+
+impl Role {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Monitor => "hearth-sandbox-monitor",
+            Self::HostView => "hearth-sandbox-run",
+        }
+    }
+}
+
+pub(crate) fn create_helper_command(role: Role) -> Command {
+    use std::os::unix::process::CommandExt;
+    // This reference keeps the constructor's object file in the link.
+    std::hint::black_box(&CONSTRUCTOR);
+    let mut command = Command::new("/proc/self/exe");
+    if matches!(role, Role::Monitor) {
+        command.env_clear();
+    }
+    command
+        .arg0(role.get_name())
+        .env(ROLE_VARIABLE, role.get_name());
+    command
+}
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = run_role_if_requested;
+
+extern "C" fn run_role_if_requested() {
+    let Some(role) = std::env::var_os(ROLE_VARIABLE) else {
+        return;
+    };
+    if role == Role::HostView.get_name() {
+        exit_process(host_view::run_in_host_view());
+    }
+    if role == Role::Monitor.get_name() {
+        cfg_select! {
+            target_arch = "x86_64" => { monitor::run_monitor(); }
+            _ => {
+                let report = crate::protocol::Report::Failed("builds need an x86-64 processor".into());
+                let _ = crate::protocol::send_message(take_control_socket(), &report);
+            }
+        }
+        exit_process(0);
+    }
+}
+
+/// Returns the monitor's standard input, which is its socket to the caller. Call it once.
+fn take_control_socket() -> std::fs::File {
+    // SAFETY: descriptor 0 is open, and nothing else in a helper uses standard input.
+    unsafe { std::os::fd::FromRawFd::from_raw_fd(0) }
+}
+
+/// Exits without running destructors, which belong to a `main` that never started.
+fn exit_process(exit_code: i32) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(exit_code) }
+}

@@ -1,0 +1,107 @@
+//! Namespace and mount primitives shared by builds and by `hearth run`.
+
+use std::ffi::CString;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
+use rustix::process::{getegid, geteuid};
+use rustix::thread::UnshareFlags;
+
+use crate::error::{Context, check_errno};
+use crate::tree::INPUT_TIMESTAMPS;
+
+pub(super) fn unshare_namespaces(flags: UnshareFlags) -> io::Result<()> {
+    // SAFETY: no caller passes `FILES`, the only flag that affects descriptors, and a helper has
+    // one thread.
+    unsafe { rustix::thread::unshare_unsafe(flags) }.context("unshare")
+}
+
+/// Enters a user namespace whose only user and group are the current ones, renumbered.
+pub(super) fn enter_user_namespace(user_id: u32, group_id: u32) -> io::Result<()> {
+    let (host_user_id, host_group_id) = (geteuid().as_raw(), getegid().as_raw());
+    unshare_namespaces(UnshareFlags::NEWUSER)?;
+    fs_err::write("/proc/self/setgroups", "deny")?;
+    fs_err::write("/proc/self/uid_map", format!("{user_id} {host_user_id} 1"))?;
+    fs_err::write(
+        "/proc/self/gid_map",
+        format!("{group_id} {host_group_id} 1"),
+    )
+}
+
+/// Enters a mount namespace whose changes do not propagate to the host.
+pub(super) fn enter_mount_namespace(propagation: MountPropagationFlags) -> io::Result<()> {
+    unshare_namespaces(UnshareFlags::NEWNS)?;
+    mount::mount_change("/", propagation | MountPropagationFlags::REC).context("mount")
+}
+
+/// The default mode, 1777, would make `> /dev/null` fail under `fs.protected_regular`.
+pub(super) fn mount_tmpfs(target: &Path) -> io::Result<()> {
+    mount::mount("tmpfs", target, "tmpfs", MountFlags::NOSUID, c"mode=755")
+        .context(format_args!("mount a tmpfs on {}", target.display()))
+}
+
+pub(super) fn bind_mount(source: &Path, target: &Path) -> io::Result<()> {
+    mount::mount_bind_recursive(source, target).context(format_args!(
+        "mount {} on {}",
+        source.display(),
+        target.display()
+    ))
+}
+
+/// Makes `source` appear at the new path `target`. A symbolic link is copied, never followed.
+pub(super) fn expose_path(source: &Path, target: &Path) -> io::Result<()> {
+    let metadata = fs_err::symlink_metadata(source)?;
+    if metadata.is_symlink() {
+        fs_err::os::unix::fs::symlink(fs_err::read_link(source)?, target)?;
+        let flags = rustix::fs::AtFlags::SYMLINK_NOFOLLOW;
+        return Ok(rustix::fs::utimensat(
+            rustix::fs::CWD,
+            target,
+            &INPUT_TIMESTAMPS,
+            flags,
+        )?);
+    }
+    create_mount_point(target, metadata.is_dir())?;
+    bind_mount(source, target)
+}
+
+pub(super) fn create_mount_point(target: &Path, is_directory: bool) -> io::Result<()> {
+    match is_directory {
+        true => fs_err::create_dir(target),
+        false => fs_err::write(target, ""),
+    }
+}
+
+/// Sets `MOUNT_ATTR_*` flags on the mount at `path` and on all mounts below it.
+pub(super) fn restrict_mounts(path: &Path, attributes: u64) -> io::Result<()> {
+    let path_text = CString::new(path.as_os_str().as_bytes())?;
+    let request = libc::mount_attr {
+        attr_set: attributes,
+        attr_clr: 0,
+        propagation: 0,
+        userns_fd: 0,
+    };
+    // SAFETY: the path is NUL-terminated, and the size is that of the structure passed.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            libc::AT_FDCWD,
+            path_text.as_ptr(),
+            libc::AT_RECURSIVE,
+            &raw const request,
+            size_of_val(&request),
+        )
+    };
+    let operation = format_args!("mount_setattr (Linux 5.12 or later) on {}", path.display());
+    check_errno(result).context(operation).map(drop)
+}
+
+/// Makes the mount at `new_root` the root, and detaches the old one.
+pub(super) fn switch_root(new_root: &Path) -> io::Result<()> {
+    std::env::set_current_dir(new_root)?;
+    rustix::process::pivot_root(".", ".").context("pivot_root")?;
+    mount::unmount(".", UnmountFlags::DETACH).context("detach the host's root")?;
+    std::env::set_current_dir("/")
+}

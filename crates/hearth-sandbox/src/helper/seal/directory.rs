@@ -1,0 +1,131 @@
+//! Returns directory entries in name order, whatever the host's file system.
+//!
+//! The first read of a directory takes a sorted snapshot. The supervisor shares the build's open file
+//! and keeps its cursor in that file's offset, so `dup`, `fork`, `rewinddir` and `close` need no
+//! tracking. An offset is `snapshot id << INDEX_BITS | entry index`.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+
+use rustix::fs::{RawDir, SeekFrom, seek};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
+use super::tracee::Tracee;
+use crate::error::Context;
+
+const INDEX_BITS: u32 = 24;
+/// Offsets stay below 2^40, which every supported file system accepts for a directory.
+const SNAPSHOT_ID_COUNT: u64 = 1 << 16;
+/// The offset after the last entry. No snapshot has id 0.
+const END_OFFSET: u64 = (1 << INDEX_BITS) - 1;
+/// Bounds the memory of snapshots that their readers abandoned. An evicted one is taken again.
+const MAX_RETAINED_ENTRIES: usize = 4 << 20;
+/// The offset of `d_name` in `struct linux_dirent64`.
+const NAME_OFFSET: usize = 19;
+
+struct Entry {
+    name: Vec<u8>,
+    inode: u64,
+    entry_type: u8,
+}
+
+#[derive(Default)]
+pub(super) struct DirectorySnapshots {
+    snapshots: BTreeMap<u64, Vec<Entry>>,
+    retained_entry_count: usize,
+    last_id: u64,
+}
+
+impl DirectorySnapshots {
+    /// Returns the result of `getdents64`, or `None` if the kernel should report the caller's error.
+    pub(super) fn read_entries(&mut self, tracee: Tracee, process_id: i32, descriptor: i32, capacity: usize) -> io::Result<Option<Vec<u8>>> {
+        let directory = match duplicate_descriptor(tracee, process_id, descriptor) {
+            Err(Errno::BADF) => return Ok(None),
+            result => result.context("pidfd_getfd")?,
+        };
+        if !crate::tree::is_directory(&rustix::fs::fstat(&directory)?) {
+            return Ok(None);
+        }
+        let Ok(offset) = rustix::fs::tell(&directory) else { return Ok(None) };
+        if offset == END_OFFSET {
+            return Ok(Some(Vec::new()));
+        }
+        let (mut id, mut index) = (offset >> INDEX_BITS, (offset & END_OFFSET) as usize);
+        let entries = match self.take_snapshot(id) {
+            Some(entries) => entries,
+            None => {
+                let Ok(entries) = list_sorted_entries(&directory) else { return Ok(None) };
+                self.last_id = self.last_id % (SNAPSHOT_ID_COUNT - 1) + 1;
+                id = self.last_id;
+                entries
+            }
+        };
+        let mut records = Vec::new();
+        while let Some(entry) = entries.get(index) {
+            let length = (NAME_OFFSET + entry.name.len() + 1).next_multiple_of(8);
+            let end = records.len() + length;
+            if end > capacity {
+                break;
+            }
+            index += 1;
+            records.extend(entry.inode.to_le_bytes());
+            // With id 0, `seekdir` takes a new snapshot, and `telldir` reveals no scheduling.
+            records.extend((index as u64).to_le_bytes());
+            records.extend((length as u16).to_le_bytes());
+            records.push(entry.entry_type);
+            records.extend(&entry.name);
+            records.resize(end, 0);
+        }
+        let is_complete = index >= entries.len();
+        let next_offset = if is_complete { END_OFFSET } else { id << INDEX_BITS | index as u64 };
+        seek(&directory, SeekFrom::Start(next_offset)).context("seek in a directory")?;
+        if !is_complete {
+            self.retain_snapshot(id, entries);
+        }
+        Ok(Some(records))
+    }
+
+    fn take_snapshot(&mut self, id: u64) -> Option<Vec<Entry>> {
+        let entries = self.snapshots.remove(&id)?;
+        self.retained_entry_count -= entries.len();
+        Some(entries)
+    }
+
+    fn retain_snapshot(&mut self, id: u64, entries: Vec<Entry>) {
+        self.take_snapshot(id);
+        while self.retained_entry_count + entries.len() > MAX_RETAINED_ENTRIES
+            && let Some((_, evicted)) = self.snapshots.pop_first()
+        {
+            self.retained_entry_count -= evicted.len();
+        }
+        self.retained_entry_count += entries.len();
+        self.snapshots.insert(id, entries);
+    }
+}
+
+fn duplicate_descriptor(tracee: Tracee, process_id: i32, descriptor: i32) -> Result<OwnedFd, Errno> {
+    let open = |id: i32, flags| pidfd_open(Pid::from_raw(id).ok_or(Errno::SRCH)?, flags);
+    // PIDFD_THREAD, from Linux 6.9, also works after the main thread has exited.
+    let thread_flag = PidfdFlags::from_bits_retain(libc::O_EXCL as u32);
+    let process = open(tracee.0, thread_flag).or_else(|_| open(process_id, PidfdFlags::empty()))?;
+    pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())
+}
+
+fn list_sorted_entries(directory: &OwnedFd) -> Result<Vec<Entry>, Errno> {
+    seek(directory, SeekFrom::Start(0))?;
+    let mut buffer = [MaybeUninit::uninit(); 32 << 10];
+    let mut reader = RawDir::new(directory, &mut buffer);
+    let mut entries = Vec::new();
+    while let Some(entry) = reader.next().transpose()? {
+        let entry_type = match entry.file_type() {
+            rustix::fs::FileType::Unknown => libc::DT_UNKNOWN,
+            file_type => (file_type.as_raw_mode() >> 12) as u8,
+        };
+        entries.push(Entry { name: entry.file_name().to_bytes().to_vec(), inode: entry.ino(), entry_type });
+    }
+    entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+    Ok(entries)
+}

@@ -1,0 +1,70 @@
+//! The operator's limits on one build. They are not part of the action, so exceeding one is a
+//! host error.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The maximum directory nesting in a build's writable trees.
+pub(crate) const MAX_DIRECTORY_DEPTH: usize = 512;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Elapsed real time.
+    pub timeout_seconds: u64,
+    /// Anonymous, shared and swapped memory of all processes together.
+    pub memory_bytes: u64,
+    /// Processes and threads that exist at one time.
+    pub process_count: u64,
+    /// Space in `/build`, `/tmp`, `/dev/shm` and the output, including deleted open files.
+    pub disk_bytes: u64,
+    /// The length of the log's tail that is kept. A longer log does not end the build.
+    pub log_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            timeout_seconds: 12 * 3600,
+            memory_bytes: 16 << 30,
+            process_count: 2048,
+            disk_bytes: 64 << 30,
+            log_bytes: 1 << 20,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Resource {
+    Time,
+    Memory,
+    Processes,
+    Disk,
+    DirectoryDepth,
+}
+
+impl Limits {
+    pub(crate) fn get_limit(&self, resource: Resource) -> u64 {
+        match resource {
+            Resource::Time => self.timeout_seconds,
+            Resource::Memory => self.memory_bytes,
+            Resource::Processes => self.process_count,
+            Resource::Disk => self.disk_bytes,
+            Resource::DirectoryDepth => MAX_DIRECTORY_DEPTH as u64,
+        }
+    }
+}
+
+impl fmt::Display for Resource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Time => "timeout_seconds",
+            Self::Memory => "memory_bytes",
+            Self::Processes => "process_count",
+            Self::Disk => "disk_bytes",
+            Self::DirectoryDepth => "directory depth",
+        })
+    }
+}

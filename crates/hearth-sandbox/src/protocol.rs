@@ -1,0 +1,73 @@
+//! Messages between the caller, the monitor and init. All three run the same binary.
+
+use std::ffi::OsStr;
+use std::io::{self, Read, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::SandboxProfile;
+
+use crate::{Limits, Resource};
+
+/// Subdirectories of the scratch directory.
+pub(crate) const BUILD_DIRECTORY: &str = "build";
+pub(crate) const TEMPORARY_DIRECTORY: &str = "tmp";
+pub(crate) const SHARED_MEMORY_DIRECTORY: &str = "shm";
+pub(crate) const OUTPUT_DIRECTORY: &str = "output";
+pub(crate) const ROOT_DIRECTORY: &str = "root";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Request {
+    pub name: String,
+    pub arguments: Vec<String>,
+    /// `NAME=value` strings.
+    pub environment: Vec<String>,
+    pub root: HostPath,
+    pub inputs: Vec<(String, HostPath)>,
+    pub sources: Vec<(String, HostPath)>,
+    pub scratch_directory: HostPath,
+    pub profile: SandboxProfile,
+    pub limits: Limits,
+    /// If set, the helper's standard error is the caller's standard input.
+    pub is_interactive: bool,
+}
+
+/// An absolute path on the host, which need not be UTF-8.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct HostPath(Vec<u8>);
+
+impl HostPath {
+    pub(crate) fn new(path: &Path) -> io::Result<Self> {
+        Ok(Self(
+            std::path::absolute(path)?.as_os_str().as_bytes().to_vec(),
+        ))
+    }
+
+    pub(crate) fn as_path(&self) -> &Path {
+        Path::new(OsStr::from_bytes(&self.0))
+    }
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Report {
+    /// From init to the monitor: the root file system is now the sandbox's.
+    Ready,
+    /// The shell's exit code, or 128 plus its fatal signal.
+    Exited(i32),
+    LimitExceeded(Resource),
+    NamespacesRestricted(String),
+    Failed(String),
+}
+
+/// Writes a message in one call, so that messages of two processes do not interleave on a pipe.
+pub(crate) fn send_message(
+    mut writer: impl Write,
+    message: &impl BorshSerialize,
+) -> io::Result<()> {
+    writer.write_all(&borsh::to_vec(&borsh::to_vec(message)?)?)
+}
+
+pub(crate) fn receive_message<T: BorshDeserialize>(mut reader: impl Read) -> io::Result<T> {
+    borsh::from_slice(&Vec::<u8>::deserialize_reader(&mut reader)?)
+}

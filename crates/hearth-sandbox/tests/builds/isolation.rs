@@ -1,0 +1,160 @@
+//! What a build can see and change, in either profile.
+
+use std::net::TcpListener;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::Path;
+
+use hearth_core::SandboxProfile;
+use hearth_sandbox::{HostError, Outcome, create_run_command, probe};
+
+use crate::{Fixture, create_mount, list_profiles};
+
+#[test]
+fn probe_passes_and_leaves_no_files() {
+    let directory = tempfile::tempdir().unwrap();
+    for profile in list_profiles() {
+        probe(directory.path(), &profile).unwrap();
+    }
+    assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
+    let error = probe(directory.path(), &SandboxProfile::Isolated { version: 99 }).unwrap_err();
+    assert!(matches!(error, HostError::Unsupported(_)), "{error}");
+}
+
+#[test]
+fn success_returns_a_normalized_output() {
+    for profile in list_profiles() {
+        let fixture = Fixture::new(profile);
+        let script =
+            "mkdir $out/d; echo hello > $out/d/f; chmod 0 $out/d/f $out/d; echo done > /dev/stderr";
+        let Outcome::Success {
+            output_directory,
+            log,
+        } = fixture.run_script(script).unwrap()
+        else {
+            panic!()
+        };
+        let file = output_directory.join("d/f");
+        assert_eq!(std::fs::read(&file).unwrap(), b"hello\n");
+        let metadata = file.metadata().unwrap();
+        assert_eq!((metadata.mode() & 0o7777, metadata.mtime()), (0o444, 1));
+        assert_eq!(log, b"done\n");
+    }
+}
+
+#[test]
+fn recipe_defects_are_failures_with_a_log() {
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        let assert_failure =
+            |fixture: &Fixture, script: &str, expected_code: i32, expected_text: &str| {
+                let Outcome::Failure { exit_code, log } = fixture.run_script(script).unwrap()
+                else {
+                    panic!("{script}")
+                };
+                let log = String::from_utf8(log).unwrap();
+                assert!(
+                    exit_code == expected_code && log.contains(expected_text),
+                    "{exit_code}: {log}"
+                );
+            };
+        assert_failure(&fixture, "echo broken; exit 3", 3, "broken");
+        assert_failure(&fixture, "kill -9 $$", 137, "");
+        assert_failure(&fixture, "mkfifo $out/pipe", 1, "invalid output");
+        fixture.inputs.pop();
+        assert_failure(&fixture, "true", 127, "cannot execute /bin/sh");
+    }
+}
+
+#[test]
+fn build_sees_nothing_of_the_host() {
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        let key_file = fixture.directory.join("builder.key");
+        std::fs::write(&key_file, "private").unwrap();
+        let link = fixture.directory.join("link");
+        symlink(&key_file, &link).unwrap();
+        fixture.inputs.push(create_mount("link", &link));
+        // A duplicate has no close-on-exec flag, so the monitor inherits it.
+        let _leaked = rustix::io::dup(std::fs::File::open(&key_file).unwrap()).unwrap();
+        let script =
+            "echo $(ls /); echo $(ls /proc/self/fd); echo $(id -u) $(id -G) $(uname -n) $(umask)
+            test ! -e /pkg/link; test ! -e /proc/1; test -z \"${CARGO_PKG_NAME-}\"
+            grep -E '^(CapPrm|NoNewPrivs|SigIgn)' /proc/self/status; echo > /dev/null";
+        let expected = "bin build dev lib lib64 pkg proc src tmp usr\n0 1 2 3\n1000 1000 localhost 0022\n\
+            SigIgn:\t0000000000000000\nCapPrm:\t0000000000000000\nNoNewPrivs:\t1\n";
+        assert_eq!(fixture.read_log(script), expected);
+    }
+}
+
+#[test]
+fn inputs_and_the_root_are_read_only() {
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        let input = fixture.directory.join("input");
+        std::fs::create_dir(&input).unwrap();
+        std::fs::write(input.join("file"), "original").unwrap();
+        fixture.inputs.push(create_mount("input", &input));
+        fixture
+            .sources
+            .push(create_mount("file", &input.join("file")));
+        fixture.read_log(
+            "for path in /pkg/input/file /pkg/input/new /src/file /new /pkg/new /dev/new /proc/self/comm; do
+                if (echo changed > $path); then exit 1; fi
+            done
+            if chmod 777 /pkg/input/file || ln /pkg/input/file /build/link || unshare -U true; then exit 1; fi",
+        );
+        assert_eq!(std::fs::read(input.join("file")).unwrap(), b"original");
+    }
+}
+
+#[test]
+fn only_the_sandbox_loopback_is_reachable() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    for profile in list_profiles() {
+        let log = Fixture::new(profile).read_log(&format!(
+            "bash -c 'echo > /dev/tcp/127.0.0.1/{port}' || grep -c : /proc/net/dev"
+        ));
+        assert!(
+            log.contains("Connection refused") && log.ends_with("\n1\n"),
+            "{log}"
+        );
+    }
+}
+
+#[test]
+fn fifteen_hundred_inputs_are_mounted() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    for index in 0..1500 {
+        let directory = fixture.directory.join(format!("input-{index}"));
+        std::fs::create_dir(&directory).unwrap();
+        std::fs::write(directory.join("index"), format!("{index}\n")).unwrap();
+        fixture
+            .inputs
+            .push(create_mount(&format!("input-{index}"), &directory));
+    }
+    assert_eq!(
+        fixture.read_log("cat /pkg/input-*/index | sort -u | wc -l"),
+        "1500\n"
+    );
+}
+
+#[test]
+fn run_command_shows_the_host_and_the_packages() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("file"), "content ").unwrap();
+    let packages = [create_mount("example", directory.path())];
+    let script = "cat /pkg/example/file file; test -e /proc/self/status && ! touch /pkg/example/new && exit 7";
+    let mut command = create_run_command(&packages, "sh".as_ref(), &["-c".into(), script.into()]);
+    let output = command.current_dir(directory.path()).output().unwrap();
+    assert_eq!(
+        (output.status.code(), &output.stdout[..]),
+        (Some(7), &b"content content "[..]),
+        "{output:?}"
+    );
+    assert!(!Path::new("/pkg/example").exists());
+    let output = create_run_command(&packages, "/pkg/example/absent".as_ref(), &[])
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(127));
+}

@@ -1,0 +1,119 @@
+//! The operator's limits. Every script here is bounded even if its limit is not enforced.
+
+use hearth_sandbox::{Console, HostError, Limits, Resource};
+
+use crate::{Fixture, list_profiles};
+
+fn assert_limit_ends_build(limits: &Limits, script: &str, expected: Resource) {
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        fixture.limits = limits.clone();
+        let result = fixture.run_script(script);
+        assert!(
+            matches!(result, Err(HostError::LimitExceeded { resource, .. }) if resource == expected),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn timeout_is_a_host_error() {
+    assert_limit_ends_build(
+        &Limits {
+            timeout_seconds: 1,
+            ..Limits::default()
+        },
+        "sleep 20",
+        Resource::Time,
+    );
+}
+
+#[test]
+fn memory_limit_is_a_host_error() {
+    let script = "text=$(yes | head -c 40000000); sleep 20";
+    assert_limit_ends_build(
+        &Limits {
+            memory_bytes: 16 << 20,
+            ..Limits::default()
+        },
+        script,
+        Resource::Memory,
+    );
+}
+
+#[test]
+fn process_limit_is_a_host_error() {
+    let script = "for index in $(seq 100); do sleep 20 & done; wait";
+    assert_limit_ends_build(
+        &Limits {
+            process_count: 10,
+            ..Limits::default()
+        },
+        script,
+        Resource::Processes,
+    );
+}
+
+#[test]
+fn disk_limit_is_a_host_error() {
+    let limits = Limits {
+        disk_bytes: 1 << 20,
+        ..Limits::default()
+    };
+    for script in [
+        "head -c 2000000 /dev/zero > $out/large",
+        "mkdir /tmp/d; for name in a b c; do head -c 500000 /dev/zero > /tmp/d/$name; done; chmod 0 /tmp/d",
+        "exec 3> a 4> b; rm a b; head -c 700000 /dev/zero >&3; head -c 700000 /dev/zero >&4; sleep 20",
+    ] {
+        assert_limit_ends_build(&limits, script, Resource::Disk);
+    }
+}
+
+#[test]
+fn deep_tree_is_refused_and_removable() {
+    assert_limit_ends_build(
+        &Limits::default(),
+        "mkdir -p $(yes d/ | head -n 3000 | tr -d '\\n')",
+        Resource::DirectoryDepth,
+    );
+}
+
+#[test]
+fn long_log_keeps_its_tail() {
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        fixture.limits.log_bytes = 5;
+        let log = fixture.read_log("head -c 1000000 /dev/zero; echo last");
+        assert_eq!(
+            log,
+            "hearth: the first 1000000 bytes of the log are omitted\nlast\n"
+        );
+    }
+}
+
+#[test]
+fn no_process_survives_success_or_cancellation() {
+    let marker = format!("29.{}", std::process::id());
+    let count_survivors = || {
+        let processes = std::fs::read_dir("/proc").unwrap().flatten();
+        let command_lines =
+            processes.filter_map(|entry| std::fs::read(entry.path().join("cmdline")).ok());
+        command_lines
+            .filter(|line| String::from_utf8_lossy(line).contains(&marker))
+            .count()
+    };
+    for profile in list_profiles() {
+        let fixture = Fixture::new(profile);
+        fixture.read_log(&format!("setsid sleep {marker} &"));
+        assert_eq!(count_survivors(), 0);
+
+        let cancel_when_started = |_: &[u8]| {
+            assert!(count_survivors() > 0);
+            fixture.cancel.cancel();
+        };
+        let script = format!("setsid sleep {marker} & echo started; wait");
+        let result = fixture.run_with_console(&script, Console::Stream(&cancel_when_started));
+        assert!(matches!(result, Err(HostError::Cancelled)), "{result:?}");
+        assert_eq!(count_survivors(), 0);
+    }
+}

@@ -1,0 +1,119 @@
+//! Real builds in both profiles, with the host's `/usr` as the root dependency.
+
+mod isolation;
+mod limits;
+mod sealing;
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use hearth_core::SandboxProfile;
+use hearth_sandbox::{Build, Console, HostError, Limits, Mount, Outcome, remove_tree, run_build};
+use tokio_util::sync::CancellationToken;
+
+fn list_profiles() -> [SandboxProfile; 2] {
+    [SandboxProfile::ISOLATED, SandboxProfile::default()]
+}
+
+struct Fixture {
+    directory: PathBuf,
+    profile: SandboxProfile,
+    inputs: Vec<Mount>,
+    sources: Vec<Mount>,
+    limits: Limits,
+    cancel: CancellationToken,
+}
+
+impl Fixture {
+    /// The root links to the input `host`, which is the host's `/usr`. Nothing is copied.
+    fn new(profile: SandboxProfile) -> Self {
+        let directory = tempfile::tempdir().unwrap().keep();
+        let root = directory.join("root");
+        std::fs::create_dir(&root).unwrap();
+        symlink("pkg/host", root.join("usr")).unwrap();
+        for name in ["bin", "lib", "lib64"] {
+            symlink(format!("usr/{name}"), root.join(name)).unwrap();
+        }
+        let inputs = vec![
+            create_mount("root", &root),
+            create_mount("host", Path::new("/usr")),
+        ];
+        let limits = Limits {
+            timeout_seconds: 120,
+            ..Limits::default()
+        };
+        Self {
+            directory,
+            profile,
+            inputs,
+            sources: Vec::new(),
+            limits,
+            cancel: CancellationToken::new(),
+        }
+    }
+
+    /// Compiles `code` with the host's C compiler, and shows the program at `/src/<name>`.
+    fn add_c_program(&mut self, name: &str, code: &str, flags: &[&str]) {
+        let path = self.directory.join(name);
+        std::fs::write(path.with_extension("c"), code).unwrap();
+        let mut compiler = std::process::Command::new("cc");
+        compiler
+            .arg(path.with_extension("c"))
+            .arg("-pthread")
+            .args(flags)
+            .arg("-o")
+            .arg(&path);
+        assert!(compiler.status().unwrap().success());
+        self.sources.push(create_mount(name, &path));
+    }
+
+    fn run_script(&self, script: &str) -> Result<Outcome, HostError> {
+        self.run_with_console(script, Console::Capture)
+    }
+
+    fn run_with_console(&self, script: &str, console: Console<'_>) -> Result<Outcome, HostError> {
+        // The defaults would point the compiler and the linker at the input `host`.
+        let environment = BTreeMap::from([("PATH".into(), "/usr/bin".into())]);
+        run_build(&Build {
+            name: "test",
+            script,
+            environment: &environment,
+            root: "root",
+            profile: &self.profile,
+            inputs: &self.inputs,
+            sources: &self.sources,
+            scratch_directory: &self.directory.join("scratch"),
+            limits: &self.limits,
+            cancel: &self.cancel,
+            console,
+        })
+    }
+
+    /// Returns the log of a script that must succeed.
+    fn read_log(&self, script: &str) -> String {
+        match self.run_script(script).unwrap() {
+            Outcome::Success { log, .. } => String::from_utf8_lossy(&log).into_owned(),
+            Outcome::Failure { exit_code, log } => {
+                panic!(
+                    "{} exited with {exit_code}: {}",
+                    self.profile.get_name(),
+                    String::from_utf8_lossy(&log)
+                )
+            }
+        }
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        remove_tree(&self.directory).unwrap();
+    }
+}
+
+fn create_mount(name: &str, path: &Path) -> Mount {
+    Mount {
+        name: name.into(),
+        path: path.into(),
+    }
+}

@@ -1,0 +1,147 @@
+//! What the sealed profile pins, and what it must leave working.
+
+use std::collections::BTreeSet;
+
+use hearth_core::{SandboxProfile, SealParameters};
+
+use crate::Fixture;
+
+const EPOCH: &str = "1704067200";
+
+fn run_sealed(script: &str) -> String {
+    Fixture::new(SandboxProfile::default()).read_log(script)
+}
+
+#[test]
+fn c_probes_repeat_when_sealed_and_differ_when_isolated() {
+    for flags in [&[][..], &["-static"]] {
+        let mut fixture = Fixture::new(SandboxProfile::default());
+        fixture.add_c_program("probe", include_str!("probe.c"), flags);
+        // The second process is patched from the cache of call sites.
+        let script = "/src/probe; /src/probe";
+        let log = fixture.read_log(script);
+        assert_eq!(log, fixture.read_log(script));
+        for label in ["first", "second", "thread"] {
+            let expected = format!(
+                "{label} time {EPOCH} {EPOCH}.0 {EPOCH}.0 {EPOCH}.0\n{label} file {EPOCH}.0 {EPOCH}.0\n"
+            );
+            assert_eq!(log.matches(&expected).count(), 2, "{log}");
+        }
+        assert!(
+            log.contains("host localhost 6.1.0 1000 4 4 8589934592 -1\n"),
+            "{log}"
+        );
+        let random_lines = log
+            .lines()
+            .filter(|line| line.to_lowercase().contains("random"));
+        let random_values: BTreeSet<_> = random_lines.map(|line| line.rsplit(' ').next()).collect();
+        assert_eq!(random_values.len(), 14, "{log}");
+
+        fixture.profile = SandboxProfile::ISOLATED;
+        let logs = [
+            fixture.read_log("/src/probe"),
+            fixture.read_log("/src/probe"),
+        ];
+        let mut line_pairs = logs[0].lines().zip(logs[1].lines());
+        assert!(
+            line_pairs.all(|(left, right)| left != right
+                || left.starts_with("host")
+                || left.contains(" file ")),
+            "{logs:?}"
+        );
+    }
+}
+
+#[test]
+fn parameters_decide_the_pinned_values() {
+    let script = "date +%s; nproc; od -An -N8 -tx8 /dev/urandom";
+    let parameters = SealParameters {
+        epoch: 1_000_000_000,
+        seed: 1,
+        cpu_count: 70,
+        ..SealParameters::default()
+    };
+    let changed = Fixture::new(SandboxProfile::Sealed(parameters)).read_log(script);
+    let default = run_sealed(script);
+    assert!(changed.starts_with("1000000000\n70\n"), "{changed}");
+    assert!(default.starts_with(&format!("{EPOCH}\n4\n")), "{default}");
+    assert_ne!(changed.lines().last(), default.lines().last());
+}
+
+#[test]
+fn host_values_and_archives_do_not_depend_on_the_directory() {
+    let script = "uname -a; cat /proc/cpuinfo /proc/meminfo /proc/uptime /proc/cmdline /proc/mounts \
+            /proc/self/mountinfo /proc/self/limits /proc/self/cgroup /proc/sys/kernel/random/uuid
+        bash -c 'echo $RANDOM; ulimit -a'; mkdir d; touch d/c d/a d/b; ls -l d; tar -c d | gzip | cksum";
+    let log = run_sealed(script);
+    assert_eq!(log, run_sealed(script));
+    assert!(!log.contains("scratch"), "{log}");
+}
+
+#[test]
+fn parallel_processes_get_distinct_repeatable_streams() {
+    let script =
+        "for index in $(seq 40); do od -An -N16 -tx8 /dev/urandom > $index & done; wait; cat *
+        seq 40 | xargs -P8 -I{} sh -c 'od -An -N16 -tx8 /dev/urandom > x{}'; cat x*";
+    let log = run_sealed(script);
+    assert_eq!(log.lines().collect::<BTreeSet<_>>().len(), 80);
+    assert_eq!(log, run_sealed(script));
+}
+
+#[test]
+fn large_directories_are_sorted_and_survive_removal_during_a_read() {
+    run_sealed(
+        "mkdir d; cd d; seq -f 'a-long-file-name-%g' 3000 | xargs touch
+        ls -f > ../actual; ls -a > ../expected; cmp ../actual ../expected; test $(wc -l < ../actual) = 3002
+        perl -e 'opendir D, \".\"; unlink while $_ = readdir D; rewinddir D; @left = readdir D; exit(@left != 2)'",
+    );
+}
+
+#[test]
+fn newer_files_look_newer_to_programs_that_compare_times() {
+    // `make` is in tests/interop/sealed.sh; these share its rule. Perl stands for a program that
+    // stamps a file with the frozen clock.
+    run_sealed(
+        "for update in 'touch source' 'echo > new; cp -p new source' 'perl -e \"utime time, time, q(source)\"'; do
+            touch source target; sleep 0.05; eval \"$update\"
+            test source -nt target; test \"$(ls -t target source | head -n 1)\" = source
+            test -n \"$(find source -newer target)\"
+        done",
+    );
+}
+
+#[test]
+fn timed_waits_last_their_duration() {
+    let code = r#"
+        #include <pthread.h>
+        #include <time.h>
+        static long read_milliseconds(void) {
+            struct timespec now;
+            clock_gettime(CLOCK_MONOTONIC, &now);
+            return now.tv_sec * 1000 + now.tv_nsec / 1000000;
+        }
+        int main(void) {
+            pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+            pthread_cond_t condition = PTHREAD_COND_INITIALIZER;
+            struct timespec deadline = {time(0), 100000000};
+            long start = read_milliseconds();
+            pthread_mutex_lock(&mutex);
+            pthread_cond_timedwait(&condition, &mutex, &deadline);
+            clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &deadline, 0);
+            return read_milliseconds() - start < 195;
+        }"#;
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    fixture.add_c_program("wait", code, &[]);
+    fixture.read_log("/src/wait");
+}
+
+#[test]
+fn signals_and_job_control_do_not_disturb_calls() {
+    run_sealed(
+        "touch file
+        for index in $(seq 300); do true & for attempt in 1 2 3 4 5; do test -f file; done; done; wait
+        for index in $(seq 50); do sh -c 'while :; do ls / > /dev/null; done' & sleep 0.002; kill -9 $!; done
+        sleep 0.1 & job=$!; kill -STOP $job; sleep 0.3; grep -q '^State:.[tT]' /proc/$job/status
+        kill -CONT $job; wait $job",
+    );
+}
