@@ -16,7 +16,7 @@ use hearth_core::{
 pub const POLL_PATH: &str = "/v1/poll";
 /// How long a scheduler holds a poll for which it has nothing. A builder with no poll in flight for
 /// a few seconds is offline.
-pub const POLL_WAIT_MS: u64 = 10_000;
+pub const POLL_WAIT_MS: u64 = 3_000;
 /// The maximum size of a [`PollResponse`].
 pub const MAX_POLL_RESPONSE_BYTES: usize = 64 << 20;
 

@@ -68,6 +68,8 @@ pub struct OutputReport {
 pub struct NodeStatus {
     /// The number of log entries that this node has applied.
     pub log_size: u64,
+    /// The time since a log replica last answered, or `None` while the node replays the log.
+    pub log_silence_ms: Option<u64>,
     /// Whether this node is the active planner. The counts below cover the network if it is, and
     /// are zero otherwise.
     pub is_planner: bool,

@@ -1,0 +1,80 @@
+//! One polling machine and its leases.
+
+use std::sync::Arc;
+
+use hearth_api::scheduler::{Assignment, LeaseId, POLL_WAIT_MS, PollResponse};
+use hearth_core::{ActionId, OperatorId};
+
+use crate::Millis;
+use crate::protocol::{Offer, Task};
+
+/// How long a machine may have no poll in flight before it is offline.
+pub(super) const OFFLINE_TIMEOUT_MS: Millis = 2_500;
+
+#[derive(Debug)]
+pub(super) struct Lease {
+    pub id: LeaseId,
+    pub action: ActionId,
+    /// The local time at which the run was `prior_elapsed_ms` old.
+    pub granted_at: Millis,
+    pub prior_elapsed_ms: Millis,
+    /// The task and its timeout, until a poll lists the lease.
+    pub undelivered: Option<(Arc<Task>, Millis)>,
+    /// A cancelled lease holds its slot until the builder stops listing it.
+    pub is_cancelled: bool,
+}
+
+impl Lease {
+    pub(super) fn get_elapsed_ms(&self, now: Millis) -> Millis {
+        (now - self.granted_at).saturating_add(self.prior_elapsed_ms)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Machine {
+    pub operator: OperatorId,
+    pub offer: Offer,
+    pub sequence: u64,
+    pub leases: Vec<Lease>,
+    pub has_held_poll: bool,
+    /// When to answer the held poll or, without one, when the machine is offline.
+    pub deadline: Millis,
+    /// Whether the next poll is answered at once.
+    pub has_news: bool,
+}
+
+impl Machine {
+    pub(super) fn is_idle(&self) -> bool {
+        self.leases.len() < self.offer.slot_count as usize
+    }
+
+    pub(super) fn hold_poll(&mut self, now: Millis) {
+        self.has_held_poll = true;
+        self.deadline = now + POLL_WAIT_MS;
+    }
+
+    pub(super) fn release_poll(&mut self, now: Millis) {
+        self.has_held_poll = false;
+        self.deadline = now + OFFLINE_TIMEOUT_MS;
+    }
+
+    pub(super) fn answer_poll(&mut self, now: Millis) -> PollResponse {
+        self.release_poll(now);
+        self.has_news = false;
+        let mut response = PollResponse::default();
+        for lease in &self.leases {
+            match &lease.undelivered {
+                _ if lease.is_cancelled => response.cancelled_leases.push(lease.id),
+                Some((task, timeout_ms)) => response.assignments.push(Assignment {
+                    lease: lease.id,
+                    timeout_ms: *timeout_ms,
+                    recipe: task.recipe.clone(),
+                    inputs: task.inputs.clone(),
+                    closure: task.closure.clone(),
+                }),
+                None => {}
+            }
+        }
+        response
+    }
+}

@@ -1,0 +1,387 @@
+//! The dispatcher: one node's operator queues, builder polls and leases. It keeps starting queued
+//! runs while it has no planner. No step's cost grows faster than the logarithm of a queue's length.
+
+mod machine;
+mod queue;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use hearth_api::scheduler::{LeaseId, Poll, PollResponse, RunResult};
+use hearth_core::{ActionId, KeyIndex, OperatorId};
+
+use self::machine::{Lease, Machine};
+use self::queue::{Queue, QueuedRun};
+use crate::Millis;
+use crate::protocol::{NodeIndex, Offer, Order, Report, choose_node};
+
+/// The most slots that count for one machine, and the most runs of one poll that are read.
+const MAX_SLOT_COUNT: usize = 1024;
+/// The most profiles that count for one machine.
+const MAX_PROFILE_COUNT: usize = 16;
+/// A machine that returns this soon after a redirect cannot reach that node, and is served here.
+const REDIRECT_INTERVAL_MS: Millis = 20_000;
+
+#[derive(Debug, Default)]
+struct Operator {
+    queue: Queue,
+    /// The machine that holds each lease that is not cancelled.
+    seats: HashMap<ActionId, KeyIndex>,
+    idle_machines: BTreeSet<KeyIndex>,
+    /// The node that serves the operator, once computed for the current set of nodes.
+    home_node: Option<NodeIndex>,
+}
+
+#[derive(Debug)]
+pub struct Dispatcher {
+    node: NodeIndex,
+    nodes: Vec<NodeIndex>,
+    next_lease_id: u64,
+    machines: BTreeMap<KeyIndex, Machine>,
+    operators: BTreeMap<OperatorId, Operator>,
+    redirect_times: BTreeMap<KeyIndex, Millis>,
+    dirty_operators: BTreeSet<OperatorId>,
+    dirty_machines: Vec<KeyIndex>,
+    reports: Vec<Report>,
+}
+
+impl Dispatcher {
+    /// `first_lease_id` is random, so that the leases of different processes do not collide.
+    pub fn new(node: NodeIndex, first_lease_id: u64) -> Self {
+        Self {
+            node,
+            nodes: Vec::new(),
+            next_lease_id: first_lease_id,
+            machines: BTreeMap::new(),
+            operators: BTreeMap::new(),
+            redirect_times: BTreeMap::new(),
+            dirty_operators: BTreeSet::new(),
+            dirty_machines: Vec::new(),
+            reports: Vec::new(),
+        }
+    }
+
+    /// Returns the node that the machine should poll instead of this one, if any.
+    pub fn redirect_poll(
+        &mut self,
+        now: Millis,
+        key: KeyIndex,
+        operator: OperatorId,
+    ) -> Option<NodeIndex> {
+        let state = self.operators.entry(operator).or_default();
+        state.home_node = state
+            .home_node
+            .or_else(|| choose_node(operator, &self.nodes));
+        let home_node = state.home_node.filter(|node| *node != self.node)?;
+        if self.redirect_times.contains_key(&key) {
+            return None;
+        }
+        self.redirect_times.insert(key, now);
+        // The planner keeps the machine's runs until the other node reports them.
+        if self.remove_machine(key) {
+            self.reports.push(Report::Moved { machine: key });
+        }
+        Some(home_node)
+    }
+
+    /// Holds `poll` until [`Self::flush`] answers it. The caller answers the machine's previous
+    /// poll with an empty response. Returns false, and changes nothing, for an outdated poll.
+    pub fn handle_poll(
+        &mut self,
+        now: Millis,
+        key: KeyIndex,
+        operator: OperatorId,
+        poll: &Poll,
+    ) -> bool {
+        if self
+            .machines
+            .get(&key)
+            .is_some_and(|machine| poll.sequence <= machine.sequence)
+        {
+            return false;
+        }
+        let offer = Offer {
+            platform: poll.platform.clone(),
+            profiles: poll
+                .profiles
+                .iter()
+                .take(MAX_PROFILE_COUNT)
+                .cloned()
+                .collect(),
+            slot_count: poll.slot_count.min(MAX_SLOT_COUNT as u32),
+        };
+        let is_new = self
+            .machines
+            .get(&key)
+            .is_none_or(|machine| machine.offer != offer);
+        let machine = self.machines.entry(key).or_insert_with(|| Machine {
+            operator,
+            offer: offer.clone(),
+            sequence: 0,
+            leases: Vec::new(),
+            has_held_poll: false,
+            deadline: now,
+            has_news: false,
+        });
+        (machine.offer, machine.sequence) = (offer, poll.sequence);
+        machine.hold_poll(now);
+        let state = self.operators.entry(operator).or_default();
+        let report_count = self.reports.len();
+        reconcile_leases(now, key, machine, state, poll, &mut self.reports);
+        if is_new {
+            self.reports
+                .insert(report_count, describe_machine(now, key, machine));
+        }
+        if machine.is_idle() {
+            state.idle_machines.insert(key);
+            self.dirty_operators.insert(operator);
+        } else {
+            state.idle_machines.remove(&key);
+        }
+        self.dirty_machines.push(key);
+        true
+    }
+
+    /// Notes that the connection of the machine's held poll closed.
+    pub fn handle_disconnect(&mut self, now: Millis, key: KeyIndex) {
+        if let Some(machine) = self
+            .machines
+            .get_mut(&key)
+            .filter(|machine| machine.has_held_poll)
+        {
+            machine.release_poll(now);
+            if let Some(state) = self.operators.get_mut(&machine.operator) {
+                state.idle_machines.remove(&key);
+            }
+        }
+    }
+
+    pub fn handle_order(&mut self, _now: Millis, order: Order) {
+        match order {
+            Order::Enqueue { task, tickets } => {
+                for ticket in tickets {
+                    let state = self.operators.entry(ticket.operator).or_default();
+                    if !state.seats.contains_key(&task.action) {
+                        state.queue.insert(QueuedRun {
+                            task: task.clone(),
+                            ticket,
+                        });
+                        self.dirty_operators.insert(ticket.operator);
+                    }
+                }
+            }
+            Order::Dequeue { action, operator } => {
+                self.operators
+                    .entry(operator)
+                    .or_default()
+                    .queue
+                    .remove(&action);
+            }
+            Order::Cancel { action, operator } => self.cancel_run(action, operator),
+            Order::ClearQueues => {
+                for state in self.operators.values_mut() {
+                    state.queue = Queue::default();
+                }
+            }
+            Order::SetNodes(nodes) => {
+                for state in self.operators.values_mut() {
+                    state.home_node = None;
+                }
+                self.redirect_times.clear();
+                self.nodes = nodes;
+            }
+        }
+    }
+
+    fn cancel_run(&mut self, action: ActionId, operator: OperatorId) {
+        let state = self.operators.entry(operator).or_default();
+        state.queue.remove(&action);
+        let Some(key) = state.seats.remove(&action) else {
+            return;
+        };
+        let Some(machine) = self.machines.get_mut(&key) else {
+            return;
+        };
+        for lease in machine
+            .leases
+            .iter_mut()
+            .filter(|lease| lease.action == action)
+        {
+            lease.is_cancelled = true;
+        }
+        machine.has_news = true;
+        self.dirty_machines.push(key);
+    }
+
+    /// Answers polls that have waited long enough, and drops machines that stopped polling.
+    pub fn handle_tick(&mut self, now: Millis) {
+        self.redirect_times
+            .retain(|_, time| now < *time + REDIRECT_INTERVAL_MS);
+        let mut offline_keys = Vec::new();
+        for (&key, machine) in self
+            .machines
+            .iter_mut()
+            .filter(|(_, machine)| machine.deadline <= now)
+        {
+            if machine.has_held_poll {
+                machine.has_news = true;
+                self.dirty_machines.push(key);
+            } else {
+                offline_keys.push(key);
+            }
+        }
+        for key in offline_keys {
+            self.remove_machine(key);
+            self.reports.push(Report::Offline { machine: key });
+        }
+    }
+
+    /// Returns whether the machine was known.
+    fn remove_machine(&mut self, key: KeyIndex) -> bool {
+        let Some(machine) = self.machines.remove(&key) else {
+            return false;
+        };
+        let state = self.operators.entry(machine.operator).or_default();
+        state.idle_machines.remove(&key);
+        for lease in machine.leases.iter().filter(|lease| !lease.is_cancelled) {
+            state.seats.remove(&lease.action);
+        }
+        true
+    }
+
+    /// Starts queued runs on idle machines, and returns the answers to held polls.
+    pub fn flush(&mut self, now: Millis) -> Vec<(KeyIndex, PollResponse)> {
+        while let Some(operator) = self.dirty_operators.pop_first() {
+            while self.start_run(now, operator).is_some() {}
+        }
+        let answer_poll = |key| {
+            let machine = self.machines.get_mut(&key)?;
+            (machine.has_held_poll && machine.has_news).then(|| (key, machine.answer_poll(now)))
+        };
+        self.dirty_machines
+            .drain(..)
+            .filter_map(answer_poll)
+            .collect()
+    }
+
+    fn start_run(&mut self, now: Millis, operator: OperatorId) -> Option<()> {
+        let state = self.operators.get_mut(&operator)?;
+        if state.queue.is_empty() || state.idle_machines.is_empty() {
+            return None;
+        }
+        let (action, key) = state.queue.find_first(1, |run| {
+            (state.idle_machines.iter().copied())
+                .find(|key| self.machines[key].offer.can_run(&run.task.recipe))
+        })?;
+        let (run, machine) = (state.queue.remove(&action)?, self.machines.get_mut(&key)?);
+        self.next_lease_id = self.next_lease_id.wrapping_add(1);
+        machine.leases.push(Lease {
+            id: LeaseId(self.next_lease_id),
+            action,
+            granted_at: now,
+            prior_elapsed_ms: 0,
+            undelivered: Some((run.task, run.ticket.timeout_ms)),
+            is_cancelled: false,
+        });
+        machine.has_news = true;
+        if !machine.is_idle() {
+            state.idle_machines.remove(&key);
+        }
+        state.seats.insert(action, key);
+        self.dirty_machines.push(key);
+        self.reports.push(Report::Started {
+            machine: key,
+            action,
+            elapsed_ms: 0,
+        });
+        Some(())
+    }
+
+    /// Returns the reports for the planner since the last call.
+    pub fn take_reports(&mut self) -> Vec<Report> {
+        std::mem::take(&mut self.reports)
+    }
+
+    /// Replaces the pending reports with the whole state, for a planner that this node attaches to.
+    pub fn report_snapshot(&mut self, now: Millis) {
+        let machines = self.machines.iter();
+        self.reports = machines
+            .map(|(&key, machine)| describe_machine(now, key, machine))
+            .collect();
+    }
+}
+
+fn describe_machine(now: Millis, key: KeyIndex, machine: &Machine) -> Report {
+    let leases = machine.leases.iter().filter(|lease| !lease.is_cancelled);
+    let runs = leases
+        .map(|lease| (lease.action, lease.get_elapsed_ms(now)))
+        .collect();
+    Report::Online {
+        machine: key,
+        offer: machine.offer.clone(),
+        runs,
+    }
+}
+
+/// Makes the machine's leases agree with what `poll` lists.
+fn reconcile_leases(
+    now: Millis,
+    key: KeyIndex,
+    machine: &mut Machine,
+    operator: &mut Operator,
+    poll: &Poll,
+    reports: &mut Vec<Report>,
+) {
+    let active_runs = &poll.active_runs[..poll.active_runs.len().min(MAX_SLOT_COUNT)];
+    machine.leases.retain_mut(|lease| {
+        if active_runs.iter().any(|run| run.lease == lease.id) {
+            lease.undelivered = None;
+            return true;
+        }
+        let finished_run =
+            (poll.finished_runs.iter().take(2 * MAX_SLOT_COUNT)).find(|run| run.lease == lease.id);
+        if lease.is_cancelled {
+            return false;
+        }
+        if finished_run.is_none() && lease.undelivered.is_some() {
+            machine.has_news = true;
+            return true;
+        }
+        // A lease that is in neither list was lost in a restart of the builder.
+        let result = finished_run.map_or(RunResult::Cancelled, |run| run.result.clone());
+        operator.seats.remove(&lease.action);
+        reports.push(Report::Ended {
+            machine: key,
+            action: lease.action,
+            result,
+        });
+        false
+    });
+    // Adopt the runs that another node or an earlier process started.
+    for run in active_runs {
+        if machine.leases.len() >= MAX_SLOT_COUNT
+            || machine.leases.iter().any(|lease| lease.id == run.lease)
+        {
+            continue;
+        }
+        let is_duplicate = operator.seats.contains_key(&run.action);
+        machine.leases.push(Lease {
+            id: run.lease,
+            action: run.action,
+            granted_at: now,
+            prior_elapsed_ms: run.elapsed_ms,
+            undelivered: None,
+            is_cancelled: is_duplicate,
+        });
+        if is_duplicate {
+            machine.has_news = true;
+        } else {
+            operator.seats.insert(run.action, key);
+            operator.queue.remove(&run.action);
+            reports.push(Report::Started {
+                machine: key,
+                action: run.action,
+                elapsed_ms: run.elapsed_ms,
+            });
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The node's HTTP handlers. Signatures are checked here, off the state thread.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use hearth_api::scheduler::{POLL_PATH, Poll, PollResponse};
+use hearth_api::status::{
+    NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseQuery, ReleaseStatus,
+};
+use hearth_core::{ChannelName, PublicKey, Signed};
+use hearth_io::{Borsh, HttpError, create_monitoring_router};
+use tokio::sync::{Mutex, oneshot};
+
+use super::Node;
+use super::link::{LINK_PATH, LinkRequest, MAX_LINK_BODY_BYTES};
+use crate::protocol::Order;
+
+pub(super) const NOT_READY_MESSAGE: &str =
+    "this node is replaying the log, or its key is not a scheduler of the charter";
+const MAX_POLL_BYTES: usize = 1 << 20;
+/// After a release report, the next waits this many times as long as it took. Anyone may ask for
+/// one, and this keeps them to a fifth of the state thread.
+const REPORT_PAUSE_FACTOR: u32 = 4;
+
+pub(super) fn create_router(node: Arc<Node>) -> Router {
+    let metrics = node.metrics.clone();
+    let monitoring = create_monitoring_router(metrics.create_registry(), move || {
+        metrics
+            .is_ready
+            .load(Relaxed)
+            .then_some(())
+            .ok_or_else(|| NOT_READY_MESSAGE.to_owned())
+    });
+    let next_report_at = Extension(Arc::new(Mutex::new(Instant::now())));
+    Router::new()
+        .route(
+            POLL_PATH,
+            post(handle_poll).layer(DefaultBodyLimit::max(MAX_POLL_BYTES)),
+        )
+        .route(
+            LINK_PATH,
+            post(handle_link_request).layer(DefaultBodyLimit::max(MAX_LINK_BODY_BYTES)),
+        )
+        .route(NODE_STATUS_PATH, get(get_node_status))
+        .route(
+            &format!("{RELEASES_PATH}/{{channel}}"),
+            get(get_release_status).layer(next_report_at),
+        )
+        .with_state(node)
+        .merge(monitoring)
+}
+
+/// Tells the state thread when a handler is dropped, because its connection closed.
+struct DisconnectGuard<'a> {
+    node: &'a Node,
+    poll: Option<(PublicKey, u64)>,
+}
+
+impl Drop for DisconnectGuard<'_> {
+    fn drop(&mut self) {
+        if let Some((signer, sequence)) = self.poll {
+            self.node
+                .send_command(move |state| state.handle_disconnect(&signer, sequence));
+        }
+    }
+}
+
+async fn handle_poll(
+    State(node): State<Arc<Node>>,
+    Borsh(poll): Borsh<Signed<Poll>>,
+) -> Result<Borsh<PollResponse>, HttpError> {
+    poll.verify(&node.network).map_err(HttpError::forbidden)?;
+    let mut guard = DisconnectGuard {
+        node: &node,
+        poll: Some((poll.signer, poll.body.sequence)),
+    };
+    let (sender, receiver) = oneshot::channel();
+    node.send_command(move |state| state.handle_poll(&poll.signer, &poll.body, sender));
+    let response = receiver.await;
+    guard.poll = None;
+    response
+        .unwrap_or_else(|_| Ok(PollResponse::default()))
+        .map(Borsh)
+}
+
+async fn handle_link_request(
+    State(node): State<Arc<Node>>,
+    Borsh(request): Borsh<Signed<LinkRequest>>,
+) -> Result<Borsh<Vec<Order>>, HttpError> {
+    request
+        .verify(&node.network)
+        .map_err(HttpError::forbidden)?;
+    match node
+        .call(|state| state.handle_link_request(request))
+        .await?
+    {
+        Some(receiver) => receiver
+            .await
+            .map(Borsh)
+            .map_err(|_| HttpError::unavailable("the session has ended")),
+        None => Ok(Borsh(Vec::new())),
+    }
+}
+
+async fn get_node_status(State(node): State<Arc<Node>>) -> Json<NodeStatus> {
+    Json(node.call(|state| state.get_node_status()).await)
+}
+
+async fn get_release_status(
+    State(node): State<Arc<Node>>,
+    Extension(next_report_at): Extension<Arc<Mutex<Instant>>>,
+    Path(channel): Path<ChannelName>,
+    Query(query): Query<ReleaseQuery>,
+) -> Result<Json<ReleaseStatus>, HttpError> {
+    let mut next_report_at = next_report_at.lock_owned().await;
+    tokio::time::sleep_until((*next_report_at).into()).await;
+    let report = node.call(move |state| {
+        state.require_ready()?;
+        let started_at = Instant::now();
+        let report = state.status_cache.report_release(
+            &state.ledger,
+            state.planner.as_ref(),
+            &channel,
+            &query,
+        );
+        *next_report_at = Instant::now() + started_at.elapsed() * REPORT_PAUSE_FACTOR;
+        report
+    });
+    report.await.map(Json)
+}

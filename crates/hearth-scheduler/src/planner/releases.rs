@@ -1,0 +1,267 @@
+//! The releases that the planner resolves, and the jobs that they own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hearth_core::ActionId;
+use hearth_ledger::{Ledger, PackageIndex, Resolution};
+
+use super::Planner;
+use super::job::{Job, Owner, Stage};
+use crate::protocol::{Task, get_profile};
+
+#[derive(Debug)]
+pub(super) struct ReleaseState {
+    pub resolution: Resolution,
+    pub is_superseded: bool,
+    /// The number of jobs that a package of the release owns.
+    pub job_count: usize,
+}
+
+impl ReleaseState {
+    pub(super) fn create_task(&self, package: PackageIndex) -> Option<Task> {
+        let (resolution, graph) = (&self.resolution, self.resolution.get_graph());
+        let (recipe, dependencies) = (
+            &graph.get_package(package).recipe,
+            graph.get_dependencies(package),
+        );
+        let closure = match get_profile(recipe) {
+            Some(_) => resolution.list_closure_nodes(dependencies),
+            None => dependencies
+                .iter()
+                .map(|&index| resolution.get_closure_node(index))
+                .collect(),
+        };
+        Some(Task {
+            action: resolution.get_action(package)?,
+            recipe: recipe.clone(),
+            inputs: resolution.list_inputs(package)?,
+            closure: closure?,
+        })
+    }
+}
+
+impl Planner {
+    /// Loads the releases that can still have work, after the whole log is applied.
+    pub(super) fn load_releases(&mut self, ledger: &Ledger) {
+        let unbound_actions = ledger
+            .get_actions()
+            .iter()
+            .filter(|action| action.binding.is_none());
+        let unbound_indexes: BTreeSet<_> = unbound_actions
+            .map(|action| ledger.get_draw(action).schedule_index)
+            .collect();
+        for (index, logged) in ledger.get_releases().iter().enumerate() {
+            // A `Schedule` entry in flight can land after the next release, but not long after.
+            let later_release =
+                ledger.find_release(&logged.release.channel, Some(logged.release.sequence + 2));
+            let end_index =
+                later_release.map_or(u64::MAX, |later| ledger.get_releases()[later].entry_index);
+            if !logged.is_superseded
+                || unbound_indexes
+                    .range(logged.entry_index..end_index)
+                    .next()
+                    .is_some()
+            {
+                self.load_release(ledger, index);
+                self.evict_release(ledger, index);
+            }
+        }
+    }
+
+    /// Does nothing for a release that is loaded or whose graph is invalid.
+    pub(super) fn load_release(&mut self, ledger: &Ledger, index: usize) {
+        if self.releases.contains_key(&index) {
+            return;
+        }
+        let logged = &ledger.get_releases()[index];
+        let graph = match ledger.build_graph(&logged.release) {
+            Ok(graph) => Arc::new(graph),
+            Err(error) => {
+                let (channel, sequence) = (&logged.release.channel, logged.release.sequence);
+                return tracing::warn!("release {sequence} of {channel} cannot be built: {error}");
+            }
+        };
+        let resolution = Resolution::new(graph.clone(), ledger);
+        let state = ReleaseState {
+            resolution,
+            is_superseded: logged.is_superseded,
+            job_count: 0,
+        };
+        self.releases.insert(index, state);
+        for package in graph.list_indexes() {
+            self.claim_action(
+                ledger,
+                Owner {
+                    release: index,
+                    package,
+                },
+            );
+        }
+    }
+
+    /// Loads a new release, and sets aside those that it supersedes. Jobs that both own keep
+    /// their runs.
+    pub(super) fn add_release(&mut self, ledger: &Ledger, index: usize) {
+        self.load_release(ledger, index);
+        if !ledger.get_releases()[index].release.supersedes_previous {
+            return;
+        }
+        let mut superseded = BTreeSet::new();
+        for (&other, state) in &mut self.releases {
+            if !state.is_superseded && ledger.get_releases()[other].is_superseded {
+                state.is_superseded = true;
+                superseded.extend((state.job_count > 0).then_some(other));
+            }
+        }
+        if !superseded.is_empty() {
+            self.reselect_jobs(|job| {
+                job.owners
+                    .iter()
+                    .any(|owner| superseded.contains(&owner.release))
+            });
+        }
+    }
+
+    /// Makes `owner` an owner of the job of its package's action, if that action needs one.
+    pub(super) fn claim_action(&mut self, ledger: &Ledger, owner: Owner) {
+        let state = &self.releases[&owner.release];
+        let Some(id) = state.resolution.get_action(owner.package) else {
+            return;
+        };
+        let is_needed = match ledger.find_action(&id) {
+            Some(action) => action.binding.is_none(),
+            None => !state.is_superseded,
+        };
+        if is_needed {
+            self.open_job(id, owner);
+        }
+    }
+
+    /// Returns the job of `id`, which the package of `owner` resolves to.
+    pub(super) fn open_job(&mut self, id: ActionId, owner: Owner) -> &mut Job {
+        let state = self
+            .releases
+            .get_mut(&owner.release)
+            .expect("an owner's release is loaded");
+        let job = self.jobs.entry(id).or_insert_with(|| {
+            self.opened_job_count += 1;
+            let recipe = state
+                .resolution
+                .get_graph()
+                .get_package(owner.package)
+                .recipe
+                .clone();
+            Box::new(Job::new(id, recipe, self.opened_job_count))
+        });
+        if !job.owners.contains(&owner) {
+            job.owners.push(owner);
+            state.job_count += 1;
+        }
+        job.needs_selection = true;
+        self.dirty_jobs.mark(job);
+        job
+    }
+
+    /// Resolves the dependents of `actions`, whose outputs changed, in every release that owns them.
+    pub(super) fn propagate_outputs(&mut self, ledger: &Ledger, actions: Vec<ActionId>) {
+        let mut actions_by_release = BTreeMap::<usize, Vec<ActionId>>::new();
+        for id in actions {
+            for owner in self.jobs.get(&id).map_or(&[][..], |job| &job.owners) {
+                actions_by_release
+                    .entry(owner.release)
+                    .or_default()
+                    .push(id);
+            }
+        }
+        for (release, actions) in actions_by_release {
+            let Some(state) = self.releases.get_mut(&release) else {
+                continue;
+            };
+            for transition in state.resolution.update_actions(actions, ledger) {
+                let owner = Owner {
+                    release,
+                    package: transition.package,
+                };
+                let action = self.releases[&release].resolution.get_action(owner.package);
+                if let Some(previous) = transition.previous_action.filter(|id| Some(*id) != action)
+                {
+                    self.disown_job(previous, owner);
+                }
+                self.claim_action(ledger, owner);
+            }
+        }
+    }
+
+    fn disown_job(&mut self, id: ActionId, owner: Owner) {
+        if let Some(job) = self.jobs.get_mut(&id)
+            && let Some(index) = job.owners.iter().position(|each| *each == owner)
+        {
+            job.owners.remove(index);
+            job.needs_selection = true;
+            self.dirty_jobs.mark(job);
+            self.releases
+                .entry(owner.release)
+                .and_modify(|state| state.job_count -= 1);
+        }
+    }
+
+    /// Claims an action that was scheduled after its release was superseded, by another planner.
+    pub(super) fn claim_orphan(&mut self, ledger: &Ledger, id: ActionId) {
+        let superseded = self
+            .releases
+            .iter()
+            .filter(|(_, state)| state.is_superseded);
+        let owners: Vec<_> = superseded
+            .filter_map(|(&release, state)| {
+                Some(Owner {
+                    release,
+                    package: state.resolution.find_package(&id)?,
+                })
+            })
+            .collect();
+        for owner in owners {
+            self.claim_action(ledger, owner);
+        }
+    }
+
+    /// Unloads the release if it has no work, unless it is the latest of its channel.
+    pub(super) fn evict_release(&mut self, ledger: &Ledger, index: usize) {
+        let Some(state) = self.releases.get(&index) else {
+            return;
+        };
+        if ledger.find_release(&ledger.get_releases()[index].release.channel, None) == Some(index) {
+            return;
+        }
+        let resolution = &state.resolution;
+        let mut owned_jobs = Vec::new();
+        for package in resolution
+            .get_graph()
+            .list_indexes()
+            .take_while(|_| state.job_count > 0)
+        {
+            let id = resolution
+                .get_action(package)
+                .filter(|_| !resolution.is_installable(package));
+            if let Some(job) = id.and_then(|id| self.jobs.get(&id)) {
+                // A live release that is not complete stays: a later record can unblock it.
+                if job.stage != Stage::Dormant || job.is_dirty || !state.is_superseded {
+                    return;
+                }
+                owned_jobs.push((job.id, package));
+            }
+        }
+        for (id, package) in owned_jobs {
+            self.disown_job(
+                id,
+                Owner {
+                    release: index,
+                    package,
+                },
+            );
+        }
+        if self.releases[&index].job_count == 0 {
+            self.releases.remove(&index);
+        }
+    }
+}

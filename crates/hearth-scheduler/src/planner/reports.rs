@@ -1,0 +1,229 @@
+//! What the planner does with its dispatchers' reports.
+
+use hearth_api::scheduler::RunResult;
+use hearth_core::{ActionId, KeyIndex};
+use hearth_ledger::Ledger;
+
+use super::Planner;
+use super::fleet::Machine;
+use super::job::{RunState, double_duration};
+use crate::Millis;
+use crate::protocol::{NodeIndex, Offer, Order, Report};
+
+/// From this many failed attempts on, the cause is probably the action or its inputs, so the job
+/// waits before it tries further operators.
+const PAUSE_FAILURE_COUNT: u32 = 4;
+const FIRST_PAUSE_MS: Millis = 250;
+const MAX_PAUSE_MS: Millis = 30_000;
+const MAX_ERROR_LENGTH: usize = 200;
+
+impl Planner {
+    /// Starts a session with the dispatcher of `node`, whose next reports are its snapshot.
+    pub fn attach_node(&mut self, now: Millis, node: NodeIndex) {
+        self.detach_node(now, node);
+        self.fleet.nodes.insert(node);
+        if self.warm_up.is_none() {
+            self.fleet.send_order(node, Order::ClearQueues);
+        }
+        self.broadcast_nodes();
+    }
+
+    /// Ends the session with the dispatcher of `node`. Its machines keep their runs for as long as
+    /// they need to find another node.
+    pub fn detach_node(&mut self, now: Millis, node: NodeIndex) {
+        if self.fleet.nodes.remove(&node) {
+            self.fleet.orders.retain(|(other, _)| *other != node);
+            let operators = self.fleet.reset_node(now, node);
+            self.reset_queues(&operators.into_iter().collect());
+            self.broadcast_nodes();
+        }
+    }
+
+    pub(super) fn broadcast_nodes(&mut self) {
+        if self.warm_up.is_none() {
+            let nodes: Vec<_> = self.fleet.nodes.iter().copied().collect();
+            for &node in &nodes {
+                self.fleet.send_order(node, Order::SetNodes(nodes.clone()));
+            }
+        }
+    }
+
+    pub fn handle_report(&mut self, now: Millis, ledger: &Ledger, node: NodeIndex, report: Report) {
+        let mut is_on_node = |key| {
+            self.fleet
+                .get_machine_mut(key)
+                .is_some_and(|machine| machine.node == node)
+        };
+        match report {
+            Report::Online {
+                machine,
+                offer,
+                runs,
+            } => self.add_machine(now, ledger, node, machine, offer, &runs),
+            Report::Offline { machine } if is_on_node(machine) => self.remove_machine(machine),
+            Report::Moved { machine } if is_on_node(machine) => self.fleet.start_move(now, machine),
+            Report::Started {
+                machine,
+                action,
+                elapsed_ms,
+            } if is_on_node(machine) => {
+                self.start_run(now, machine, action, elapsed_ms);
+            }
+            Report::Ended {
+                machine,
+                action,
+                result,
+            } if is_on_node(machine) => {
+                self.end_run(now, ledger, machine, action, Some(result));
+            }
+            _ => {}
+        }
+    }
+
+    fn add_machine(
+        &mut self,
+        now: Millis,
+        ledger: &Ledger,
+        node: NodeIndex,
+        key: KeyIndex,
+        offer: Offer,
+        runs: &[(ActionId, Millis)],
+    ) {
+        // The dispatcher's copy of the log can be ahead of this one.
+        let Some(operator) = ledger
+            .get_keys()
+            .get(key.0 as usize)
+            .map(|key| key.operator)
+        else {
+            return self.early_machines.push((
+                node,
+                Report::Online {
+                    machine: key,
+                    offer,
+                    runs: runs.to_vec(),
+                },
+            ));
+        };
+        let machine = Machine {
+            operator,
+            offer,
+            node,
+            move_deadline: None,
+            actions: Vec::new(),
+        };
+        let previous = self.fleet.insert_machine(key, machine);
+        for action in previous.map(|machine| machine.actions).unwrap_or_default() {
+            if !runs.iter().any(|run| run.0 == action) {
+                self.end_run(now, ledger, key, action, None);
+            }
+        }
+        for &(action, elapsed_ms) in runs {
+            self.start_run(now, key, action, elapsed_ms);
+        }
+        if let Some(warm_up) = &mut self.warm_up {
+            warm_up.note_arrival(now);
+        }
+    }
+
+    pub(super) fn remove_machine(&mut self, key: KeyIndex) {
+        for action in self
+            .fleet
+            .remove_machine(key)
+            .map(|machine| machine.actions)
+            .unwrap_or_default()
+        {
+            let Some(job) = self.jobs.get_mut(&action) else {
+                continue;
+            };
+            for run in job
+                .runs
+                .iter_mut()
+                .filter(|run| run.state == RunState::Running { machine: key })
+            {
+                run.state = RunState::Retryable;
+                job.needs_selection = true;
+            }
+            self.dirty_jobs.mark(job);
+        }
+    }
+
+    fn start_run(&mut self, now: Millis, key: KeyIndex, action: ActionId, elapsed_ms: Millis) {
+        let Some(machine) = self.fleet.get_machine_mut(key) else {
+            return;
+        };
+        let Some(job) = self.jobs.get_mut(&action) else {
+            return self.fleet.cancel_run(key, action);
+        };
+        let run = job.get_or_add_run(machine.operator);
+        let state = RunState::Running { machine: key };
+        let was_planned = run.is_queued() || run.state == state;
+        match run.state {
+            RunState::Queued { .. } | RunState::Retryable => {
+                (run.state, run.started_at) = (state, now.saturating_sub(elapsed_ms));
+                (run.duration_ms, run.overdue_age_ms) = (None, None);
+            }
+            _ if run.state == state => {}
+            _ => return self.fleet.cancel_run(key, action),
+        }
+        if !machine.actions.contains(&action) {
+            machine.actions.push(action);
+        }
+        job.needs_selection |= !was_planned;
+        self.dirty_jobs.mark(job);
+    }
+
+    /// `result` is `None` if the run ended while no dispatcher was attached.
+    fn end_run(
+        &mut self,
+        now: Millis,
+        ledger: &Ledger,
+        key: KeyIndex,
+        action: ActionId,
+        result: Option<RunResult>,
+    ) {
+        let Some(machine) = self.fleet.get_machine_mut(key) else {
+            return;
+        };
+        machine.actions.retain(|each| *each != action);
+        let (operator, Some(job)) = (machine.operator, self.jobs.get_mut(&action)) else {
+            return;
+        };
+        let Some(run) = job
+            .runs
+            .iter_mut()
+            .find(|run| run.state == RunState::Running { machine: key })
+        else {
+            return;
+        };
+        let error = match result {
+            None | Some(RunResult::Completed(_)) => None,
+            Some(RunResult::InputUnavailable(blob)) => Some(format!("no source has input {blob}")),
+            Some(RunResult::HostError(message)) => {
+                Some(message.chars().take(MAX_ERROR_LENGTH).collect())
+            }
+            Some(RunResult::Cancelled) => Some("the builder dropped the run".to_owned()),
+        };
+        if error.is_none() {
+            (run.state, run.duration_ms) = (RunState::Uploading, Some(now - run.started_at));
+            // The log appends nothing for a repeated record, as when a lost output is rebuilt.
+            let votes = ledger
+                .find_action(&action)
+                .map(|action| action.list_votes());
+            if votes.is_some_and(|mut votes| votes.any(|vote| vote.operator == operator)) {
+                self.record_run(now, action, operator);
+            }
+            return;
+        }
+        run.state = run.count_failure(now);
+        let failure_count: u32 = job.runs.iter().map(|run| run.failure_count).sum();
+        if failure_count >= PAUSE_FAILURE_COUNT {
+            let pause_ms = double_duration(
+                FIRST_PAUSE_MS,
+                failure_count / job.runs.len().min(12) as u32,
+            );
+            job.paused_until = now + pause_ms.min(MAX_PAUSE_MS);
+        }
+        (job.last_error, job.needs_selection) = (error, true);
+        self.dirty_jobs.mark(job);
+    }
+}

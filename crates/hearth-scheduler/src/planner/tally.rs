@@ -1,0 +1,72 @@
+//! Which outcome an action's further runs are expected to support.
+
+use hearth_core::{BlobRef, OperatorId};
+use hearth_ledger::ActionState;
+
+/// The operators that agree on one output, or that report a failure.
+#[derive(Debug)]
+pub(super) struct Group {
+    pub output: Option<BlobRef>,
+    pub operators: Vec<OperatorId>,
+    /// The support among the first operators of the draw. Unsolicited votes from further down
+    /// carry none, or colluders would always lead.
+    pub support: f32,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Tally {
+    /// The group with the most support is first.
+    pub groups: Vec<Group>,
+}
+
+impl Tally {
+    pub(super) fn new(action: &ActionState, get_support: impl Fn(OperatorId) -> f32) -> Self {
+        let mut groups: Vec<Group> = Vec::new();
+        for vote in action.list_votes() {
+            let index = groups
+                .iter()
+                .position(|group| group.output == vote.output)
+                .unwrap_or_else(|| {
+                    groups.push(Group {
+                        output: vote.output,
+                        operators: Vec::new(),
+                        support: 0.0,
+                    });
+                    groups.len() - 1
+                });
+            groups[index].operators.push(vote.operator);
+            groups[index].support += get_support(vote.operator);
+        }
+        groups.sort_by(|left, right| right.support.total_cmp(&left.support));
+        Self { groups }
+    }
+
+    pub(super) fn get_leader(&self) -> Option<&Group> {
+        self.groups.first().filter(|group| group.support > 0.0)
+    }
+
+    /// Whether at least three operators have answered and no two with support agree. The action
+    /// is then built until it is disputed, which takes far fewer runs than chasing one output.
+    pub(super) fn is_scattered(&self) -> bool {
+        self.groups.get(2).is_some_and(|group| group.support > 0.0) && self.groups[0].support <= 1.0
+    }
+
+    /// Returns whether the operator's vote helps toward the verdict that is pursued, or `None` if
+    /// it has not voted.
+    pub(super) fn classify_vote(&self, operator: OperatorId) -> Option<bool> {
+        let index = self
+            .groups
+            .iter()
+            .position(|group| group.operators.contains(&operator))?;
+        Some(if self.is_scattered() {
+            index > 0 && self.groups[index].output.is_some()
+        } else {
+            index == 0 && self.get_leader().is_some()
+        })
+    }
+
+    /// Returns the number of votes with support.
+    pub(super) fn sum_support(&self) -> f32 {
+        self.groups.iter().map(|group| group.support).sum()
+    }
+}
