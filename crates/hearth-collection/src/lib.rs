@@ -1,1 +1,17 @@
-//! See ARCHITECTURE.md.
+//! Collections: the recipe files that maintainers write, and their publication as a release.
+//!
+//! Nothing is sent to the log before the whole collection has loaded without an error.
+//! `docs/recipes.md` specifies the file format.
+
+mod collection;
+mod load;
+mod publish;
+mod recipe_file;
+mod source;
+mod status;
+
+pub use collection::{Collection, CollectionError};
+pub use load::load_collection;
+pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
+pub use source::Source;
+pub use status::{StatusClient, StatusError};

@@ -11,6 +11,7 @@ use hearth_io::hint::escape_control_characters;
 use serde::Serialize;
 
 use crate::GlobalArguments;
+use crate::progress::ProgressBar;
 
 /// The global options. Everything printed through it is escaped for terminals.
 pub(crate) struct Context {
@@ -35,7 +36,6 @@ impl Context {
     }
 
     /// Returns the directories under `--home`, or else the XDG directories.
-    #[allow(dead_code)]
     pub(crate) fn get_directories(&self) -> anyhow::Result<Directories> {
         match &self.global.home {
             Some(home) => Ok(Directories::under(&std::path::absolute(home)?)),
@@ -46,7 +46,6 @@ impl Context {
     }
 
     /// Runs `future` on a new multi-threaded runtime. No runtime thread exists before this call.
-    #[allow(dead_code)]
     pub(crate) fn block_on<T>(
         &self,
         future: impl Future<Output = anyhow::Result<T>>,
@@ -75,11 +74,14 @@ impl Context {
     }
 
     /// Prints a line on stderr, unless `--quiet` is set.
-    #[allow(dead_code)]
     pub(crate) fn print_progress(&self, message: impl Display) {
         if !self.global.quiet {
             print_on_stderr(&message.to_string());
         }
+    }
+
+    pub(crate) fn create_progress_bar(&self) -> ProgressBar {
+        ProgressBar::new(self.global.quiet)
     }
 
     /// Prints a line on stderr, even if `--quiet` is set.
@@ -104,7 +106,7 @@ pub(crate) fn print_labeled(label: &str, color_code: u8, message: impl Display) 
 }
 
 /// Ignores write errors, which would make `eprintln!` panic.
-fn print_on_stderr(text: &str) {
+pub(crate) fn print_on_stderr(text: &str) {
     let _ = writeln!(std::io::stderr(), "{}", escape_control_characters(text));
 }
 
@@ -124,8 +126,12 @@ fn escape_json(json: &str) -> String {
     escaped
 }
 
+/// Formats `1 package` or `2 packages`.
+pub(crate) fn format_count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
 /// Aligns `rows` in columns. Line breaks inside a cell are escaped, so a cell cannot forge a row.
-#[allow(dead_code)]
 pub(crate) fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
     let escape_cell = |cell: String| {
         escape_control_characters(&cell)

@@ -6,6 +6,8 @@
 mod commands;
 mod context;
 mod exit;
+mod network;
+mod progress;
 
 use std::ffi::OsString;
 use std::io::IsTerminal;

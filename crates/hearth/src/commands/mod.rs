@@ -2,6 +2,10 @@
 //! and `fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>`.
 
 mod completions;
+mod hash;
+mod promote;
+mod publish;
+mod status;
 
 use crate::context::Context;
 
@@ -27,10 +31,14 @@ define_commands! {
     // For everyone.
 
     // For developers.
+    Hash => hash,
 
     // For auditors.
 
     // For maintainers.
+    Publish => publish,
+    Promote => promote,
+    Status => status,
 
     // For operators.
 

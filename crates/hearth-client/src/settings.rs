@@ -1,0 +1,94 @@
+//! `settings.toml`: the channel, the policy and the sources of a client.
+
+use std::path::{Path, PathBuf};
+
+use hearth_core::ChannelName;
+use hearth_io::{Diagnostic, load_toml};
+use hearth_verify::Policy;
+use serde::{Deserialize, Serialize};
+
+use crate::Directories;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    #[serde(default)]
+    pub version: SettingsVersion,
+    pub channel: ChannelName,
+    /// `default`, `three`, or the path of a policy file, relative to the settings file.
+    #[serde(default = "get_default_policy")]
+    pub policy: String,
+    /// URLs or directories of mirrors, caches and peers, in order of preference.
+    #[serde(default)]
+    pub sources: Vec<String>,
+    /// Whether the mirrors that the charter lists follow `sources`.
+    #[serde(default = "get_true")]
+    pub use_mirrors: bool,
+}
+
+/// The only version of the file that this program reads.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub struct SettingsVersion;
+
+impl From<SettingsVersion> for u32 {
+    fn from(_: SettingsVersion) -> Self {
+        1
+    }
+}
+
+impl TryFrom<u32> for SettingsVersion {
+    type Error = String;
+
+    fn try_from(version: u32) -> Result<Self, String> {
+        let expected = u32::from(Self);
+        (version == expected)
+            .then_some(Self)
+            .ok_or(format!("settings version {version} is not {expected}"))
+    }
+}
+
+fn get_default_policy() -> String {
+    "default".to_owned()
+}
+
+fn get_true() -> bool {
+    true
+}
+
+impl Settings {
+    /// Returns the settings that install from the charter's mirrors under the `default` policy.
+    pub fn new(channel: ChannelName) -> Self {
+        Self {
+            version: SettingsVersion,
+            channel,
+            policy: get_default_policy(),
+            sources: Vec::new(),
+            use_mirrors: true,
+        }
+    }
+
+    pub fn get_path(directories: &Directories) -> PathBuf {
+        directories.config.join("settings.toml")
+    }
+
+    pub fn read(directories: &Directories) -> Result<Self, Diagnostic> {
+        load_toml(&Self::get_path(directories))
+    }
+
+    pub fn write(&self, directories: &Directories) -> std::io::Result<()> {
+        let text = toml::to_string_pretty(self).map_err(std::io::Error::other)?;
+        hearth_io::fs::write_durable(&Self::get_path(directories), text.as_bytes())
+    }
+}
+
+/// Returns the built-in policy `name`, or else that of the file `name`, relative to `directory`.
+pub fn load_policy(name: &str, directory: &Path) -> Result<Policy, Diagnostic> {
+    if let Some(policy) = Policy::get_builtin(name.trim()) {
+        return Ok(policy);
+    }
+    load_toml(&directory.join(name)).map_err(|error| match error.hint {
+        Some(_) => error,
+        None => error.with_hint("a policy is `default`, `three` or the path of a policy file"),
+    })
+}

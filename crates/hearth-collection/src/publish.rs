@@ -1,0 +1,415 @@
+//! Publishes a collection as a release, sending only the objects and sources that the log lacks.
+//!
+//! Every step is idempotent, and only the last one changes what a channel means. So an interrupted
+//! publication changes nothing for users, and repeating it continues where it stopped.
+
+use std::collections::{BTreeSet, HashSet};
+use std::time::{Duration, SystemTime};
+
+use futures::{StreamExt, TryStreamExt};
+use hearth_api::log::Rejection;
+use hearth_api::{LogClient, LogError, UrlOverrides};
+use hearth_core::{
+    BlobRef, ChannelName, Charter, MAX_OBJECT_BATCH_BYTES, NetworkId, Object, ObjectBatch,
+    ObjectId, ObjectSource, OperatorId, OperatorName, PublicKey, Release, SecretKey, Signed,
+    Submission, TrieLink,
+};
+use hearth_fetch::{UploadAuthorization, UploadError, Uploader};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::Collection;
+
+/// How long a release stays fresh by default.
+pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
+/// The maximum length of a release's message.
+const MAX_MESSAGE_BYTES: usize = 4096;
+/// The number of trie levels that one round of queries covers.
+const LEVELS_PER_QUERY: u32 = 5;
+const MAX_IDS_PER_QUERY: usize = 4096;
+const BATCHES_PER_APPEND: usize = 32;
+const MAX_CONCURRENT_UPLOADS: usize = 8;
+const RATE_LIMIT_DELAY: Duration = Duration::from_millis(250);
+/// The number of consecutive rate-limited appends after which publishing fails.
+const MAX_RATE_LIMITED_ATTEMPTS: u32 = 240;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PublishError {
+    #[error("the network has no channel named {0}")]
+    UnknownChannel(ChannelName),
+    #[error("key {key} is not a publisher of channel {channel}")]
+    NotPublisher {
+        channel: ChannelName,
+        key: PublicKey,
+    },
+    #[error("the roster has no operator named {0}")]
+    UnknownOperator(OperatorName),
+    #[error("the message has {0} bytes, above the limit of {MAX_MESSAGE_BYTES}")]
+    MessageTooLong(usize),
+    #[error("channel {0} has no release")]
+    NoRelease(ChannelName),
+    #[error("channel {channel} is at release {actual}, not at release {expected}")]
+    Conflict {
+        channel: ChannelName,
+        expected: u64,
+        actual: u64,
+    },
+    #[error(transparent)]
+    Upload(#[from] UploadError),
+    #[error(transparent)]
+    Log(#[from] LogError),
+}
+
+/// The fields of a release other than its packages.
+#[derive(Debug, Clone)]
+pub struct PublishOptions {
+    pub channel: ChannelName,
+    pub message: String,
+    pub lifetime: Duration,
+    pub supersedes_previous: bool,
+    /// `None` keeps the reference operator of the channel's previous release.
+    pub reference_operator: Option<OperatorName>,
+}
+
+impl PublishOptions {
+    pub fn new(channel: ChannelName) -> Self {
+        Self {
+            channel,
+            message: String::new(),
+            lifetime: DEFAULT_LIFETIME,
+            supersedes_previous: true,
+            reference_operator: None,
+        }
+    }
+}
+
+/// The channel's release after a publication.
+#[derive(Debug, Clone, Serialize)]
+pub struct Publication {
+    pub release: Release,
+    /// The index of the release's leaf in the log.
+    pub log_index: u64,
+    /// False if the channel already had these packages, with over half of the lifetime left.
+    pub is_new: bool,
+    pub uploaded_recipe_count: usize,
+}
+
+/// Signs releases for one network.
+#[derive(Debug, Clone)]
+pub struct Publisher {
+    http: reqwest::Client,
+    log: LogClient,
+    overrides: UrlOverrides,
+    genesis: Charter,
+    network: NetworkId,
+    key: SecretKey,
+}
+
+/// What a publication reads from the log before it writes.
+struct ChannelHead {
+    charter: Charter,
+    state: hearth_api::log::LogState,
+    reference_operator: Option<OperatorId>,
+}
+
+impl Publisher {
+    pub fn new(
+        http: reqwest::Client,
+        genesis: Charter,
+        key: SecretKey,
+        overrides: UrlOverrides,
+    ) -> Self {
+        let log = LogClient::new(http.clone(), &genesis, overrides.clone());
+        Self {
+            http,
+            log,
+            overrides,
+            network: genesis.compute_network_id(),
+            genesis,
+            key,
+        }
+    }
+
+    /// Makes `collection` the next release of `options.channel`.
+    pub async fn publish_collection(
+        &self,
+        collection: &Collection,
+        options: &PublishOptions,
+    ) -> Result<Publication, PublishError> {
+        let head = self.fetch_head(options).await?;
+        let objects = self.list_missing_objects(collection).await?;
+        let recipes: Vec<_> = (objects.iter())
+            .filter_map(|object| match object {
+                Object::Recipe(recipe) => Some(recipe),
+                Object::Node(_) => None,
+            })
+            .collect();
+        let sources: BTreeSet<_> = recipes
+            .iter()
+            .flat_map(|recipe| recipe.list_sources())
+            .collect();
+        let uploader = Uploader::new(self.http.clone(), &head.charter, |url| {
+            self.overrides.resolve_url(url)
+        });
+        let uploads: Vec<_> = sources
+            .into_iter()
+            .map(|blob| self.upload_source(&uploader, collection, blob))
+            .collect();
+        futures::stream::iter(uploads)
+            .buffer_unordered(MAX_CONCURRENT_UPLOADS)
+            .try_collect::<()>()
+            .await?;
+        let uploaded_recipe_count = recipes.len();
+        self.append_objects(objects, &options.channel).await?;
+        Ok(Publication {
+            uploaded_recipe_count,
+            ..self
+                .append_release(collection.get_root(), &head, options)
+                .await?
+        })
+    }
+
+    /// Makes the packages of the latest release of `source_channel` the next release of
+    /// `options.channel`. Fails if that release is not `expected_sequence`.
+    pub async fn promote_release(
+        &self,
+        source_channel: &ChannelName,
+        expected_sequence: Option<u64>,
+        options: &PublishOptions,
+    ) -> Result<Publication, PublishError> {
+        let mut head = self.fetch_head(options).await?;
+        let Some((_, Signed { body: source, .. })) = head.state.releases.get(source_channel) else {
+            return Err(PublishError::NoRelease(source_channel.clone()));
+        };
+        if let Some(expected) = expected_sequence.filter(|expected| *expected != source.sequence) {
+            let channel = source_channel.clone();
+            return Err(PublishError::Conflict {
+                channel,
+                expected,
+                actual: source.sequence,
+            });
+        }
+        head.reference_operator = head.reference_operator.or(source.reference_operator);
+        self.append_release(source.root, &head, options).await
+    }
+
+    async fn fetch_head(&self, options: &PublishOptions) -> Result<ChannelHead, PublishError> {
+        if options.message.len() > MAX_MESSAGE_BYTES {
+            return Err(PublishError::MessageTooLong(options.message.len()));
+        }
+        let (charter, roster, state) = self.log.fetch_heads(&self.genesis).await?;
+        let (channel, key) = (options.channel.clone(), self.key.public_key());
+        if !charter.channels.contains_key(&channel) {
+            return Err(PublishError::UnknownChannel(channel));
+        }
+        if !charter.is_publisher(&channel, &key) {
+            return Err(PublishError::NotPublisher { channel, key });
+        }
+        let reference_operator = match &options.reference_operator {
+            Some(name) => Some(
+                roster
+                    .find_operator(name)
+                    .ok_or_else(|| PublishError::UnknownOperator(name.clone()))?,
+            ),
+            None => state
+                .releases
+                .get(&channel)
+                .and_then(|(_, release)| release.body.reference_operator),
+        };
+        Ok(ChannelHead {
+            charter,
+            state,
+            reference_operator,
+        })
+    }
+
+    /// Returns the objects that the log lacks, children before parents. The log admits a node only
+    /// after its children, so the search never descends below a node that the log holds.
+    async fn list_missing_objects(&self, collection: &Collection) -> Result<Vec<Object>, LogError> {
+        let list_children = |ids: &[ObjectId]| -> Vec<ObjectId> {
+            let nodes = ids.iter().filter_map(|id| collection.get_node(id).ok());
+            nodes
+                .flat_map(|node| node.children)
+                .filter_map(get_link_id)
+                .collect()
+        };
+        let mut missing_ids = HashSet::new();
+        let mut level: Vec<_> = get_link_id(collection.get_root()).into_iter().collect();
+        while !level.is_empty() {
+            let mut ids = level.clone();
+            for _ in 1..LEVELS_PER_QUERY {
+                level = list_children(&level);
+                ids.extend(&level);
+            }
+            for chunk in ids.chunks(MAX_IDS_PER_QUERY) {
+                let flags = self.log.check_objects(chunk).await?;
+                missing_ids.extend(
+                    chunk
+                        .iter()
+                        .zip(flags)
+                        .filter(|pair| !pair.1)
+                        .map(|pair| *pair.0),
+                );
+            }
+            level.retain(|id| missing_ids.contains(id));
+            level = list_children(&level);
+        }
+        // The reverse of a preorder lists every child before its parent.
+        let (mut objects, mut stack) = (Vec::new(), vec![collection.get_root()]);
+        while let Some(link) = stack.pop() {
+            let id = get_link_id(link).filter(|id| missing_ids.contains(id));
+            let object = id.and_then(|id| collection.get_object(&id));
+            if let Some(Object::Node(node)) = &object {
+                stack.extend(node.children);
+            }
+            objects.extend(object);
+        }
+        objects.reverse();
+        Ok(objects)
+    }
+
+    /// Replicas that hold the blob already receive no bytes.
+    async fn upload_source(
+        &self,
+        uploader: &Uploader,
+        collection: &Collection,
+        blob: BlobRef,
+    ) -> Result<(), PublishError> {
+        // Without a location, the log decides whether it holds the blob when it admits the recipe.
+        if let Some(source) = collection.get_source(blob.id) {
+            let authorization = UploadAuthorization::sign_source(&self.network, &self.key, blob);
+            uploader
+                .upload_source(authorization, source.get_content().clone())
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn append_objects(
+        &self,
+        objects: Vec<Object>,
+        channel: &ChannelName,
+    ) -> Result<(), LogError> {
+        let sign_batch = |objects| {
+            let batch = ObjectBatch {
+                channel: channel.clone(),
+                objects,
+            };
+            Submission::Objects(Signed::new(&self.network, &self.key, batch))
+        };
+        let submissions: Vec<_> = split_batches(objects)
+            .into_par_iter()
+            .map(sign_batch)
+            .collect();
+        let (mut remaining, mut attempt_count) = (&submissions[..], 0);
+        while !remaining.is_empty() {
+            let results = self
+                .log
+                .append_batch(&remaining[..remaining.len().min(BATCHES_PER_APPEND)])
+                .await?;
+            let admitted_count = results.iter().take_while(|result| result.is_ok()).count();
+            remaining = &remaining[admitted_count..];
+            attempt_count = if admitted_count == 0 {
+                attempt_count + 1
+            } else {
+                0
+            };
+            match results.into_iter().find_map(Result::err) {
+                None => {}
+                Some(Rejection::RateLimited) if attempt_count < MAX_RATE_LIMITED_ATTEMPTS => {
+                    tokio::time::sleep(RATE_LIMIT_DELAY).await;
+                }
+                Some(rejection) => return Err(rejection.into()),
+            }
+        }
+        Ok(())
+    }
+
+    async fn append_release(
+        &self,
+        root: TrieLink,
+        head: &ChannelHead,
+        options: &PublishOptions,
+    ) -> Result<Publication, PublishError> {
+        let create_publication = |release, log_index, is_new| Publication {
+            release,
+            log_index,
+            is_new,
+            uploaded_recipe_count: 0,
+        };
+        let now = SystemTime::UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .as_secs();
+        let lifetime_seconds = options.lifetime.as_secs();
+        let is_equivalent = |release: &Release| {
+            release.root == root
+                && release.reference_operator == head.reference_operator
+                && release.expires_at > now.saturating_add(lifetime_seconds / 2)
+        };
+        let previous = head.state.releases.get(&options.channel);
+        if let Some((index, release)) = previous.filter(|(_, release)| is_equivalent(&release.body))
+        {
+            return Ok(create_publication(release.body.clone(), *index, false));
+        }
+        let previous_sequence = previous.map_or(0, |(_, release)| release.body.sequence);
+        let release = Release {
+            channel: options.channel.clone(),
+            sequence: previous_sequence + 1,
+            expires_at: now.saturating_add(lifetime_seconds),
+            root,
+            supersedes_previous: options.supersedes_previous,
+            reference_operator: head.reference_operator,
+            message: options.message.clone(),
+        };
+        let submission =
+            Submission::Release(Signed::new(&self.network, &self.key, release.clone()));
+        match self.log.append(submission).await {
+            Ok(receipt) => Ok(create_publication(release, receipt.index, true)),
+            // Replacing a concurrent release would silently undo another maintainer's change.
+            Err(LogError::Rejected(Rejection::Conflict(_))) => {
+                match self
+                    .log
+                    .fetch_state()
+                    .await?
+                    .releases
+                    .remove(&options.channel)
+                {
+                    Some((index, latest)) if is_equivalent(&latest.body) => {
+                        Ok(create_publication(latest.body, index, false))
+                    }
+                    latest => Err(PublishError::Conflict {
+                        channel: release.channel,
+                        expected: previous_sequence,
+                        actual: latest.map_or(0, |(_, latest)| latest.body.sequence),
+                    }),
+                }
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+fn get_link_id(link: TrieLink) -> Option<ObjectId> {
+    match link {
+        TrieLink::Empty => None,
+        TrieLink::Recipe(id) | TrieLink::Node(id) => Some(id),
+    }
+}
+
+/// Splits `objects`, in order, into batches that each fit in one log entry.
+fn split_batches(objects: Vec<Object>) -> Vec<Vec<Object>> {
+    let (mut batches, mut free_bytes) = (Vec::<Vec<Object>>::new(), 0);
+    for object in objects {
+        let size = borsh::object_length(&object).expect("a validated recipe has a small encoding");
+        match batches.last_mut() {
+            Some(batch) if size <= free_bytes => batch.push(object),
+            _ => {
+                batches.push(vec![object]);
+                free_bytes = MAX_OBJECT_BATCH_BYTES;
+            }
+        }
+        free_bytes -= size;
+    }
+    batches
+}

@@ -1,0 +1,291 @@
+//! The TOML form of recipes, and the checks that need only one file.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use hearth_core::{
+    BlobRef, CommandJob, DependencyKind, Job, NondeterminismKind, PackageName, Platform, Recipe,
+    SandboxProfile, SourceName, SyntheticJob,
+};
+use hearth_io::{Diagnostic, TomlFile};
+use serde::Deserialize;
+use toml::Spanned;
+
+use crate::source::{Sha256Digest, SourceOrigin};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RecipeFile {
+    #[serde(default)]
+    package: Vec<PackageTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PackageTable {
+    pub(crate) name: Spanned<PackageName>,
+    #[serde(default)]
+    version: String,
+    #[serde(default)]
+    description: String,
+    platform: Option<Platform>,
+    #[serde(default)]
+    retry: u32,
+    #[serde(default)]
+    build_dependencies: Vec<Spanned<PackageName>>,
+    #[serde(default)]
+    runtime_dependencies: Vec<Spanned<PackageName>>,
+    command: Option<CommandTable>,
+    import: Option<SourceTable>,
+    synthetic: Option<SyntheticTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CommandTable {
+    root: Spanned<PackageName>,
+    script: Spanned<String>,
+    #[serde(default)]
+    profile: ProfileName,
+    #[serde(default)]
+    environment: BTreeMap<String, Spanned<String>>,
+    #[serde(default)]
+    sources: BTreeMap<SourceName, SourceTable>,
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ProfileName {
+    #[default]
+    Isolated,
+}
+
+impl ProfileName {
+    fn to_profile(self) -> SandboxProfile {
+        match self {
+            Self::Isolated => SandboxProfile::Isolated { version: 1 },
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SourceTable {
+    path: Option<Spanned<PathBuf>>,
+    url: Option<Spanned<String>>,
+    pub(crate) sha256: Option<Spanned<Sha256Digest>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SyntheticTable {
+    cpu_ms: u64,
+    output_bytes: Spanned<u64>,
+    nondeterminism_probability: Option<Spanned<f64>>,
+    nondeterminism_kind: Option<NondeterminismKind>,
+}
+
+/// Parses `file`, and checks each package by itself.
+pub(crate) fn parse_packages(file: &TomlFile) -> Result<Vec<PackageTable>, Diagnostic> {
+    let RecipeFile { package: packages } = file.parse()?;
+    for package in &packages {
+        package.validate().map_err(|(span, message, hint)| {
+            file.create_diagnostic(span, message).with_hint(hint)
+        })?;
+    }
+    Ok(packages)
+}
+
+/// A span, a message and a hint.
+type Defect = (Range<usize>, String, &'static str);
+
+impl PackageTable {
+    fn validate(&self) -> Result<(), Defect> {
+        let name = self.name.get_ref();
+        match (&self.command, &self.import, &self.synthetic) {
+            (Some(command), None, None) => command.validate()?,
+            (None, Some(_), None) => {}
+            (None, None, Some(synthetic)) => synthetic.validate()?,
+            _ => {
+                let message = format!("package {name} must have exactly one job");
+                let hint =
+                    "give it one [package.command], [package.import] or [package.synthetic] table";
+                return Err((self.name.span(), message, hint));
+            }
+        }
+        for source in self.list_sources() {
+            match (&source.path, &source.url, &source.sha256) {
+                (Some(_), None, _) => {}
+                (None, Some(url), Some(_)) if is_http_url(url.get_ref()) => {}
+                (None, Some(url), Some(_)) => {
+                    let message = format!("{:?} is not an http:// or https:// URL", url.get_ref());
+                    return Err((url.span(), message, "name a local file with `path`"));
+                }
+                (None, Some(url), None) => {
+                    let message = "a source with `url` needs `sha256`".to_owned();
+                    return Err((
+                        url.span(),
+                        message,
+                        "add the digest that `sha256sum FILE` prints",
+                    ));
+                }
+                _ => {
+                    let message =
+                        format!("a source of {name} must have exactly one of `path` and `url`");
+                    let span = source.get_span().unwrap_or(self.name.span());
+                    return Err((
+                        span,
+                        message,
+                        "use `path` for local files and `url` for downloads",
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns every mention of a dependency, including the command's `root`.
+    pub(crate) fn list_dependencies(&self) -> impl Iterator<Item = &Spanned<PackageName>> {
+        (self.command.iter().map(|command| &command.root))
+            .chain(&self.build_dependencies)
+            .chain(&self.runtime_dependencies)
+    }
+
+    pub(crate) fn list_sources(&self) -> impl Iterator<Item = &SourceTable> {
+        self.command
+            .iter()
+            .flat_map(|command| command.sources.values())
+            .chain(&self.import)
+    }
+
+    /// Converts a validated table. `get_blob` resolves each of [`Self::list_sources`].
+    pub(crate) fn to_recipe(&self, get_blob: impl Fn(&SourceTable) -> BlobRef) -> Recipe {
+        let job = match (&self.command, &self.import, &self.synthetic) {
+            (Some(command), _, _) => Job::Command(CommandJob {
+                script: command.script.get_ref().clone(),
+                environment: (command.environment.iter())
+                    .map(|(name, value)| (name.clone(), value.get_ref().clone()))
+                    .collect(),
+                sources: (command.sources.iter())
+                    .map(|(name, source)| (name.clone(), get_blob(source)))
+                    .collect(),
+                root: command.root.get_ref().clone(),
+                profile: command.profile.to_profile(),
+            }),
+            (_, Some(source), _) => Job::Import(get_blob(source)),
+            (_, _, Some(synthetic)) => Job::Synthetic(synthetic.to_job()),
+            (None, None, None) => unreachable!("validation requires a job"),
+        };
+        let mut dependencies: BTreeMap<_, _> = (self.list_dependencies())
+            .map(|name| (name.get_ref().clone(), DependencyKind::Build))
+            .collect();
+        for name in &self.runtime_dependencies {
+            dependencies.insert(name.get_ref().clone(), DependencyKind::Runtime);
+        }
+        Recipe {
+            name: self.name.get_ref().clone(),
+            version: self.version.clone(),
+            description: self.description.clone(),
+            platform: self.platform.clone().unwrap_or_else(Platform::get_host),
+            retry: self.retry,
+            dependencies,
+            job,
+        }
+    }
+}
+
+fn is_http_url(text: &str) -> bool {
+    reqwest::Url::parse(text).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
+}
+
+impl CommandTable {
+    fn validate(&self) -> Result<(), Defect> {
+        let mut texts = self.environment.values().chain([&self.script]);
+        if let Some(text) = texts.find(|text| text.get_ref().contains('\0')) {
+            let message = "a script or an environment value contains a NUL character".to_owned();
+            return Err((text.span(), message, "remove the \\u0000 escape"));
+        }
+        let mut variables = self.environment.iter();
+        match variables.find(|(name, _)| name.is_empty() || name.contains(['=', '\0'])) {
+            Some((name, value)) => {
+                let message = format!("invalid environment variable name {name:?}");
+                Err((
+                    value.span(),
+                    message,
+                    "a name is not empty and has no `=` or NUL",
+                ))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl SourceTable {
+    /// Returns the span of `path` or `url`.
+    pub(crate) fn get_span(&self) -> Option<Range<usize>> {
+        (self.path.as_ref().map(Spanned::span)).or(self.url.as_ref().map(Spanned::span))
+    }
+
+    /// Converts a validated table. A path is relative to the directory of `file`.
+    pub(crate) fn to_origin(&self, file: &TomlFile) -> SourceOrigin {
+        let sha256 = self.sha256.as_ref().map(|digest| *digest.get_ref());
+        match (&self.path, &self.url, sha256) {
+            (Some(path), _, _) => {
+                let directory = file.path.parent().unwrap_or(&file.path);
+                SourceOrigin::Path {
+                    path: directory.join(path.get_ref()),
+                    sha256,
+                }
+            }
+            (_, Some(url), Some(sha256)) => SourceOrigin::Url {
+                url: url.get_ref().clone(),
+                sha256,
+            },
+            _ => unreachable!("validation requires a path, or a URL with a digest"),
+        }
+    }
+}
+
+impl SyntheticTable {
+    fn validate(&self) -> Result<(), Defect> {
+        let output_bytes = *self.output_bytes.get_ref();
+        if output_bytes >= hearth_blob::MAX_BLOB_BYTES {
+            let limit = hearth_blob::MAX_BLOB_BYTES;
+            let message =
+                format!("output_bytes={output_bytes} is not below the blob limit of {limit}");
+            return Err((self.output_bytes.span(), message, "split the package"));
+        }
+        match &self.nondeterminism_probability {
+            Some(probability) if !(0.0..=1.0).contains(probability.get_ref()) => {
+                let message = format!("nondeterminism_probability={probability} is outside 0 to 1");
+                Err((
+                    probability.span(),
+                    message,
+                    "write a fraction, such as 0.05 for 5%",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn to_job(&self) -> SyntheticJob {
+        let probability = self
+            .nondeterminism_probability
+            .as_ref()
+            .map(|value| *value.get_ref());
+        let (probability, nondeterminism_kind) = match (probability, self.nondeterminism_kind) {
+            (None, None) | (_, Some(NondeterminismKind::None)) => (0.0, NondeterminismKind::None),
+            (probability, kind) => (
+                probability.unwrap_or(1.0),
+                kind.unwrap_or(NondeterminismKind::Unique),
+            ),
+        };
+        SyntheticJob {
+            cpu_ms: self.cpu_ms,
+            output_bytes: *self.output_bytes.get_ref(),
+            nondeterminism_ppm: (probability * 1e6).round() as u32,
+            nondeterminism_kind,
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Turns local paths and pinned URLs into source blobs.
+
+use std::fmt;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use hearth_blob::{BlobError, MAX_BLOB_BYTES, hash_path, write_nar};
+use hearth_core::BlobRef;
+use hearth_fetch::Content;
+use hearth_io::fs::PendingFile;
+use hearth_io::{ClientOptions, build_client};
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+
+const MAX_REDIRECT_COUNT: usize = 10;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Deserialize)]
+#[serde(try_from = "String")]
+pub(crate) struct Sha256Digest([u8; 32]);
+
+impl TryFrom<String> for Sha256Digest {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let mut bytes = [0; 32];
+        hex::decode_to_slice(text.trim(), &mut bytes)
+            .map_err(|_| format!("invalid sha256 {text:?}: expected 64 hexadecimal digits"))?;
+        Ok(Self(bytes))
+    }
+}
+
+impl fmt::Display for Sha256Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(crate) enum SourceOrigin {
+    Path {
+        path: PathBuf,
+        sha256: Option<Sha256Digest>,
+    },
+    Url {
+        url: String,
+        sha256: Sha256Digest,
+    },
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SourceError {
+    #[error("the source has sha256 {actual}, but the recipe pins {expected}")]
+    WrongDigest {
+        expected: Sha256Digest,
+        actual: Sha256Digest,
+    },
+    #[error("cannot download the source: {0}")]
+    Download(String),
+    #[error(transparent)]
+    Blob(#[from] BlobError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A source blob and where its bytes are.
+#[derive(Debug, Clone)]
+pub struct Source {
+    blob: BlobRef,
+    content: Content,
+}
+
+impl Source {
+    /// Wraps a NAR archive that is held in memory.
+    pub fn from_nar(nar: Vec<u8>) -> Self {
+        Self {
+            blob: BlobRef::from_nar(&nar),
+            content: Content::Nar(nar.into()),
+        }
+    }
+
+    /// Hashes the file or directory at `path`, following a symlink at `path` itself.
+    pub fn from_path(path: &Path) -> Result<Self, BlobError> {
+        let path = fs_err::canonicalize(path)?;
+        Ok(Self {
+            blob: hash_path(&path)?,
+            content: Content::Path(path),
+        })
+    }
+
+    pub fn get_blob(&self) -> BlobRef {
+        self.blob
+    }
+
+    /// A path's files may have changed since they were hashed. An upload checks them again.
+    pub fn get_content(&self) -> &Content {
+        &self.content
+    }
+}
+
+/// Computes the SHA-256 of a file's bytes, or of a directory's archive.
+fn compute_sha256(path: &Path) -> Result<Sha256Digest, BlobError> {
+    let mut writer = BufWriter::with_capacity(1 << 16, Sha256Writer::default());
+    if path.is_dir() {
+        write_nar(&fs_err::canonicalize(path)?, &mut writer)?;
+    } else {
+        io::copy(&mut fs_err::File::open(path)?, &mut writer)?;
+    }
+    let hasher = writer.into_inner().map_err(|error| error.into_error())?.0;
+    Ok(Sha256Digest(hasher.finalize().into()))
+}
+
+#[derive(Default)]
+struct Sha256Writer(Sha256);
+
+impl Write for Sha256Writer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn check_digest(expected: Sha256Digest, actual: Sha256Digest) -> Result<(), SourceError> {
+    (expected == actual)
+        .then_some(())
+        .ok_or(SourceError::WrongDigest { expected, actual })
+}
+
+/// Downloaded files, each named by its SHA-256, and beside each the blob id that it gives.
+pub(crate) struct DownloadCache {
+    directory: PathBuf,
+}
+
+impl DownloadCache {
+    pub(crate) fn new(cache_directory: &Path) -> Self {
+        Self {
+            directory: cache_directory.join("downloads"),
+        }
+    }
+
+    /// Resolves `origin` from local files. Returns `None` if it needs [`Self::download_source`].
+    pub(crate) fn resolve_source(
+        &self,
+        origin: &SourceOrigin,
+    ) -> Result<Option<Source>, SourceError> {
+        match origin {
+            SourceOrigin::Path { path, sha256 } => {
+                let source = Source::from_path(path)?;
+                if let Some(expected) = sha256 {
+                    check_digest(*expected, compute_sha256(path)?)?;
+                }
+                Ok(Some(source))
+            }
+            SourceOrigin::Url { sha256, .. } => self.read_download(*sha256),
+        }
+    }
+
+    /// Hashes a download once. A file that is damaged later fails the hash check of the upload.
+    fn read_download(&self, sha256: Sha256Digest) -> Result<Option<Source>, SourceError> {
+        let path = self.directory.join(sha256.to_string());
+        if !path.is_file() {
+            return Ok(None);
+        }
+        let memo_path = path.with_extension("blob");
+        let memo = fs_err::read(&memo_path)
+            .ok()
+            .and_then(|bytes| hearth_core::decode(&bytes).ok());
+        if let Some(blob) = memo {
+            return Ok(Some(Source {
+                blob,
+                content: Content::Path(path),
+            }));
+        }
+        let source = Source::from_path(&path)?;
+        if compute_sha256(&path)? != sha256 {
+            return Ok(None);
+        }
+        hearth_io::fs::write_durable(&memo_path, &hearth_core::encode(&source.blob))?;
+        Ok(Some(source))
+    }
+
+    pub(crate) fn create_http_client() -> Result<reqwest::Client, SourceError> {
+        let options = ClientOptions {
+            max_redirects: MAX_REDIRECT_COUNT,
+            ..ClientOptions::default()
+        };
+        build_client(&options).map_err(|error| SourceError::Download(format!("{error:#}")))
+    }
+
+    /// Resolves `origin`, downloading it first if it is a URL.
+    pub(crate) async fn download_source(
+        &self,
+        http: &reqwest::Client,
+        origin: &SourceOrigin,
+    ) -> Result<Source, SourceError> {
+        if let SourceOrigin::Url { url, sha256 } = origin {
+            self.download_file(http, url, *sha256).await?;
+        }
+        let create_error =
+            || SourceError::Download("the cached file changed while in use".to_owned());
+        self.resolve_source(origin)?.ok_or_else(create_error)
+    }
+
+    /// Downloads `url` into the cache, unless its SHA-256 differs from `sha256`.
+    async fn download_file(
+        &self,
+        http: &reqwest::Client,
+        url: &str,
+        sha256: Sha256Digest,
+    ) -> Result<(), SourceError> {
+        let convert_error = |error: reqwest::Error| {
+            SourceError::Download(format!("{:#}", anyhow::Error::from(error.without_url())))
+        };
+        let response = http
+            .get(url)
+            .send()
+            .await
+            .and_then(reqwest::Response::error_for_status);
+        let mut response = response.map_err(convert_error)?;
+        fs_err::create_dir_all(&self.directory)?;
+        let (mut file, mut hasher, mut size) =
+            (PendingFile::create_in(&self.directory)?, Sha256::new(), 0);
+        while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
+            size += chunk.len() as u64;
+            if size > MAX_BLOB_BYTES {
+                return Err(BlobError::InvalidSize(size).into());
+            }
+            hasher.update(&chunk);
+            file.write_all(&chunk)?;
+        }
+        check_digest(sha256, Sha256Digest(hasher.finalize().into()))?;
+        Ok(file.commit(&self.directory.join(sha256.to_string()))?)
+    }
+}

@@ -1,0 +1,187 @@
+//! Recipe files as maintainers write them, right and wrong.
+
+use std::path::Path;
+
+use hearth_collection::{Collection, load_collection};
+use hearth_core::{DependencyKind, Job};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+/// The SHA-256 of `hello\n`.
+const HELLO_SHA256: &str = "5891b5b522d5df086d0ff0b110fbd9d21bb4fc7163af34d08286a2e846f6be03";
+
+fn format_synthetic(name: &str, dependencies: &str) -> String {
+    format!(
+        "[[package]]\nname = \"{name}\"\nruntime_dependencies = [{dependencies}]\n\
+         synthetic = {{ cpu_ms = 1, output_bytes = 100 }}\n"
+    )
+}
+
+fn format_import(source: &str) -> String {
+    format!("[[package]]\nname = \"data\"\n[package.import]\n{source}\n")
+}
+
+/// Loads `files`, and formats an error as the command line does.
+async fn load_files(files: &[(&str, &str)]) -> Result<Collection, String> {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, text) in files {
+        hearth_io::fs::write_atomic(&directory.path().join(name), text.as_bytes()).unwrap();
+    }
+    load_directory(directory.path()).await
+}
+
+async fn load_directory(directory: &Path) -> Result<Collection, String> {
+    let result = load_collection(directory, &directory.join(".cache")).await;
+    result.map_err(|error| {
+        hearth_io::format_error(&error.into()).replace(&format!("{}/", directory.display()), "")
+    })
+}
+
+/// Answers one request with `body`, and returns the URL.
+async fn serve_once(body: &'static str) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/hello.txt", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
+        let response = format!(
+            "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        stream.write_all(response.as_bytes()).await.unwrap();
+    });
+    url
+}
+
+const COMMAND_RECIPES: &str = r#"
+[[package]]
+name = "toolchain"
+import.path = "sources/toolchain"
+
+[[package]]
+name = "hello"
+version = "1.0"
+runtime_dependencies = ["libc"]
+build_dependencies = ["libc"]
+
+[package.command]
+root = "toolchain"
+environment.CFLAGS = "-O2"
+sources.text = { path = "sources/hello.txt", sha256 = "5891b5b522d5df086d0ff0b110fbd9d21bb4fc7163af34d08286a2e846f6be03" }
+script = '''
+cp /src/text "$out"
+true
+'''
+"#;
+
+async fn load_command_recipes(text: &str) -> Collection {
+    let files = [
+        ("all.toml", text),
+        ("nested/libc.toml", &format_synthetic("libc", "")),
+        ("sources/hello.txt", "hello\n"),
+        ("sources/toolchain/Cargo.toml", "not a recipe"),
+    ];
+    load_files(&files).await.unwrap()
+}
+
+#[tokio::test]
+async fn command_recipe_loads_with_its_dependencies_and_sources() {
+    let collection = load_command_recipes(COMMAND_RECIPES).await;
+    let graph = collection.get_graph();
+    assert_eq!(graph.get_packages().len(), 3);
+    let recipe = &graph
+        .get_package(graph.find_package("hello").unwrap())
+        .recipe;
+    assert_eq!(recipe.dependencies["libc"], DependencyKind::Runtime);
+    assert_eq!(recipe.dependencies["toolchain"], DependencyKind::Build);
+    let Job::Command(command) = &recipe.job else {
+        panic!("expected a command: {recipe:?}")
+    };
+    assert_eq!(command.script, "cp /src/text \"$out\"\ntrue\n");
+    assert!(collection.get_source(command.sources["text"].id).is_some());
+}
+
+#[tokio::test]
+async fn crlf_byte_order_mark_and_upper_case_hex_give_the_same_release() {
+    let variant = COMMAND_RECIPES
+        .replace('\n', "\r\n")
+        .replace(HELLO_SHA256, &format!(" {} ", HELLO_SHA256.to_uppercase()));
+    assert_eq!(
+        load_command_recipes(&format!("\u{feff}{variant}"))
+            .await
+            .get_root(),
+        load_command_recipes(COMMAND_RECIPES).await.get_root()
+    );
+}
+
+#[tokio::test]
+async fn url_is_downloaded_once_and_equals_the_local_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = format!(
+        "url = \"{}\"\nsha256 = \"{HELLO_SHA256}\"",
+        serve_once("hello\n").await
+    );
+    std::fs::write(directory.path().join("a.toml"), format_import(&source)).unwrap();
+    let files = [
+        ("a.toml", &*format_import("path = \"hello\"")),
+        ("hello", "hello\n"),
+    ];
+    let expected_root = load_files(&files).await.unwrap().get_root();
+    for _ in 0..2 {
+        assert_eq!(
+            load_directory(directory.path()).await.unwrap().get_root(),
+            expected_root
+        );
+    }
+}
+
+#[tokio::test]
+async fn wrong_digest_is_refused_for_a_url_and_for_a_path() {
+    let url = format!("url = \"{}\"", serve_once("other\n").await);
+    let mut errors = Vec::new();
+    for location in [url.as_str(), "path = \"other\""] {
+        let recipe = format_import(&format!("{location}\nsha256 = \"{HELLO_SHA256}\""));
+        errors.push(
+            load_files(&[("a.toml", &recipe), ("other", "other\n")])
+                .await
+                .unwrap_err(),
+        );
+    }
+    assert_eq!(errors[0], errors[1]);
+    insta::assert_snapshot!(errors[0]);
+}
+
+#[tokio::test]
+async fn each_error_names_the_file_the_line_and_a_next_step() {
+    let zlib = format_synthetic("zlib", "\"libc\"");
+    let command = "[[package]]\nname = \"libc\"\n[package.command]\nroot = \"base\"\n";
+    let base = format_synthetic("base", "");
+    let cases = [
+        format_synthetic("libc", "\"zlib\""),
+        format_synthetic("libc", "\"libc\""),
+        format_synthetic("libc", "\"zlbi\""),
+        format_synthetic("zlib", ""),
+        format_synthetic("../libc", ""),
+        format_synthetic("libc", "").replace("runtime_dependencies", "runtime_dependences"),
+        format_synthetic("libc", "").replace("= 100", "= 100, nondeterminism_probability = 5"),
+        "[[package]]\nname = \"libc\"\n".to_owned(),
+        format_import("url = \"https://example.org/a.tar\""),
+        format_import("path = \"a.tar\"\nsha256 = \"abc\""),
+        format!("{command}script = \"{}\"\n{base}", "x".repeat(70_000)),
+        format!("{command}script = \"true\"\nenvironment.\"A=B\" = \"1\"\n{base}"),
+    ];
+    let mut errors = Vec::new();
+    for text in cases {
+        errors.push(
+            load_files(&[("a.toml", &zlib), ("b.toml", &text)])
+                .await
+                .unwrap_err(),
+        );
+    }
+    insta::assert_snapshot!(errors.join("\n\n"));
+}
+
+#[tokio::test]
+async fn directory_without_packages_is_refused() {
+    let error = load_files(&[("notes.txt", "")]).await.unwrap_err();
+    assert!(error.contains("defines no package"), "{error}");
+}

@@ -1,0 +1,43 @@
+use hearth_core::ChannelName;
+
+use super::publish::{ReleaseArguments, convert_error};
+use crate::context::Context;
+
+/// Publish the packages of one channel's latest release on another channel. It builds nothing.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The channel that has the packages, such as `staging`.
+    from: ChannelName,
+    /// The channel to publish on, such as `stable`.
+    to: ChannelName,
+    /// Fail unless this is the sequence number of the latest release of FROM.
+    #[arg(long = "release", value_name = "SEQUENCE")]
+    expected_sequence: Option<u64>,
+    #[command(flatten)]
+    release: ReleaseArguments,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let Arguments {
+        from,
+        to,
+        expected_sequence,
+        release,
+    } = arguments;
+    let publication = context.block_on(async {
+        let (_, publisher) = release.connect(context)?;
+        let options = release.to_options(to.clone());
+        publisher
+            .promote_release(&from, expected_sequence, &options)
+            .await
+            .map_err(convert_error)
+    })?;
+    context.print_report(&publication, |publication| {
+        let sequence = publication.release.sequence;
+        if publication.is_new {
+            format!("Promoted {from} to {to} release {sequence}")
+        } else {
+            format!("Unchanged: {to} release {sequence} already has the packages of {from}")
+        }
+    })
+}

@@ -1,0 +1,189 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use hearth_api::status::{ReleaseQuery, ReleaseStatus};
+use hearth_collection::{
+    DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher, StatusClient,
+    load_collection,
+};
+use hearth_core::{ChannelName, OperatorName};
+use hearth_fetch::UploadError;
+use hearth_io::hint::add_hint;
+use serde::Serialize;
+
+use super::status::{WaitArguments, fetch_status, format_status};
+use crate::context::{Context, format_count};
+use crate::exit::ExitStatus;
+use crate::network::{Network, NetworkArguments, convert_log_error, require_channel};
+
+const SECONDS_PER_DAY: u64 = 24 * 3600;
+
+/// Publish a directory of recipes as the next release of a channel.
+///
+/// The release holds exactly the packages of the directory. Only what the log lacks is uploaded,
+/// and publishing the same packages again changes nothing.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The directory whose *.toml files define the packages.
+    directory: PathBuf,
+    /// The channel to publish on. It is required if the network has several.
+    #[arg(long)]
+    channel: Option<ChannelName>,
+    /// Keep building the channel's earlier releases.
+    #[arg(long)]
+    keep_previous: bool,
+    #[command(flatten)]
+    release: ReleaseArguments,
+    #[command(flatten)]
+    wait: WaitArguments,
+}
+
+/// The options of every command that signs a release.
+#[derive(clap::Args)]
+pub(crate) struct ReleaseArguments {
+    /// The publisher's private key.
+    #[arg(
+        long,
+        alias = "key",
+        env = "HEARTH_PUBLISHER_KEY_FILE",
+        hide_env_values = true,
+        value_name = "FILE"
+    )]
+    key_file: PathBuf,
+    /// A note that is stored with the release.
+    #[arg(long, short, default_value = "", hide_default_value = true)]
+    message: String,
+    /// The number of days after which clients report the release as stale.
+    #[arg(
+        long,
+        value_name = "DAYS",
+        default_value_t = DEFAULT_LIFETIME.as_secs() / SECONDS_PER_DAY,
+        value_parser = clap::value_parser!(u64).range(1..=3650),
+    )]
+    lifetime_days: u64,
+    /// The operator whose output dependents of a disputed package are built against [default: that
+    /// of the previous release].
+    #[arg(long, value_name = "NAME")]
+    reference_operator: Option<OperatorName>,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+impl ReleaseArguments {
+    pub(crate) fn connect(&self, context: &Context) -> anyhow::Result<(Network, Publisher)> {
+        let network = self.network.connect(context)?;
+        let key = hearth_io::key_file::read_key_file(&self.key_file)?;
+        let publisher = Publisher::new(
+            network.http.clone(),
+            network.genesis.clone(),
+            key,
+            Default::default(),
+        );
+        Ok((network, publisher))
+    }
+
+    pub(crate) fn to_options(&self, channel: ChannelName) -> PublishOptions {
+        PublishOptions {
+            message: self.message.clone(),
+            lifetime: Duration::from_secs(self.lifetime_days * SECONDS_PER_DAY),
+            reference_operator: self.reference_operator.clone(),
+            ..PublishOptions::new(channel)
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    publication: Publication,
+    package_count: usize,
+    /// Present with `--wait`.
+    status: Option<ReleaseStatus>,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let report = context.block_on(async {
+        let (network, publisher) = arguments.release.connect(context)?;
+        let collection =
+            load_collection(&arguments.directory, &context.get_directories()?.cache).await?;
+        let (charter, _) = network.fetch_heads().await?;
+        let options = PublishOptions {
+            supersedes_previous: !arguments.keep_previous,
+            ..arguments
+                .release
+                .to_options(require_channel(arguments.channel, &charter)?)
+        };
+        let publication = publisher
+            .publish_collection(&collection, &options)
+            .await
+            .map_err(convert_error)?;
+        let package_count = collection.get_graph().get_packages().len();
+        let mut report = Report {
+            publication,
+            package_count,
+            status: None,
+        };
+        if arguments.wait.wait {
+            context.print_progress(format_report(&report));
+            let client = StatusClient::new(network.http, &charter);
+            let query = ReleaseQuery {
+                sequence: Some(report.publication.release.sequence),
+                package: None,
+            };
+            report.status = Some(
+                fetch_status(&client, &options.channel, &query, &arguments.wait, context).await?,
+            );
+        }
+        Ok(report)
+    })?;
+    context.print_report(&report, format_report)
+}
+
+fn format_report(
+    Report {
+        publication,
+        package_count,
+        status,
+    }: &Report,
+) -> String {
+    let (channel, sequence) = (&publication.release.channel, publication.release.sequence);
+    let packages = format_count(*package_count, "package");
+    match status {
+        Some(status) => format_status(status),
+        None if publication.is_new => format!(
+            "Published {channel} release {sequence}: {packages}; uploaded {}",
+            format_count(publication.uploaded_recipe_count, "recipe"),
+        ),
+        None => format!("Unchanged: {channel} release {sequence} already has these {packages}"),
+    }
+}
+
+pub(crate) fn convert_error(error: PublishError) -> anyhow::Error {
+    let (status, hint) = match error {
+        PublishError::Log(error) => return convert_log_error(error),
+        PublishError::UnknownChannel(_) | PublishError::NoRelease(_) => {
+            (ExitStatus::InvalidInput, "check the channel's name")
+        }
+        PublishError::NotPublisher { .. } => (
+            ExitStatus::Refused,
+            "pass a publisher's key with --key-file",
+        ),
+        PublishError::UnknownOperator(_) => {
+            (ExitStatus::InvalidInput, "check the name in the roster")
+        }
+        PublishError::MessageTooLong(_) => (ExitStatus::InvalidInput, "shorten --message"),
+        PublishError::Conflict { .. } => (
+            ExitStatus::Refused,
+            "another release was published meanwhile; review it, then retry",
+        ),
+        PublishError::Upload(UploadError::Unavailable { .. }) => (
+            ExitStatus::Unavailable,
+            "a retry continues where this attempt stopped",
+        ),
+        PublishError::Upload(_) => (
+            ExitStatus::Failure,
+            "retry; if the source is a URL, delete the `downloads` directory of the cache first",
+        ),
+    };
+    status.wrap_error(add_hint(error, hint))
+}

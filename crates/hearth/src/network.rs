@@ -1,0 +1,127 @@
+//! How maintainers' commands reach the log.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use hearth_api::log::{LogState, Rejection};
+use hearth_api::{LogClient, LogError, UrlOverrides, read_trust_file};
+use hearth_client::Settings;
+use hearth_core::{ChannelName, Charter};
+use hearth_io::hint::add_hint;
+use hearth_io::{ClientOptions, build_client};
+
+use crate::context::Context;
+use crate::exit::ExitStatus;
+
+/// How long a command retries across replicas. It covers a leader election.
+const LOG_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub(crate) struct NetworkArguments {
+    /// The network's trust file [default: the one that `init` stored].
+    #[arg(
+        long,
+        env = "HEARTH_TRUST_FILE",
+        hide_env_values = true,
+        value_name = "FILE"
+    )]
+    trust_file: Option<PathBuf>,
+}
+
+pub(crate) struct Network {
+    pub(crate) genesis: Charter,
+    pub(crate) http: reqwest::Client,
+    pub(crate) log: LogClient,
+}
+
+impl NetworkArguments {
+    /// Reads the trust file. It sends nothing yet.
+    pub(crate) fn connect(&self, context: &Context) -> anyhow::Result<Network> {
+        let path = match &self.trust_file {
+            Some(path) => path.clone(),
+            None => context.get_directories()?.get_trust_path(),
+        };
+        let genesis = read_trust_file(&path).map_err(|error| match error.hint {
+            Some(_) => error,
+            None => error
+                .with_hint("pass --trust-file FILE, or run `hearth init --trust-file FILE` once"),
+        })?;
+        let http = build_client(&ClientOptions::default())?;
+        let log = LogClient::new(http.clone(), &genesis, UrlOverrides::default())
+            .with_timeout(LOG_TIMEOUT);
+        Ok(Network { genesis, http, log })
+    }
+}
+
+impl Network {
+    /// Returns the current charter and the heads of the log's chains.
+    pub(crate) async fn fetch_heads(&self) -> anyhow::Result<(Charter, LogState)> {
+        let (charter, _, state) = self
+            .log
+            .fetch_heads(&self.genesis)
+            .await
+            .map_err(convert_log_error)?;
+        Ok((charter, state))
+    }
+
+    /// Returns `channel`, or else the channel that `init` set for this network, or else the only one.
+    pub(crate) fn select_channel(
+        &self,
+        channel: Option<ChannelName>,
+        charter: &Charter,
+        context: &Context,
+    ) -> anyhow::Result<ChannelName> {
+        let read_configured_channel = || {
+            let directories = context.get_directories().ok()?;
+            let is_same_network =
+                read_trust_file(&directories.get_trust_path()).ok()? == self.genesis;
+            Some(
+                Settings::read(&directories)
+                    .ok()
+                    .filter(|_| is_same_network)?
+                    .channel,
+            )
+        };
+        require_channel(channel.or_else(read_configured_channel), charter)
+    }
+}
+
+/// Returns `channel` if the charter lists it. `None` stands for the charter's only channel.
+pub(crate) fn require_channel(
+    channel: Option<ChannelName>,
+    charter: &Charter,
+) -> anyhow::Result<ChannelName> {
+    let names: Vec<_> = charter.channels.keys().collect();
+    let error = match (channel, &names[..]) {
+        (Some(channel), _) if names.contains(&&channel) => return Ok(channel),
+        (None, [only]) => return Ok((*only).clone()),
+        (Some(channel), _) => anyhow!("the network has no channel named {channel}"),
+        (None, _) => anyhow!("the network has {} channels", names.len()),
+    };
+    let names: Vec<_> = names.iter().map(|name| name.as_str()).collect();
+    let hint = format!("pass --channel with one of: {}", names.join(", "));
+    Err(ExitStatus::InvalidInput.wrap_error(add_hint(error, hint)))
+}
+
+/// Adds the exit status and the hint that fit `error`.
+pub(crate) fn convert_log_error(error: LogError) -> anyhow::Error {
+    let (status, hint) = match error {
+        LogError::Unavailable { .. } => (
+            ExitStatus::Unavailable,
+            "check that a majority of the log's replicas is running; a retry is safe",
+        ),
+        LogError::Rejected(Rejection::RateLimited) => {
+            (ExitStatus::Unavailable, "retry in a minute")
+        }
+        LogError::Rejected(_) => (
+            ExitStatus::Refused,
+            "check the key, and that the trust file is this network's",
+        ),
+        _ => (
+            ExitStatus::Failure,
+            "check that the trust file is this network's",
+        ),
+    };
+    status.wrap_error(add_hint(error, hint))
+}
