@@ -1,0 +1,301 @@
+//! The canonical encoding, signatures, and the chains of charters and rosters.
+
+use std::collections::BTreeMap;
+
+use hearth_core::*;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+const NETWORK: NetworkId = NetworkId([7; 32]);
+
+fn create_key(number: u8) -> SecretKey {
+    SecretKey::from_seed([number; 32])
+}
+
+fn create_recipe(name: &str, version: String, dependencies: &[String]) -> Recipe {
+    Recipe {
+        name: name.parse().unwrap(),
+        version,
+        description: String::new(),
+        platform: "x86_64-linux".parse().unwrap(),
+        retry: 0,
+        dependencies: (dependencies.iter())
+            .map(|name| (name.parse().unwrap(), DependencyKind::Runtime))
+            .collect(),
+        job: Job::Import(BlobRef {
+            id: BlobId([1; 32]),
+            size: 96,
+        }),
+    }
+}
+
+fn create_record(action: [u8; 32], size: u64) -> Record {
+    let output = BlobRef {
+        id: BlobId([2; 32]),
+        size,
+    };
+    Record {
+        action: ActionId(action),
+        outcome: Outcome::Success { output },
+    }
+}
+
+fn create_charter() -> Charter {
+    let create_replica = |id: u8| Replica {
+        id: id.into(),
+        url: format!("http://127.0.0.1:{id}"),
+        key: create_key(10 + id).public_key(),
+        cosigner_key: create_key(20 + id).public_key(),
+        vrf_key: VrfKey([id; 32]),
+    };
+    Charter {
+        origin: "example.org/hearth".into(),
+        sequence: 0,
+        curators: Quorum {
+            threshold: 2,
+            keys: [1, 2, 3].map(|n| create_key(n).public_key()).into(),
+        },
+        channels: [(
+            "stable".parse().unwrap(),
+            [create_key(4).public_key()].into(),
+        )]
+        .into(),
+        replicas: (1..=3).map(create_replica).collect(),
+        services: Services {
+            mirror_urls: Vec::new(),
+            schedulers: Vec::new(),
+            target_policy: DrawPolicy::DEFAULT,
+        },
+    }
+}
+
+fn generate_entry() -> impl Strategy<Value = Entry> {
+    let name = "[a-z][a-z0-9-]{0,8}";
+    let objects = (name, ".{0,12}", prop::collection::vec(name, 0..5)).prop_map(
+        |(name, version, dependencies)| {
+            let objects = vec![Object::Recipe(
+                create_recipe(&name, version, &dependencies).into(),
+            )];
+            let batch = ObjectBatch {
+                channel: "stable".parse().unwrap(),
+                objects,
+            };
+            Entry::Objects(Signed::new(&NETWORK, &create_key(4), batch))
+        },
+    );
+    let evidence = any::<([u8; 32], u64, Vec<u32>)>().prop_map(|(bytes, size, key_indexes)| {
+        let create_witness = |index| Witness {
+            key_index: KeyIndex(index),
+            signature: Signature([3; 64]),
+        };
+        Entry::Evidence(Evidence {
+            action: ActionId(bytes),
+            output: BlobRef {
+                id: BlobId(bytes),
+                size,
+            },
+            seed: Seed(bytes),
+            roster_sequence: 1,
+            witnesses: key_indexes
+                .into_iter()
+                .take(4)
+                .map(create_witness)
+                .collect(),
+        })
+    });
+    prop_oneof![
+        objects,
+        evidence,
+        Just(Entry::Genesis(Box::new(create_charter())))
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2_000, ..Default::default() })]
+
+    #[test]
+    fn a_value_has_exactly_one_encoding(entry in generate_entry(), index: prop::sample::Index, mask in 1..=255u8) {
+        let mut bytes = encode(&entry);
+        prop_assert_eq!(&decode::<Entry>(&bytes).unwrap(), &entry);
+        prop_assert!(decode::<Entry>(&bytes[..index.index(bytes.len())]).is_err());
+        prop_assert!(decode::<Entry>(&[&bytes[..], &[0]].concat()).is_err());
+        *index.get_mut(&mut bytes) ^= mask;
+        if let Ok(other) = decode::<Entry>(&bytes) {
+            prop_assert_eq!(encode(&other), bytes);
+        }
+    }
+
+    #[test]
+    fn single_and_batch_verification_refuse_any_changed_byte(action: [u8; 32], index: prop::sample::Index, mask in 1..=255u8) {
+        let mut bytes = encode(&Signed::new(&NETWORK, &create_key(1), create_record(action, 8)));
+        for is_expected_valid in [true, false] {
+            if let Ok(signed) = decode::<Signed<Record>>(&bytes) {
+                let mut batch = SignatureBatch::default();
+                batch.push(&signed.signer, &signed.body.to_message(&NETWORK), &signed.signature);
+                prop_assert_eq!(signed.verify(&NETWORK).is_ok(), is_expected_valid);
+                prop_assert_eq!(batch.is_valid(), is_expected_valid);
+            }
+            *index.get_mut(&mut bytes) ^= mask;
+        }
+    }
+}
+
+/// The expected bytes are assembled from `docs/formats.md`, without the encoder.
+#[test]
+fn record_message_and_ids_match_the_specification() {
+    let message = [
+        &b"hearth/record\0\x01"[..],
+        &[7; 32],
+        &[9; 32],
+        &[0],
+        &[2; 32],
+        &8u64.to_le_bytes(),
+    ];
+    assert_eq!(
+        create_record([9; 32], 8).to_message(&NETWORK),
+        message.concat()
+    );
+
+    let hash = |parts: &[&[u8]]| *blake3::hash(&parts.concat()).as_bytes();
+    let (empty, platform) = (&[0; 4], b"\x0c\0\0\0x86_64-linux");
+    let recipe = create_recipe("a", String::new(), &[]);
+    let source = [&[1; 32][..], &96u64.to_le_bytes()].concat();
+    let recipe_id = hash(&[
+        b"hearth/recipe\0\x01",
+        b"\x01\0\0\0a",
+        empty,
+        empty,
+        platform,
+        empty,
+        empty,
+        &[1],
+        &source,
+    ]);
+    assert_eq!(recipe.compute_id().0, recipe_id);
+    let digest = hash(&[
+        b"hearth/action-digest\0\x01",
+        &recipe_id,
+        &[1, 0, 0, 0],
+        &[5; 32],
+    ]);
+    let computed_digest = ActionDigest::new(&recipe.compute_id(), &[ClosureId([5; 32])]);
+    let action = ActionId::new(&recipe.platform, &computed_digest);
+    assert_eq!(action.0, hash(&[b"hearth/action\0\x01", platform, &digest]));
+}
+
+#[test]
+fn a_signature_is_bound_to_its_type_and_network() {
+    let (operator, key) = (OperatorId(0), create_key(2).public_key());
+    let delegation = Signed::new(&NETWORK, &create_key(1), Delegation { operator, key });
+    assert!(delegation.verify(&NETWORK).is_ok());
+    assert!(delegation.verify(&NetworkId([8; 32])).is_err());
+    assert!(
+        decode::<Signed<Revocation>>(&encode(&delegation))
+            .unwrap()
+            .verify(&NETWORK)
+            .is_err()
+    );
+}
+
+#[test]
+fn unsafe_names_are_refused() {
+    for name in [
+        "",
+        "..",
+        ".a",
+        "-a",
+        "a/b",
+        "a b",
+        "a\n",
+        "é",
+        &"a".repeat(129),
+    ] {
+        assert!(name.parse::<PackageName>().is_err(), "{name:?}");
+        assert!(decode::<PackageName>(&encode(name)).is_err(), "{name:?}");
+    }
+}
+
+#[test]
+fn only_the_current_holders_of_a_role_name_their_successors() {
+    let charter = create_charter();
+    let amend = |signers: &[u8], change: &CharterChange| {
+        let keys: Vec<_> = signers.iter().copied().map(create_key).collect();
+        let amendment = Amendment {
+            previous: charter.compute_hash(),
+            change: change.clone(),
+        };
+        let signed = MultiSigned::new(&NETWORK, &keys, amendment);
+        let next = charter.apply_amendment(&NETWORK, &signed)?;
+        assert!(
+            next.apply_amendment(&NETWORK, &signed).is_err(),
+            "an amendment was replayed"
+        );
+        Ok::<_, CharterError>(next)
+    };
+    let keys = [create_key(9).public_key()];
+    let set_publishers = |channel: &str| CharterChange::Publishers {
+        channel: channel.parse().unwrap(),
+        keys: keys.into(),
+    };
+    let cases: [(_, &[u8], &[u8]); 4] = [
+        (
+            CharterChange::Curators(Quorum {
+                threshold: 1,
+                keys: keys.into(),
+            }),
+            &[1, 3],
+            &[1],
+        ),
+        (
+            CharterChange::Replicas(charter.replicas[1..].to_vec()),
+            &[11, 12],
+            &[1, 2, 3],
+        ),
+        (set_publishers("stable"), &[4], &[1, 2, 3]),
+        (set_publishers("testing"), &[1, 2], &[4]),
+    ];
+    for (change, authorized, unauthorized) in cases {
+        assert_eq!(amend(authorized, &change).unwrap().sequence, 1);
+        assert!(matches!(
+            amend(unauthorized, &change),
+            Err(CharterError::Quorum(_))
+        ));
+    }
+}
+
+#[test]
+fn roster_keeps_operators_distinct() {
+    let update = |roster: &Roster, id, name: &str, root_key| {
+        let operator = Operator {
+            name: name.parse().unwrap(),
+            root_key,
+            weights: BTreeMap::new(),
+        };
+        let changes = [(OperatorId(id), operator)].into();
+        roster.apply_update(&RosterUpdate {
+            previous: roster.hash,
+            changes,
+        })
+    };
+    let [first, second, third] = [1, 2, 3].map(|number| create_key(number).public_key());
+    let roster = update(&Roster::default(), 0, "a", first).unwrap();
+    let roster = update(&roster, 0, "a", second).unwrap();
+    assert!(matches!(
+        update(&roster, 1, "b", first),
+        Err(RosterError::DuplicateKey(_))
+    ));
+    assert!(matches!(
+        update(&roster, 1, "a", third),
+        Err(RosterError::DuplicateName(_))
+    ));
+    assert!(matches!(
+        update(&roster, 2, "b", third),
+        Err(RosterError::InvalidId(_))
+    ));
+    let identity = PublicKey(std::array::from_fn(|index| (index == 0).into()));
+    assert!(matches!(
+        update(&roster, 1, "b", identity),
+        Err(RosterError::WeakKey(_))
+    ));
+    assert_eq!(update(&roster, 1, "b", third).unwrap().operators.len(), 2);
+}
