@@ -1,1 +1,22 @@
-//! See ARCHITECTURE.md.
+//! The builder: polls a scheduler, runs actions, uploads outputs and appends signed records.
+//!
+//! A builder only dials out. It trusts the scheduler for nothing that it signs: it computes each
+//! action id from the recipe and the inputs that it verified itself.
+
+mod builder;
+mod command;
+mod executor;
+mod input_cache;
+mod metrics;
+mod node;
+mod outbox;
+mod poller;
+mod publisher;
+mod run;
+pub mod synthetic;
+
+pub use builder::{Builder, BuilderOptions};
+pub use hearth_fetch::Content;
+pub use node::{Config, run};
+pub use publisher::{Product, Publisher};
+pub use run::{Executor, Run, RunError};

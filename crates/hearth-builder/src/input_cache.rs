@@ -1,0 +1,191 @@
+//! Unpacked inputs and sources, shared by runs and evicted least recently used first.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use hearth_core::BlobRef;
+use hearth_fetch::Fetcher;
+use hearth_sandbox::{normalize_tree, remove_tree};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::RunError;
+use crate::executor::run_blocking;
+
+/// A tree in the cache. It is not evicted while any other reference to it exists.
+#[derive(Debug)]
+pub(crate) struct CachedInput {
+    pub(crate) path: PathBuf,
+    /// Set once this process has checked the tree. Trees are not synced, so one from an earlier
+    /// process may be damaged.
+    is_verified: OnceCell<()>,
+}
+
+#[derive(Debug)]
+pub(crate) struct InputCache {
+    directory: PathBuf,
+    scratch_directory: PathBuf,
+    max_bytes: u64,
+    /// Each input, and when it was last used.
+    inputs: Mutex<HashMap<BlobRef, (Arc<CachedInput>, Instant)>>,
+}
+
+fn parse_file_name(path: &Path) -> Option<BlobRef> {
+    let (id, size) = path.file_name()?.to_str()?.split_once('-')?;
+    Some(BlobRef {
+        id: id.parse().ok()?,
+        size: size.parse().ok()?,
+    })
+}
+
+impl InputCache {
+    /// `scratch_directory` is on the same file system as `directory`.
+    pub(crate) fn open(
+        directory: PathBuf,
+        scratch_directory: PathBuf,
+        max_bytes: u64,
+    ) -> io::Result<Self> {
+        fs_err::create_dir_all(&directory)?;
+        let cache = Self {
+            directory,
+            scratch_directory,
+            max_bytes,
+            inputs: Mutex::default(),
+        };
+        for entry in fs_err::read_dir(&cache.directory)? {
+            let path = entry?.path();
+            match parse_file_name(&path) {
+                Some(blob) => drop(cache.pin_input(blob)),
+                None => remove_tree(&path)?,
+            }
+        }
+        Ok(cache)
+    }
+
+    fn pin_input(&self, blob: BlobRef) -> Arc<CachedInput> {
+        let mut inputs = self.inputs.lock();
+        let (input, used_at) = inputs.entry(blob).or_insert_with(|| {
+            let path = self.directory.join(format!("{}-{}", blob.id, blob.size));
+            (
+                Arc::new(CachedInput {
+                    path,
+                    is_verified: OnceCell::new(),
+                }),
+                Instant::now(),
+            )
+        });
+        *used_at = Instant::now();
+        input.clone()
+    }
+
+    /// Returns the verified tree of `blob`. Concurrent calls share one download.
+    pub(crate) async fn fetch_input(
+        &self,
+        fetcher: &Fetcher,
+        blob: BlobRef,
+    ) -> Result<Arc<CachedInput>, RunError> {
+        let input = self.pin_input(blob);
+        input
+            .is_verified
+            .get_or_try_init(|| self.fill_tree(fetcher, blob, &input.path))
+            .await?;
+        Ok(input)
+    }
+
+    /// Only this future renames to or from `path`, so a blocking task that outlives a cancelled
+    /// call cannot change the tree under a later run.
+    async fn fill_tree(
+        &self,
+        fetcher: &Fetcher,
+        blob: BlobRef,
+        path: &Path,
+    ) -> Result<(), RunError> {
+        let existing = path.to_owned();
+        let is_intact = run_blocking(move || {
+            hearth_blob::hash_path(&existing).is_ok_and(|found| found == blob)
+                && normalize_tree(&existing).is_ok()
+        });
+        if is_intact.await? {
+            return Ok(());
+        }
+        let temporary = tempfile::tempdir_in(&self.scratch_directory)?;
+        hearth_io::fs::ignore_not_found(fs_err::rename(path, temporary.path().join("damaged")))?;
+        let download = temporary.path().join("download");
+        fetcher.fetch_to_path(blob, &download).await?;
+        let download = run_blocking(move || normalize_tree(&download).map(|()| download)).await??;
+        Ok(fs_err::rename(download, path)?)
+    }
+
+    /// Removes unused inputs until the rest fit in the size limit. It blocks.
+    pub(crate) fn evict_inputs(&self) -> io::Result<()> {
+        let trash = tempfile::tempdir_in(&self.scratch_directory)?;
+        let mut inputs = self.inputs.lock();
+        let mut total_bytes: u128 = inputs.keys().map(|blob| u128::from(blob.size)).sum();
+        let mut unused: Vec<_> = (inputs.iter())
+            .filter(|(_, (input, _))| Arc::strong_count(input) == 1)
+            .map(|(blob, (input, used_at))| (*used_at, *blob, input.path.clone()))
+            .collect();
+        unused.sort_unstable();
+        for (index, (_, blob, path)) in unused.into_iter().enumerate() {
+            if total_bytes <= self.max_bytes.into() {
+                break;
+            }
+            // Under the lock, so that no run pins the path while it moves.
+            hearth_io::fs::ignore_not_found(fs_err::rename(
+                path,
+                trash.path().join(index.to_string()),
+            ))?;
+            inputs.remove(&blob);
+            total_bytes -= u128::from(blob.size);
+        }
+        drop(inputs);
+        remove_tree(trash.path())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_blob::{BlobDirectory, Durability, Tree};
+    use hearth_fetch::Source;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn damaged_input_is_refetched_and_pinned_input_is_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let source_path = directory.path().join("source");
+        let source = BlobDirectory::open(&source_path, Durability::Unsynced).unwrap();
+        let [first, second] = ["first", "second"].map(|text| {
+            source
+                .insert_nar(&Tree::from_contents(text).to_nar())
+                .unwrap()
+        });
+        let http = hearth_io::build_client(&Default::default()).unwrap();
+        let fetcher = Fetcher::new(http, vec![Source::parse(source_path.to_str().unwrap())]);
+        let open_cache = || {
+            InputCache::open(directory.path().join("inputs"), directory.path().into(), 0).unwrap()
+        };
+
+        let first_path = open_cache()
+            .fetch_input(&fetcher, first)
+            .await
+            .unwrap()
+            .path
+            .clone();
+        fs_err::write(&first_path, "fir5t").unwrap();
+        let cache = open_cache();
+        let pinned = cache.fetch_input(&fetcher, first).await.unwrap();
+        let second_path = cache
+            .fetch_input(&fetcher, second)
+            .await
+            .unwrap()
+            .path
+            .clone();
+        cache.evict_inputs().unwrap();
+        assert_eq!(fs_err::read_to_string(&pinned.path).unwrap(), "first");
+        assert!(!second_path.exists());
+    }
+}

@@ -1,0 +1,99 @@
+//! `hearth node builder`: configuration and start-up.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hearth_api::{UrlOverrides, read_trust_file};
+use hearth_core::{Platform, SandboxProfile};
+use hearth_io::fs::DirectoryLock;
+use hearth_io::key_file::read_key_file;
+use hearth_io::{
+    CancellationToken, ClientOptions, Listener, TlsConfig, build_client, create_monitoring_router,
+};
+use hearth_sandbox::Limits;
+use serde::{Deserialize, Serialize};
+
+use crate::command::CommandRunner;
+use crate::executor::HostExecutor;
+use crate::{Builder, BuilderOptions};
+
+const DEFAULT_MAX_CACHE_BYTES: u64 = 20 << 30;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub data_directory: PathBuf,
+    pub trust_file: PathBuf,
+    pub key_file: PathBuf,
+    /// How many builds run at once.
+    pub slot_count: NonZeroU32,
+    /// The total size of the unpacked inputs that are kept between builds.
+    #[serde(default = "get_default_max_cache_bytes")]
+    pub max_cache_bytes: u64,
+    /// Limits on each build.
+    #[serde(default)]
+    pub limits: Limits,
+    /// Serves `/health` and `/metrics` only. A builder needs no listener to work.
+    pub listen: Option<SocketAddr>,
+    pub tls: Option<TlsConfig>,
+    #[serde(default)]
+    pub url_overrides: UrlOverrides,
+}
+
+fn get_default_max_cache_bytes() -> u64 {
+    DEFAULT_MAX_CACHE_BYTES
+}
+
+/// Returns the profiles that work on this machine. The builder refuses commands in any other.
+fn probe_profiles(directory: &Path) -> Vec<SandboxProfile> {
+    let is_supported = |profile: &SandboxProfile| {
+        hearth_sandbox::probe(directory, profile)
+            .inspect_err(
+                |error| tracing::error!(?profile, %error, "refusing builds in this profile"),
+            )
+            .is_ok()
+    };
+    [SandboxProfile::ISOLATED, SandboxProfile::default()]
+        .into_iter()
+        .filter(is_supported)
+        .collect()
+}
+
+/// Runs a builder until `shutdown`.
+pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let genesis = Arc::new(read_trust_file(&config.trust_file)?);
+    let key = read_key_file(&config.key_file)?;
+    let directory = std::path::absolute(&config.data_directory)?;
+    let _lock = DirectoryLock::acquire(&directory)?;
+    let commands = Arc::new(CommandRunner::open(
+        &directory,
+        config.max_cache_bytes,
+        config.limits,
+    )?);
+    tracing::info!(key = %key.public_key(), slot_count = config.slot_count, "starting the builder");
+    let options = BuilderOptions {
+        genesis,
+        key,
+        platform: Platform::get_host(),
+        slot_count: config.slot_count.get(),
+        profiles: probe_profiles(&directory.join("scratch")),
+        url_overrides: config.url_overrides,
+        outbox_directory: Some(directory.join("outbox")),
+    };
+    let builder = Builder::new(options, build_client(&ClientOptions::default())?)?;
+    if let Some(address) = config.listen {
+        let monitored = builder.clone();
+        let check_health = move || match monitored.metrics.is_disconnected.load(Relaxed) {
+            true => Err("no scheduler accepts this builder's polls".to_owned()),
+            false => Ok(()),
+        };
+        let router = create_monitoring_router(builder.metrics.create_registry(), check_health);
+        tokio::spawn(Listener::bind(address, config.tls.as_ref())?.serve(router, shutdown.clone()));
+    }
+    Ok(builder
+        .run(Arc::new(HostExecutor { commands }), shutdown)
+        .await?)
+}

@@ -1,0 +1,251 @@
+//! The loop that polls a scheduler and supervises the runs that it assigns.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, SystemTime};
+
+use hearth_api::scheduler::{
+    ActiveRun, Assignment, FinishedRun, LeaseId, MAX_POLL_RESPONSE_BYTES, POLL_PATH, POLL_WAIT_MS,
+    Poll, PollResponse, RunResult,
+};
+use hearth_core::{ActionId, Signed};
+use hearth_io::wire::{encode, fetch_borsh};
+use hearth_io::{CancellationToken, RequestError};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::{Builder, Executor, Run};
+
+const POLL_TIMEOUT: Duration = Duration::from_millis(POLL_WAIT_MS + 2_000);
+/// One poll waits at the scheduler while the next reports a finished run.
+const MAX_POLLS_IN_FLIGHT: usize = 2;
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// After this many consecutive failed polls, the charter may name other schedulers.
+const FAILURES_PER_CHARTER_REFRESH: u32 = 20;
+/// Bounds the memory that a scheduler can make a builder use.
+const MAX_ACTIVE_RUNS_PER_SLOT: usize = 64;
+/// Finished leases that are remembered, so that a delayed response does not restart one.
+const FINISHED_LEASE_COUNT: usize = 256;
+
+struct Lease {
+    action: ActionId,
+    received_at: Instant,
+    cancel: CancellationToken,
+}
+
+struct AnsweredPoll {
+    sequence: u64,
+    reported_leases: Vec<LeaseId>,
+    result: Result<PollResponse, RequestError>,
+}
+
+pub(crate) struct Poller<E> {
+    builder: Builder,
+    executor: Arc<E>,
+    slots: Arc<Semaphore>,
+    leases: BTreeMap<LeaseId, Lease>,
+    runs: JoinSet<FinishedRun>,
+    unreported_runs: Vec<FinishedRun>,
+    finished_leases: VecDeque<LeaseId>,
+    polls: JoinSet<AnsweredPoll>,
+    sequence: u64,
+    scheduler_index: usize,
+    /// Consecutive polls that failed or were redirected.
+    failure_count: u32,
+    /// When to send the next poll. `None` while the newest one in flight is up to date.
+    next_poll_at: Option<Instant>,
+}
+
+impl<E: Executor> Poller<E> {
+    pub(crate) fn new(builder: Builder, executor: Arc<E>) -> Self {
+        Self {
+            slots: Arc::new(Semaphore::new(builder.options.slot_count as usize)),
+            builder,
+            executor,
+            leases: BTreeMap::new(),
+            runs: JoinSet::new(),
+            unreported_runs: Vec::new(),
+            finished_leases: VecDeque::new(),
+            polls: JoinSet::new(),
+            sequence: 0,
+            scheduler_index: rand::random::<u16>().into(),
+            failure_count: 0,
+            next_poll_at: Some(Instant::now()),
+        }
+    }
+
+    /// Never returns. Dropping the future cancels every run.
+    pub(crate) async fn poll_forever(mut self) {
+        loop {
+            let poll_at = self
+                .next_poll_at
+                .filter(|_| self.polls.len() < MAX_POLLS_IN_FLIGHT);
+            tokio::select! {
+                biased;
+                Some(run) = self.runs.join_next() => self.finish_run(run.expect("run panicked")),
+                Some(poll) = self.polls.join_next() => self.handle_poll(poll.expect("poll panicked")),
+                () = wait_until(poll_at) => self.send_poll(),
+            }
+            self.builder
+                .metrics
+                .active_runs
+                .set(self.leases.len() as i64);
+        }
+    }
+
+    fn send_poll(&mut self) {
+        let charter = self.builder.get_charter();
+        let schedulers = &charter.services.schedulers;
+        if schedulers.is_empty() {
+            self.next_poll_at = Some(Instant::now() + MAX_RETRY_DELAY);
+            return;
+        }
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.sequence = (unix_time.as_micros() as u64).max(self.sequence + 1);
+        let options = &self.builder.options;
+        let describe_lease = |(id, lease): (&LeaseId, &Lease)| ActiveRun {
+            lease: *id,
+            action: lease.action,
+            elapsed_ms: lease.received_at.elapsed().as_millis() as u64,
+        };
+        let poll = Poll {
+            sequence: self.sequence,
+            platform: options.platform.clone(),
+            profiles: options.profiles.clone(),
+            slot_count: options.slot_count,
+            active_runs: self.leases.iter().map(describe_lease).collect(),
+            finished_runs: self.unreported_runs.clone(),
+        };
+        let url = options
+            .url_overrides
+            .resolve_url(&schedulers[self.scheduler_index % schedulers.len()].url);
+        let body = encode(&Signed::new(&self.builder.network, &options.key, poll));
+        let request = self
+            .builder
+            .http
+            .post(url + POLL_PATH)
+            .timeout(POLL_TIMEOUT)
+            .body(body);
+        let sequence = self.sequence;
+        let reported_leases = self.unreported_runs.iter().map(|run| run.lease).collect();
+        self.polls.spawn(async move {
+            let result = fetch_borsh(request, MAX_POLL_RESPONSE_BYTES).await;
+            AnsweredPoll {
+                sequence,
+                reported_leases,
+                result,
+            }
+        });
+        self.next_poll_at = None;
+    }
+
+    fn handle_poll(&mut self, poll: AnsweredPoll) {
+        let response = match poll.result {
+            Ok(response) => response,
+            Err(error) => {
+                if !self.builder.metrics.is_disconnected.swap(true, Relaxed) {
+                    tracing::warn!("cannot poll a scheduler: {:#}", anyhow::Error::from(error));
+                }
+                return self.switch_scheduler(self.scheduler_index + 1);
+            }
+        };
+        self.builder.metrics.is_disconnected.store(false, Relaxed);
+        if let Some(url) = response.redirect_url {
+            let charter = self.builder.get_charter();
+            let index = charter
+                .services
+                .schedulers
+                .iter()
+                .position(|each| each.url == url);
+            return self.switch_scheduler(index.unwrap_or(self.scheduler_index + 1));
+        }
+        self.failure_count = 0;
+        self.unreported_runs
+            .retain(|run| !poll.reported_leases.contains(&run.lease));
+        response
+            .assignments
+            .into_iter()
+            .for_each(|assignment| self.start_run(assignment));
+        for lease in response
+            .cancelled_leases
+            .iter()
+            .filter_map(|id| self.leases.get(id))
+        {
+            lease.cancel.cancel();
+        }
+        if poll.sequence == self.sequence {
+            self.next_poll_at = Some(Instant::now());
+        }
+    }
+
+    /// Abandons the polls in flight. The next one repeats everything that they reported.
+    fn switch_scheduler(&mut self, index: usize) {
+        self.polls = JoinSet::new();
+        self.scheduler_index = index;
+        let delay = (Duration::from_millis(50) * self.failure_count).min(MAX_RETRY_DELAY);
+        self.next_poll_at = Some(Instant::now() + delay.mul_f64(rand::random_range(0.5..1.0)));
+        self.failure_count += 1;
+        if self
+            .failure_count
+            .is_multiple_of(FAILURES_PER_CHARTER_REFRESH)
+        {
+            self.builder.charter_refresh.notify_one();
+        }
+    }
+
+    fn start_run(&mut self, assignment: Assignment) {
+        let lease = assignment.lease;
+        let max_run_count = MAX_ACTIVE_RUNS_PER_SLOT * self.builder.options.slot_count as usize;
+        if self.leases.contains_key(&lease)
+            || self.finished_leases.contains(&lease)
+            || self.leases.len() >= max_run_count
+        {
+            return;
+        }
+        let run = Run::new(self.builder.clone(), assignment);
+        let (action, cancel) = (run.action, run.cancel.clone());
+        self.leases.insert(
+            lease,
+            Lease {
+                action,
+                received_at: Instant::now(),
+                cancel,
+            },
+        );
+        let (executor, slots) = (self.executor.clone(), self.slots.clone());
+        self.runs.spawn(async move {
+            let result = run.complete(&*executor, &slots).await;
+            FinishedRun {
+                lease,
+                action,
+                result,
+            }
+        });
+    }
+
+    fn finish_run(&mut self, run: FinishedRun) {
+        let metrics = &self.builder.metrics;
+        match &run.result {
+            RunResult::Completed(_) => metrics.completed_runs.inc(),
+            _ => metrics.abandoned_runs.inc(),
+        };
+        self.leases.remove(&run.lease);
+        if self.finished_leases.len() == FINISHED_LEASE_COUNT {
+            self.finished_leases.pop_front();
+        }
+        self.finished_leases.push_back(run.lease);
+        self.unreported_runs.push(run);
+        self.next_poll_at.get_or_insert_with(Instant::now);
+    }
+}
+
+/// Completes at `deadline`, without the timer's millisecond rounding if it has passed.
+async fn wait_until(deadline: Option<Instant>) {
+    match deadline {
+        Some(deadline) if deadline <= Instant::now() => {}
+        Some(deadline) => tokio::time::sleep_until(deadline).await,
+        None => std::future::pending().await,
+    }
+}
