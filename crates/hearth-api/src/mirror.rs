@@ -15,3 +15,8 @@ pub struct LostOutput {
     pub action: ActionId,
     pub output: BlobRef,
 }
+
+/// `POST`: at most [`MAX_QUERIED_BLOB_COUNT`] `BlobId`s to one `bool` each, which is true if the
+/// mirror holds the blob.
+pub const HAS_BLOBS_PATH: &str = "/v1/has-blobs";
+pub const MAX_QUERIED_BLOB_COUNT: usize = 100_000;

@@ -1,1 +1,16 @@
-//! See ARCHITECTURE.md.
+//! The nodes that serve blobs: mirrors and caches. Neither is trusted by anyone.
+//!
+//! A mirror's data directory is static files, so any web server can serve a copy of it.
+
+mod catalog;
+mod config;
+mod fsck;
+mod metrics;
+mod node;
+mod quota;
+mod repair;
+mod upload;
+
+pub use config::Config;
+pub use fsck::{FsckReport, check_directory};
+pub use node::{Mirror, run};

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
 use hearth_blob::{BlobDirectory, BlobError};
-use hearth_core::BlobId;
+use hearth_core::{BlobId, BlobRef};
 use hearth_io::{HttpError, Registry};
 use prometheus_client::metrics::counter::Counter;
 use quick_cache::Weighter;
@@ -157,6 +157,18 @@ impl BlobServer {
         }
     }
 
+    /// Hashes the whole copy on disk, and removes and reports it if it is corrupt. This blocks.
+    pub fn scrub_blob(&self, id: BlobId) -> Result<BlobRef, BlobError> {
+        let result = self.directory.verify(id);
+        if let Err(error @ BlobError::Corrupt { .. }) = &result {
+            tracing::warn!(%error, "removing a damaged copy");
+            self.corrupt_count.inc();
+            self.directory.remove(id)?;
+            self.hooks.report_corruption(id);
+        }
+        result
+    }
+
     /// Opens the blob, and lets the hooks supply it if it is missing or damaged.
     async fn find_blob(
         self: &Arc<Self>,
@@ -215,15 +227,8 @@ impl BlobServer {
 
     fn remove_if_corrupt(&self, id: BlobId, error: &BlobError) {
         // The file may have been replaced since the failed read, so it is judged again.
-        if matches!(error, BlobError::Corrupt { .. })
-            && matches!(self.directory.verify(id), Err(BlobError::Corrupt { .. }))
-        {
-            tracing::warn!(%error, "removing a damaged copy");
-            self.corrupt_count.inc();
-            if let Err(error) = self.directory.remove(id) {
-                tracing::warn!(%error, "cannot remove a damaged copy");
-            }
-            self.hooks.report_corruption(id);
+        if matches!(error, BlobError::Corrupt { .. }) {
+            let _ = self.scrub_blob(id);
         }
     }
 

@@ -1,0 +1,57 @@
+//! A mirror's configuration file.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+
+use hearth_api::UrlOverrides;
+use hearth_io::TlsConfig;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub listen: SocketAddr,
+    pub tls: Option<TlsConfig>,
+    pub data_directory: PathBuf,
+    pub trust_file: PathBuf,
+    /// This mirror's URL in the charter, which decides its share of the blobs. A mirror that the
+    /// charter does not list copies all of them.
+    pub url: Option<String>,
+    #[serde(default, skip_serializing_if = "UrlOverrides::is_empty")]
+    pub url_overrides: UrlOverrides,
+    /// The disk space for uploads that the log has not bound, shared fairly between operators.
+    /// The default is a quarter of the space that is free at startup.
+    pub max_unbound_bytes: Option<u64>,
+    /// The memory for recently served blobs.
+    #[serde(default = "get_default_memory_cache_bytes")]
+    pub memory_cache_bytes: u64,
+    /// The rate at which stored blobs are hashed again in the background, in NAR bytes.
+    #[serde(default = "get_default_scrub_rate")]
+    pub scrub_bytes_per_second: NonZeroU64,
+}
+
+impl Config {
+    /// Returns the configuration with every optional field at its default.
+    pub fn new(listen: SocketAddr, data_directory: PathBuf, trust_file: PathBuf) -> Self {
+        Self {
+            listen,
+            tls: None,
+            data_directory,
+            trust_file,
+            url: None,
+            url_overrides: UrlOverrides::default(),
+            max_unbound_bytes: None,
+            memory_cache_bytes: get_default_memory_cache_bytes(),
+            scrub_bytes_per_second: get_default_scrub_rate(),
+        }
+    }
+}
+
+pub(crate) fn get_default_memory_cache_bytes() -> u64 {
+    1 << 30
+}
+
+fn get_default_scrub_rate() -> NonZeroU64 {
+    const { NonZeroU64::new(16 << 20).unwrap() }
+}

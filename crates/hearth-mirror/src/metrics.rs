@@ -1,0 +1,62 @@
+//! A mirror's metrics, besides those of blob serving.
+
+use hearth_io::Registry;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub(crate) upload_count: Counter,
+    pub(crate) refused_upload_count: Counter,
+    pub(crate) evicted_count: Counter,
+    pub(crate) copied_count: Counter,
+    pub(crate) log_size: Gauge,
+    pub(crate) unbound_bytes: Gauge,
+    pub(crate) repair_queue_length: Gauge,
+    pub(crate) lost_output_count: Gauge,
+}
+
+impl Metrics {
+    pub(crate) fn register(&self, registry: &mut Registry) {
+        for (name, help, counter) in [
+            ("uploads", "Uploads accepted", &self.upload_count),
+            (
+                "uploads_refused",
+                "Uploads refused or failed",
+                &self.refused_upload_count,
+            ),
+            (
+                "blobs_evicted",
+                "Unbound blobs deleted to make room",
+                &self.evicted_count,
+            ),
+            (
+                "blobs_copied",
+                "Blobs copied from mirrors and log replicas",
+                &self.copied_count,
+            ),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        for (name, help, gauge) in [
+            ("log_size", "Log entries applied", &self.log_size),
+            (
+                "unbound_bytes",
+                "Disk space charged to unbound uploads",
+                &self.unbound_bytes,
+            ),
+            (
+                "repair_queue_length",
+                "Blobs that wait to be checked or copied",
+                &self.repair_queue_length,
+            ),
+            (
+                "lost_outputs",
+                "Bound outputs that no mirror delivered",
+                &self.lost_output_count,
+            ),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
+    }
+}
