@@ -13,6 +13,7 @@ mod tls;
 
 pub use client::{ClientOptions, build_client};
 pub use hint::{WithHint, format_error, get_hint};
+pub use key_file::{read_key_file, write_key_file};
 pub use prometheus_client::registry::Registry;
 pub use server::{Listener, ServerLimits, create_monitoring_router};
 pub use tls::TlsConfig;

@@ -1,0 +1,74 @@
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::Context;
+use hearth_io::{TomlFile, WithHint, format_error, fs};
+
+#[derive(Debug, PartialEq, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Settings {
+    command: String,
+}
+
+#[test]
+fn byte_order_mark_and_crlf_do_not_change_values() {
+    let parse = |text| {
+        TomlFile::new(Path::new("a.toml"), text)
+            .parse::<Settings>()
+            .unwrap()
+    };
+    assert_eq!(
+        parse("\u{feff}command = '''a\r\nb'''\r\n"),
+        parse("command = '''a\nb'''\n")
+    );
+}
+
+#[test]
+fn misspelled_key_reports_position_and_suggestion() {
+    let result = TomlFile::new(Path::new("a.toml"), "\n comand = 'x'").parse::<Settings>();
+    assert_eq!(
+        format_error(&result.unwrap_err().into()),
+        "error: a.toml:2:2: unknown field `comand`, expected `command`\nhint: did you mean `command`?"
+    );
+}
+
+#[test]
+fn hint_survives_context_and_control_characters_are_escaped() {
+    let result = Err::<(), _>(anyhow::anyhow!("\u{1b}[2J"))
+        .context("inner")
+        .with_hint("retry")
+        .context("outer");
+    assert_eq!(
+        format_error(&result.unwrap_err()),
+        "error: outer: inner: \\u{1b}[2J\nhint: retry"
+    );
+}
+
+#[test]
+fn replacement_leaves_no_temporary_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("a/b/file");
+    fs::write_durable(&path, b"old").unwrap();
+    fs::write_durable(&path, b"new").unwrap();
+    drop(fs::PendingFile::create_in(path.parent().unwrap()).unwrap());
+    assert_eq!(fs::read_limited(&path, 3).unwrap(), b"new");
+    assert_eq!(
+        fs::read_limited(&path, 2).unwrap_err().kind(),
+        ErrorKind::FileTooLarge
+    );
+    assert_eq!(path.parent().unwrap().read_dir().unwrap().count(), 1);
+}
+
+#[test]
+fn directory_lock_is_exclusive_until_dropped() {
+    let directory = tempfile::tempdir().unwrap();
+    let lock = fs::DirectoryLock::acquire(directory.path()).unwrap();
+    assert_eq!(
+        fs::DirectoryLock::acquire(directory.path())
+            .unwrap_err()
+            .kind(),
+        ErrorKind::ResourceBusy
+    );
+    drop(lock);
+    fs::DirectoryLock::acquire(directory.path()).unwrap();
+}
