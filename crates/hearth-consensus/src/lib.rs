@@ -1,1 +1,34 @@
-//! See ARCHITECTURE.md.
+//! A replicated log of opaque commands: openraft over checksummed segments, with an authenticated
+//! peer transport and recovery from lost disks. `docs/recovery.md` explains the recovery rule.
+//!
+//! A replica goes through [`Consensus::open`], [`Consensus::recover`] and [`Consensus::run`], and
+//! serves [`Consensus::create_router`] throughout. The log is never purged, so there are no snapshots.
+
+mod apply;
+mod authentication;
+mod frame;
+mod membership;
+mod messages;
+mod network;
+mod node;
+mod raft_store;
+mod recovery;
+pub mod recovery_rule;
+mod segments;
+mod server;
+mod store;
+mod transport;
+mod types;
+mod vote_file;
+
+pub use apply::{Command, StateMachine};
+pub use node::{Applied, Config, Consensus, ConsensusError, Role, Status};
+pub use recovery::{Recovered, write_recovery_override};
+pub use segments::{DirectoryReport, check_directory};
+pub use transport::PeerError;
+pub use types::{Ballot, Member, Membership, Position};
+
+/// Largest command that [`Consensus::propose`] accepts.
+pub const MAX_COMMAND_BYTES: usize = 16 << 20;
+/// Largest request or response of [`Consensus::call_peer`].
+pub const MAX_PEER_MESSAGE_BYTES: usize = 32 << 20;

@@ -1,0 +1,435 @@
+//! The handle of one replica: its life cycle, proposals, read barriers and status.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use bytes::Bytes;
+use hearth_core::{NetworkId, SecretKey};
+use hearth_io::CancellationToken;
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{ClientWriteError, RaftError};
+use openraft::{ReadPolicy, ServerState, SnapshotPolicy};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use crate::apply::{Applier, Progress, SharedStateMachine};
+use crate::messages::Request;
+use crate::network::Network;
+use crate::raft_store::RaftStore;
+use crate::server::FenceState;
+use crate::store::Store;
+use crate::transport::Transport;
+use crate::types::{CommandBytes, Member, Membership, Raft, Vote};
+use crate::{MAX_COMMAND_BYTES, PeerError, Recovered, StateMachine};
+
+const HEARTBEAT_INTERVAL_MS: u64 = 100;
+/// openraft waits for the leader's lease (the maximum) and then a random timeout in this range,
+/// so an election starts 1.2 to 1.6 s after the last heartbeat.
+const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 400..800;
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Further proposals wait, which bounds the memory of entries that are not durable yet.
+const MAX_PENDING_BYTES: usize = 128 << 20;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// Holds the segments and the vote, and nothing else.
+    pub directory: PathBuf,
+    pub network: NetworkId,
+    pub id: u64,
+    pub key: SecretKey,
+    /// The members of the genesis charter, the same on every replica. A later replica is not among them.
+    pub genesis_members: Vec<Member>,
+    /// URLs to dial instead of the members' own, by replica id.
+    pub url_overrides: BTreeMap<u64, String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Recovering,
+    Follower,
+    Candidate,
+    Leader,
+    Stopped,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Status {
+    pub role: Role,
+    pub leader_id: Option<u64>,
+    pub term: u64,
+    /// Completes "waiting for ..." while the replica cannot serve.
+    pub waiting_for: Option<String>,
+    pub voter_ids: BTreeSet<u64>,
+}
+
+/// A command that is durable on a majority and applied on this replica.
+#[derive(Debug, Clone)]
+pub struct Applied {
+    pub index: u64,
+    pub output: Bytes,
+}
+
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum ConsensusError {
+    /// The command was not appended.
+    #[error("this replica is not the leader")]
+    NotLeader { leader_id: Option<u64> },
+    /// A proposed command may or may not commit.
+    #[error("the log is unavailable: {0}")]
+    Unavailable(String),
+    #[error("the command exceeds the limit of {MAX_COMMAND_BYTES} bytes")]
+    TooLarge,
+}
+
+fn to_unavailable(error: impl std::fmt::Display) -> ConsensusError {
+    ConsensusError::Unavailable(error.to_string())
+}
+
+pub(crate) struct Shared {
+    pub store: Arc<Store>,
+    pub transport: Arc<Transport>,
+    pub incarnation: u64,
+    pub fence: tokio::sync::Mutex<FenceState>,
+    pub progress: watch::Sender<Progress>,
+    /// Present from the end of recovery until shutdown.
+    raft: Mutex<Option<Raft>>,
+    status: watch::Sender<Status>,
+    pending_bytes: Semaphore,
+    /// The last read index, with the time just before it was requested.
+    read_index: tokio::sync::Mutex<Option<(Instant, Result<u64, ConsensusError>)>>,
+}
+
+/// A cloneable handle. The directory stays locked until the last clone is dropped.
+#[derive(Clone)]
+pub struct Consensus(pub(crate) Arc<Shared>);
+
+fn create_raft_config() -> openraft::Config {
+    openraft::Config {
+        heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+        election_timeout_min: ELECTION_TIMEOUT_MS.start,
+        election_timeout_max: ELECTION_TIMEOUT_MS.end,
+        // Fences are learned in the pre-vote round.
+        enable_pre_vote: Some(true),
+        // A leader that can send but not receive must fall silent, or no other is elected.
+        quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
+        enable_leader_restore: Some(false),
+        // Recovery keeps acknowledged entries, except after an operator accepts data loss.
+        allow_log_reversion: Some(true),
+        snapshot_policy: SnapshotPolicy::Never,
+        max_payload_entries: 8192,
+        backoff: Some("20ms 40ms ...200ms".to_owned()),
+        ..openraft::Config::default()
+    }
+}
+
+impl Consensus {
+    /// Locks the directory and verifies every segment. It blocks, and contacts no peer.
+    pub fn open(config: Config) -> anyhow::Result<Self> {
+        let store = Store::open(
+            &config.directory,
+            config.network,
+            Membership::from_voters(&config.genesis_members),
+        );
+        let store =
+            Arc::new(store.with_context(|| {
+                format!("cannot open the log in {}", config.directory.display())
+            })?);
+        let progress = watch::Sender::new(Progress::default());
+        let status = Status {
+            role: Role::Recovering,
+            leader_id: None,
+            term: 0,
+            waiting_for: Some("the first answers from the other replicas".to_owned()),
+            voter_ids: store
+                .lock_state()
+                .get_membership(u64::MAX)
+                .1
+                .get_voter_ids(),
+        };
+        Ok(Self(Arc::new(Shared {
+            transport: Arc::new(Transport::new(config, store.clone(), progress.subscribe())?),
+            store,
+            incarnation: rand::random(),
+            fence: FenceState::new().into(),
+            progress,
+            raft: Mutex::new(None),
+            status: watch::Sender::new(status),
+            pending_bytes: Semaphore::new(MAX_PENDING_BYTES),
+            read_index: None.into(),
+        })))
+    }
+
+    /// Takes part in the group until `shutdown`, or until the disk or the state machine fails.
+    /// To run again, open the directory again.
+    pub async fn run(
+        &self,
+        recovered: Recovered,
+        state_machine: impl StateMachine,
+        shutdown: CancellationToken,
+    ) -> anyhow::Result<()> {
+        self.0.progress.send_replace(Progress {
+            applied_index: state_machine.get_applied_index(),
+            desired_members: state_machine.get_members(),
+        });
+        let state_machine: SharedStateMachine = Arc::new(Mutex::new(Some(Box::new(state_machine))));
+        let result = Box::pin(self.run_raft(&recovered, state_machine.clone(), shutdown)).await;
+        self.0.status.send_modify(|status| {
+            (status.role, status.leader_id, status.waiting_for) =
+                (Role::Stopped, None, Some("a restart".to_owned()));
+        });
+        tokio::task::spawn_blocking(move || drop(state_machine.lock().take())).await?;
+        result
+    }
+
+    async fn run_raft(
+        &self,
+        recovered: &Recovered,
+        state_machine: SharedStateMachine,
+        shutdown: CancellationToken,
+    ) -> anyhow::Result<()> {
+        let Shared {
+            store,
+            transport,
+            progress,
+            ..
+        } = &*self.0;
+        store
+            .save_vote(Vote {
+                ballot: recovered.ballot,
+                is_elected: false,
+            })
+            .await?;
+        crate::recovery::remove_recovery_files(&transport.config.directory)?;
+        let applier = Applier {
+            state_machine,
+            store: store.clone(),
+            progress: progress.clone(),
+        };
+        let (network, log) = (Network::new(transport.clone()), RaftStore(store.clone()));
+        let raft = Raft::new(
+            transport.config.id,
+            Arc::new(create_raft_config()),
+            network,
+            log,
+            applier,
+        )
+        .await?;
+        *self.0.raft.lock() = Some(raft.clone());
+        tracing::info!(peer_ids = ?recovered.peer_ids, "recovered");
+        let result = tokio::select! {
+            biased;
+            () = shutdown.cancelled() => Ok(()),
+            error = store.wait_for_failure() => Err(error),
+            error = self.publish_status(&raft) => Err(error),
+            never = self.maintain_membership(&raft) => match never {},
+            never = self.discover_members(&raft) => match never {},
+            never = self.campaign_after_start(&raft) => match never {},
+        };
+        self.0.raft.lock().take();
+        raft.shutdown().await.context("openraft panicked")?;
+        result
+    }
+
+    /// Saves the election timeout when a whole group starts. Peers refuse it while they have a leader.
+    async fn campaign_after_start(&self, raft: &Raft) -> Infallible {
+        let interval = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
+        let initial_vote = self.0.store.lock_state().vote_file.vote;
+        if self.get_status().voter_ids.first() == Some(&self.0.transport.config.id) {
+            for _ in 0..ELECTION_TIMEOUT_MS.start / HEARTBEAT_INTERVAL_MS {
+                tokio::time::sleep(interval).await;
+                if self.0.store.lock_state().vote_file.vote != initial_vote
+                    || raft.trigger().elect(true).await.is_err()
+                {
+                    break;
+                }
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Returns once openraft has stopped.
+    async fn publish_status(&self, raft: &Raft) -> anyhow::Error {
+        let mut receiver = raft.server_metrics();
+        loop {
+            let metrics = receiver.borrow_watched().clone();
+            let status = Status {
+                role: match metrics.state {
+                    ServerState::Leader => Role::Leader,
+                    ServerState::Candidate => Role::Candidate,
+                    ServerState::Follower | ServerState::Learner => Role::Follower,
+                    ServerState::Shutdown => Role::Stopped,
+                },
+                leader_id: metrics.current_leader,
+                term: metrics.vote.leader_id.term,
+                waiting_for: metrics
+                    .current_leader
+                    .is_none()
+                    .then(|| "a majority to elect a leader".to_owned()),
+                voter_ids: metrics.membership_config.voter_ids().collect(),
+            };
+            if status != self.get_status() {
+                tracing::info!(role = ?status.role, leader_id = status.leader_id, term = status.term, "consensus status changed");
+                self.0.status.send_replace(status);
+            }
+            if receiver.changed().await.is_err() {
+                let cause = raft.metrics().borrow_watched().running_state.clone().err();
+                return cause
+                    .map_or_else(|| anyhow!("no cause reported"), Into::into)
+                    .context("consensus stopped");
+            }
+        }
+    }
+
+    pub(crate) fn set_waiting_for(&self, description: String) {
+        if self.0.status.borrow().waiting_for.as_ref() != Some(&description) {
+            tracing::info!("recovery is waiting for {description}");
+            self.0
+                .status
+                .send_modify(|status| status.waiting_for = Some(description));
+        }
+    }
+
+    pub(crate) fn get_raft(&self) -> Result<Raft, ConsensusError> {
+        let raft = self.0.raft.lock().clone();
+        raft.ok_or_else(|| self.describe_unavailability())
+    }
+
+    fn describe_unavailability(&self) -> ConsensusError {
+        to_unavailable(format!(
+            "waiting for {}",
+            self.0
+                .status
+                .borrow()
+                .waiting_for
+                .as_deref()
+                .unwrap_or("a leader")
+        ))
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.0.status.borrow().clone()
+    }
+
+    pub fn watch_status(&self) -> watch::Receiver<Status> {
+        self.0.status.subscribe()
+    }
+
+    /// The index of the last entry that this replica has applied.
+    pub fn get_applied_index(&self) -> u64 {
+        self.0.progress.borrow().applied_index
+    }
+
+    /// The URL under which this replica reaches replica `id`.
+    pub fn get_peer_url(&self, id: u64) -> Option<String> {
+        self.0.transport.find_peer(id).map(|(url, _)| url)
+    }
+
+    /// Sends `request` to the handler that replica `id` gave to [`Self::create_router`].
+    pub async fn call_peer(
+        &self,
+        id: u64,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, PeerError> {
+        self.0
+            .transport
+            .call(id, &Request::Application(request), timeout)
+            .await
+    }
+
+    /// Replicates `command`. Concurrent proposals share fsyncs and round trips.
+    pub async fn propose(&self, command: Bytes) -> Result<Applied, ConsensusError> {
+        if command.len() > MAX_COMMAND_BYTES {
+            return Err(ConsensusError::TooLarge);
+        }
+        let raft = self.get_raft()?;
+        let write = async {
+            let _permit = self
+                .0
+                .pending_bytes
+                .acquire_many(command.len() as u32)
+                .await
+                .map_err(to_unavailable)?;
+            match raft.client_write(CommandBytes(command)).await {
+                Ok(response) => Ok(Applied {
+                    index: response.log_id.index,
+                    output: response.data,
+                }),
+                Err(RaftError::APIError(ClientWriteError::ForwardToLeader(forward))) => {
+                    Err(ConsensusError::NotLeader {
+                        leader_id: forward
+                            .leader_id
+                            .filter(|id| *id != self.0.transport.config.id),
+                    })
+                }
+                Err(error) => Err(to_unavailable(error)),
+            }
+        };
+        let result = tokio::time::timeout(PROPOSAL_TIMEOUT, Box::pin(write)).await;
+        result.map_err(|_| {
+            to_unavailable(format!(
+                "no majority stored the command within {PROPOSAL_TIMEOUT:?}"
+            ))
+        })?
+    }
+
+    /// Returns once this replica has applied every command that was acknowledged before the call.
+    pub async fn wait_for_read_barrier(&self) -> Result<(), ConsensusError> {
+        let wait = async {
+            let index = self.get_shared_read_index().await?;
+            let mut progress = self.0.progress.subscribe();
+            progress
+                .wait_for(|progress| progress.applied_index >= index)
+                .await
+                .map(drop)
+                .map_err(to_unavailable)
+        };
+        let result = tokio::time::timeout(READ_BARRIER_TIMEOUT, Box::pin(wait)).await;
+        result.map_err(|_| {
+            to_unavailable(format!(
+                "this replica did not catch up with a leader within {READ_BARRIER_TIMEOUT:?}"
+            ))
+        })?
+    }
+
+    /// Concurrent reads share one confirmation, provided that it was requested after they arrived.
+    async fn get_shared_read_index(&self) -> Result<u64, ConsensusError> {
+        let arrival = Instant::now();
+        let mut last = self.0.read_index.lock().await;
+        if let Some((requested, result)) = &*last
+            && *requested > arrival
+        {
+            return result.clone();
+        }
+        let requested = Instant::now();
+        let leader_id = self.0.status.borrow().leader_id;
+        let result = match leader_id {
+            None => Err(self.describe_unavailability()),
+            Some(id) if id == self.0.transport.config.id => self.confirm_read_index().await,
+            Some(id) => self
+                .0
+                .transport
+                .call(id, &Request::ReadIndex, READ_BARRIER_TIMEOUT)
+                .await
+                .map_err(to_unavailable),
+        };
+        *last = Some((requested, result.clone()));
+        result
+    }
+
+    /// Confirms leadership with a majority. No clock is trusted.
+    pub(crate) async fn confirm_read_index(&self) -> Result<u64, ConsensusError> {
+        let linearizer = self
+            .get_raft()?
+            .get_read_linearizer(ReadPolicy::ReadIndex)
+            .await
+            .map_err(to_unavailable)?;
+        Ok(linearizer.read_log_id().index())
+    }
+}

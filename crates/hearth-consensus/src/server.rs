@@ -1,0 +1,193 @@
+//! Answers peers' requests.
+//!
+//! **Fences.** A replica can grant a vote, lose its disk, and recover from peers that have not seen
+//! that campaign yet. The campaign must then fail, or the forgotten vote elects a leader while the
+//! voter still acknowledges the old one. So a replica replaces its fence when it answers a
+//! recovering peer, and votes only for requests that carry its current fence. Every replica that
+//! helped the recovery has then either reported the campaign or will refuse it.
+
+use std::collections::BTreeMap;
+
+use axum::Router;
+use axum::extract::Request as HttpRequest;
+use axum::http::header::AUTHORIZATION;
+use axum::routing::post;
+use bytes::Bytes;
+use hearth_io::HttpError;
+use hearth_io::wire::encode;
+use openraft::raft::{self, AppendEntriesRequest, VoteRequest};
+
+use crate::Consensus;
+use crate::authentication::Credential;
+use crate::messages::{AppendResponse, Fence, ProbeResponse, Request, VoteDecision, VoteResponse};
+use crate::transport::{MAX_BODY_BYTES, PEER_PATH};
+use crate::types::{Position, Raft, RaftEntry, RaftTypes, Vote};
+
+pub(crate) struct FenceState {
+    fence: Fence,
+    /// The incarnation in each peer's last probe. Repeated probes keep the fence.
+    incarnations: BTreeMap<u64, u64>,
+}
+
+impl FenceState {
+    pub(crate) fn new() -> Self {
+        Self {
+            fence: rand::random(),
+            incarnations: BTreeMap::new(),
+        }
+    }
+}
+
+fn create_vote_request(vote: Vote, last: Option<Position>) -> VoteRequest<RaftTypes> {
+    VoteRequest::new(vote.into(), last.map(Into::into))
+}
+
+fn encode_vote_response(fence: Fence, response: Option<raft::VoteResponse<RaftTypes>>) -> Vec<u8> {
+    let decision = response.map(|response| VoteDecision {
+        vote: response.vote.into(),
+        is_granted: response.vote_granted,
+        last: response.last_log_id.map(Into::into),
+    });
+    encode(&VoteResponse { fence, decision })
+}
+
+impl Consensus {
+    /// Routes `POST /v1/peer`. `handler` receives the sender's id and the bytes of each
+    /// [`Self::call_peer`], also while this replica recovers. It must be idempotent.
+    pub fn create_router<H, F>(&self, handler: H) -> Router
+    where
+        H: Fn(u64, Bytes) -> F + Clone + Send + Sync + 'static,
+        F: Future<Output = Result<Bytes, HttpError>> + Send,
+    {
+        let consensus = self.clone();
+        let handle = move |request: HttpRequest| async move {
+            let header = request
+                .headers()
+                .get(AUTHORIZATION)
+                .and_then(|header| header.to_str().ok());
+            let credential = header
+                .and_then(Credential::from_header)
+                .ok_or_else(|| HttpError::forbidden("missing or malformed peer credential"))?;
+            let sender_id = credential.sender_id;
+            let peer = consensus
+                .0
+                .transport
+                .find_peer(sender_id)
+                .filter(|(_, key)| key.is_authentic(&credential));
+            let (_, key) = peer.ok_or_else(|| {
+                HttpError::forbidden(format!(
+                    "replica {sender_id} is not a member of this group under that key"
+                ))
+            })?;
+            let body = axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES)
+                .await
+                .map_err(HttpError::bad_request)?;
+            if !credential.covers_body(&body) {
+                return Err(HttpError::forbidden(
+                    "the credential does not cover the request body",
+                ));
+            }
+            let request = borsh::from_slice(&body).map_err(HttpError::bad_request)?;
+            let mut response = consensus
+                .handle_request(sender_id, request, handler)
+                .await?;
+            key.append_response_tag(&credential, &mut response);
+            Ok(response)
+        };
+        Router::new().route(PEER_PATH, post(handle))
+    }
+
+    fn get_raft_for_peer(&self) -> Result<Raft, HttpError> {
+        self.get_raft().map_err(HttpError::unavailable)
+    }
+
+    async fn handle_request<F>(
+        &self,
+        sender_id: u64,
+        request: Request,
+        handler: impl Fn(u64, Bytes) -> F,
+    ) -> Result<Vec<u8>, HttpError>
+    where
+        F: Future<Output = Result<Bytes, HttpError>>,
+    {
+        Ok(match request {
+            Request::Append {
+                vote,
+                previous,
+                entries,
+                committed,
+            } => {
+                let next_index = previous.map_or(0, |previous| previous.index.saturating_add(1));
+                if !entries
+                    .iter()
+                    .map(|entry| entry.position.index)
+                    .eq((next_index..u64::MAX).take(entries.len()))
+                {
+                    return Err(HttpError::bad_request(format!(
+                        "entries do not continue at index {next_index}"
+                    )));
+                }
+                let entries: Result<_, _> = entries.into_iter().map(RaftEntry::try_from).collect();
+                let request = AppendEntriesRequest {
+                    vote: vote.into(),
+                    prev_log_id: previous.map(Into::into),
+                    entries: entries.map_err(HttpError::bad_request)?,
+                    leader_commit: committed.map(Into::into),
+                };
+                let result = self.get_raft_for_peer()?.append_entries(request).await;
+                encode(&AppendResponse::from(
+                    result.map_err(HttpError::unavailable)?,
+                ))
+            }
+            Request::PreVote { vote, last } => {
+                let result = self
+                    .get_raft_for_peer()?
+                    .pre_vote(create_vote_request(vote, last))
+                    .await;
+                encode_vote_response(
+                    self.0.fence.lock().await.fence,
+                    Some(result.map_err(HttpError::unavailable)?),
+                )
+            }
+            Request::Vote { vote, last, fence } => {
+                // Held until the vote is saved, so a probe sees either the vote or causes its refusal.
+                let state = self.0.fence.lock().await;
+                let mut response = None;
+                if fence == Some(state.fence) {
+                    let result = self
+                        .get_raft_for_peer()?
+                        .vote(create_vote_request(vote, last))
+                        .await;
+                    response = Some(result.map_err(HttpError::unavailable)?);
+                }
+                encode_vote_response(state.fence, response)
+            }
+            Request::ReadIndex => encode(
+                &self
+                    .confirm_read_index()
+                    .await
+                    .map_err(HttpError::unavailable)?,
+            ),
+            Request::Probe { incarnation } => {
+                encode(&self.answer_probe(sender_id, incarnation).await)
+            }
+            Request::ReadEntries { start, end } => encode(
+                &self
+                    .0
+                    .store
+                    .read_entries(start, end)
+                    .await
+                    .map_err(HttpError::unavailable)?,
+            ),
+            Request::Application(bytes) => encode(&handler(sender_id, bytes).await?),
+        })
+    }
+
+    async fn answer_probe(&self, sender_id: u64, incarnation: u64) -> ProbeResponse {
+        let mut state = self.0.fence.lock().await;
+        if state.incarnations.insert(sender_id, incarnation) != Some(incarnation) {
+            state.fence = rand::random();
+        }
+        self.describe_replica()
+    }
+}

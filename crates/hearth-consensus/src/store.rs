@@ -1,0 +1,357 @@
+//! A replica's log and vote: an index and a tail cache in memory, and one group-committing writer.
+//!
+//! An appended entry is readable at once and durable when its callback runs. The first failed
+//! write or read stops the store for good.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+
+use anyhow::ensure;
+use hearth_core::NetworkId;
+use hearth_io::fs::{DirectoryLock, remove_temporary_files};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{SetOnce, oneshot};
+
+use crate::recovery_rule::DiskState;
+use crate::segments::{SegmentReader, SegmentWriter, scan_directory};
+use crate::types::{Entry, Membership, Payload, Position, Positions, Vote};
+use crate::vote_file::VoteFile;
+
+/// The cache exceeds this only by entries that are not durable yet.
+const CACHE_BYTES: usize = 32 << 20;
+/// A read, and a group commit, ends with the entry that reaches this size.
+pub(crate) const BATCH_BYTES: usize = 2 << 20;
+
+type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+type Job = (Operation, Callback);
+
+enum Operation {
+    Append(Vec<Entry>),
+    Truncate { entry_count: u64 },
+    SaveVote(VoteFile),
+}
+
+pub(crate) struct LogState {
+    pub vote_file: VoteFile,
+    pub positions: Positions,
+    /// Every membership entry. The first is the genesis entry.
+    memberships: Vec<(Position, Membership)>,
+    /// The last entries of the log.
+    cache: VecDeque<Entry>,
+    cache_bytes: usize,
+    durable_count: u64,
+}
+
+impl LogState {
+    fn index_entry(&mut self, entry: &Entry) {
+        self.positions.push(entry.position);
+        if let (Payload::Membership(membership), 1..) = (&entry.payload, entry.position.index) {
+            self.memberships.push((entry.position, membership.clone()));
+        }
+    }
+
+    /// Returns the last membership entry at or before `index`.
+    pub(crate) fn get_membership(&self, index: u64) -> &(Position, Membership) {
+        &self.memberships[self
+            .memberships
+            .partition_point(|(position, _)| position.index <= index)
+            - 1]
+    }
+
+    fn record_durable_count(&mut self, durable_count: u64) {
+        self.durable_count = durable_count;
+        while self.cache_bytes > CACHE_BYTES
+            && let Some(entry) = self
+                .cache
+                .pop_front_if(|entry| entry.position.index < durable_count)
+        {
+            self.cache_bytes -= entry.get_size();
+        }
+    }
+
+    /// Returns `None` if `start` is on disk only.
+    fn read_cache(&self, start: u64, end: u64) -> Option<Vec<Entry>> {
+        let first_index = self.positions.last.index + 1 - self.cache.len() as u64;
+        let skipped_count = (start.checked_sub(first_index)? as usize).min(self.cache.len());
+        let mut byte_count = 0;
+        let entries = self.cache.range(skipped_count..).take_while(|entry| {
+            let has_capacity = byte_count < BATCH_BYTES;
+            byte_count += entry.get_size();
+            has_capacity && entry.position.index < end
+        });
+        Some(entries.cloned().collect())
+    }
+}
+
+/// Mutating calls must not overlap: they come from recovery, and later from openraft's core task.
+pub(crate) struct Store {
+    state: Arc<Mutex<LogState>>,
+    reader: SegmentReader,
+    failure: Arc<SetOnce<String>>,
+    writer: Option<(mpsc::Sender<Job>, JoinHandle<()>)>,
+    _lock: DirectoryLock,
+}
+
+impl Store {
+    pub(crate) fn open(
+        directory: &Path,
+        network: NetworkId,
+        genesis: Membership,
+    ) -> anyhow::Result<Self> {
+        let lock = DirectoryLock::acquire(directory)?;
+        remove_temporary_files(directory)?;
+        let vote_file = VoteFile::read(directory)?.unwrap_or_else(|disk_state| VoteFile {
+            network,
+            vote: Vote::default(),
+            disk_state,
+        });
+        ensure!(
+            vote_file.network == network,
+            "{} belongs to network {}, but the trust file describes network {network}",
+            directory.display(),
+            vote_file.network
+        );
+        let mut state = LogState {
+            vote_file,
+            positions: Positions::default(),
+            memberships: vec![(Position::default(), genesis.clone())],
+            cache: VecDeque::new(),
+            cache_bytes: 0,
+            durable_count: 0,
+        };
+        let scan = scan_directory(directory, |entry| {
+            state.index_entry(&entry);
+            Ok(())
+        })?;
+        let entry_count = scan.entry_count;
+        if scan.damage.is_some() || (entry_count == 0 && vote_file.disk_state == DiskState::Intact)
+        {
+            tracing::error!(
+                damage = scan.damage,
+                entry_count,
+                "the log is damaged and will be restored from peers"
+            );
+            // Recorded before the repair removes the evidence.
+            state.vote_file.disk_state = DiskState::Damaged;
+            state.vote_file.write(directory)?;
+        }
+        let (mut segments, reader) = SegmentWriter::open(directory, scan)?;
+        if entry_count == 0 {
+            segments.append(&[Entry {
+                position: Position::default(),
+                payload: Payload::Membership(genesis),
+            }])?;
+        }
+        state.durable_count = entry_count.max(1);
+        let (state, failure) = (Arc::new(Mutex::new(state)), Arc::new(SetOnce::new()));
+        let writer = Writer {
+            directory: directory.to_owned(),
+            segments,
+            state: state.clone(),
+            failure: failure.clone(),
+        };
+        let (sender, receiver) = mpsc::channel();
+        let thread = std::thread::Builder::new()
+            .name("log-writer".to_owned())
+            .spawn(move || writer.run(&receiver))?;
+        Ok(Self {
+            state,
+            reader,
+            failure,
+            writer: Some((sender, thread)),
+            _lock: lock,
+        })
+    }
+
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, LogState> {
+        self.state.lock()
+    }
+
+    pub(crate) async fn wait_for_failure(&self) -> anyhow::Error {
+        let error = anyhow::anyhow!("the log's storage failed: {}", self.failure.wait().await);
+        hearth_io::hint::add_hint(
+            error,
+            "free or replace the disk and restart; the replica restores its log from its peers",
+        )
+    }
+
+    fn submit(&self, operation: Operation, callback: Callback) {
+        if let Some((sender, _)) = &self.writer
+            && let Err(mpsc::SendError((_, callback))) = sender.send((operation, callback))
+        {
+            callback(Err(io::Error::other("the log writer has stopped")));
+        }
+    }
+
+    /// Queues `entries`, which must directly follow the last entry.
+    pub(crate) fn append(&self, entries: Vec<Entry>, callback: Callback) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let next_index = state.positions.last.index + 1;
+        if entries
+            .iter()
+            .zip(next_index..)
+            .any(|(entry, index)| entry.position.index != index)
+        {
+            return Err(io::Error::other(format!(
+                "appended entries do not continue at index {next_index}"
+            )));
+        }
+        for entry in &entries {
+            state.index_entry(entry);
+            state.cache_bytes += entry.get_size();
+            state.cache.push_back(entry.clone());
+        }
+        drop(state);
+        self.submit(Operation::Append(entries), callback);
+        Ok(())
+    }
+
+    pub(crate) async fn append_durably(&self, entries: Vec<Entry>) -> io::Result<()> {
+        let (callback, completion) = create_completion();
+        self.append(entries, callback)?;
+        completion.await
+    }
+
+    async fn execute(&self, operation: Operation) -> io::Result<()> {
+        let (callback, completion) = create_completion();
+        self.submit(operation, callback);
+        completion.await
+    }
+
+    pub(crate) async fn truncate_after(&self, index: u64) -> io::Result<()> {
+        // Earlier appends finish first, so that none marks a replaced index as durable.
+        self.execute(Operation::Append(Vec::new())).await?;
+        {
+            let mut state = self.state.lock();
+            if index >= state.positions.last.index {
+                return Ok(());
+            }
+            state.positions.truncate_after(index);
+            state
+                .memberships
+                .retain(|(position, _)| position.index <= index);
+            state.durable_count = index + 1;
+            while let Some(entry) = state
+                .cache
+                .pop_back_if(|entry| entry.position.index > index)
+            {
+                state.cache_bytes -= entry.get_size();
+            }
+        }
+        self.execute(Operation::Truncate {
+            entry_count: index + 1,
+        })
+        .await
+    }
+
+    /// Saves `vote` and marks the disk intact: only a recovered replica saves votes.
+    pub(crate) async fn save_vote(&self, vote: Vote) -> io::Result<()> {
+        let vote_file = VoteFile {
+            vote,
+            disk_state: DiskState::Intact,
+            ..self.state.lock().vote_file
+        };
+        self.execute(Operation::SaveVote(vote_file)).await?;
+        self.state.lock().vote_file = vote_file;
+        Ok(())
+    }
+
+    /// Returns a prefix of the entries in `start..end`, which is empty only if the log has none.
+    pub(crate) async fn read_entries(&self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let durable_end = {
+            let state = self.state.lock();
+            if let Some(entries) = state.read_cache(start, end) {
+                return Ok(entries);
+            }
+            end.min(state.durable_count).max(start)
+        };
+        let reader = self.reader.clone();
+        let result = tokio::task::spawn_blocking(move || {
+            reader.read_entries(start, durable_end, BATCH_BYTES)
+        })
+        .await?;
+        result.inspect_err(|error| drop(self.failure.set(error.to_string())))
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        // The directory stays locked until the writer has finished.
+        if let Some((sender, thread)) = self.writer.take() {
+            drop(sender);
+            let _ = thread.join();
+        }
+    }
+}
+
+fn create_completion() -> (Callback, impl Future<Output = io::Result<()>>) {
+    let (sender, receiver) = oneshot::channel();
+    (
+        Box::new(move |result| drop(sender.send(result))),
+        async move { receiver.await.map_err(io::Error::other)? },
+    )
+}
+
+struct Writer {
+    directory: PathBuf,
+    segments: SegmentWriter,
+    state: Arc<Mutex<LogState>>,
+    failure: Arc<SetOnce<String>>,
+}
+
+impl Writer {
+    fn run(mut self, receiver: &mpsc::Receiver<Job>) {
+        let get_size = |entries: &[Entry]| entries.iter().map(Entry::get_size).sum::<usize>();
+        let mut deferred = None;
+        while let Some((mut operation, callback)) = deferred.take().or_else(|| receiver.recv().ok())
+        {
+            let mut callbacks = vec![callback];
+            if let Operation::Append(batch) = &mut operation {
+                let mut byte_count = get_size(batch);
+                while deferred.is_none() && byte_count < BATCH_BYTES {
+                    match receiver.try_recv() {
+                        Ok((Operation::Append(entries), callback)) => {
+                            byte_count += get_size(&entries);
+                            batch.extend(entries);
+                            callbacks.push(callback);
+                        }
+                        Ok(other) => deferred = Some(other),
+                        Err(_) => break,
+                    }
+                }
+            }
+            if !self.failure.initialized()
+                && let Err(error) = self.execute(operation)
+            {
+                let _ = self.failure.set(error.to_string());
+            }
+            for callback in callbacks {
+                callback(
+                    self.failure
+                        .get()
+                        .map_or(Ok(()), |failure| Err(io::Error::other(failure.clone()))),
+                );
+            }
+        }
+    }
+
+    fn execute(&mut self, operation: Operation) -> io::Result<()> {
+        match operation {
+            Operation::Append(entries) => {
+                self.segments.append(&entries)?;
+                if let Some(last) = entries.last() {
+                    self.state
+                        .lock()
+                        .record_durable_count(last.position.index + 1);
+                }
+                Ok(())
+            }
+            Operation::Truncate { entry_count } => self.segments.truncate(entry_count),
+            Operation::SaveVote(vote_file) => vote_file.write(&self.directory),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Sends authenticated requests to peers, and knows who the peers are.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use hearth_core::PublicKey;
+use hearth_io::{ClientOptions, RequestError};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::apply::Progress;
+use crate::authentication::PairKey;
+use crate::messages::Request;
+use crate::store::Store;
+use crate::types::{Member, Membership, Position};
+use crate::{Config, MAX_PEER_MESSAGE_BYTES};
+
+pub(crate) const PEER_PATH: &str = "/v1/peer";
+/// Leaves room for the envelope around the largest application message.
+pub(crate) const MAX_BODY_BYTES: usize = MAX_PEER_MESSAGE_BYTES + 1024;
+
+/// Why a peer gave no authentic response. It may still have handled the request.
+#[derive(Debug, thiserror::Error)]
+pub enum PeerError {
+    #[error("replica {0} is not a member of the group")]
+    UnknownReplica(u64),
+    #[error("the response does not come from replica {0}")]
+    Unauthenticated(u64),
+    #[error(transparent)]
+    Request(#[from] RequestError),
+}
+
+pub(crate) struct Transport {
+    pub config: Config,
+    client: reqwest::Client,
+    store: Arc<Store>,
+    progress: watch::Receiver<Progress>,
+    /// The membership of the most advanced log that a peer has reported, with that log's end.
+    reported: Mutex<Option<(Position, Membership)>>,
+    pair_keys: Mutex<HashMap<PublicKey, Option<PairKey>>>,
+}
+
+impl Transport {
+    pub(crate) fn new(
+        config: Config,
+        store: Arc<Store>,
+        progress: watch::Receiver<Progress>,
+    ) -> anyhow::Result<Self> {
+        let client = hearth_io::build_client(&ClientOptions::default())?;
+        Ok(Self {
+            config,
+            client,
+            store,
+            progress,
+            reported: Mutex::default(),
+            pair_keys: Mutex::default(),
+        })
+    }
+
+    /// Lets a replica whose log is behind recognize the members that joined since.
+    pub(crate) fn record_reported_membership(&self, last: Position, membership: &Membership) {
+        let mut reported = self.reported.lock();
+        if reported
+            .as_ref()
+            .is_none_or(|(known_last, _)| *known_last < last)
+        {
+            *reported = Some((last, membership.clone()));
+        }
+    }
+
+    /// Visits the members, later sources overriding earlier ones. A removed replica is a member
+    /// until its removal is applied.
+    fn visit_members(&self, mut visit: impl FnMut(&Member)) {
+        let state = self.store.lock_state();
+        let progress = self.progress.borrow();
+        // The index is 0 until recovery has finished, and the genesis members may have been removed.
+        if progress.applied_index > 0 {
+            state
+                .get_membership(progress.applied_index)
+                .1
+                .members
+                .values()
+                .for_each(&mut visit);
+        }
+        state
+            .get_membership(u64::MAX)
+            .1
+            .members
+            .values()
+            .for_each(&mut visit);
+        progress.desired_members.iter().for_each(&mut visit);
+        if let Some((last, membership)) = &*self.reported.lock()
+            && *last > state.positions.last
+        {
+            membership.members.values().for_each(&mut visit);
+        }
+    }
+
+    pub(crate) fn list_peer_ids(&self) -> BTreeSet<u64> {
+        let mut ids = BTreeSet::new();
+        self.visit_members(|member| ids.extend((member.id != self.config.id).then_some(member.id)));
+        ids
+    }
+
+    /// Returns the URL to dial for replica `id`, and the key shared with it.
+    pub(crate) fn find_peer(&self, id: u64) -> Option<(String, PairKey)> {
+        let mut found = None;
+        self.visit_members(|member| {
+            if member.id == id {
+                found = Some(member.clone());
+            }
+        });
+        let member = found?;
+        let derive = || PairKey::derive(&self.config.network, &self.config.key, &member.key);
+        let key = (*self
+            .pair_keys
+            .lock()
+            .entry(member.key)
+            .or_insert_with(derive))?;
+        Some((resolve_url(&self.config.url_overrides, member), key))
+    }
+
+    pub(crate) async fn call<T: BorshDeserialize>(
+        &self,
+        id: u64,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<T, PeerError> {
+        let (url, key) = self.find_peer(id).ok_or(PeerError::UnknownReplica(id))?;
+        let body = hearth_io::wire::encode(request);
+        let credential = key.create_credential(self.config.id, &body);
+        let request = self
+            .client
+            .post(url + PEER_PATH)
+            .header(reqwest::header::AUTHORIZATION, credential.to_header());
+        let response =
+            hearth_io::wire::fetch_bytes(request.body(body).timeout(timeout), MAX_BODY_BYTES)
+                .await?;
+        let body = key
+            .strip_response_tag(&credential, &response)
+            .ok_or(PeerError::Unauthenticated(id))?;
+        Ok(borsh::from_slice(body).map_err(RequestError::Malformed)?)
+    }
+}
+
+fn resolve_url(overrides: &BTreeMap<u64, String>, member: Member) -> String {
+    overrides.get(&member.id).cloned().unwrap_or(member.url)
+}

@@ -1,0 +1,260 @@
+mod support;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hearth_consensus::recovery_rule::RecoveryOverride;
+use hearth_consensus::{
+    ConsensusError, MAX_COMMAND_BYTES, Role, check_directory, write_recovery_override,
+};
+use support::{Group, MEMBERS_PREFIX, wait_until};
+
+fn copy_directory(source: &Path, destination: &Path) {
+    let _ = std::fs::remove_dir_all(destination);
+    std::fs::create_dir(destination).unwrap();
+    for entry in source.read_dir().unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+    }
+}
+
+fn flip_segment_bit(directory: &Path) {
+    let path = directory.join(format!("{:020}.segment", 0));
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+}
+
+async fn wait_for_reason(group: &Group, id: u64, reason: &str) {
+    let consensus = &group.replicas[&id].consensus;
+    wait_until(reason, async || {
+        consensus
+            .get_status()
+            .waiting_for
+            .is_some_and(|text| text.contains(reason))
+    })
+    .await;
+    assert_eq!(consensus.get_status().role, Role::Recovering);
+    assert!(consensus.wait_for_read_barrier().await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_survive_the_loss_of_two_leaders() {
+    let mut group = Group::start(5);
+    group.assert_commands(&[]).await;
+    let mut stopped_ids = Vec::new();
+    for command in ["a", "b"] {
+        group.commit(command).await;
+        let leader_id = group.wait_for_leader().await;
+        group.stop_replica(leader_id).await.unwrap();
+        stopped_ids.push(leader_id);
+    }
+    group.commit("c").await;
+    stopped_ids
+        .into_iter()
+        .for_each(|id| group.start_replica(id));
+    group.assert_commands(&["a", "b", "c"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn minority_acknowledges_nothing() {
+    let mut group = Group::start(3);
+    group.assert_commands(&[]).await;
+    let leader_id = group.wait_for_leader().await;
+    let result = group.replicas[&((leader_id + 1) % 3)]
+        .consensus
+        .propose("x".into())
+        .await;
+    assert!(matches!(result, Err(ConsensusError::NotLeader { .. })));
+    for offset in [1, 2] {
+        group.stop_replica((leader_id + offset) % 3).await.unwrap();
+    }
+    let leader = &group.replicas[&leader_id];
+    let proposal =
+        tokio::time::timeout(Duration::from_secs(1), leader.consensus.propose("x".into())).await;
+    assert!(!matches!(proposal, Ok(Ok(_))));
+    assert!(leader.consensus.wait_for_read_barrier().await.is_err());
+    assert!(leader.commands.lock().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_calls_are_authenticated_and_sizes_are_limited() {
+    let mut group = Group::start(2);
+    group.start_replica(2);
+    let call = |id| {
+        group.replicas[&id]
+            .consensus
+            .call_peer(0, "x".into(), Duration::from_secs(30))
+    };
+    assert_eq!(call(1).await.unwrap(), Bytes::from("\x01x"));
+    assert!(
+        call(2)
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("not a member")
+    );
+    let result = group.replicas[&0]
+        .consensus
+        .propose(vec![0; MAX_COMMAND_BYTES + 1].into())
+        .await;
+    assert!(matches!(result, Err(ConsensusError::TooLarge)));
+}
+
+/// Only replicas 0 and 1 store "b". Replica 1 then loses it, and must not form a majority with 2.
+async fn check_that_a_lost_disk_cannot_vote(damage_disk: impl Fn(&Path, &Path)) {
+    let mut group = Group::start(3);
+    group.commit("a").await;
+    group.assert_commands(&["a"]).await;
+    let backup = group.get_directory(99);
+    copy_directory(&group.get_directory(1), &backup);
+    group.stop_replica(2).await.unwrap();
+    group.commit("b").await;
+    group.stop_replica(0).await.unwrap();
+    group.stop_replica(1).await.unwrap();
+    damage_disk(&group.get_directory(1), &backup);
+    group.start_replica(1);
+    group.start_replica(2);
+    wait_for_reason(&group, 1, "an answer from replica 0").await;
+    wait_for_reason(&group, 2, "an answer from replica 0").await;
+    group.start_replica(0);
+    group.assert_commands(&["a", "b"]).await;
+    group.stop_replica(1).await.unwrap();
+    assert!(
+        check_directory(&group.get_directory(1), |_| Ok(()))
+            .unwrap()
+            .problems
+            .is_empty()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wiped_disk_cannot_vote() {
+    check_that_a_lost_disk_cannot_vote(|directory, _| std::fs::remove_dir_all(directory).unwrap())
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_disk_cannot_vote() {
+    check_that_a_lost_disk_cannot_vote(|directory, backup| copy_directory(backup, directory)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn corrupt_disk_is_reported_and_cannot_vote() {
+    check_that_a_lost_disk_cannot_vote(|directory, _| {
+        flip_segment_bit(directory);
+        assert!(
+            check_directory(directory, |_| Ok(())).unwrap().problems[0]
+                .contains("entry 0 is corrupt")
+        );
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn losing_a_majority_of_disks_needs_an_operator() {
+    let mut group = Group::start(3);
+    group.commit("a").await;
+    group.assert_commands(&["a"]).await;
+    for id in 0..3 {
+        group.stop_replica(id).await.unwrap();
+    }
+    flip_segment_bit(&group.get_directory(0));
+    std::fs::remove_dir_all(group.get_directory(1)).unwrap();
+    (0..3).for_each(|id| group.start_replica(id));
+    for id in 0..3 {
+        wait_for_reason(&group, id, "--accept-data-loss").await;
+    }
+    let recovery_override = RecoveryOverride {
+        accept_data_loss: true,
+        ..RecoveryOverride::default()
+    };
+    write_recovery_override(&group.get_directory(0), &recovery_override).unwrap();
+    group.assert_commands(&["a"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_replica_is_declared_and_replaced() {
+    let mut group = Group::start(3);
+    group.commit("a").await;
+    group.assert_commands(&["a"]).await;
+    for id in 0..3 {
+        group.stop_replica(id).await.unwrap();
+    }
+    let recovery_override = RecoveryOverride {
+        lost_replica_ids: [2].into(),
+        ..RecoveryOverride::default()
+    };
+    for id in 0..2 {
+        group.start_replica(id);
+        write_recovery_override(&group.get_directory(id), &recovery_override).unwrap();
+    }
+    group.start_replica(3);
+    group.commit([MEMBERS_PREFIX, &[0, 1, 3]].concat()).await;
+    let expected_ids = BTreeSet::from([0, 1, 3]);
+    wait_until("replica 3 votes", async || {
+        group
+            .replicas
+            .values()
+            .all(|replica| replica.consensus.get_status().voter_ids == expected_ids)
+    })
+    .await;
+    group.stop_replica(0).await.unwrap();
+    group.commit("b").await;
+    std::fs::remove_dir_all(group.get_directory(0)).unwrap();
+    group.start_replica(0);
+    group.assert_commands(&["a", "b"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leader_can_be_replaced() {
+    let mut group = Group::start(3);
+    group.assert_commands(&[]).await;
+    let leader_id = group.wait_for_leader().await;
+    let ids: Vec<u8> = (0..4).filter(|id| u64::from(*id) != leader_id).collect();
+    group.commit([MEMBERS_PREFIX, &ids].concat()).await;
+    group.start_replica(3);
+    wait_until("another replica leads", async || {
+        group.wait_for_leader().await != leader_id
+    })
+    .await;
+    group.stop_replica(leader_id).await.unwrap();
+    group.commit("a").await;
+    group.assert_commands(&["a"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_write_stops_the_replica_and_loses_nothing() {
+    let mut group = Group::start(3);
+    group.commit("a").await;
+    group.assert_commands(&["a"]).await;
+    let leader_id = group.wait_for_leader().await;
+    let follower_id = (leader_id + 1) % 3;
+    // The election makes the follower replace its vote file, which fails on a directory.
+    let vote_path = group.get_directory(follower_id).join("vote");
+    std::fs::remove_file(&vote_path).unwrap();
+    std::fs::create_dir(&vote_path).unwrap();
+    group.stop_replica(leader_id).await.unwrap();
+    wait_until("the follower stops", async || {
+        group.replicas[&follower_id].task.is_finished()
+    })
+    .await;
+    assert!(
+        format!("{:#}", group.stop_replica(follower_id).await.unwrap_err())
+            .contains("cannot write")
+    );
+    std::fs::remove_dir(vote_path).unwrap();
+    group.start_replica(follower_id);
+    group.start_replica(leader_id);
+    group.assert_commands(&["a"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn single_replica_replays_its_log() {
+    let mut group = Group::start(1);
+    group.commit("a").await;
+    group.stop_replica(0).await.unwrap();
+    group.start_replica(0);
+    group.assert_commands(&["a"]).await;
+}

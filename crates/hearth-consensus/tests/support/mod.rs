@@ -1,0 +1,228 @@
+//! A group of replicas in one process, on loopback sockets and real directories.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hearth_consensus::{Command, Config, Consensus, Member, Role, StateMachine};
+use hearth_core::{NetworkId, SecretKey};
+use hearth_io::{CancellationToken, Listener, ServerLimits};
+use parking_lot::Mutex;
+use tokio::net::TcpSocket;
+use tokio::task::JoinHandle;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// A command with this prefix lists the desired replica ids, one per byte.
+pub(crate) const MEMBERS_PREFIX: &[u8] = b"members:";
+
+struct Recorder {
+    commands: Arc<Mutex<Vec<Bytes>>>,
+    all_members: Vec<Member>,
+    member_ids: Vec<u8>,
+}
+
+impl StateMachine for Recorder {
+    fn get_applied_index(&self) -> u64 {
+        0
+    }
+
+    fn apply(&mut self, commands: &[Command]) -> anyhow::Result<Vec<Bytes>> {
+        for command in commands {
+            if let Some(ids) = command.bytes.strip_prefix(MEMBERS_PREFIX) {
+                self.member_ids = ids.to_vec();
+            }
+            self.commands.lock().push(command.bytes.clone());
+        }
+        Ok(commands
+            .iter()
+            .map(|command| command.bytes.clone())
+            .collect())
+    }
+
+    fn get_members(&self) -> Vec<Member> {
+        self.member_ids
+            .iter()
+            .map(|id| self.all_members[usize::from(*id)].clone())
+            .collect()
+    }
+}
+
+pub(crate) struct Replica {
+    pub consensus: Consensus,
+    pub commands: Arc<Mutex<Vec<Bytes>>>,
+    pub task: JoinHandle<anyhow::Result<()>>,
+    shutdown: CancellationToken,
+}
+
+pub(crate) struct Group {
+    pub replicas: BTreeMap<u64, Replica>,
+    pub members: Vec<Member>,
+    genesis_count: u8,
+    /// Bound but not listening, which keeps a stopped replica's port from other processes.
+    reservations: Vec<TcpSocket>,
+    root: tempfile::TempDir,
+}
+
+pub(crate) async fn wait_until(description: &str, mut is_done: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_done().await {
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+impl Group {
+    /// Starts replicas `0..genesis_count`, and prepares two more that can join later.
+    pub(crate) fn start(genesis_count: u8) -> Self {
+        let _ = tracing_subscriber::fmt()
+            .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
+            .with_test_writer()
+            .try_init();
+        let mut group = Self {
+            replicas: BTreeMap::new(),
+            members: Vec::new(),
+            genesis_count,
+            reservations: Vec::new(),
+            root: tempfile::tempdir().unwrap(),
+        };
+        for id in 0..genesis_count + 2 {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+            let url = format!("http://{}", socket.local_addr().unwrap());
+            group.members.push(Member {
+                id: id.into(),
+                url,
+                key: SecretKey::from_seed([id; 32]).public_key(),
+            });
+            group.reservations.push(socket);
+        }
+        (0..genesis_count).for_each(|id| group.start_replica(id.into()));
+        group
+    }
+
+    pub(crate) fn get_directory(&self, id: u64) -> PathBuf {
+        self.root.path().join(id.to_string())
+    }
+
+    pub(crate) fn start_replica(&mut self, id: u64) {
+        let consensus = Consensus::open(Config {
+            directory: self.get_directory(id),
+            network: NetworkId([7; 32]),
+            id,
+            key: SecretKey::from_seed([id as u8; 32]),
+            genesis_members: self.members[..self.genesis_count.into()].to_vec(),
+            url_overrides: BTreeMap::new(),
+        })
+        .unwrap();
+        let limits = ServerLimits {
+            shutdown_timeout: Duration::ZERO,
+            ..ServerLimits::default()
+        };
+        let listener = Listener::bind(self.reservations[id as usize].local_addr().unwrap(), None)
+            .unwrap()
+            .with_limits(limits);
+        let router = consensus.create_router(|sender_id, bytes| async move {
+            Ok([&[sender_id as u8], &bytes[..]].concat().into())
+        });
+        let (commands, shutdown) = (
+            Arc::<Mutex<Vec<Bytes>>>::default(),
+            CancellationToken::new(),
+        );
+        let recorder = Recorder {
+            commands: commands.clone(),
+            all_members: self.members.clone(),
+            member_ids: (0..self.genesis_count).collect(),
+        };
+        let (node, token) = (consensus.clone(), shutdown.clone());
+        let task = tokio::spawn(async move {
+            let run = async {
+                let _guard = token.drop_guard_ref();
+                let Some(recovered) = token.run_until_cancelled(node.recover()).await else {
+                    return Ok(());
+                };
+                node.run(recovered?, recorder, token.clone()).await
+            };
+            tokio::join!(run, listener.serve(router, token.clone())).0
+        });
+        self.replicas.insert(
+            id,
+            Replica {
+                consensus,
+                commands,
+                task,
+                shutdown,
+            },
+        );
+    }
+
+    pub(crate) async fn stop_replica(&mut self, id: u64) -> anyhow::Result<()> {
+        let Replica {
+            shutdown,
+            task,
+            consensus,
+            ..
+        } = self.replicas.remove(&id).unwrap();
+        drop(consensus);
+        shutdown.cancel();
+        let result = task.await.unwrap();
+        let directory = self.get_directory(id);
+        wait_until("the directory is unlocked", async || {
+            hearth_io::fs::DirectoryLock::acquire(&directory).is_ok()
+        })
+        .await;
+        result
+    }
+
+    pub(crate) async fn wait_for_leader(&self) -> u64 {
+        let mut leader_id = 0;
+        wait_until("a leader is confirmed", async || {
+            for (id, replica) in &self.replicas {
+                if replica.consensus.get_status().role == Role::Leader
+                    && replica.consensus.wait_for_read_barrier().await.is_ok()
+                {
+                    leader_id = *id;
+                    return true;
+                }
+            }
+            false
+        })
+        .await;
+        leader_id
+    }
+
+    /// Retries until `command` is acknowledged, so it can be applied more than once.
+    pub(crate) async fn commit(&self, command: impl Into<Bytes>) {
+        let command = command.into();
+        wait_until("the command commits", async || {
+            let result = self.replicas[&self.wait_for_leader().await]
+                .consensus
+                .propose(command.clone())
+                .await;
+            result
+                .inspect(|applied| assert_eq!(applied.output, command))
+                .is_ok()
+        })
+        .await;
+    }
+
+    /// Reads every running replica behind a barrier, and compares its commands without repeats.
+    pub(crate) async fn assert_commands(&self, expected: &[&str]) {
+        for (id, replica) in &self.replicas {
+            wait_until(&format!("replica {id} passes a barrier"), async || {
+                replica.consensus.wait_for_read_barrier().await.is_ok()
+            })
+            .await;
+            let mut commands = replica.commands.lock().clone();
+            commands.retain(|command| !command.starts_with(MEMBERS_PREFIX));
+            commands.dedup();
+            assert_eq!(commands, expected, "replica {id}");
+        }
+    }
+}
