@@ -1,0 +1,328 @@
+//! The bundle assembler: selects the leaves that a request needs and proves them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use hearth_core::{
+    ActionId, CharterChange, ClosureId, DrawPolicy, Entry, KeyIndex, PackageName, PublicKey,
+};
+use hearth_tlog::{MultiProof, compute_root, hash_leaf, prove_consistency, verify_consistency};
+use hearth_verify::{
+    Bundle, BundleRequest, Consistency, Leaf, MAX_BUNDLE_BYTES, compute_action_id,
+    compute_closure_id, compute_fingerprint,
+};
+
+use crate::layout::Key;
+use crate::objects::IdentifiedRecipe;
+use crate::snapshot::DecodedLeaf;
+use crate::{LookupError, ReadError, Snapshot};
+
+/// The most records that count for nothing which a detailed bundle shows for one action.
+const MAX_OTHER_RECORD_COUNT: usize = 256;
+
+impl Snapshot {
+    /// Builds the bundle for `request`. Its Merkle proofs are checked, so corrupt files give
+    /// [`ReadError::Corrupt`] and not a bundle.
+    pub fn assemble_bundle(&mut self, request: &BundleRequest) -> Result<Bundle, ReadError> {
+        let (size, known_size) = (self.head.get_size(), request.known_size);
+        if size < known_size {
+            return Err(ReadError::Behind { size, known_size });
+        }
+        let (release_leaf, release) =
+            self.read_release(&request.channel, request.release_sequence)?;
+        let (layers, trie_proof) = self.read_graph(release.root, &request.packages)?;
+        let mut selection = Selection {
+            snapshot: self,
+            request,
+            leaves: vec![release_leaf],
+            key_indexes: BTreeSet::new(),
+            bound_actions: Vec::new(),
+            unbound_actions: Vec::new(),
+        };
+        let is_evidence_sufficient = selection.select_governance()?;
+        selection.select_bindings(&layers)?;
+        selection.select_draws()?;
+        selection.select_records(is_evidence_sufficient)?;
+        selection.select_keys()?;
+
+        let mut leaves = selection.leaves;
+        leaves.sort_unstable_by_key(|leaf| leaf.index);
+        leaves.dedup_by_key(|leaf| leaf.index);
+        if leaves.iter().map(|leaf| leaf.bytes.len()).sum::<usize>() > MAX_BUNDLE_BYTES {
+            return Err(LookupError::TooLarge.into());
+        }
+        Ok(Bundle {
+            checkpoint: self.head.checkpoint.clone(),
+            consistency: (known_size > 0)
+                .then(|| self.prove_consistency(known_size))
+                .transpose()?,
+            inclusion_proof: self.prove_inclusion(&leaves)?,
+            leaves,
+            recipes: layers
+                .into_iter()
+                .flatten()
+                .map(|(_, recipe)| recipe)
+                .collect(),
+            trie_proof,
+        })
+    }
+
+    fn prove_inclusion(&mut self, leaves: &[Leaf]) -> Result<MultiProof, ReadError> {
+        let size = self.head.get_size();
+        let indexes: Vec<_> = leaves.iter().map(|leaf| leaf.index).collect();
+        let proof = self.create_proof(|reader| MultiProof::prove(reader, &indexes, size))?;
+        let hashes: Vec<_> = leaves
+            .iter()
+            .map(|leaf| (leaf.index, hash_leaf(&leaf.bytes)))
+            .collect();
+        proof.verify(&hashes, size, &self.head.checkpoint.checkpoint.root)?;
+        Ok(proof)
+    }
+
+    fn prove_consistency(&mut self, known_size: u64) -> Result<Consistency, ReadError> {
+        let size = self.head.get_size();
+        let (prefix_root, proof) = self.create_proof(|reader| {
+            Ok((
+                compute_root(reader, known_size)?,
+                prove_consistency(reader, known_size, size)?,
+            ))
+        })?;
+        verify_consistency(
+            &proof,
+            known_size,
+            &prefix_root,
+            size,
+            &self.head.checkpoint.checkpoint.root,
+        )?;
+        Ok(Consistency { prefix_root, proof })
+    }
+}
+
+/// The leaves chosen so far.
+struct Selection<'a> {
+    snapshot: &'a mut Snapshot,
+    request: &'a BundleRequest,
+    leaves: Vec<Leaf>,
+    /// The builder keys that signed the chosen witnesses and records.
+    key_indexes: BTreeSet<KeyIndex>,
+    /// Actions with and without an `Evidence` entry, except those that the client has verified.
+    bound_actions: Vec<ActionId>,
+    unbound_actions: Vec<ActionId>,
+}
+
+impl Selection<'_> {
+    /// Selects the charter and roster chains. Returns whether the witnesses of every `Evidence`
+    /// entry satisfy the request's draw rule.
+    fn select_governance(&mut self) -> Result<bool, ReadError> {
+        let mut target_policies = Vec::new();
+        for (leaf, entry) in self.snapshot.find_leaves(&[Key::Governance])? {
+            match entry {
+                Entry::Genesis(genesis) => {
+                    target_policies.push(genesis.services.target_policy);
+                    continue;
+                }
+                Entry::Amendment(amendment) => {
+                    if let CharterChange::Services(services) = amendment.body.change {
+                        target_policies.push(services.target_policy);
+                    }
+                }
+                _ => {}
+            }
+            self.leaves.push(leaf);
+        }
+        if self.request.is_detailed {
+            let mut latest_subscriptions = BTreeMap::new();
+            for (leaf, entry) in self.snapshot.find_leaves(&[Key::Subscriptions])? {
+                if let Entry::Subscription(subscription) = entry {
+                    latest_subscriptions.insert(subscription.body.operator, leaf);
+                }
+            }
+            self.leaves.extend(latest_subscriptions.into_values());
+        }
+        Ok(self
+            .request
+            .draw
+            .is_none_or(|draw| target_policies.iter().all(|target| implies(target, &draw))))
+    }
+
+    /// Resolves the graph one layer at a time, against the outputs that the log binds.
+    fn select_bindings(&mut self, layers: &[Vec<IdentifiedRecipe>]) -> Result<(), ReadError> {
+        let mut closures: HashMap<&PackageName, ClosureId> = HashMap::new();
+        for layer in layers {
+            let resolved: Vec<_> = (layer.iter())
+                .filter_map(|(id, recipe)| {
+                    Some((
+                        compute_action_id(id, recipe, |name| closures.get(name).copied()).ok()?,
+                        recipe,
+                    ))
+                })
+                .collect();
+            let keys: Vec<_> = resolved
+                .iter()
+                .map(|(action, _)| Key::Bindings(*action))
+                .collect();
+            // An `Evidence` entry follows the action's `Provisional` entry and replaces it.
+            let mut bindings = HashMap::with_capacity(keys.len());
+            for (leaf, entry) in self.snapshot.find_leaves(&keys)? {
+                match entry {
+                    Entry::Evidence(evidence) => bindings.insert(
+                        evidence.action,
+                        (leaf, evidence.output, Some(evidence.witnesses)),
+                    ),
+                    Entry::Provisional(signed) => {
+                        bindings.insert(signed.body.action, (leaf, signed.body.output, None))
+                    }
+                    _ => {
+                        return Err(ReadError::corrupt(
+                            "the index names another entry as a binding",
+                        ));
+                    }
+                };
+            }
+            for (action, recipe) in resolved {
+                let Some((leaf, output, witnesses)) = bindings.remove(&action) else {
+                    self.unbound_actions.push(action);
+                    continue;
+                };
+                if let Some(closure) =
+                    compute_closure_id(recipe, output, |name| closures.get(name).copied())
+                {
+                    closures.insert(&recipe.name, closure);
+                }
+                if self
+                    .request
+                    .accepted_fingerprints
+                    .contains(&compute_fingerprint(&action, &output))
+                {
+                    continue;
+                }
+                self.leaves.push(leaf);
+                self.key_indexes
+                    .extend(witnesses.iter().flatten().map(|witness| witness.key_index));
+                match witnesses {
+                    Some(_) => self.bound_actions.push(action),
+                    None => self.unbound_actions.push(action),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Selects the first `Schedule` entry of each unbound action, and its `Seed` entry.
+    fn select_draws(&mut self) -> Result<(), ReadError> {
+        let keys: Vec<_> = self
+            .unbound_actions
+            .iter()
+            .copied()
+            .map(Key::Schedules)
+            .collect();
+        let locations = self.snapshot.find_locations(&keys)?;
+        let schedules = self
+            .snapshot
+            .read_leaves(locations.iter().filter_map(|all| all.first().copied()))?;
+        let keys: Vec<_> = schedules
+            .iter()
+            .map(|(leaf, _)| Key::Seed {
+                schedule_index: leaf.index,
+            })
+            .collect();
+        let seeds = self.snapshot.find_leaves(&keys)?;
+        self.leaves
+            .extend(schedules.into_iter().chain(seeds).map(|(leaf, _)| leaf));
+        Ok(())
+    }
+
+    /// Selects the votes on unbound actions, and those on bound actions that the request needs.
+    fn select_records(&mut self, is_evidence_sufficient: bool) -> Result<(), ReadError> {
+        let list_keys =
+            |actions: &[ActionId]| actions.iter().copied().map(Key::Votes).collect::<Vec<_>>();
+        let mut records = self
+            .snapshot
+            .find_leaves(&list_keys(&self.unbound_actions))?;
+        if self.request.is_detailed || !is_evidence_sufficient {
+            records.extend(self.snapshot.find_leaves(&list_keys(&self.bound_actions))?);
+        } else if !self.request.root_keys.is_empty() {
+            let votes = self.snapshot.find_leaves(&list_keys(&self.bound_actions))?;
+            let key_indexes = votes.iter().filter_map(get_key_index).collect();
+            let mut pinned_key_indexes = HashSet::new();
+            for (_, entry) in read_delegations(self.snapshot, &key_indexes)? {
+                if let Entry::Delegation {
+                    delegation,
+                    key_index,
+                } = entry
+                    && self.request.root_keys.contains(&delegation.signer)
+                {
+                    pinned_key_indexes.insert(key_index);
+                }
+            }
+            let is_pinned = |vote: &DecodedLeaf| {
+                get_key_index(vote).is_some_and(|index| pinned_key_indexes.contains(&index))
+            };
+            records.extend(votes.into_iter().filter(is_pinned));
+        }
+        if self.request.is_detailed {
+            let actions = self.bound_actions.iter().chain(&self.unbound_actions);
+            let keys: Vec<_> = actions.copied().map(Key::OtherRecords).collect();
+            let locations = self.snapshot.find_locations(&keys)?.into_iter();
+            let locations = locations.flat_map(|all| all.into_iter().take(MAX_OTHER_RECORD_COUNT));
+            records.extend(self.snapshot.read_leaves(locations)?);
+        }
+        self.key_indexes
+            .extend(records.iter().filter_map(get_key_index));
+        self.leaves
+            .extend(records.into_iter().map(|(leaf, _)| leaf));
+        Ok(())
+    }
+
+    /// Selects the delegation of each key that signed, and its revocation as an advisory.
+    fn select_keys(&mut self) -> Result<(), ReadError> {
+        let mut keys = HashSet::<PublicKey>::new();
+        for (leaf, entry) in read_delegations(self.snapshot, &self.key_indexes)? {
+            if let Entry::Delegation { delegation, .. } = entry {
+                keys.insert(delegation.body.key);
+                self.leaves.push(leaf);
+            }
+        }
+        for (leaf, entry) in self.snapshot.find_leaves(&[Key::Revocations])? {
+            if matches!(entry, Entry::Revocation(revocation) if keys.contains(&revocation.body.key))
+            {
+                self.leaves.push(leaf);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_delegations(
+    snapshot: &mut Snapshot,
+    key_indexes: &BTreeSet<KeyIndex>,
+) -> Result<Vec<DecodedLeaf>, ReadError> {
+    snapshot.find_leaves(
+        &key_indexes
+            .iter()
+            .copied()
+            .map(Key::Delegation)
+            .collect::<Vec<_>>(),
+    )
+}
+
+fn get_key_index((_, entry): &DecodedLeaf) -> Option<KeyIndex> {
+    match entry {
+        Entry::Record(logged) => Some(logged.key_index),
+        _ => None,
+    }
+}
+
+/// Whether vouchers that pass `target` pass `policy` on every roster. It derives no threshold, so
+/// a request cannot make a mirror do that work. A false "no" only enlarges the bundle.
+fn implies(target: &DrawPolicy, policy: &DrawPolicy) -> bool {
+    let is_threshold_implied = match (target.threshold, policy.threshold) {
+        (None, None) => policy.max_forgery_risk >= target.max_forgery_risk,
+        (_, Some(threshold)) => {
+            threshold <= target.threshold.unwrap_or(0).max(target.min_operators)
+        }
+        (Some(_), None) => false,
+    };
+    is_threshold_implied
+        && policy.max_colluding_fraction <= target.max_colluding_fraction
+        && policy.min_operators <= target.min_operators
+}

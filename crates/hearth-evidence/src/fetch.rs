@@ -1,0 +1,297 @@
+//! Gets verified evidence from untrusted sources, moving on from any that fails, lies or stalls.
+
+use std::fmt::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hearth_core::ChannelName;
+use hearth_io::wire::fetch_bytes;
+use hearth_verify::{Bundle, ClosurePackage, EvidenceError, ForkProof, VerifiedGraph, Verifier};
+use tokio::time::{Instant, sleep_until};
+
+use crate::files::ByteCounter;
+use crate::source::Request;
+use crate::{EvidenceSource, LookupError, PackageSummary, ReadError, SIZE_PATH, SearchRequest};
+
+/// After each such interval without progress, the number of sources being asked doubles.
+const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
+/// The bytes in one hedge interval that count as progress: 256 KiB/s.
+const MIN_PROGRESS_BYTES: u64 = 64 << 10;
+/// A source is dropped after this time, plus a second for each [`MIN_BYTES_PER_SECOND`] that it sent.
+const BASE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Replaces [`BASE_TIMEOUT`] once another source has given a negative answer.
+const SECOND_OPINION_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
+/// The most sources that are asked at once.
+const MAX_ACTIVE_SOURCE_COUNT: usize = 32;
+
+/// Why no source gave a valid answer.
+#[derive(Debug, thiserror::Error)]
+pub enum FetchError {
+    /// Stop, and save the proof: the log's replicas have shown two histories.
+    #[error(
+        "the log signed two inconsistent checkpoints, of sizes {} and {}",
+        .0.known.checkpoint.size,
+        .0.received.checkpoint.size
+    )]
+    Fork(Box<ForkProof>),
+    /// A source says so, and none gave an answer.
+    #[error(transparent)]
+    NotFound(LookupError),
+    /// Each source with the cause of its failure, which may hold text from the source.
+    #[error("no source gave valid evidence{}", format_failures(.0))]
+    Unavailable(Vec<(EvidenceSource, String)>),
+}
+
+fn format_failures(failures: &[(EvidenceSource, String)]) -> String {
+    failures
+        .iter()
+        .fold(String::new(), |mut text, (source, cause)| {
+            let _ = write!(
+                text,
+                "\n  {source}: {}",
+                hearth_io::hint::escape_control_characters(cause)
+            );
+            text
+        })
+}
+
+/// Returns the first graph that verifies and is installable, or else the most informative graph
+/// that verifies. A source can withhold records, so every source is asked before a refusal.
+///
+/// `on_preview` is as in [`Verifier::verify_with_preview`], and may be called for several sources.
+pub async fn fetch_graph(
+    http: &reqwest::Client,
+    sources: &[EvidenceSource],
+    verifier: Arc<Verifier>,
+    on_preview: impl Fn(Vec<ClosurePackage>) + Send + Sync + 'static,
+) -> Result<VerifiedGraph, FetchError> {
+    let on_preview = Arc::new(on_preview);
+    let mut race = Race::new(http, sources, verifier.create_request());
+    let mut best_refusal: Option<(Bundle, VerifiedGraph)> = None;
+    while let Some((source, bundle)) = race.receive_response().await {
+        if best_refusal
+            .as_ref()
+            .is_some_and(|(best, _)| best.leaves == bundle.leaves)
+        {
+            continue;
+        }
+        let (verifier, on_preview) = (verifier.clone(), on_preview.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            let graph = verifier.verify_with_preview(&bundle, &*on_preview)?;
+            Ok((bundle, graph))
+        });
+        match task
+            .await
+            .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        {
+            Ok((_, graph)) if graph.find_refusal().is_none() => return Ok(graph),
+            Ok((bundle, graph)) => {
+                race.ask_all_sources();
+                if best_refusal
+                    .as_ref()
+                    .is_none_or(|(_, best)| rank_refusal(&graph) > rank_refusal(best))
+                {
+                    best_refusal = Some((bundle, graph));
+                }
+            }
+            Err(EvidenceError::Fork(proof)) => return Err(FetchError::Fork(proof)),
+            Err(error) => race.record_failure(source, &error),
+        }
+    }
+    best_refusal
+        .map(|(_, graph)| graph)
+        .ok_or_else(|| race.into_error())
+}
+
+/// Prefers the newer release, then more usable outputs, then a proved cause, then the newer log.
+fn rank_refusal(graph: &VerifiedGraph) -> impl Ord + use<> {
+    let statuses = graph.packages.iter().map(|package| &package.status);
+    (
+        graph.release.sequence,
+        statuses
+            .clone()
+            .filter(|status| status.get_output().is_some())
+            .count(),
+        statuses.filter(|status| status.is_proved_refusal()).count(),
+        graph.checkpoint.checkpoint.size,
+    )
+}
+
+/// Lists the packages of the latest release of `channel` whose name or description contains
+/// `text`. The listing is not verified; an install verifies the package that it names.
+pub async fn search_packages(
+    http: &reqwest::Client,
+    sources: &[EvidenceSource],
+    channel: &ChannelName,
+    text: &str,
+) -> Result<Vec<PackageSummary>, FetchError> {
+    let mut race = Race::new(
+        http,
+        sources,
+        SearchRequest {
+            channel: channel.clone(),
+            text: text.to_owned(),
+        },
+    );
+    match race.receive_response().await {
+        Some((_, summaries)) => Ok(summaries),
+        None => Err(race.into_error()),
+    }
+}
+
+/// Returns the log size up to which the Hearth mirror at `url` serves evidence, once that reaches
+/// `min_size` or `wait` has passed.
+pub async fn fetch_served_size(
+    http: &reqwest::Client,
+    url: &str,
+    min_size: u64,
+    wait: Duration,
+) -> Result<u64, ReadError> {
+    let url = format!(
+        "{url}{SIZE_PATH}?min_size={min_size}&wait_ms={}",
+        wait.as_millis()
+    );
+    let body = fetch_bytes(http.get(url).timeout(wait + BASE_TIMEOUT), 64).await?;
+    String::from_utf8_lossy(&body)
+        .parse()
+        .map_err(ReadError::corrupt)
+}
+
+/// A request in flight.
+struct Attempt {
+    source_index: usize,
+    start_time: Instant,
+    received_bytes: ByteCounter,
+    /// `received_bytes` at the end of the last hedge interval.
+    previous_byte_count: u64,
+    abort: futures::future::AbortHandle,
+}
+
+type AttemptResult<R> = (usize, Result<<R as Request>::Response, ReadError>);
+
+/// Sends one request to the sources in order, to more of them at once while none makes progress.
+struct Race<'a, R: Request> {
+    http: &'a reqwest::Client,
+    sources: &'a [EvidenceSource],
+    request: Arc<R>,
+    started_count: usize,
+    /// The number of sources to ask at once.
+    concurrency: usize,
+    base_timeout: Duration,
+    attempts: Vec<Attempt>,
+    responses: FuturesUnordered<BoxFuture<'a, AttemptResult<R>>>,
+    failures: Vec<(EvidenceSource, String)>,
+    lookup_error: Option<LookupError>,
+}
+
+impl<'a, R: Request> Race<'a, R> {
+    fn new(http: &'a reqwest::Client, sources: &'a [EvidenceSource], request: R) -> Self {
+        Self {
+            http,
+            sources,
+            request: Arc::new(request),
+            started_count: 0,
+            concurrency: 1,
+            base_timeout: BASE_TIMEOUT,
+            attempts: Vec::new(),
+            responses: FuturesUnordered::new(),
+            failures: Vec::new(),
+            lookup_error: None,
+        }
+    }
+
+    /// Returns the next response, or `None` once every source has answered or failed.
+    async fn receive_response(&mut self) -> Option<(&'a EvidenceSource, R::Response)> {
+        let mut interval_end = Instant::now() + HEDGE_INTERVAL;
+        loop {
+            while self.attempts.len() < self.concurrency && self.started_count < self.sources.len()
+            {
+                self.start_attempt();
+            }
+            let (source_index, result) = tokio::select! {
+                biased;
+                response = self.responses.next() => response?,
+                () = sleep_until(interval_end) => {
+                    interval_end = Instant::now() + HEDGE_INTERVAL;
+                    self.check_progress();
+                    continue;
+                }
+            };
+            self.attempts
+                .retain(|attempt| attempt.source_index != source_index);
+            let source = &self.sources[source_index];
+            match result {
+                Ok(response) => return Some((source, response)),
+                Err(ReadError::Lookup(error)) => {
+                    self.lookup_error.get_or_insert(error);
+                    self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
+                }
+                Err(error) => self.record_failure(source, &error),
+            }
+        }
+    }
+
+    fn start_attempt(&mut self) {
+        let (source_index, received_bytes) = (self.started_count, ByteCounter::default());
+        self.started_count += 1;
+        let response = self.sources[source_index].send_request(
+            self.http,
+            self.request.clone(),
+            received_bytes.clone(),
+        );
+        let (response, abort) = futures::future::abortable(response);
+        let response =
+            response.map(move |result| (source_index, result.unwrap_or(Err(ReadError::TimedOut))));
+        self.responses.push(response.boxed());
+        self.attempts.push(Attempt {
+            source_index,
+            start_time: Instant::now(),
+            received_bytes,
+            previous_byte_count: 0,
+            abort,
+        });
+    }
+
+    fn check_progress(&mut self) {
+        let mut has_progress = false;
+        for attempt in &mut self.attempts {
+            let byte_count = attempt.received_bytes.get_count();
+            has_progress |= byte_count - attempt.previous_byte_count >= MIN_PROGRESS_BYTES;
+            attempt.previous_byte_count = byte_count;
+            let timeout = self.base_timeout
+                + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
+            if attempt.start_time.elapsed() > timeout {
+                attempt.abort.abort();
+            }
+        }
+        if !has_progress {
+            self.concurrency = (2 * self.concurrency).min(MAX_ACTIVE_SOURCE_COUNT);
+        }
+    }
+
+    fn ask_all_sources(&mut self) {
+        self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
+        self.base_timeout = SECOND_OPINION_TIMEOUT;
+    }
+
+    fn record_failure(&mut self, source: &EvidenceSource, error: &dyn std::error::Error) {
+        let mut cause = error.to_string();
+        // A transport error says only that a request failed; its root cause says why.
+        if let Some(root) = std::iter::successors(error.source(), |inner| inner.source()).last()
+            && !cause.contains(&root.to_string())
+        {
+            cause = format!("{cause}: {root}");
+        }
+        tracing::info!(%source, ?cause, "no valid evidence from this source");
+        self.failures.push((source.clone(), cause));
+    }
+
+    fn into_error(self) -> FetchError {
+        self.lookup_error
+            .map_or(FetchError::Unavailable(self.failures), FetchError::NotFound)
+    }
+}

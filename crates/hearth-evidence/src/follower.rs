@@ -1,0 +1,147 @@
+//! Keeps a mirror's evidence files up to date with the log.
+//!
+//! Each round waits for a newer checkpoint, copies the leaves that it covers and publishes them.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hearth_api::{LogClient, LogError};
+use hearth_io::CancellationToken;
+use hearth_tlog::SignedCheckpoint;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{EvidenceService, EvidenceWriter, WriteError};
+
+/// The shortest time between two heads. It bounds the follower's cost at a high append rate.
+const MIN_PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
+/// How long one replica is asked for something new before another is.
+const POLL_WAIT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The delay before the files are checked again after a failure to write them.
+const REOPEN_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+enum RoundError {
+    #[error(transparent)]
+    Log(#[from] LogError),
+    #[error("invalid checkpoint: {0}")]
+    Checkpoint(#[from] hearth_tlog::Error),
+    #[error(transparent)]
+    Write(#[from] WriteError),
+}
+
+impl EvidenceService {
+    /// Follows the log until `shutdown`. Failures are logged and retried; meanwhile the routes
+    /// serve the last head.
+    pub async fn follow_log(self, log: LogClient, shutdown: CancellationToken) {
+        // A call that outlasts this only waits for entries that do not exist yet.
+        let log = log.with_timeout(POLL_WAIT);
+        shutdown.run_until_cancelled(self.run_rounds(&log)).await;
+    }
+
+    async fn run_rounds(&self, log: &LogClient) {
+        // Leaves that were fetched but lie beyond the last checkpoint.
+        let mut next_leaves = Vec::new();
+        loop {
+            let is_damaged = match self.run_round(log, &mut next_leaves).await {
+                Ok(()) => false,
+                Err(RoundError::Log(error @ LogError::Unavailable { .. })) => {
+                    tracing::debug!(%error, "no new checkpoint");
+                    false
+                }
+                Err(RoundError::Write(error)) if !matches!(error, WriteError::Checkpoint(_)) => {
+                    tracing::error!(%error, "cannot publish evidence");
+                    true
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "ignoring an answer of the log");
+                    sleep(RETRY_DELAY).await;
+                    false
+                }
+            };
+            if self.0.needs_check.swap(false, Relaxed) || is_damaged {
+                next_leaves.clear();
+                while let Err(error) = self.reopen_writer().await {
+                    tracing::error!(%error, "cannot open the evidence files");
+                    sleep(REOPEN_DELAY).await;
+                }
+                sleep(REOPEN_DELAY).await;
+            }
+        }
+    }
+
+    async fn run_round(
+        &self,
+        log: &LogClient,
+        next_leaves: &mut Vec<Vec<u8>>,
+    ) -> Result<(), RoundError> {
+        let mut size = self.use_writer(|writer| Ok(writer.get_size())).await?;
+        let min_size = size.max(self.get_served_size() + 1);
+        let signed =
+            SignedCheckpoint::parse(&log.fetch_checkpoint(Some(min_size), POLL_WAIT).await?)?;
+        let next_round_time = Instant::now() + MIN_PUBLISH_INTERVAL;
+        let target_size = signed.checkpoint.size;
+        if target_size < min_size {
+            return Err(LogError::InvalidResponse.into());
+        }
+        while size < target_size {
+            if next_leaves.is_empty() {
+                *next_leaves = log.fetch_leaves(size, POLL_WAIT).await?.leaves;
+                if next_leaves.is_empty() {
+                    return Ok(());
+                }
+            }
+            let count = (next_leaves.len() as u64).min(target_size - size);
+            let leaves: Vec<_> = next_leaves.drain(..count as usize).collect();
+            self.use_writer(move |writer| writer.append_leaves(&leaves))
+                .await?;
+            size += count;
+        }
+        let (head, charter) = self
+            .use_writer(|writer| {
+                writer.publish(signed)?;
+                Ok((writer.get_head().cloned(), writer.get_charter().clone()))
+            })
+            .await?;
+        self.set_head(head);
+        log.update_replicas(&charter);
+        sleep_until(next_round_time).await;
+        Ok(())
+    }
+
+    async fn use_writer<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut EvidenceWriter) -> Result<T, WriteError> + Send + 'static,
+    ) -> Result<T, WriteError> {
+        let service = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            operation(
+                service
+                    .0
+                    .writer
+                    .lock()
+                    .as_mut()
+                    .expect("rounds run only while the writer is open"),
+            )
+        });
+        task.await.map_err(std::io::Error::other)?
+    }
+
+    /// Checks the files, and returns to the last head or, if they are damaged, to an empty log.
+    async fn reopen_writer(&self) -> Result<(), WriteError> {
+        let service = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let mut slot = service.0.writer.lock();
+            // The old writer flushes its buffers when dropped, which must precede the truncation.
+            *slot = None;
+            let writer = slot.insert(EvidenceWriter::open(
+                &service.0.mirror_directory,
+                &service.0.genesis,
+            )?);
+            *service.0.cache.lock() = Default::default();
+            service.set_head(writer.get_head().cloned());
+            Ok(())
+        });
+        task.await.map_err(std::io::Error::other)?
+    }
+}

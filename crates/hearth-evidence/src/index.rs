@@ -1,0 +1,235 @@
+//! A multimap from 64-bit keys to locations, as a log-structured merge tree of immutable files.
+//!
+//! A run is a directory of `bucket count + 1` little-endian 32-bit entry offsets, then its 16-byte
+//! entries in order. A key's top bits select its bucket, so a lookup is one range read per run.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::OnceLock;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::ReadError;
+use crate::layout::{FileName, Location};
+
+/// The newest entries stay in the head until there are this many.
+const MAX_TAIL_LENGTH: usize = 2048;
+/// The most entries that wait in memory while a follower catches up.
+const MAX_BUFFERED_LENGTH: usize = 1 << 20;
+/// Runs are not merged beyond this length (64 MiB), which bounds a merge's time and memory.
+const MAX_RUN_LENGTH: usize = 1 << 22;
+const MIN_MEAN_BUCKET_LENGTH: u32 = 16;
+const ENTRY_BYTES: usize = 16;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IndexEntry {
+    pub(crate) key: u64,
+    pub(crate) location: Location,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IndexManifest {
+    /// Oldest first.
+    pub(crate) runs: Vec<Run>,
+    /// Sorted in a published head.
+    pub(crate) tail: Vec<IndexEntry>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Run {
+    id: u128,
+    entry_count: u32,
+}
+
+/// The locations under `key` in the sorted `entries`.
+pub(crate) fn find_locations(entries: &[IndexEntry], key: u64) -> impl Iterator<Item = Location> {
+    let start = entries.partition_point(|entry| entry.key < key);
+    entries[start..]
+        .iter()
+        .take_while(move |entry| entry.key == key)
+        .map(|entry| entry.location)
+}
+
+fn parse_entries(bytes: &[u8]) -> impl Iterator<Item = IndexEntry> {
+    bytes.as_chunks::<ENTRY_BYTES>().0.iter().map(|chunk| {
+        let value = u128::from_le_bytes(*chunk);
+        IndexEntry {
+            key: value as u64,
+            location: Location((value >> 64) as u64),
+        }
+    })
+}
+
+fn compute_run_id(bytes: &[u8]) -> u128 {
+    u128::from_be_bytes(blake3::hash(bytes).as_bytes().as_chunks().0[0])
+}
+
+impl Run {
+    pub(crate) fn get_file(&self) -> FileName {
+        FileName::Run(self.id)
+    }
+
+    fn get_bucket_bits(&self) -> u32 {
+        (self.entry_count / MIN_MEAN_BUCKET_LENGTH).max(1).ilog2()
+    }
+
+    fn find_bucket(&self, key: u64) -> usize {
+        key.unbounded_shr(u64::BITS - self.get_bucket_bits()) as usize
+    }
+
+    pub(crate) fn get_directory_range(&self) -> Range<u64> {
+        0..4 * ((1 << self.get_bucket_bits()) + 1)
+    }
+
+    fn write(directory: &Path, entries: &[IndexEntry]) -> std::io::Result<Self> {
+        let mut run = Self {
+            id: 0,
+            entry_count: entries.len() as u32,
+        };
+        let mut bytes = Vec::with_capacity(
+            run.get_directory_range().end as usize + ENTRY_BYTES * entries.len(),
+        );
+        let mut start = 0;
+        for bucket in 0..=1 << run.get_bucket_bits() {
+            start += entries[start..]
+                .iter()
+                .take_while(|entry| run.find_bucket(entry.key) < bucket)
+                .count();
+            bytes.extend_from_slice(&(start as u32).to_le_bytes());
+        }
+        for entry in entries {
+            bytes.extend_from_slice(&entry.key.to_le_bytes());
+            bytes.extend_from_slice(&entry.location.0.to_le_bytes());
+        }
+        run.id = compute_run_id(&bytes);
+        hearth_io::fs::write_atomic(&directory.join(run.get_file().to_string()), &bytes)?;
+        Ok(run)
+    }
+
+    /// Reads the whole run from a local directory and checks its hash.
+    pub(crate) fn read_entries(&self, directory: &Path) -> Result<Vec<IndexEntry>, ReadError> {
+        let entries_offset = self.get_directory_range().end;
+        let size = entries_offset + ENTRY_BYTES as u64 * u64::from(self.entry_count);
+        let bytes =
+            hearth_io::fs::read_limited(&directory.join(self.get_file().to_string()), size)?;
+        if bytes.len() as u64 != size || compute_run_id(&bytes) != self.id {
+            return Err(ReadError::corrupt(format!(
+                "{} does not match its name",
+                self.get_file()
+            )));
+        }
+        Ok(parse_entries(&bytes[entries_offset as usize..]).collect())
+    }
+}
+
+impl IndexManifest {
+    /// Writes the tail as a run if it is too long to keep in memory. Returns the replaced runs.
+    pub(crate) fn limit_buffer(&mut self, directory: &Path) -> Result<Vec<Run>, ReadError> {
+        if self.tail.len() < MAX_BUFFERED_LENGTH {
+            return Ok(Vec::new());
+        }
+        self.flush_tail(directory)
+    }
+
+    /// Makes the manifest fit for a head. Returns the replaced runs.
+    pub(crate) fn prepare_head(&mut self, directory: &Path) -> Result<Vec<Run>, ReadError> {
+        if self.tail.len() < MAX_TAIL_LENGTH {
+            self.tail.sort();
+            return Ok(Vec::new());
+        }
+        self.flush_tail(directory)
+    }
+
+    /// Merges the tail with each newest run that is less than twice as long, so lengths fall
+    /// geometrically and an entry is rewritten at most about 11 times.
+    fn flush_tail(&mut self, directory: &Path) -> Result<Vec<Run>, ReadError> {
+        let mut entries = std::mem::take(&mut self.tail);
+        entries.sort_unstable();
+        let mut replaced_runs = Vec::new();
+        while let Some(run) = self.runs.pop_if(|run| {
+            let length = run.entry_count as usize;
+            length < 2 * entries.len() && length + entries.len() <= MAX_RUN_LENGTH
+        }) {
+            entries.extend(run.read_entries(directory)?);
+            // The stable sort merges two sorted sequences in linear time.
+            entries.sort();
+            replaced_runs.push(run);
+        }
+        self.runs.push(Run::write(directory, &entries)?);
+        Ok(replaced_runs)
+    }
+}
+
+/// The directory of a run, and the buckets that have been read so far.
+#[derive(Debug)]
+pub(crate) struct OpenRun {
+    run: Run,
+    bucket_starts: Vec<u32>,
+    buckets: Vec<OnceLock<Box<[IndexEntry]>>>,
+}
+
+impl OpenRun {
+    /// `directory` holds the bytes of [`Run::get_directory_range`].
+    pub(crate) fn new(run: Run, directory: &Bytes) -> Result<Self, ReadError> {
+        let bucket_starts: Vec<u32> = directory
+            .as_chunks()
+            .0
+            .iter()
+            .map(|word| u32::from_le_bytes(*word))
+            .collect();
+        let is_valid = run.entry_count as usize <= MAX_RUN_LENGTH
+            && bucket_starts.is_sorted()
+            && bucket_starts.last() == Some(&run.entry_count);
+        if !is_valid {
+            return Err(ReadError::corrupt(format!(
+                "{} has an invalid directory",
+                run.get_file()
+            )));
+        }
+        let buckets = bucket_starts[1..].iter().map(|_| OnceLock::new()).collect();
+        Ok(Self {
+            run,
+            bucket_starts,
+            buckets,
+        })
+    }
+
+    /// The buckets to read before `keys` can be looked up. If they are many, all unread buckets
+    /// are listed, because they coalesce into few reads and save later round trips.
+    pub(crate) fn list_missing_buckets(&self, keys: &[u64]) -> Vec<usize> {
+        let is_missing = |bucket: &usize| self.buckets[*bucket].get().is_none();
+        let mut missing: Vec<_> = keys
+            .iter()
+            .map(|&key| self.run.find_bucket(key))
+            .filter(is_missing)
+            .collect();
+        missing.sort_unstable();
+        missing.dedup();
+        if missing.len() * 64 >= self.buckets.len() {
+            return (0..self.buckets.len()).filter(is_missing).collect();
+        }
+        missing
+    }
+
+    pub(crate) fn locate_bucket(&self, bucket: usize) -> (FileName, Range<u64>) {
+        let get_offset = |bucket: usize| {
+            self.run.get_directory_range().end
+                + ENTRY_BYTES as u64 * u64::from(self.bucket_starts[bucket])
+        };
+        (
+            self.run.get_file(),
+            get_offset(bucket)..get_offset(bucket + 1),
+        )
+    }
+
+    pub(crate) fn insert_bucket(&self, bucket: usize, bytes: &[u8]) {
+        self.buckets[bucket].get_or_init(|| parse_entries(bytes).collect());
+    }
+
+    /// The bucket of `key` must have been inserted.
+    pub(crate) fn find_locations(&self, key: u64) -> impl Iterator<Item = Location> {
+        let entries = self.buckets[self.run.find_bucket(key)].get();
+        find_locations(entries.map_or(&[], |entries| entries), key)
+    }
+}

@@ -1,0 +1,199 @@
+//! The evidence routes of a mirror.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::routing::{get, post};
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use hearth_api::log::{CheckpointQuery, MAX_WAIT_MS};
+use hearth_core::{Charter, decode, encode};
+use hearth_io::HttpError;
+use hearth_verify::{BundleRequest, MAX_BUNDLE_BYTES};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+use tower_http::services::ServeDir;
+
+use crate::files::DirectoryFiles;
+use crate::layout::{EVIDENCE_DIRECTORY, Head};
+use crate::snapshot::Cache;
+use crate::{EvidenceWriter, LookupError, ReadError, SearchRequest, Snapshot, WriteError};
+
+/// `POST`: a `BundleRequest` to a `Result<Bundle, LookupError>`, both as `hearth_core::encode`
+/// writes them. A mirror that has not reached the request's `known_size` answers 503.
+pub const BUNDLE_PATH: &str = "/v1/bundle";
+/// `POST`: a [`SearchRequest`] to a `Result<Vec<PackageSummary>, LookupError>`, encoded likewise.
+pub const SEARCH_PATH: &str = "/v1/search";
+/// `GET`, optionally with `min_size` and `wait_ms`: the size of the served checkpoint in decimal,
+/// once it reaches `min_size` or the wait ends.
+pub const SIZE_PATH: &str = "/v1/evidence-size";
+
+/// Enough for 100,000 package names and the maximum number of fingerprints.
+const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// How long a request waits for the mirror to reach the client's checkpoint.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request waits for a core before the mirror answers 503.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The cache is dropped once this many bytes were read into it.
+const MAX_CACHE_BYTES: usize = 256 << 20;
+
+/// A mirror's evidence files with their follower and their routes. Clones share everything.
+#[derive(Clone)]
+pub struct EvidenceService(pub(crate) Arc<ServiceState>);
+
+pub(crate) struct ServiceState {
+    pub(crate) mirror_directory: PathBuf,
+    pub(crate) genesis: Charter,
+    pub(crate) writer: Mutex<Option<EvidenceWriter>>,
+    pub(crate) cache: Mutex<Arc<Cache>>,
+    /// Set when a request finds the files damaged. The follower then checks and rebuilds them.
+    pub(crate) needs_check: AtomicBool,
+    head: watch::Sender<Option<Arc<Head>>>,
+    /// One permit for each core bounds the CPU and the memory that requests take.
+    permits: Arc<Semaphore>,
+}
+
+impl EvidenceService {
+    /// Checks the files in `mirror_directory`, which takes about a second for a million leaves.
+    pub fn open(mirror_directory: impl AsRef<Path>, genesis: Charter) -> Result<Self, WriteError> {
+        let writer = EvidenceWriter::open(mirror_directory.as_ref(), &genesis)?;
+        Ok(Self(Arc::new(ServiceState {
+            mirror_directory: mirror_directory.as_ref().to_owned(),
+            genesis,
+            head: watch::Sender::new(writer.get_head().cloned()),
+            writer: Mutex::new(Some(writer)),
+            cache: Mutex::default(),
+            needs_check: AtomicBool::new(false),
+            permits: Arc::new(Semaphore::new(
+                std::thread::available_parallelism().map_or(1, usize::from),
+            )),
+        })))
+    }
+
+    /// The size of the checkpoint under which evidence is served, or 0.
+    pub fn get_served_size(&self) -> u64 {
+        self.0
+            .head
+            .borrow()
+            .as_ref()
+            .map_or(0, |head| head.get_size())
+    }
+
+    /// [`BUNDLE_PATH`], [`SEARCH_PATH`], [`SIZE_PATH`] and the static files.
+    pub fn create_router(&self) -> Router {
+        Router::new()
+            .route(BUNDLE_PATH, post(serve_bundle))
+            .route(SEARCH_PATH, post(serve_search))
+            .route(SIZE_PATH, get(serve_size))
+            .nest_service(
+                &format!("/{EVIDENCE_DIRECTORY}"),
+                ServeDir::new(self.get_directory()),
+            )
+            .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+            .with_state(self.clone())
+    }
+
+    fn get_directory(&self) -> PathBuf {
+        self.0.mirror_directory.join(EVIDENCE_DIRECTORY)
+    }
+
+    pub(crate) fn set_head(&self, head: Option<Arc<Head>>) {
+        let mut cache = self.0.cache.lock();
+        if *cache.loaded_bytes.lock() > MAX_CACHE_BYTES {
+            *cache = Arc::default();
+        }
+        if let Some(head) = &head {
+            cache.retain_runs(head);
+        }
+        self.0.head.send_replace(head);
+    }
+
+    async fn wait_for_size(&self, min_size: u64, wait: Duration) {
+        let mut receiver = self.0.head.subscribe();
+        let has_size =
+            |head: &Option<Arc<Head>>| head.as_ref().map_or(0, |head| head.get_size()) >= min_size;
+        // Callers read the head afterward, so the timeout needs no handling.
+        let _ = timeout(wait, receiver.wait_for(has_size)).await;
+    }
+
+    /// Runs `read` on the newest snapshot and encodes its result.
+    async fn answer_request<T: BorshSerialize>(
+        &self,
+        min_size: u64,
+        read: impl FnOnce(&mut Snapshot) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<Bytes, HttpError> {
+        self.wait_for_size(min_size.max(1), CATCH_UP_TIMEOUT).await;
+        let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, self.0.permits.clone().acquire_owned()).await
+        else {
+            return Err(HttpError::unavailable("the mirror is overloaded"));
+        };
+        let head = self.0.head.borrow().clone();
+        let head =
+            head.ok_or_else(|| HttpError::unavailable("the mirror has not read the log yet"))?;
+        let cache = self.0.cache.lock().clone();
+        let mut snapshot =
+            Snapshot::new(Arc::new(DirectoryFiles(self.get_directory())), head, cache);
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            let body = match read(&mut snapshot) {
+                Ok(value) => encode(&Ok::<T, LookupError>(value)),
+                Err(ReadError::Lookup(error)) => encode(&Err::<T, _>(error)),
+                Err(error) => return Err(error),
+            };
+            Ok(if body.len() > MAX_BUNDLE_BYTES {
+                encode(&Err::<T, _>(LookupError::TooLarge))
+            } else {
+                body
+            })
+        });
+        task.await
+            .map_err(HttpError::internal)?
+            .map(Bytes::from)
+            .map_err(|error| {
+                if let ReadError::Behind { .. } = error {
+                    return HttpError::unavailable(error);
+                }
+                tracing::error!(%error, "cannot read the evidence files");
+                self.0.needs_check.store(true, Relaxed);
+                HttpError::unavailable("the mirror is repairing its evidence files")
+            })
+    }
+}
+
+async fn serve_bundle(
+    State(service): State<EvidenceService>,
+    body: Bytes,
+) -> Result<Bytes, HttpError> {
+    let request: BundleRequest = decode(&body).map_err(HttpError::bad_request)?;
+    service
+        .answer_request(request.known_size, move |snapshot| {
+            snapshot.assemble_bundle(&request)
+        })
+        .await
+}
+
+async fn serve_search(
+    State(service): State<EvidenceService>,
+    body: Bytes,
+) -> Result<Bytes, HttpError> {
+    let request: SearchRequest = decode(&body).map_err(HttpError::bad_request)?;
+    service
+        .answer_request(0, move |snapshot| snapshot.search_packages(&request))
+        .await
+}
+
+async fn serve_size(
+    State(service): State<EvidenceService>,
+    Query(query): Query<CheckpointQuery>,
+) -> String {
+    let wait = Duration::from_millis(query.wait_ms.min(MAX_WAIT_MS));
+    service
+        .wait_for_size(query.min_size.unwrap_or(0), wait)
+        .await;
+    service.get_served_size().to_string()
+}

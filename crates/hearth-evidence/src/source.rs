@@ -1,0 +1,133 @@
+//! Asks one source: a Hearth mirror assembles the answer, and for a web server or a directory the
+//! client does.
+
+use std::convert::Infallible;
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{decode, encode};
+use hearth_io::CancellationToken;
+use hearth_verify::{Bundle, BundleRequest, MAX_BUNDLE_BYTES};
+use reqwest::StatusCode;
+
+use crate::files::{ByteCounter, DirectoryFiles, FileSource, HttpFiles};
+use crate::{
+    BUNDLE_PATH, EVIDENCE_DIRECTORY, LookupError, PackageSummary, ReadError, SEARCH_PATH,
+    SearchRequest, Snapshot,
+};
+
+/// The root of a mirror or of a copy of one.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum EvidenceSource {
+    /// Without a trailing slash.
+    Url(String),
+    Directory(PathBuf),
+}
+
+impl FromStr for EvidenceSource {
+    type Err = Infallible;
+
+    /// An `http://` or `https://` URL; anything else is a path, with or without `file://`.
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        let text = text.trim();
+        Ok(match text.split_once("://") {
+            Some((scheme, _))
+                if scheme.eq_ignore_ascii_case("http") || scheme.eq_ignore_ascii_case("https") =>
+            {
+                Self::Url(text.trim_end_matches('/').to_owned())
+            }
+            _ => Self::Directory(text.strip_prefix("file://").unwrap_or(text).into()),
+        })
+    }
+}
+
+impl fmt::Display for EvidenceSource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Url(url) => url.fmt(formatter),
+            Self::Directory(path) => path.display().fmt(formatter),
+        }
+    }
+}
+
+/// A request that a mirror and a [`Snapshot`] can both answer.
+pub(crate) trait Request: BorshSerialize + Send + Sync + 'static {
+    type Response: BorshDeserialize + Send + 'static;
+    const PATH: &'static str;
+
+    fn read_response(&self, snapshot: &mut Snapshot) -> Result<Self::Response, ReadError>;
+}
+
+impl Request for BundleRequest {
+    type Response = Bundle;
+    const PATH: &'static str = BUNDLE_PATH;
+
+    fn read_response(&self, snapshot: &mut Snapshot) -> Result<Bundle, ReadError> {
+        snapshot.assemble_bundle(self)
+    }
+}
+
+impl Request for SearchRequest {
+    type Response = Vec<PackageSummary>;
+    const PATH: &'static str = SEARCH_PATH;
+
+    fn read_response(&self, snapshot: &mut Snapshot) -> Result<Self::Response, ReadError> {
+        snapshot.search_packages(self)
+    }
+}
+
+/// Whether `status` is how a static web server answers a `POST`.
+fn is_unsupported(status: StatusCode) -> bool {
+    [
+        StatusCode::FORBIDDEN,
+        StatusCode::NOT_FOUND,
+        StatusCode::METHOD_NOT_ALLOWED,
+        StatusCode::PAYLOAD_TOO_LARGE,
+        StatusCode::NOT_IMPLEMENTED,
+    ]
+    .contains(&status)
+}
+
+impl EvidenceSource {
+    /// Has no timeout of its own. Dropping the future ends its requests.
+    pub(crate) async fn send_request<R: Request>(
+        &self,
+        http: &reqwest::Client,
+        request: Arc<R>,
+        received_bytes: ByteCounter,
+    ) -> Result<R::Response, ReadError> {
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.clone().drop_guard();
+        let files: Arc<dyn FileSource> = match self {
+            Self::Directory(path) => Arc::new(DirectoryFiles(path.join(EVIDENCE_DIRECTORY))),
+            Self::Url(url) => {
+                let post = http.post([url, R::PATH].concat()).body(encode(&*request));
+                match received_bytes
+                    .read_response(post, |_| MAX_BUNDLE_BYTES)
+                    .await
+                {
+                    Ok((_, body)) => {
+                        return Ok(decode::<Result<R::Response, LookupError>>(&body)??);
+                    }
+                    Err(error) if !error.get_status().is_some_and(is_unsupported) => {
+                        return Err(error.into());
+                    }
+                    Err(_) => Arc::new(HttpFiles {
+                        http: http.clone(),
+                        url: format!("{url}/{EVIDENCE_DIRECTORY}"),
+                        runtime: tokio::runtime::Handle::current(),
+                        received_bytes,
+                        cancellation,
+                    }),
+                }
+            }
+        };
+        let task = tokio::task::spawn_blocking(move || {
+            request.read_response(&mut Snapshot::read_head(files)?)
+        });
+        task.await.map_err(std::io::Error::other)?
+    }
+}

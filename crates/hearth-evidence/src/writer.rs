@@ -1,0 +1,255 @@
+//! Appends log leaves to an evidence directory and publishes them under a checkpoint.
+//!
+//! Nothing is synced: the files are a function of the log, so [`EvidenceWriter::open`] checks them
+//! in full and starts again from the first leaf if any is damaged.
+
+use std::collections::VecDeque;
+use std::io::{BufWriter, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hearth_core::{Charter, Entry, NetworkId, decode, encode};
+use hearth_io::fs::{ignore_not_found, remove_temporary_files, write_atomic};
+use hearth_tlog::{Frontier, Hash, SignedCheckpoint, hash_leaf};
+use hearth_verify::{CheckpointRule, verify_checkpoint};
+
+use crate::WriteError;
+use crate::check::read_checked_state;
+use crate::index::{IndexEntry, IndexManifest, Run};
+use crate::layout::{
+    EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, HASH_LEVEL_HEIGHT, Head, INDEX_COUNT,
+    IndexKind, RUN_DIRECTORY, index_leaf,
+};
+
+/// How long a merged run stays on disk for readers of an older head.
+const RETIRED_RUN_LIFETIME: Duration = Duration::from_secs(120);
+/// Enough levels for 2^48 leaves.
+pub(crate) const HASH_LEVEL_COUNT: u8 = 12;
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+/// What follows from the leaves so far. The writer and the checker derive it the same way.
+pub(crate) struct LogPrefix {
+    network: NetworkId,
+    pub(crate) charter: Charter,
+    pub(crate) frontier: Frontier,
+    pub(crate) leaf_file_size: u64,
+}
+
+impl LogPrefix {
+    pub(crate) fn new(genesis: &Charter) -> Self {
+        Self {
+            network: genesis.compute_network_id(),
+            charter: genesis.clone(),
+            frontier: Frontier::default(),
+            leaf_file_size: 0,
+        }
+    }
+
+    /// Adds `leaf`, and reports its index entries and the stored hashes that it completes. Returns
+    /// its frame header.
+    pub(crate) fn push_leaf(
+        &mut self,
+        leaf: &[u8],
+        on_entry: impl FnMut(IndexKind, IndexEntry),
+        mut on_hash: impl FnMut(u8, &Hash),
+    ) -> Result<[u8; FRAME_HEADER_BYTES], WriteError> {
+        let length = u16::try_from(leaf.len()).map_err(|_| WriteError::LeafTooLarge(leaf.len()))?;
+        let entry = decode(leaf)?;
+        if let Entry::Amendment(amendment) = &entry {
+            self.charter = self.charter.apply_amendment(&self.network, amendment)?;
+        }
+        let mut header = [0; FRAME_HEADER_BYTES];
+        header[..8].copy_from_slice(&self.frontier.size().to_le_bytes());
+        header[8..].copy_from_slice(&length.to_le_bytes());
+        index_leaf(
+            &entry,
+            self.leaf_file_size + header.len() as u64,
+            leaf.len(),
+            on_entry,
+        );
+        self.leaf_file_size += (header.len() + leaf.len()) as u64;
+        self.frontier.push_with(hash_leaf(leaf), |height, hash| {
+            if height % HASH_LEVEL_HEIGHT == 0 {
+                on_hash(height / HASH_LEVEL_HEIGHT, hash);
+            }
+        });
+        Ok(header)
+    }
+
+    /// Checks that a majority of the replicas signed exactly these leaves.
+    pub(crate) fn verify_checkpoint(&self, signed: &SignedCheckpoint) -> Result<(), WriteError> {
+        verify_checkpoint(signed, &self.charter, &CheckpointRule::default())?;
+        let checkpoint = &signed.checkpoint;
+        if (checkpoint.size, checkpoint.root)
+            != (self.frontier.size(), self.frontier.compute_root())
+        {
+            return Err(WriteError::RootMismatch(checkpoint.size));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_hash_file_size(&self, level: u8) -> u64 {
+        (self.frontier.size() >> (level * HASH_LEVEL_HEIGHT)) * size_of::<Hash>() as u64
+    }
+}
+
+/// The only writer of one evidence directory.
+pub struct EvidenceWriter {
+    directory: PathBuf,
+    prefix: LogPrefix,
+    leaf_file: BufWriter<fs_err::File>,
+    hash_files: Vec<BufWriter<fs_err::File>>,
+    indexes: [IndexManifest; INDEX_COUNT],
+    head: Option<Arc<Head>>,
+    /// Runs that were merged since the last head, and runs that no head has named since a time.
+    merged_runs: Vec<Run>,
+    retired_runs: VecDeque<(Instant, Run)>,
+}
+
+impl EvidenceWriter {
+    /// Resumes from the head in `mirror_directory`. Files that are damaged, or of another network,
+    /// are removed.
+    pub fn open(mirror_directory: &Path, genesis: &Charter) -> Result<Self, WriteError> {
+        let directory = mirror_directory.join(EVIDENCE_DIRECTORY);
+        let (head, prefix) = match read_checked_state(&directory, genesis) {
+            Ok(Some((head, prefix))) => (Some(head), prefix),
+            result => {
+                if let Err(error) = result {
+                    tracing::warn!(%error, "the evidence files are damaged; rebuilding them from the log");
+                }
+                ignore_not_found(fs_err::remove_dir_all(&directory))?;
+                (None, LogPrefix::new(genesis))
+            }
+        };
+        let indexes = head
+            .as_ref()
+            .map(|head| head.indexes.clone())
+            .unwrap_or_default();
+        remove_unused_files(&directory, &indexes)?;
+        let hash_files = (0..HASH_LEVEL_COUNT)
+            .map(|level| {
+                open_at(
+                    &directory,
+                    FileName::Hashes { level },
+                    prefix.get_hash_file_size(level),
+                )
+            })
+            .collect::<Result<_, _>>()?;
+        Ok(Self {
+            leaf_file: open_at(&directory, FileName::Leaves, prefix.leaf_file_size)?,
+            hash_files,
+            directory,
+            prefix,
+            indexes,
+            head: head.map(Arc::new),
+            merged_runs: Vec::new(),
+            retired_runs: VecDeque::new(),
+        })
+    }
+
+    /// The number of leaves appended, published or not.
+    pub fn get_size(&self) -> u64 {
+        self.prefix.frontier.size()
+    }
+
+    pub(crate) fn get_head(&self) -> Option<&Arc<Head>> {
+        self.head.as_ref()
+    }
+
+    pub(crate) fn get_charter(&self) -> &Charter {
+        &self.prefix.charter
+    }
+
+    /// Appends the next leaves of the log. Readers do not see them before [`Self::publish`].
+    pub fn append_leaves(&mut self, leaves: &[Vec<u8>]) -> Result<(), WriteError> {
+        let mut hashes = Vec::new();
+        for leaf in leaves {
+            let header = self.prefix.push_leaf(
+                leaf,
+                |kind, entry| self.indexes[kind as usize].tail.push(entry),
+                |level, hash| hashes.push((level, *hash)),
+            )?;
+            self.leaf_file.write_all(&header)?;
+            self.leaf_file.write_all(leaf)?;
+            for (level, hash) in hashes.drain(..) {
+                self.hash_files[usize::from(level)].write_all(&hash)?;
+            }
+        }
+        for index in &mut self.indexes {
+            self.merged_runs
+                .extend(index.limit_buffer(&self.directory)?);
+        }
+        Ok(())
+    }
+
+    /// Replaces the head, if a majority of the replicas signed `checkpoint` and it covers exactly
+    /// the appended leaves.
+    pub fn publish(&mut self, checkpoint: SignedCheckpoint) -> Result<(), WriteError> {
+        self.prefix.verify_checkpoint(&checkpoint)?;
+        self.leaf_file.flush()?;
+        self.hash_files.iter_mut().try_for_each(Write::flush)?;
+        for index in &mut self.indexes {
+            self.merged_runs
+                .extend(index.prepare_head(&self.directory)?);
+        }
+        let head = Head {
+            checkpoint,
+            leaf_file_size: self.prefix.leaf_file_size,
+            indexes: self.indexes.clone(),
+        };
+        write_atomic(
+            &self.directory.join(FileName::Head.to_string()),
+            &encode(&head),
+        )?;
+        self.head = Some(Arc::new(head));
+
+        let now = Instant::now();
+        self.retired_runs
+            .extend(self.merged_runs.drain(..).map(|run| (now, run)));
+        while let Some((_, run)) = self
+            .retired_runs
+            .pop_front_if(|(time, _)| now - *time > RETIRED_RUN_LIFETIME)
+        {
+            ignore_not_found(fs_err::remove_file(
+                self.directory.join(run.get_file().to_string()),
+            ))?;
+        }
+        Ok(())
+    }
+}
+
+/// Opens `file` for appending after its first `size` bytes, and discards the rest.
+fn open_at(
+    directory: &Path,
+    file: FileName,
+    size: u64,
+) -> std::io::Result<BufWriter<fs_err::File>> {
+    let path = directory.join(file.to_string());
+    fs_err::create_dir_all(path.parent().unwrap_or(directory))?;
+    let mut file = fs_err::OpenOptions::new()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(path)?;
+    file.set_len(size)?;
+    file.seek(SeekFrom::Start(size))?;
+    Ok(BufWriter::with_capacity(WRITE_BUFFER_BYTES, file))
+}
+
+fn remove_unused_files(directory: &Path, indexes: &[IndexManifest]) -> std::io::Result<()> {
+    let run_directory = directory.join(RUN_DIRECTORY);
+    fs_err::create_dir_all(&run_directory)?;
+    remove_temporary_files(directory)?;
+    let runs = indexes.iter().flat_map(|index| &index.runs);
+    let used_paths: Vec<_> = runs
+        .map(|run| directory.join(run.get_file().to_string()))
+        .collect();
+    for entry in fs_err::read_dir(run_directory)? {
+        let path = entry?.path();
+        if !used_paths.contains(&path) {
+            fs_err::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
