@@ -1,8 +1,11 @@
 //! The `hearth-bench` command line.
 
+use std::ffi::OsString;
+use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use tracing_subscriber::EnvFilter;
 
 /// Benchmarks for Hearth. Each prints a JSON report and fails if a promise is violated.
 #[derive(Debug, clap::Parser)]
@@ -10,12 +13,42 @@ use anyhow::Result;
 pub enum Command {
     /// Write a workload.
     Generate(crate::generate::GenerateCommand),
+    /// Run the `hearth` command line of the same build.
+    #[command(disable_help_flag = true)]
+    Hearth {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<OsString>,
+    },
+}
+
+/// Returns the command prefix that runs this executable as `hearth`.
+pub fn get_hearth_program() -> std::io::Result<Vec<OsString>> {
+    Ok(vec![std::env::current_exe()?.into(), "hearth".into()])
 }
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
+        if !matches!(self, Self::Hearth { .. }) {
+            initialize_process();
+        }
         match self {
             Self::Generate(command) => command.run().map(|()| ExitCode::SUCCESS),
+            Self::Hearth { arguments } => {
+                Ok(hearth::run(["hearth".into()].into_iter().chain(arguments)))
+            }
         }
     }
+}
+
+/// Logs progress to stderr, unless `$HEARTH_BENCH_LOG` sets another filter.
+fn initialize_process() {
+    let filter = EnvFilter::try_from_env("HEARTH_BENCH_LOG")
+        .unwrap_or_else(|_| EnvFilter::new("hearth_bench=info"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        .init();
+    hearth_io::fs::raise_open_file_limit();
 }
