@@ -1,7 +1,28 @@
 //! The developer's client: it verifies evidence, fills a store and switches profiles.
+//!
+//! A [`Client`] keeps all of its state in its [`Directories`], so one process may run many clients
+//! and many processes may share one client's directories. It never draws on a terminal.
 
+mod client;
 mod directories;
+mod download;
+mod error;
+mod install;
+mod maintenance;
+mod profile;
 mod settings;
+mod state;
+mod store;
 
+pub use client::Client;
 pub use directories::Directories;
+pub use error::ClientError;
+pub use install::{
+    InstallOptions, InstallReport, PackageChange, ReleaseReport, Reporter, get_unix_seconds,
+};
+pub use maintenance::{
+    GcReport, StoreReport, check_store, collect_garbage, remove_packages, roll_back_profile,
+};
+pub use profile::{Generation, InstalledPackage, InstalledRoot, Manifest, Profile, ProfileName};
 pub use settings::{Settings, load_policy};
+pub use store::Store;

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use hearth_core::ChannelName;
+use hearth_fetch::Location;
 use hearth_io::{Diagnostic, load_toml};
 use hearth_verify::Policy;
 use serde::{Deserialize, Serialize};
@@ -76,7 +77,16 @@ impl Settings {
         load_toml(&Self::get_path(directories))
     }
 
-    pub fn write(&self, directories: &Directories) -> std::io::Result<()> {
+    /// Returns `sources` with each directory made absolute and each URL without a trailing slash.
+    pub(crate) fn list_locations(&self, directories: &Directories) -> Vec<String> {
+        let resolve_location = |text: &String| match Location::parse(text) {
+            Location::Directory(path) => directories.config.join(path).display().to_string(),
+            Location::Http(url) => url,
+        };
+        self.sources.iter().map(resolve_location).collect()
+    }
+
+    pub(crate) fn write(&self, directories: &Directories) -> std::io::Result<()> {
         let text = toml::to_string_pretty(self).map_err(std::io::Error::other)?;
         hearth_io::fs::write_durable(&Self::get_path(directories), text.as_bytes())
     }

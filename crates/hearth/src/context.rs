@@ -85,7 +85,6 @@ impl Context {
     }
 
     /// Prints a line on stderr, even if `--quiet` is set.
-    #[allow(dead_code)]
     pub(crate) fn print_warning(&self, message: impl Display) {
         print_labeled("warning", YELLOW, message);
     }

@@ -20,7 +20,6 @@ Exit status:
 /// Why a command failed. [`EXIT_STATUS_HELP`] describes each value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(dead_code)]
 pub(crate) enum ExitStatus {
     Failure = 1,
     InvalidInput = 2,
@@ -61,7 +60,6 @@ impl ExitStatus {
 
 /// [`ExitStatus::wrap_error`] for results. Without it a [`Diagnostic`] exits with
 /// [`ExitStatus::InvalidInput`] and any other error with [`ExitStatus::Failure`].
-#[allow(dead_code)]
 pub(crate) trait WithExitStatus<T> {
     fn with_exit_status(self, status: ExitStatus) -> anyhow::Result<T>;
 }

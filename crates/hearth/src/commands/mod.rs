@@ -2,10 +2,20 @@
 //! and `fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>`.
 
 mod completions;
+mod gc;
 mod hash;
+mod init;
+mod install;
+mod list;
+mod policy;
 mod promote;
 mod publish;
+mod remove;
+mod rollback;
+mod run;
+mod search;
 mod status;
+mod upgrade;
 
 use crate::context::Context;
 
@@ -31,6 +41,16 @@ define_commands! {
     // For everyone.
 
     // For developers.
+    Init => init,
+    Search => search,
+    Install => install,
+    Run => run,
+    List => list,
+    Upgrade => upgrade,
+    Remove => remove,
+    Rollback => rollback,
+    Gc => gc,
+    Policy => policy,
     Hash => hash,
 
     // For auditors.

@@ -1,0 +1,211 @@
+//! A client of one network: its configuration, and queries whose answers never go backward.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_api::{LogClient, UrlOverrides, format_trust_file, read_trust_file};
+use hearth_core::Charter;
+use hearth_evidence::{EvidenceSource, FetchError};
+use hearth_io::{ClientOptions, build_client};
+use hearth_verify::{ClosurePackage, Policy, Query, VerifiedGraph, Verifier};
+
+use crate::error::run_blocking;
+use crate::state::{SavedState, StateDirectory, get_state_directory, read_state};
+use crate::{ClientError, Directories, Settings, load_policy};
+
+/// How long a client whose mirrors all fail asks the log for newer ones.
+const CHARTER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Clones share the connection pool.
+#[derive(Debug, Clone)]
+pub struct Client {
+    pub(crate) directories: Directories,
+    pub(crate) genesis: Charter,
+    pub(crate) settings: Settings,
+    policy: Policy,
+    pub(crate) http: reqwest::Client,
+}
+
+impl Client {
+    /// Stores the trust file and the settings, after checking the policy. Unless
+    /// `replaces_network` is set, fails if `directories` already belong to another network.
+    pub fn initialize(
+        directories: &Directories,
+        genesis: &Charter,
+        settings: &Settings,
+        replaces_network: bool,
+    ) -> Result<Self, ClientError> {
+        let trust_path = directories.get_trust_path();
+        if !replaces_network && trust_path.try_exists()? {
+            let existing = read_trust_file(&trust_path)?;
+            if existing != *genesis {
+                return Err(ClientError::OtherNetwork(existing.compute_network_id()));
+            }
+        }
+        let client = Self::new(directories, genesis.clone(), settings.clone())?;
+        hearth_io::fs::write_durable(&trust_path, format_trust_file(genesis).as_bytes())?;
+        settings.write(directories)?;
+        Ok(client)
+    }
+
+    /// Reads the files that [`Self::initialize`] wrote.
+    pub fn open(directories: &Directories) -> Result<Self, ClientError> {
+        for path in [
+            directories.get_trust_path(),
+            Settings::get_path(directories),
+        ] {
+            if !path.try_exists()? {
+                return Err(ClientError::NotInitialized(path));
+            }
+        }
+        let genesis = read_trust_file(&directories.get_trust_path())?;
+        Self::new(directories, genesis, Settings::read(directories)?)
+    }
+
+    /// Creates a client without reading or writing the trust file and the settings.
+    pub fn new(
+        directories: &Directories,
+        genesis: Charter,
+        settings: Settings,
+    ) -> Result<Self, ClientError> {
+        let policy = load_policy(&settings.policy, &directories.config)?;
+        let http = build_client(&ClientOptions::default())
+            .map_err(|error| ClientError::HttpClient(format!("{error:#}")))?;
+        Ok(Self {
+            directories: directories.clone(),
+            genesis,
+            settings,
+            policy,
+            http,
+        })
+    }
+
+    #[must_use]
+    pub fn with_policy(self, policy: Policy) -> Self {
+        Self { policy, ..self }
+    }
+
+    pub fn get_directories(&self) -> &Directories {
+        &self.directories
+    }
+
+    pub fn get_genesis(&self) -> &Charter {
+        &self.genesis
+    }
+
+    pub fn get_settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Changes to the channel and the sources apply to this value only, and are not stored.
+    pub fn get_settings_mut(&mut self) -> &mut Settings {
+        &mut self.settings
+    }
+
+    pub fn get_policy(&self) -> &Policy {
+        &self.policy
+    }
+
+    pub fn get_http(&self) -> &reqwest::Client {
+        &self.http
+    }
+
+    /// Returns the configured sources, followed by the mirrors of the newest known charter.
+    pub fn list_evidence_sources(&self) -> Result<Vec<EvidenceSource>, ClientError> {
+        let state = read_state(&get_state_directory(
+            &self.directories,
+            &self.genesis.compute_network_id(),
+        ))?;
+        Ok(self.create_evidence_sources(&state.get_charter(&self.genesis)))
+    }
+
+    fn create_evidence_sources(&self, charter: &Charter) -> Vec<EvidenceSource> {
+        let mirror_urls = charter
+            .services
+            .mirror_urls
+            .iter()
+            .filter(|_| self.settings.use_mirrors);
+        let mut locations = self.settings.list_locations(&self.directories);
+        for url in mirror_urls {
+            if !locations.contains(url) {
+                locations.push(url.clone());
+            }
+        }
+        locations
+            .iter()
+            .filter_map(|location| location.parse().ok())
+            .collect()
+    }
+
+    /// Fetches and verifies the build graph of `query` under this client's policy. The newest
+    /// checkpoint, release and accepted results are on stable storage before it returns.
+    pub async fn fetch_graph(&self, query: Query) -> Result<VerifiedGraph, ClientError> {
+        self.fetch_graph_with_preview(query, |_, _| {}).await
+    }
+
+    /// `on_preview` receives closures whose signatures are not checked yet, each with the newest
+    /// charter that was known before the query.
+    pub(crate) async fn fetch_graph_with_preview(
+        &self,
+        query: Query,
+        on_preview: impl Fn(Vec<ClosurePackage>, &Charter) + Clone + Send + Sync + 'static,
+    ) -> Result<VerifiedGraph, ClientError> {
+        let path = get_state_directory(&self.directories, &self.genesis.compute_network_id());
+        let (directory, state) = run_blocking(move || {
+            let directory = StateDirectory::lock(path)?;
+            directory.read_state().map(|state| (directory, state))
+        })
+        .await?;
+        let verifier = Arc::new(Verifier::new(
+            self.genesis.clone(),
+            self.policy.clone(),
+            state.verified.clone(),
+            query,
+        ));
+        let fetch_from_mirrors = |charter: Charter| {
+            let (verifier, on_preview) = (verifier.clone(), on_preview.clone());
+            async move {
+                let sources = self.create_evidence_sources(&charter);
+                let on_preview = move |closure| on_preview(closure, &charter);
+                hearth_evidence::fetch_graph(&self.http, &sources, verifier, on_preview).await
+            }
+        };
+        let charter = state.get_charter(&self.genesis);
+        let mut result = fetch_from_mirrors(charter.clone()).await;
+        if matches!(result, Err(FetchError::Unavailable { .. }))
+            && let Some(charter) = self.fetch_newer_mirrors(&charter).await
+        {
+            result = fetch_from_mirrors(charter).await;
+        }
+        run_blocking(move || match result {
+            Ok(graph) => {
+                let mut next = SavedState {
+                    charter: Some(graph.charter.clone()),
+                    ..state.clone()
+                };
+                next.verified.record_graph(&graph);
+                if next != state {
+                    directory.write_state(&next)?;
+                }
+                Ok(graph)
+            }
+            Err(FetchError::Fork(proof)) => Err(ClientError::InconsistentLog(
+                directory.write_fork_proof(&proof)?,
+            )),
+            Err(error) => Err(ClientError::Evidence(error)),
+        })
+        .await
+    }
+
+    /// Returns the log's current charter if it lists other mirrors than `known`, so that an old
+    /// trust file outlives every mirror that it names.
+    async fn fetch_newer_mirrors(&self, known: &Charter) -> Option<Charter> {
+        if !self.settings.use_mirrors {
+            return None;
+        }
+        let log = LogClient::new(self.http.clone(), known, UrlOverrides::default())
+            .with_timeout(CHARTER_TIMEOUT);
+        let (charter, ..) = log.fetch_heads(&self.genesis).await.ok()?;
+        (charter.services.mirror_urls != known.services.mirror_urls).then_some(charter)
+    }
+}

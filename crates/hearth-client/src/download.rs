@@ -1,0 +1,137 @@
+//! Fills the staging directory with the trees that an install lacks.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_core::{BlobId, BlobRef, Charter};
+use hearth_fetch::{Destination, Fetcher, Source, SourceReport, SourceRole};
+use hearth_verify::ClosurePackage;
+
+use crate::error::run_blocking;
+use crate::store::StoreWriter;
+use crate::{Client, ClientError, Reporter, Store};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The downloads of one install. Nothing that it stages is visible before the install commits.
+pub(crate) struct Downloader<'a> {
+    client: &'a Client,
+    writer: Arc<StoreWriter>,
+    fetcher: Fetcher,
+    /// The trees that are complete in the staging directory.
+    staged_ids: HashSet<BlobId>,
+    has_recovered: bool,
+}
+
+impl<'a> Downloader<'a> {
+    pub(crate) fn new(client: &'a Client, writer: Arc<StoreWriter>) -> Self {
+        let fetcher = Fetcher::new(client.http.clone(), Vec::new());
+        Self {
+            client,
+            writer,
+            fetcher,
+            staged_ids: HashSet::new(),
+            has_recovered: false,
+        }
+    }
+
+    pub(crate) fn get_source_reports(&self) -> Vec<SourceReport> {
+        self.fetcher.get_source_reports()
+    }
+
+    fn list_sources(&self, charter: &Charter) -> Vec<Source> {
+        let Client {
+            settings,
+            directories,
+            ..
+        } = self.client;
+        let (role, nodes) = if settings.use_mirrors {
+            (
+                SourceRole::Nearby,
+                Source::list_nodes(charter, str::to_owned),
+            )
+        } else {
+            (SourceRole::General, Vec::new())
+        };
+        let locations = settings.list_locations(directories);
+        let mut sources: Vec<_> = locations
+            .iter()
+            .map(|location| Source::new(location, role.clone()))
+            .collect();
+        sources.extend(
+            nodes
+                .into_iter()
+                .filter(|node| !locations.contains(&node.location.to_string())),
+        );
+        sources
+    }
+
+    /// Stages each output of `closure` that the store lacks, and returns those outputs. It may be
+    /// called again with another closure.
+    pub(crate) async fn stage_closure(
+        &mut self,
+        closure: &[ClosurePackage],
+        charter: &Charter,
+        reporter: &dyn Reporter,
+    ) -> Result<Vec<BlobRef>, ClientError> {
+        let store = Store::new(&self.client.directories.data);
+        let mut seen_ids = HashSet::new();
+        let missing_blobs: Vec<_> = (closure.iter().map(|package| package.output))
+            .filter(|blob| seen_ids.insert(blob.id) && !store.contains(blob.id))
+            .collect();
+        if !missing_blobs.is_empty() && !std::mem::replace(&mut self.has_recovered, true) {
+            let (writer, blobs) = (self.writer.clone(), missing_blobs.clone());
+            self.staged_ids = run_blocking(move || writer.recover_staged(&blobs)).await?;
+        }
+        let mut blobs = missing_blobs.clone();
+        blobs.retain(|blob| !self.staged_ids.contains(&blob.id));
+        if !blobs.is_empty() {
+            self.fetcher.set_sources(self.list_sources(charter));
+            self.fetch_blobs(&blobs, reporter).await.map_err(|source| {
+                let package = closure
+                    .iter()
+                    .find(|package| package.output == source.get_blob());
+                ClientError::Download {
+                    package: package.unwrap_or(&closure[0]).name.clone(),
+                    source,
+                }
+            })?;
+        }
+        Ok(missing_blobs)
+    }
+
+    async fn fetch_blobs(
+        &mut self,
+        blobs: &[BlobRef],
+        reporter: &dyn Reporter,
+    ) -> Result<(), hearth_fetch::FetchError> {
+        let create_job = |blob: &BlobRef| {
+            (
+                *blob,
+                Destination::Path(self.writer.get_staging_path(blob.id)),
+            )
+        };
+        let jobs = blobs.iter().map(create_job).collect();
+        let total_bytes = blobs
+            .iter()
+            .fold(0u64, |sum, blob| sum.saturating_add(blob.size));
+        let initial_bytes = self.fetcher.get_verified_bytes();
+        let report_progress = async {
+            loop {
+                reporter.report_download(
+                    self.fetcher.get_verified_bytes() - initial_bytes,
+                    total_bytes,
+                );
+                tokio::time::sleep(PROGRESS_INTERVAL).await;
+            }
+        };
+        let record_blob = |index: usize| {
+            self.staged_ids.insert(blobs[index].id);
+        };
+        tokio::select! {
+            result = self.fetcher.fetch_many(jobs, record_blob) => result,
+            never = report_progress => never,
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Why a client operation failed. Every failure leaves the profiles as they were.
+
+use std::io;
+use std::path::PathBuf;
+
+use hearth_core::{NetworkId, PackageName};
+use hearth_io::Diagnostic;
+use hearth_verify::Refusal;
+
+use crate::ProfileName;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("this client is not initialized: {} does not exist", .0.display())]
+    NotInitialized(PathBuf),
+    #[error("this client already trusts another network, {0:.16}")]
+    OtherNetwork(NetworkId),
+    /// The trust file, the settings or the policy is invalid.
+    #[error(transparent)]
+    Configuration(#[from] Diagnostic),
+    #[error("cannot create the HTTP client: {0}")]
+    HttpClient(String),
+    /// The evidence is valid and does not satisfy the policy.
+    #[error("refused: {0}")]
+    Refused(#[from] Box<Refusal>),
+    /// No source gave valid evidence.
+    #[error(transparent)]
+    Evidence(hearth_evidence::FetchError),
+    /// No source gave valid bytes for an accepted output.
+    #[error("cannot fetch package {package}")]
+    Download {
+        package: PackageName,
+        source: hearth_fetch::FetchError,
+    },
+    #[error("the log signed two inconsistent checkpoints; the proof is in {}", .0.display())]
+    InconsistentLog(PathBuf),
+    #[error("{} is damaged: {reason}", .path.display())]
+    DamagedFile { path: PathBuf, reason: String },
+    #[error("package {package} is not installed in profile {profile}")]
+    NotInstalled {
+        package: PackageName,
+        profile: ProfileName,
+    },
+    #[error("profile {profile} has no generation {}", .number.map_or("to roll back to".to_owned(), |number| number.to_string()))]
+    UnknownGeneration {
+        profile: ProfileName,
+        number: Option<u64>,
+    },
+    #[error("the store lacks the files of package {0}")]
+    MissingTree(PackageName),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl ClientError {
+    /// Returns the cause if it lies in this machine's file system.
+    pub fn get_io_error(&self) -> Option<&io::Error> {
+        match self {
+            Self::Io(error)
+            | Self::Download {
+                source:
+                    hearth_fetch::FetchError::Destination {
+                        source: hearth_blob::BlobError::Io(error),
+                        ..
+                    },
+                ..
+            } => Some(error),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn damaged(path: &std::path::Path, reason: impl ToString) -> Self {
+        Self::DamagedFile {
+            path: path.to_owned(),
+            reason: reason.to_string(),
+        }
+    }
+}
+
+/// Runs file system work off the async threads.
+pub(crate) async fn run_blocking<T: Send + 'static, E: Into<ClientError> + Send + 'static>(
+    work: impl FnOnce() -> Result<T, E> + Send + 'static,
+) -> Result<T, ClientError> {
+    tokio::task::spawn_blocking(work)
+        .await
+        .map_err(io::Error::other)?
+        .map_err(Into::into)
+}

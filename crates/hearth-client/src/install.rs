@@ -1,0 +1,344 @@
+//! Installs and upgrades: plan from verified evidence, fetch into staging, and then link.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use hearth_core::{BlobRef, ChannelName, ClosureId, OperatorName, PackageName};
+use hearth_fetch::SourceReport;
+use hearth_verify::{ClosurePackage, Query, Status, VerifiedGraph};
+use serde::Serialize;
+
+use crate::download::Downloader;
+use crate::error::run_blocking;
+use crate::store::StoreWriter;
+use crate::{
+    Client, ClientError, InstalledPackage, InstalledRoot, Manifest, Profile, ProfileName, Store,
+};
+
+/// Receives the progress of an operation. `()` ignores it.
+pub trait Reporter: Send + Sync {
+    /// Another process is changing the store, and this one waits for it.
+    fn report_lock_wait(&self) {}
+    /// Both sizes are of uncompressed archives.
+    fn report_download(&self, _verified_bytes: u64, _total_bytes: u64) {}
+}
+
+impl Reporter for () {}
+
+#[derive(Debug, Clone, Default)]
+pub struct InstallOptions {
+    pub packages: BTreeSet<PackageName>,
+    pub profile: ProfileName,
+    /// `None` means the channel of the settings or, in an upgrade, that of each package.
+    pub channel: Option<ChannelName>,
+    /// `None` means the latest release, which is never older than one that the client has seen.
+    pub release_sequence: Option<u64>,
+}
+
+impl InstallOptions {
+    pub fn new(packages: impl IntoIterator<Item = PackageName>) -> Self {
+        Self {
+            packages: packages.into_iter().collect(),
+            ..Self::default()
+        }
+    }
+}
+
+/// A requested package, and what the install did to it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct PackageChange {
+    pub name: PackageName,
+    pub version: String,
+    /// `None` if the package was not installed before.
+    pub previous_version: Option<String>,
+    /// Whether its output or its runtime closure differs from before.
+    pub is_changed: bool,
+    pub output: BlobRef,
+}
+
+/// A release that an install used.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct ReleaseReport {
+    pub channel: ChannelName,
+    pub sequence: u64,
+    pub checkpoint_size: u64,
+    /// The release has expired, so the sources may be hiding a newer one.
+    pub is_stale: bool,
+    /// The number of actions in the verified build graph.
+    pub action_count: usize,
+    /// The risk per action, if the policy sets a threshold too low for its `max_forgery_risk`.
+    pub excess_forgery_risk: Option<f64>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize)]
+pub struct InstallReport {
+    pub profile: ProfileName,
+    pub generation: u64,
+    pub releases: Vec<ReleaseReport>,
+    pub packages: Vec<PackageChange>,
+    /// The runtime closure of `packages`, dependencies first.
+    pub closure: Vec<ClosurePackage>,
+    /// The actions of the build graph that rest on one operator, and that operator.
+    pub waived_packages: Vec<(PackageName, OperatorName)>,
+    pub fetched_blob_count: usize,
+    /// The uncompressed size of the fetched blobs.
+    pub fetched_bytes: u64,
+    pub sources: Vec<SourceReport>,
+    /// The time spent flushing the fetched trees to stable storage.
+    pub sync_ms: f64,
+}
+
+impl InstallReport {
+    /// Returns the sources that sent corrupt bytes, stalled or were unreachable.
+    pub fn list_bypassed_sources(&self) -> impl Iterator<Item = &SourceReport> {
+        self.sources
+            .iter()
+            .filter(|source| source.failure.is_some())
+    }
+}
+
+impl Client {
+    /// Adds `options.packages` to a profile, or moves them to the selected release. Other packages
+    /// of the profile keep their closures. Either all of them are installed or none is.
+    pub async fn install(
+        &self,
+        options: &InstallOptions,
+        reporter: Arc<dyn Reporter>,
+    ) -> Result<InstallReport, ClientError> {
+        self.change_profile(options, reporter, |_| {
+            let channel = options.channel.as_ref().unwrap_or(&self.settings.channel);
+            Ok(options
+                .packages
+                .iter()
+                .map(|name| (channel.clone(), name.clone()))
+                .collect())
+        })
+        .await
+    }
+
+    /// Like [`Self::install`] for packages that are installed. An empty set means all of them.
+    pub async fn upgrade(
+        &self,
+        options: &InstallOptions,
+        reporter: Arc<dyn Reporter>,
+    ) -> Result<InstallReport, ClientError> {
+        self.change_profile(options, reporter, |manifest| {
+            if let Some(package) = options
+                .packages
+                .iter()
+                .find(|name| !manifest.roots.contains_key(*name))
+            {
+                return Err(ClientError::NotInstalled {
+                    package: package.clone(),
+                    profile: options.profile.clone(),
+                });
+            }
+            let roots = manifest.roots.iter().filter(|(name, _)| {
+                options.packages.is_empty() || options.packages.contains(*name)
+            });
+            Ok(roots
+                .map(|(name, root)| {
+                    (
+                        options.channel.as_ref().unwrap_or(&root.channel).clone(),
+                        name.clone(),
+                    )
+                })
+                .collect())
+        })
+        .await
+    }
+
+    async fn change_profile(
+        &self,
+        options: &InstallOptions,
+        reporter: Arc<dyn Reporter>,
+        select_roots: impl FnOnce(&Manifest) -> Result<Vec<(ChannelName, PackageName)>, ClientError>,
+    ) -> Result<InstallReport, ClientError> {
+        let (store, profile) = (
+            Store::new(&self.directories.data),
+            Profile::new(&self.directories, &options.profile),
+        );
+        let (writer, current) = run_blocking({
+            let (profile, reporter) = (profile.clone(), reporter.clone());
+            move || {
+                let writer = Arc::new(store.lock(|| reporter.report_lock_wait())?);
+                profile.read_current().map(|current| (writer, current))
+            }
+        })
+        .await?;
+        let mut roots = select_roots(&current.manifest)?;
+        roots.sort();
+        let mut manifest = current.manifest.clone();
+        let mut report = InstallReport {
+            profile: options.profile.clone(),
+            ..InstallReport::default()
+        };
+        let (mut downloader, mut staged_blobs) =
+            (Downloader::new(self, writer.clone()), BTreeSet::new());
+        for roots in roots.chunk_by(|left, right| left.0 == right.0) {
+            let names = roots.iter().map(|(_, name)| name.clone());
+            let query = Query {
+                release_sequence: options.release_sequence,
+                ..Query::new(roots[0].0.clone(), names)
+            };
+            let (graph, closure, blobs) =
+                match self.stage_query(query, &mut downloader, &*reporter).await {
+                    Ok(result) => result,
+                    Err(error) => return Err(release_disk_space(writer, error).await),
+                };
+            staged_blobs.extend(blobs);
+            self.add_closure(&graph, closure, &mut manifest, &mut report);
+        }
+        report.sources = downloader.get_source_reports();
+        report.fetched_blob_count = staged_blobs.len();
+        report.fetched_bytes = staged_blobs.iter().map(|blob| blob.size).sum();
+        report.packages = roots
+            .iter()
+            .filter_map(|(_, name)| describe_change(name, &current.manifest, &manifest))
+            .collect();
+        manifest.remove_unreachable();
+        run_blocking(move || {
+            let ids: Vec<_> = staged_blobs.iter().map(|blob| blob.id).collect();
+            let sync_start = Instant::now();
+            writer.sync_staged(&ids)?;
+            report.sync_ms = sync_start.elapsed().as_secs_f64() * 1e3;
+            writer.commit_staged(&ids)?;
+            report.generation = profile.commit_manifest(&writer, &current, manifest)?;
+            Ok::<_, ClientError>(report)
+        })
+        .await
+    }
+
+    /// Verifies `query` while it stages the closure. Returns the outputs that it staged for it.
+    async fn stage_query(
+        &self,
+        query: Query,
+        downloader: &mut Downloader<'_>,
+        reporter: &dyn Reporter,
+    ) -> Result<(VerifiedGraph, Vec<ClosurePackage>, Vec<BlobRef>), ClientError> {
+        let graph = self.fetch_graph(query).await?;
+        let closure = graph.to_closure()?;
+        let blobs = downloader
+            .stage_closure(&closure, &graph.charter, reporter)
+            .await?;
+        Ok((graph, closure, blobs))
+    }
+
+    fn add_closure(
+        &self,
+        graph: &VerifiedGraph,
+        closure: Vec<ClosurePackage>,
+        manifest: &mut Manifest,
+        report: &mut InstallReport,
+    ) {
+        let closure_ids: HashMap<_, ClosureId> = closure
+            .iter()
+            .map(|each| (&each.name, each.closure_id))
+            .collect();
+        for package in &closure {
+            let installed = InstalledPackage {
+                name: package.name.clone(),
+                version: package.version.clone(),
+                action: package.action,
+                output: package.output,
+                runtime_dependencies: package
+                    .runtime_dependencies
+                    .iter()
+                    .map(|name| closure_ids[name])
+                    .collect(),
+                waived_by: package.waived_by.clone(),
+            };
+            manifest.packages.insert(package.closure_id, installed);
+        }
+        let waivers: Vec<_> = (graph.packages.iter())
+            .filter_map(|package| match &package.status {
+                Status::Waived { operator, .. } => {
+                    Some((package.recipe.name.clone(), operator.clone()))
+                }
+                _ => None,
+            })
+            .collect();
+        for name in &graph.roots {
+            let root = InstalledRoot {
+                channel: graph.release.channel.clone(),
+                release_sequence: graph.release.sequence,
+                expires_at: graph.release.expires_at,
+                closure_id: closure_ids[name],
+                waived_packages: if waivers.is_empty() {
+                    BTreeSet::new()
+                } else {
+                    list_waived_below(graph, name)
+                },
+            };
+            manifest.roots.insert(name.clone(), root);
+        }
+        report.releases.push(ReleaseReport {
+            channel: graph.release.channel.clone(),
+            sequence: graph.release.sequence,
+            checkpoint_size: graph.checkpoint.checkpoint.size,
+            is_stale: graph.is_stale(get_unix_seconds()),
+            action_count: graph.packages.len(),
+            excess_forgery_risk: self.compute_excess_risk(graph),
+        });
+        report.waived_packages.extend(waivers);
+        report.closure.extend(closure);
+    }
+
+    fn compute_excess_risk(&self, graph: &VerifiedGraph) -> Option<f64> {
+        let policy = self
+            .get_policy()
+            .draw
+            .filter(|policy| policy.threshold.is_some())?;
+        let platform = &graph.packages.last()?.recipe.platform;
+        let risk = hearth_verify::DrawRule::new(graph.roster.get_weights(platform), &policy)
+            .forgery_risk();
+        (risk > policy.max_forgery_risk).then_some(risk)
+    }
+}
+
+/// Returns the current Unix time, against which releases expire.
+pub fn get_unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs()
+}
+
+/// Returns the waived packages of the build graph of `root`.
+fn list_waived_below(graph: &VerifiedGraph, root: &PackageName) -> BTreeSet<PackageName> {
+    let (mut required_names, mut waived_names) = (BTreeSet::from([root]), BTreeSet::new());
+    for package in graph.packages.iter().rev() {
+        if required_names.contains(&package.recipe.name) {
+            required_names.extend(package.recipe.dependencies.keys());
+            if matches!(package.status, Status::Waived { .. }) {
+                waived_names.insert(package.recipe.name.clone());
+            }
+        }
+    }
+    waived_names
+}
+
+fn describe_change(name: &PackageName, old: &Manifest, new: &Manifest) -> Option<PackageChange> {
+    let package = new.find_root_package(name)?;
+    Some(PackageChange {
+        name: name.clone(),
+        version: package.version.clone(),
+        previous_version: old
+            .find_root_package(name)
+            .map(|previous| previous.version.clone()),
+        is_changed: old.roots.get(name).map(|root| root.closure_id)
+            != Some(new.roots[name].closure_id),
+        output: package.output,
+    })
+}
+
+/// Deletes the staged trees if `error` is a local one, such as a full disk. After any other error
+/// they stay, and the next install continues from them.
+async fn release_disk_space(writer: Arc<StoreWriter>, error: ClientError) -> ClientError {
+    if error.get_io_error().is_some() {
+        // The original error is the one to report.
+        let _ = run_blocking(move || writer.clear_staging()).await;
+    }
+    error
+}

@@ -1,0 +1,161 @@
+//! The store: one unpacked tree for each output, named by its blob id.
+//!
+//! Invariant: a tree has a name in `store/` only while it is complete, verified and on stable
+//! storage. It is unpacked in `staging/`, flushed, and only then renamed; it is renamed away before
+//! it is deleted. Nothing in `staging/` is trusted without being hashed again.
+
+use std::collections::HashSet;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use hearth_blob::{hash_path, remove_tree};
+use hearth_core::{BlobId, BlobRef};
+use hearth_io::fs::{DirectoryLock, create_directory, sync_directory, sync_file_system};
+use rayon::prelude::*;
+
+/// Up to this many files and directories are flushed one by one. `syncfs` is cheaper for more, but
+/// also waits for the writes of every other program.
+const MAX_INDIVIDUAL_SYNC_COUNT: usize = 128;
+
+/// Read access to a store. It needs no lock, because a named tree never changes.
+#[derive(Debug, Clone)]
+pub struct Store {
+    data_directory: PathBuf,
+}
+
+impl Store {
+    pub fn new(data_directory: &Path) -> Self {
+        Self {
+            data_directory: data_directory.to_owned(),
+        }
+    }
+
+    pub fn get_directory(&self) -> PathBuf {
+        self.data_directory.join("store")
+    }
+
+    pub fn get_path(&self, id: BlobId) -> PathBuf {
+        self.get_directory().join(id.to_string())
+    }
+
+    pub fn contains(&self, id: BlobId) -> bool {
+        self.get_path(id).symlink_metadata().is_ok()
+    }
+
+    pub fn list_ids(&self) -> io::Result<Vec<BlobId>> {
+        crate::profile::list_parsed_names(&self.get_directory())
+    }
+
+    /// Takes the lock that serializes all changes to the data directory. Calls `on_wait` first if
+    /// another process holds it.
+    pub(crate) fn lock(&self, on_wait: impl FnOnce()) -> io::Result<StoreWriter> {
+        let lock = match DirectoryLock::acquire(&self.data_directory) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                on_wait();
+                DirectoryLock::acquire_blocking(&self.data_directory)
+            }
+            result => result,
+        }?;
+        let writer = StoreWriter {
+            store: self.clone(),
+            _lock: lock,
+        };
+        create_directory(&self.get_directory())?;
+        fs_err::create_dir_all(writer.get_staging_directory())?;
+        Ok(writer)
+    }
+}
+
+/// Exclusive write access to the data directory: the store, the profiles and the verified state.
+#[derive(Debug)]
+pub(crate) struct StoreWriter {
+    store: Store,
+    _lock: DirectoryLock,
+}
+
+impl StoreWriter {
+    pub(crate) fn get_staging_directory(&self) -> PathBuf {
+        self.store.data_directory.join("staging")
+    }
+
+    pub(crate) fn get_staging_path(&self, id: BlobId) -> PathBuf {
+        self.get_staging_directory().join(id.to_string())
+    }
+
+    /// Returns the blobs among `blobs` that an interrupted install left complete in `staging/`, and
+    /// deletes everything else there.
+    pub(crate) fn recover_staged(&self, blobs: &[BlobRef]) -> io::Result<HashSet<BlobId>> {
+        let entries =
+            fs_err::read_dir(self.get_staging_directory())?.collect::<io::Result<Vec<_>>>()?;
+        if entries.is_empty() {
+            return Ok(HashSet::new());
+        }
+        let ids: HashSet<_> = blobs.iter().map(|blob| blob.id).collect();
+        let recover_entry = |entry: &fs_err::DirEntry| {
+            let id = entry
+                .file_name()
+                .to_str()
+                .and_then(|name| name.parse::<BlobId>().ok());
+            let is_intact = |id: &BlobId| {
+                ids.contains(id) && hash_path(&entry.path()).is_ok_and(|blob| blob.id == *id)
+            };
+            match id.filter(is_intact) {
+                Some(id) => Some(Ok(id)),
+                None => remove_tree(&entry.path()).err().map(Err),
+            }
+        };
+        entries.par_iter().filter_map(recover_entry).collect()
+    }
+
+    pub(crate) fn clear_staging(&self) -> io::Result<()> {
+        self.recover_staged(&[]).map(drop)
+    }
+
+    /// Flushes the staged trees `ids` to stable storage.
+    pub(crate) fn sync_staged(&self, ids: &[BlobId]) -> io::Result<()> {
+        let list_entries = |id: &BlobId| {
+            walkdir::WalkDir::new(self.get_staging_path(*id)).follow_root_links(false)
+        };
+        let entries = ids
+            .iter()
+            .flat_map(list_entries)
+            .take(MAX_INDIVIDUAL_SYNC_COUNT + 1);
+        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        // A symlink cannot be opened for fsync.
+        if entries.len() > MAX_INDIVIDUAL_SYNC_COUNT
+            || entries.iter().any(|entry| entry.path_is_symlink())
+        {
+            return sync_file_system(&self.get_staging_directory());
+        }
+        entries
+            .par_iter()
+            .try_for_each(|entry| fs_err::File::open(entry.path())?.sync_all())
+    }
+
+    /// Moves trees that [`Self::sync_staged`] has flushed into the store, durably.
+    pub(crate) fn commit_staged(&self, ids: &[BlobId]) -> io::Result<()> {
+        for id in ids {
+            fs_err::rename(self.get_staging_path(*id), self.store.get_path(*id))?;
+        }
+        self.sync_renames(ids)
+    }
+
+    /// Deletes the trees `ids`, and everything in `staging/`.
+    pub(crate) fn remove_trees(&self, ids: &[BlobId]) -> io::Result<()> {
+        self.clear_staging()?;
+        for id in ids {
+            fs_err::rename(self.store.get_path(*id), self.get_staging_path(*id))?;
+        }
+        self.sync_renames(ids)?;
+        self.clear_staging()
+    }
+
+    /// Flushes both directories, so that no tree has a name in both after a power loss.
+    fn sync_renames(&self, ids: &[BlobId]) -> io::Result<()> {
+        if !ids.is_empty() {
+            sync_directory(&self.get_staging_directory())?;
+            sync_directory(&self.store.get_directory())?;
+        }
+        Ok(())
+    }
+}

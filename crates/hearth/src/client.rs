@@ -1,0 +1,140 @@
+//! What the developers' commands share: options, progress, and the hint for each client error.
+
+use std::io::ErrorKind;
+use std::path::Path;
+
+use hearth_client::{Client, ClientError, Profile, ProfileName, Reporter, load_policy};
+use hearth_io::hint::add_hint;
+use hearth_verify::Status;
+use indicatif::DecimalBytes;
+use parking_lot::Mutex;
+
+use crate::context::{Context, print_on_stderr};
+use crate::exit::ExitStatus;
+use crate::progress::ProgressBar;
+
+#[derive(clap::Args)]
+pub(crate) struct ProfileArguments {
+    /// The profile to use.
+    #[arg(
+        long,
+        env = "HEARTH_PROFILE",
+        hide_env_values = true,
+        default_value_t,
+        value_name = "NAME"
+    )]
+    pub(crate) profile: ProfileName,
+}
+
+impl ProfileArguments {
+    pub(crate) fn open_profile(&self, context: &Context) -> anyhow::Result<Profile> {
+        Ok(Profile::new(&context.get_directories()?, &self.profile))
+    }
+}
+
+/// Opens the client. `policy` replaces the policy of the settings.
+pub(crate) fn open_client(context: &Context, policy: Option<&str>) -> anyhow::Result<Client> {
+    let client = Client::open(&context.get_directories()?).map_err(convert_client_error)?;
+    Ok(match policy {
+        Some(name) => client.with_policy(load_policy(name, Path::new(""))?),
+        None => client,
+    })
+}
+
+/// Draws a client's progress on stderr.
+pub(crate) struct ProgressReporter(Mutex<ProgressBar>);
+
+impl ProgressReporter {
+    pub(crate) fn new(context: &Context) -> Self {
+        Self(Mutex::new(context.create_progress_bar()))
+    }
+}
+
+impl Reporter for ProgressReporter {
+    fn report_lock_wait(&self) {
+        if !matches!(*self.0.lock(), ProgressBar::Hidden) {
+            print_on_stderr("Waiting for another hearth process to release the store");
+        }
+    }
+
+    fn report_download(&self, verified_bytes: u64, total_bytes: u64) {
+        let message = format!(
+            "{} of {} fetched and verified",
+            DecimalBytes(verified_bytes),
+            DecimalBytes(total_bytes)
+        );
+        self.0.lock().update(verified_bytes, total_bytes, &message);
+    }
+}
+
+/// Adds the exit status and the hint that fit `error`.
+pub(crate) fn convert_client_error(error: ClientError) -> anyhow::Error {
+    use ExitStatus::{Failure, InconsistentLog, InvalidInput, Refused, Unavailable};
+    let is_disk_full = error.get_io_error().is_some_and(|error| {
+        matches!(
+            error.kind(),
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+        )
+    });
+    let (status, hint) = match &error {
+        _ if is_disk_full => (
+            Failure,
+            "the profile is unchanged; free some space, for example with `hearth gc`",
+        ),
+        ClientError::Configuration(diagnostic) => return diagnostic.clone().into(),
+        ClientError::Refused(refusal) => {
+            let package = &refusal.package;
+            let hint = match refusal.status {
+                Status::Pending => format!("`hearth status {package} --wait` waits for its builds"),
+                _ => format!("`hearth why {package}` shows what each operator reported"),
+            };
+            return Refused.wrap_error(add_hint(error, hint));
+        }
+        ClientError::NotInitialized(_) => {
+            (InvalidInput, "run `hearth init --trust-file FILE` first")
+        }
+        ClientError::OtherNetwork(_) => (
+            InvalidInput,
+            "pass --force to switch, or --home DIRECTORY to keep both",
+        ),
+        ClientError::Evidence(error) => describe_evidence_error(error),
+        ClientError::Download {
+            source: hearth_fetch::FetchError::Unavailable { .. },
+            ..
+        } => (
+            Unavailable,
+            "nothing was installed; retry, or add a source with --source",
+        ),
+        ClientError::InconsistentLog(_) => (
+            InconsistentLog,
+            "send that file to the network's curators; this client fetches nothing until it is removed",
+        ),
+        ClientError::DamagedFile { .. } => (
+            Failure,
+            "docs/developers.md says how to recover, under \"Repair\"",
+        ),
+        ClientError::NotInstalled { .. } => (InvalidInput, "`hearth list` shows what is installed"),
+        ClientError::UnknownGeneration { .. } => (
+            InvalidInput,
+            "`hearth list --generations` shows the generations",
+        ),
+        ClientError::MissingTree(_) => (Failure, "`hearth upgrade` fetches what the profile lacks"),
+        ClientError::Download { .. } | ClientError::HttpClient(_) | ClientError::Io(_) => {
+            return error.into();
+        }
+    };
+    status.wrap_error(add_hint(error, hint))
+}
+
+fn describe_evidence_error(error: &hearth_evidence::FetchError) -> (ExitStatus, &'static str) {
+    match error {
+        hearth_evidence::FetchError::NotFound(_) => (
+            ExitStatus::InvalidInput,
+            "`hearth search` lists the packages of a channel",
+        ),
+        _ => (
+            ExitStatus::Unavailable,
+            "nothing was installed; retry, or add a source with --source",
+        ),
+    }
+}

@@ -1,0 +1,140 @@
+use std::path::PathBuf;
+
+use anyhow::anyhow;
+use hearth_api::read_trust_file;
+use hearth_client::{Client, Settings};
+use hearth_core::{ChannelName, NetworkId};
+use hearth_fetch::Location;
+use hearth_verify::Policy;
+use serde::Serialize;
+
+use crate::client::convert_client_error;
+use crate::context::Context;
+use crate::exit::ExitStatus;
+use crate::network::require_channel;
+
+/// The channel that a client follows by default, if the network has it.
+const DEFAULT_CHANNEL: &str = "stable";
+
+/// Trust a network, and choose a channel, a policy and sources.
+///
+/// It uses no network connection. Running it again changes only the settings that it names.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The network's trust file. Get it from a place that you trust: it decides what is installed.
+    #[arg(long, value_name = "FILE")]
+    trust_file: PathBuf,
+    /// The channel to install from [default: `stable`, or the network's only channel].
+    #[arg(long)]
+    channel: Option<ChannelName>,
+    /// `default`, `three` or a policy file [default: `default`].
+    #[arg(long)]
+    policy: Option<String>,
+    #[command(flatten)]
+    sources: SourceArguments,
+    /// Replace the trust file of another network.
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct SourceArguments {
+    /// The URL or directory of a mirror or cache, asked before the network's mirrors. Repeatable.
+    #[arg(long = "source", value_name = "SOURCE")]
+    sources: Vec<String>,
+    /// Use only the sources that --source names.
+    #[arg(long, requires = "sources")]
+    no_mirrors: bool,
+}
+
+impl SourceArguments {
+    /// Replaces the sources of `settings`, if any are given.
+    pub(crate) fn apply_to(&self, settings: &mut Settings) -> anyhow::Result<()> {
+        let resolve_source = |text: &String| match Location::parse(text) {
+            Location::Http(url)
+                if reqwest::Url::parse(&url)
+                    .is_ok_and(|url| matches!(url.scheme(), "http" | "https")) =>
+            {
+                Ok(url)
+            }
+            Location::Directory(path) if path.is_dir() => {
+                Ok(std::path::absolute(path)?.display().to_string())
+            }
+            _ => Err(ExitStatus::InvalidInput.wrap_error(anyhow!(
+                "source {text:?} is neither an http:// or https:// URL nor a directory"
+            ))),
+        };
+        if !self.sources.is_empty() {
+            settings.sources = self
+                .sources
+                .iter()
+                .map(resolve_source)
+                .collect::<Result<_, _>>()?;
+            settings.use_mirrors = !self.no_mirrors;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    network: NetworkId,
+    origin: String,
+    settings: Settings,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let directories = context.get_directories()?;
+    let genesis = read_trust_file(&arguments.trust_file)?;
+    let is_same_network =
+        read_trust_file(&directories.get_trust_path()).is_ok_and(|stored| stored == genesis);
+    // Dropping a stored policy because of a typo in the file would silently weaken it.
+    let has_settings =
+        is_same_network && !arguments.force && Settings::get_path(&directories).exists();
+    let mut settings = match (has_settings, arguments.channel.clone()) {
+        (true, _) => Settings::read(&directories)?,
+        // An amendment may have added the channel, so the genesis charter cannot rule it out.
+        (false, Some(channel)) => Settings::new(channel),
+        (false, None) => {
+            let channel = genesis
+                .channels
+                .keys()
+                .find(|name| name.as_str() == DEFAULT_CHANNEL);
+            Settings::new(require_channel(channel.cloned(), &genesis)?)
+        }
+    };
+    if let Some(channel) = arguments.channel {
+        if !genesis.channels.contains_key(&channel) {
+            context.print_warning(format_args!(
+                "the trust file does not list channel {channel}"
+            ));
+        }
+        settings.channel = channel;
+    }
+    match arguments.policy {
+        Some(name) if Policy::get_builtin(&name).is_some() => settings.policy = name,
+        Some(path) => settings.policy = std::path::absolute(path)?.display().to_string(),
+        None => {}
+    }
+    arguments.sources.apply_to(&mut settings)?;
+    Client::initialize(&directories, &genesis, &settings, arguments.force)
+        .map_err(convert_client_error)?;
+    let report = Report {
+        network: genesis.compute_network_id(),
+        origin: genesis.origin,
+        settings,
+    };
+    context.print_report(
+        &report,
+        |Report {
+             network,
+             origin,
+             settings,
+         }| {
+            format!(
+                "Trusting {origin} (network {network:.16}): channel {}, policy {}",
+                settings.channel, settings.policy
+            )
+        },
+    )
+}

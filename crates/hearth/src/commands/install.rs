@@ -1,0 +1,124 @@
+use std::sync::Arc;
+
+use hearth_client::{Client, InstallOptions, InstallReport, PackageChange};
+use hearth_core::{ChannelName, PackageName};
+use indicatif::DecimalBytes;
+
+use super::init::SourceArguments;
+use crate::client::{ProfileArguments, ProgressReporter, convert_client_error, open_client};
+use crate::context::{Context, format_count};
+
+/// Verify packages and install them with everything that they need at run time.
+///
+/// Every action of the build graph must satisfy the policy, and every byte must match its hash.
+/// Either all packages are installed or none is. Other installed packages do not change.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The packages to install.
+    #[arg(required = true)]
+    packages: Vec<PackageName>,
+    #[command(flatten)]
+    selection: SelectionArguments,
+}
+
+/// The options that `install` and `upgrade` share.
+#[derive(clap::Args)]
+pub(crate) struct SelectionArguments {
+    /// Use this channel instead of the configured one.
+    #[arg(long)]
+    channel: Option<ChannelName>,
+    /// Use the release with this sequence number instead of the latest.
+    #[arg(long, value_name = "SEQUENCE")]
+    release: Option<u64>,
+    /// Use this policy instead of the configured one: `default`, `three` or a policy file.
+    #[arg(long)]
+    policy: Option<String>,
+    #[command(flatten)]
+    sources: SourceArguments,
+    #[command(flatten)]
+    profile: ProfileArguments,
+}
+
+impl SelectionArguments {
+    pub(crate) fn prepare_install(
+        self,
+        packages: Vec<PackageName>,
+        context: &Context,
+    ) -> anyhow::Result<(Client, InstallOptions)> {
+        let mut client = open_client(context, self.policy.as_deref())?;
+        self.sources.apply_to(client.get_settings_mut())?;
+        let options = InstallOptions {
+            profile: self.profile.profile,
+            channel: self.channel,
+            release_sequence: self.release,
+            ..InstallOptions::new(packages)
+        };
+        Ok((client, options))
+    }
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let (client, options) = arguments
+        .selection
+        .prepare_install(arguments.packages, context)?;
+    let reporter = Arc::new(ProgressReporter::new(context));
+    let report = context.block_on(async {
+        client
+            .install(&options, reporter)
+            .await
+            .map_err(convert_client_error)
+    })?;
+    print_install_report(&report, context)
+}
+
+pub(crate) fn print_install_report(
+    report: &InstallReport,
+    context: &Context,
+) -> anyhow::Result<()> {
+    for source in &report.sources {
+        if let Some(failure) = &source.failure {
+            context.print_warning(format_args!("bypassed {}, which {failure}", source.source));
+        }
+    }
+    for (package, operator) in &report.waived_packages {
+        context.print_warning(format_args!(
+            "{package} is disputed and waived: its output rests on operator {operator} alone"
+        ));
+    }
+    for release in &report.releases {
+        let (channel, sequence) = (&release.channel, release.sequence);
+        if release.is_stale {
+            context.print_warning(format_args!("{channel} release {sequence} is stale: it has expired, and the sources may be hiding a newer one"));
+        }
+        if let Some(risk) = release.excess_forgery_risk {
+            context.print_warning(format_args!(
+                "under this policy, colluders can forge each action with probability {risk:.1e}"
+            ));
+        }
+        context.print_progress(format_args!(
+            "Verified {} of {channel} release {sequence}",
+            format_count(release.action_count, "action")
+        ));
+    }
+    if report.fetched_blob_count > 0 {
+        let blobs = format_count(report.fetched_blob_count, "output");
+        context.print_progress(format_args!(
+            "Fetched {blobs}, {}",
+            DecimalBytes(report.fetched_bytes)
+        ));
+    }
+    context.print_report(report, |report| {
+        report.packages.iter().map(format_change).collect()
+    })
+}
+
+fn format_change(change: &PackageChange) -> String {
+    let PackageChange { name, version, .. } = change;
+    let text = match &change.previous_version {
+        None => format!("Installed {name} {version}"),
+        Some(previous) if previous != version => format!("Changed {name} {previous} -> {version}"),
+        Some(_) if change.is_changed => format!("Rebuilt {name} {version}"),
+        Some(_) => format!("Unchanged {name} {version}"),
+    };
+    text.trim_end().replace('\n', "\\n") + "\n"
+}

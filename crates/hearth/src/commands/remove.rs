@@ -1,0 +1,51 @@
+use std::collections::BTreeSet;
+
+use hearth_client::remove_packages;
+use hearth_core::PackageName;
+use serde::Serialize;
+
+use crate::client::{ProfileArguments, ProgressReporter, convert_client_error};
+use crate::context::Context;
+
+/// Remove packages from a profile. `rollback` restores them, and `gc` frees their files.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The packages to remove.
+    #[arg(required = true)]
+    packages: Vec<PackageName>,
+    #[command(flatten)]
+    profile: ProfileArguments,
+}
+
+#[derive(Serialize)]
+struct Report {
+    generation: u64,
+    packages: BTreeSet<PackageName>,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let (profile, packages) = (
+        arguments.profile.open_profile(context)?,
+        BTreeSet::from_iter(arguments.packages),
+    );
+    let generation = remove_packages(
+        &context.get_directories()?,
+        &profile,
+        &packages,
+        &ProgressReporter::new(context),
+    )
+    .map_err(convert_client_error)?;
+    context.print_report(
+        &Report {
+            generation,
+            packages,
+        },
+        |report| {
+            report
+                .packages
+                .iter()
+                .map(|name| format!("Removed {name}\n"))
+                .collect()
+        },
+    )
+}

@@ -1,0 +1,37 @@
+use hearth_client::roll_back_profile;
+
+use crate::client::{ProfileArguments, ProgressReporter, convert_client_error};
+use crate::context::{Context, format_count};
+
+/// Switch a profile to the generation before its last change. It uses no network connection.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Switch to this generation instead, which may be a later one.
+    #[arg(long, value_name = "GENERATION")]
+    to: Option<u64>,
+    #[command(flatten)]
+    profile: ProfileArguments,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let profile = arguments.profile.open_profile(context)?;
+    let generation = roll_back_profile(
+        &context.get_directories()?,
+        &profile,
+        arguments.to,
+        &ProgressReporter::new(context),
+    )
+    .map_err(convert_client_error)?;
+    let (name, number, roots) = (
+        profile.get_name(),
+        generation.number,
+        &generation.manifest.roots,
+    );
+    let report = serde_json::json!({"profile": name, "generation": number, "packages": roots.keys().collect::<Vec<_>>()});
+    context.print_report(&report, |_| {
+        format!(
+            "Switched profile {name} to generation {number}, with {}",
+            format_count(roots.len(), "package")
+        )
+    })
+}
