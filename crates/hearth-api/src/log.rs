@@ -27,6 +27,8 @@ pub const HAS_OBJECTS_PATH: &str = "/v1/has-objects";
 /// `GET <path>/<action id>` with [`ReadQuery`]: an [`ActionHistory`], or its JSON form with the
 /// verdict for `Accept: application/json`.
 pub const ACTIONS_PATH: &str = "/v1/actions";
+/// `GET`: a [`ReplicaStatus`] as JSON, also during recovery.
+pub const STATUS_PATH: &str = "/v1/status";
 
 /// Holds the leader's replica id.
 pub const LEADER_HEADER: &str = "hearth-leader";
@@ -118,4 +120,18 @@ pub struct ActionHistory {
     /// `Schedule`, `Seed`, `Record`, `Evidence` and `Provisional` entries with their leaf indexes,
     /// in log order. It is empty for an action that is not scheduled.
     pub entries: Vec<(u64, Entry)>,
+}
+
+/// What one replica is doing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub replica_id: u64,
+    /// `recovering`, `follower`, `candidate`, `leader` or `stopped`.
+    pub role: String,
+    pub leader_id: Option<u64>,
+    pub term: u64,
+    /// Why the replica answers no query yet.
+    pub waiting_for: Option<String>,
+    pub log_size: u64,
+    pub checkpoint_size: Option<u64>,
 }

@@ -61,8 +61,8 @@ pub struct SeedEntry {
 pub struct Provisional {
     pub action: ActionId,
     pub output: BlobRef,
-    /// Vouched for `output`. It is the reference operator of the release at `release_index`, or
-    /// else the first operator in the draw that vouched for any output.
+    /// Vouched for `output`. The scheduler prefers the reference operator of the release at
+    /// `release_index`, then the order of the draw, and skips an operator that withholds its bytes.
     pub operator: OperatorId,
     pub release_index: u64,
 }
@@ -96,8 +96,7 @@ pub enum Submission {
     /// A delegated key signed it, and the action is scheduled.
     Record(Signed<Record>),
     /// A scheduler signed it, the action is disputed or inconclusive and has no provisional output
-    /// yet, the operator is the one that [`Provisional`] describes, and a majority of replicas
-    /// holds the output.
+    /// yet, the operator vouched for the output, and a majority of replicas holds the output.
     Provisional(Signed<Provisional>),
 }
 

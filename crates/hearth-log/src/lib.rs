@@ -1,1 +1,25 @@
-//! See ARCHITECTURE.md.
+//! The log replica. `docs/log.md` describes its API, admission rules and storage.
+//!
+//! [`LogMachine`] is the deterministic core: [`Operation`]s in, leaves out, over any [`Store`].
+//! [`run`] puts it behind Raft and HTTP.
+
+mod config;
+mod keys;
+mod layout;
+mod node;
+mod operation;
+mod seed;
+mod state;
+mod storage;
+
+pub use config::{Config, CosignerConfig, Options, Quota};
+pub use keys::{ReplicaKeys, describe_replica};
+pub use layout::Layout;
+pub use node::run;
+pub use operation::{Operation, verify_operations};
+pub use seed::{SeedInput, SeedProposal, VerifiedShare};
+pub use state::{
+    LogMachine, MAX_KEYS_PER_OPERATOR, MAX_RECORDS_PER_OPERATOR, MemoryStore, Registry, RowKey,
+    Store, StoreError,
+};
+pub use storage::{DiskStore, LeafFiles};

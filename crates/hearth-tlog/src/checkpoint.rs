@@ -66,6 +66,16 @@ impl SignedCheckpoint {
             .parse()
     }
 
+    /// Returns the body of a `tlog-witness` `add-checkpoint` request. `proof` is the consistency
+    /// proof from `old_size`.
+    pub fn format_witness_request(&self, old_size: u64, proof: &[Hash]) -> String {
+        let lines: String = proof
+            .iter()
+            .map(|hash| BASE64_STANDARD.encode(hash) + "\n")
+            .collect();
+        format!("old {old_size}\n{lines}\n{self}")
+    }
+
     /// Counts the distinct public keys among `keys` that signed. Lines of unknown keys are
     /// skipped; an invalid signature of a known key is an error. The caller checks the origin and
     /// compares the count with its quorum.

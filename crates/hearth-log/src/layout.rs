@@ -1,0 +1,33 @@
+//! A replica's data directory. `raft/` and `blobs/` are the source of truth; `index/` derives from
+//! `raft/`.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use hearth_io::fs::{ignore_not_found, sync_directory};
+
+pub struct Layout {
+    pub raft_directory: PathBuf,
+    pub index_directory: PathBuf,
+}
+
+impl Layout {
+    pub fn new(data_directory: &Path) -> Self {
+        Self {
+            raft_directory: data_directory.join("raft"),
+            index_directory: data_directory.join("index"),
+        }
+    }
+}
+
+/// Removes the index, by a rename first so that a crash leaves all of it or none.
+pub(crate) fn remove_index(data_directory: &Path) -> io::Result<()> {
+    let removed_directory = data_directory.join("index.removed");
+    ignore_not_found(fs_err::remove_dir_all(&removed_directory))?;
+    ignore_not_found(fs_err::rename(
+        Layout::new(data_directory).index_directory,
+        &removed_directory,
+    ))?;
+    sync_directory(data_directory)?;
+    ignore_not_found(fs_err::remove_dir_all(&removed_directory)).map(drop)
+}

@@ -1,0 +1,275 @@
+//! Source blobs and provisional outputs. They cannot be recomputed, so an entry that needs one is
+//! proposed only once a majority holds it, and every replica copies what its peers have.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::routing::put;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hearth_blob::{BlobDirectory, BlobError};
+use hearth_core::{BlobId, BlobRef, Object, Submission, hash_in_domain};
+use hearth_fetch::server::{BLOB_ROUTE, BlobPath, BlobServer, receive_blob};
+use hearth_fetch::{Destination, Fetcher, Source, UploadAuthorization};
+use hearth_io::HttpError;
+
+use super::peer::PeerRequest;
+use super::{Node, NodeError};
+use crate::Operation;
+
+/// The maximum NAR size of a blob on the replicas.
+const MAX_BLOB_BYTES: u64 = 64 << 30;
+const BLOB_CACHE_BYTES: u64 = 32 << 20;
+/// Blob ids in one peer message.
+const PAGE_LENGTH: usize = 65_536;
+const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_REPAIR_INTERVAL: Duration = Duration::from_secs(60);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+
+pub(super) fn create_router(node: Arc<Node>) -> Router {
+    let reads = BlobServer::new(node.blobs.clone(), BLOB_CACHE_BYTES, Arc::new(())).create_router();
+    reads.merge(
+        Router::new()
+            .route(BLOB_ROUTE, put(put_blob))
+            .with_state(node),
+    )
+}
+
+async fn put_blob(
+    State(node): State<Arc<Node>>,
+    BlobPath(id): BlobPath,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<(), NodeError> {
+    node.check_recovered()?;
+    let authorization = UploadAuthorization::from_headers(&headers, &node.network, id)?;
+    let (signer, blob) = (authorization.get_signer(), authorization.get_blob());
+    let is_authorized = || {
+        let charter = node.get_charter();
+        matches!(authorization, UploadAuthorization::Source(_))
+            && (charter.is_scheduler(&signer)
+                || charter.channels.values().any(|keys| keys.contains(&signer)))
+    };
+    if !is_authorized() {
+        // This replica may not have applied the amendment that added the key.
+        node.wait_for_barrier().await?;
+        if !is_authorized() {
+            return Err(HttpError::forbidden(format!(
+                "{signer} is neither a publisher nor a scheduler key"
+            ))
+            .into());
+        }
+    }
+    if blob.size > MAX_BLOB_BYTES {
+        return Err(HttpError::bad_request(format!(
+            "blob size {} exceeds the limit of {MAX_BLOB_BYTES}",
+            blob.size
+        ))
+        .into());
+    }
+    Ok(receive_blob(&node.blobs, blob, body).await?)
+}
+
+pub(crate) fn list_required_blobs(operation: &Operation) -> Vec<BlobRef> {
+    match operation {
+        Operation::Submit(Submission::Objects(batch)) => (batch.body.objects.iter())
+            .flat_map(|object| match object {
+                Object::Recipe(recipe) => recipe.list_sources(),
+                Object::Node(_) => Vec::new(),
+            })
+            .collect(),
+        Operation::Submit(Submission::Provisional(provisional)) => vec![provisional.body.output],
+        _ => Vec::new(),
+    }
+}
+
+/// Returns those of `blobs` that a majority of replicas did not confirm.
+pub(super) async fn find_missing_blobs(
+    node: &Arc<Node>,
+    blobs: Vec<BlobRef>,
+) -> Result<BTreeSet<BlobRef>, NodeError> {
+    let (charter, ids): (_, Vec<_>) = (
+        node.get_charter(),
+        blobs.iter().map(|blob| blob.id).collect(),
+    );
+    let describe = async |replica_id: u64| match replica_id == node.id {
+        true => node.describe_blobs(ids.clone()).await,
+        false => {
+            node.call_peer(replica_id, &PeerRequest::DescribeBlobs(ids.clone()))
+                .await
+        }
+    };
+    let mut responses = FuturesUnordered::new();
+    for replica in &charter.replicas {
+        responses.push(describe(replica.id));
+    }
+    let (mut counts, mut answer_count, majority) =
+        (vec![0; blobs.len()], 0, charter.get_majority());
+    // Stops as soon as the replicas that have not answered cannot change any result.
+    while counts
+        .iter()
+        .any(|count| (majority.saturating_sub(responses.len())..majority).contains(count))
+        && let Some(response) = responses.next().await
+    {
+        let Ok(descriptions) = response else { continue };
+        answer_count += 1;
+        for ((count, blob), held) in counts.iter_mut().zip(&blobs).zip(descriptions) {
+            *count += usize::from(held == Some(*blob));
+        }
+    }
+    if answer_count + responses.len() < majority {
+        return Err(NodeError::unavailable(
+            "fewer than a majority of replicas answered",
+        ));
+    }
+    Ok(blobs
+        .iter()
+        .zip(counts)
+        .filter(|(_, count)| *count < majority)
+        .map(|(blob, _)| *blob)
+        .collect())
+}
+
+/// Reads every blob and returns those whose content is damaged.
+pub(crate) fn find_damaged_blobs(
+    blobs: &BlobDirectory,
+    is_cancelled: impl Fn() -> bool,
+) -> std::io::Result<Vec<BlobId>> {
+    let ids = blobs
+        .list_ids()?
+        .into_iter()
+        .take_while(|_| !is_cancelled());
+    Ok(ids
+        .filter(|id| matches!(blobs.verify(*id), Err(error) if !matches!(error, BlobError::Io(_))))
+        .collect())
+}
+
+impl Node {
+    pub(super) async fn describe_blobs(
+        self: &Arc<Self>,
+        ids: Vec<BlobId>,
+    ) -> Result<Vec<Option<BlobRef>>, NodeError> {
+        self.run_blocking(move |node| {
+            Ok(ids
+                .iter()
+                .map(|id| node.blobs.read_blob_ref(*id).ok())
+                .collect())
+        })
+        .await
+    }
+
+    /// Returns the sorted ids and their hash. A failure to list does not stop the replica.
+    async fn list_own_blobs(self: &Arc<Self>) -> Result<(Vec<BlobId>, [u8; 32]), NodeError> {
+        let list = |node: &Node| {
+            Ok(node.blobs.list_ids().map(|mut ids| {
+                ids.sort_unstable();
+                let digest = hash_in_domain("blob-list", &ids);
+                (ids, digest)
+            }))
+        };
+        self.run_blocking(list)
+            .await?
+            .map_err(NodeError::unavailable)
+    }
+
+    pub(super) async fn list_blobs(
+        self: &Arc<Self>,
+        known_digest: [u8; 32],
+        after: Option<BlobId>,
+    ) -> Result<Vec<BlobId>, NodeError> {
+        let (ids, digest) = self.list_own_blobs().await?;
+        Ok(ids
+            .into_iter()
+            .filter(|id| digest != known_digest && Some(*id) > after)
+            .take(PAGE_LENGTH)
+            .collect())
+    }
+
+    /// Copies every blob that replica `peer_id` has and this one lacks.
+    pub(super) async fn copy_blobs(self: &Arc<Self>, peer_id: u64) -> Result<(), NodeError> {
+        let url = self
+            .consensus
+            .get_peer_url(peer_id)
+            .ok_or_else(|| NodeError::unavailable("unknown replica"))?;
+        let ((own_ids, known_digest), mut after) = (self.list_own_blobs().await?, None);
+        loop {
+            let mut ids: Vec<BlobId> = self
+                .call_peer(
+                    peer_id,
+                    &PeerRequest::ListBlobs {
+                        known_digest,
+                        after,
+                    },
+                )
+                .await?;
+            after = ids
+                .last()
+                .copied()
+                .filter(|last| ids.len() == PAGE_LENGTH && Some(*last) > after);
+            ids.retain(|id| own_ids.binary_search(id).is_err());
+            if !ids.is_empty() {
+                let blobs: Vec<Option<BlobRef>> = self
+                    .call_peer(peer_id, &PeerRequest::DescribeBlobs(ids))
+                    .await?;
+                let blobs = blobs
+                    .into_iter()
+                    .flatten()
+                    .filter(|blob| blob.size <= MAX_BLOB_BYTES);
+                let jobs = blobs
+                    .map(|blob| (blob, Destination::Directory(self.blobs.clone())))
+                    .collect();
+                let fetcher = Fetcher::new(self.http.clone(), vec![Source::parse(&url)]);
+                let count_blob = |_| _ = self.metrics.repaired_blobs.inc();
+                fetcher
+                    .fetch_many(jobs, count_blob)
+                    .await
+                    .map_err(NodeError::unavailable)?;
+            }
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Copies from the other replicas what an upload to a majority left out, or a scrub removed.
+pub(super) async fn run_repair(node: Arc<Node>) {
+    let mut interval = MIN_REPAIR_INTERVAL;
+    loop {
+        tokio::time::sleep(interval).await;
+        // Listing takes at most 1% of the time, however many blobs there are.
+        let start_time = Instant::now();
+        let _ = node.list_own_blobs().await;
+        let charter = node.get_charter();
+        interval = (start_time.elapsed() * 200 * charter.replicas.len() as u32)
+            .clamp(MIN_REPAIR_INTERVAL, MAX_REPAIR_INTERVAL);
+        for replica in charter
+            .replicas
+            .iter()
+            .filter(|replica| replica.id != node.id)
+        {
+            if let Err(error) = node.copy_blobs(replica.id).await {
+                tracing::debug!(replica_id = replica.id, %error, "cannot copy blobs");
+            }
+        }
+    }
+}
+
+/// Removes damaged blobs, at start and then daily, so that [`run_repair`] replaces them.
+pub(super) async fn run_scrub(node: Arc<Node>) {
+    let scrub = |node: &Node| {
+        for id in find_damaged_blobs(&node.blobs, || node.stop.is_cancelled())? {
+            tracing::warn!(%id, "removing a damaged blob");
+            node.blobs.remove(id)?;
+        }
+        Ok(())
+    };
+    while node.run_blocking(scrub).await.is_ok() {
+        tokio::time::sleep(SCRUB_INTERVAL).await;
+    }
+}

@@ -1,0 +1,303 @@
+//! Checkpoints. The leader proposes a size, every replica signs the root that it computed itself,
+//! and the leader distributes the result once a majority agrees.
+//!
+//! A replica whose root differs from a majority's has a corrupt index, and rebuilds it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use futures::future::{join, join_all};
+use hearth_core::{Charter, Replica};
+use hearth_tlog::{Checkpoint, KeyType, NoteKey, NoteSignature, SignedCheckpoint};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::peer::PeerRequest;
+use super::{Node, NodeError, cosigners};
+use crate::StoreError;
+
+/// The shortest time between two checkpoints, each of which costs a replica about 1 ms of CPU.
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a checkpoint that has a majority waits for the other replicas. Later signatures are
+/// still added until the next checkpoint replaces it.
+const MINORITY_WAIT: Duration = Duration::from_millis(3);
+/// How often an unchanged checkpoint is sent again, for replicas that restarted.
+const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The signatures collected for one checkpoint.
+#[derive(Debug, Clone)]
+pub(super) struct Proposal {
+    pub checkpoint: Checkpoint,
+    /// Each replica's own signed checkpoint of this size, whose root may differ.
+    responses: BTreeMap<u64, SignedCheckpoint>,
+    /// By the cosigner's index in the configuration. `None` if it is not worth waiting for.
+    pub outside_signatures: BTreeMap<usize, Option<NoteSignature>>,
+}
+
+impl Proposal {
+    fn count_signers(&self, checkpoint: &Checkpoint) -> usize {
+        self.responses
+            .values()
+            .filter(|signed| signed.checkpoint == *checkpoint)
+            .count()
+    }
+
+    pub(super) fn has_majority(&self, charter: &Charter) -> bool {
+        self.count_signers(&self.checkpoint) >= charter.get_majority()
+    }
+
+    pub(super) fn to_signed_checkpoint(&self) -> SignedCheckpoint {
+        let agreeing = self
+            .responses
+            .values()
+            .filter(|signed| signed.checkpoint == self.checkpoint);
+        let signatures = agreeing
+            .flat_map(|signed| &signed.signatures)
+            .chain(self.outside_signatures.values().flatten());
+        SignedCheckpoint {
+            checkpoint: self.checkpoint.clone(),
+            signatures: signatures.cloned().collect(),
+        }
+    }
+}
+
+/// Whether `signed` holds the log signature and the cosignature of `replica`.
+fn is_signed_by(charter: &Charter, replica: &Replica, signed: &SignedCheckpoint) -> bool {
+    let cosigner_key = NoteKey {
+        name: charter.get_cosigner_name(replica),
+        key_type: KeyType::Cosignature,
+        public_key: replica.cosigner_key.0,
+    };
+    signed.count_signers(&[
+        NoteKey::for_log(&charter.origin, replica.key.0),
+        cosigner_key,
+    ]) == Ok(2)
+}
+
+/// Runs while this replica leads and the charter is unchanged.
+pub(super) async fn run_checkpointer(node: &Arc<Node>, charter: &Charter) -> Result<(), NodeError> {
+    let proposal = watch::Sender::new(create_proposal(node, charter).await?);
+    let peers = charter
+        .replicas
+        .iter()
+        .filter(|replica| replica.id != node.id);
+    let requesters = join(
+        join_all(peers.map(|replica| request_signatures(node, charter, replica, &proposal))),
+        cosigners::request_cosignatures(node, charter, &proposal),
+    );
+    tokio::select! {
+        result = publish_proposals(node, charter, &proposal) => result,
+        () = async { requesters.await; std::future::pending().await } => Ok(()),
+    }
+}
+
+async fn create_proposal(node: &Arc<Node>, charter: &Charter) -> Result<Proposal, NodeError> {
+    let size = *node.size.borrow();
+    let signed = node.sign_checkpoint(size).await?;
+    if node.get_charter().sequence != charter.sequence {
+        return Err(NodeError::unavailable("the charter changed"));
+    }
+    let checkpoint = signed.checkpoint.clone();
+    Ok(Proposal {
+        checkpoint,
+        responses: [(node.id, signed)].into(),
+        outside_signatures: BTreeMap::new(),
+    })
+}
+
+async fn publish_proposals(
+    node: &Arc<Node>,
+    charter: &Charter,
+    proposal: &watch::Sender<Proposal>,
+) -> Result<(), NodeError> {
+    let (mut updates, mut size) = (proposal.subscribe(), node.size.subscribe());
+    loop {
+        let start_time = Instant::now();
+        let has_any_majority = |proposal: &Proposal| {
+            (proposal.responses.values())
+                .any(|signed| proposal.count_signers(&signed.checkpoint) >= charter.get_majority())
+        };
+        let _ = updates.wait_for(has_any_majority).await;
+        let proposed_size = updates.borrow().checkpoint.size;
+        if !updates.borrow().has_majority(charter) {
+            return Err(node.report_divergence(proposed_size));
+        }
+        let has_all_replicas =
+            |proposal: &Proposal| proposal.responses.len() == charter.replicas.len();
+        let _ = timeout(MINORITY_WAIT, updates.wait_for(has_all_replicas)).await;
+        let has_all_cosigners =
+            |proposal: &Proposal| proposal.outside_signatures.len() == node.cosigners.len();
+        let _ = timeout(
+            Duration::from_millis(node.options.cosigner_wait_ms),
+            updates.wait_for(has_all_cosigners),
+        )
+        .await;
+        let mut next_is_due = std::pin::pin!(async {
+            sleep_until(start_time + MIN_CHECKPOINT_INTERVAL).await;
+            let _ = size.wait_for(|size| *size > proposed_size).await;
+        });
+        loop {
+            let signed = updates.borrow_and_update().to_signed_checkpoint();
+            node.publish_checkpoint(signed);
+            tokio::select! {
+                () = &mut next_is_due => break,
+                _ = updates.changed() => {}
+            }
+        }
+        proposal.send_replace(create_proposal(node, charter).await?);
+    }
+}
+
+/// Keeps one request to `replica` in flight at most, so a slow replica skips checkpoints.
+async fn request_signatures(
+    node: &Node,
+    charter: &Charter,
+    replica: &Replica,
+    proposal: &watch::Sender<Proposal>,
+) {
+    let (mut updates, mut publications) = (proposal.subscribe(), node.checkpoint.subscribe());
+    let mut last_sent = None;
+    loop {
+        let published = publications.borrow_and_update().clone();
+        let proposed_size = {
+            let proposal = updates.borrow_and_update();
+            (!proposal.responses.contains_key(&replica.id)).then_some(proposal.checkpoint.size)
+        };
+        let unsent = published
+            .as_deref()
+            .filter(|_| published != last_sent)
+            .cloned();
+        if unsent.is_none() && proposed_size.is_none() {
+            tokio::select! {
+                _ = updates.changed() => {}
+                _ = publications.changed() => {}
+                () = sleep(RESEND_INTERVAL) => last_sent = None,
+            }
+            continue;
+        }
+        let request = PeerRequest::SyncCheckpoint {
+            published: unsent,
+            proposed_size,
+        };
+        match node
+            .call_peer::<Option<SignedCheckpoint>>(replica.id, &request)
+            .await
+        {
+            Ok(None) if proposed_size.is_none() => last_sent = published,
+            Ok(Some(signed))
+                if Some(signed.checkpoint.size) == proposed_size
+                    && signed.signatures.len() == 2
+                    && is_signed_by(charter, replica, &signed) =>
+            {
+                last_sent = published;
+                proposal.send_if_modified(|proposal| {
+                    proposal.checkpoint.size == signed.checkpoint.size
+                        && proposal.responses.insert(replica.id, signed).is_none()
+                });
+            }
+            _ => sleep(RETRY_DELAY).await,
+        }
+    }
+}
+
+impl Node {
+    fn compute_checkpoint(&self, size: u64) -> Result<(Arc<Charter>, Checkpoint), StoreError> {
+        let charter = self
+            .machine
+            .read()
+            .get_registry()
+            .get_charter_at(size)
+            .clone();
+        let checkpoint = Checkpoint {
+            origin: charter.origin.clone(),
+            size,
+            root: self.files.compute_root(size)?,
+        };
+        Ok((charter, checkpoint))
+    }
+
+    pub(super) async fn sign_checkpoint(
+        self: &Arc<Self>,
+        size: u64,
+    ) -> Result<SignedCheckpoint, NodeError> {
+        self.wait_for_size(size).await?;
+        let sign = move |node: &Node| {
+            let (charter, checkpoint) = node.compute_checkpoint(size)?;
+            let unix_seconds = SystemTime::now()
+                .duration_since(UNIX_EPOCH)
+                .unwrap_or_default()
+                .as_secs();
+            let replica = charter
+                .replicas
+                .iter()
+                .find(|replica| replica.id == node.id);
+            let signatures = replica.map(|replica| {
+                node.keys
+                    .sign_checkpoint(&charter, replica, &checkpoint, unix_seconds)
+            });
+            Ok(signatures.map(|signatures| SignedCheckpoint {
+                checkpoint,
+                signatures,
+            }))
+        };
+        self.run_blocking(sign)
+            .await?
+            .ok_or_else(|| NodeError::unavailable("this replica is not in the charter"))
+    }
+
+    /// Serves the leader's checkpoint once its signatures and its root are confirmed here.
+    pub(super) async fn adopt_checkpoint(
+        self: &Arc<Self>,
+        signed: SignedCheckpoint,
+    ) -> Result<(), NodeError> {
+        if self.checkpoint.borrow().as_deref() == Some(&signed) {
+            return Ok(());
+        }
+        self.wait_for_size(signed.checkpoint.size).await?;
+        let adopt = move |node: &Node| {
+            let (charter, own) = node.compute_checkpoint(signed.checkpoint.size)?;
+            let signer_count = charter
+                .replicas
+                .iter()
+                .filter(|replica| is_signed_by(&charter, replica, &signed))
+                .count();
+            Ok(if signer_count < charter.get_majority() {
+                Err(NodeError::unavailable(
+                    "the checkpoint lacks a majority's signatures",
+                ))
+            } else if own != signed.checkpoint {
+                Err(node.report_divergence(own.size))
+            } else {
+                node.publish_checkpoint(signed);
+                Ok(())
+            })
+        };
+        self.run_blocking(adopt).await?
+    }
+
+    /// The published checkpoint never shrinks, and at one size never loses signatures.
+    fn publish_checkpoint(&self, signed: SignedCheckpoint) {
+        let get_rank =
+            |signed: &SignedCheckpoint| (signed.checkpoint.size, signed.signatures.len());
+        self.checkpoint.send_if_modified(|current| {
+            let is_newer = current
+                .as_deref()
+                .is_none_or(|current| get_rank(current) <= get_rank(&signed) && *current != signed);
+            if is_newer {
+                self.metrics
+                    .checkpoint_size
+                    .set(signed.checkpoint.size as i64);
+                *current = Some(Arc::new(signed));
+            }
+            is_newer
+        });
+    }
+
+    fn report_divergence(&self, size: u64) -> NodeError {
+        self.report_failure(StoreError::Corrupt(format!(
+            "a majority signed another root for size {size}"
+        )))
+    }
+}

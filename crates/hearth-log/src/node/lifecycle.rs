@@ -1,0 +1,260 @@
+//! Starting, recovering and stopping a replica, and rebuilding a corrupt index.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use hearth_api::{LogClient, read_trust_file};
+use hearth_blob::{BlobDirectory, Durability};
+use hearth_consensus::{Consensus, Member, Recovered, Role};
+use hearth_core::{Charter, PublicKey, SecretKey};
+use hearth_io::fs::DirectoryLock;
+use hearth_io::key_file::read_key_file;
+use hearth_io::{
+    CancellationToken, ClientOptions, Listener, build_client, create_monitoring_router,
+};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::sleep;
+
+use super::applier::Applier;
+use super::{Node, blobs, checkpoints, cosigners, ingress, metrics, peer, routes, seeds};
+use crate::layout::{self, Layout};
+use crate::{Config, DiskStore, LogMachine, ReplicaKeys, Store, StoreError};
+
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A rebuilt index that is corrupt again this often points to a failing disk.
+const MAX_REBUILD_COUNT: u32 = 5;
+
+/// Runs a replica until `shutdown` or a disk failure.
+pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let (genesis, key) = (
+        read_trust_file(&config.trust_file)?,
+        read_key_file(&config.key_file)?,
+    );
+    let _lock = DirectoryLock::acquire(&config.data_directory)?;
+    let mut rebuild_count = 0;
+    loop {
+        let Err(error) = run_once(&config, &genesis, &key, shutdown.child_token()).await else {
+            return Ok(());
+        };
+        if !matches!(error.downcast_ref(), Some(StoreError::Corrupt(_)))
+            || rebuild_count == MAX_REBUILD_COUNT
+        {
+            return Err(error);
+        }
+        tracing::warn!("rebuilding the index from the Raft log: {error}");
+        rebuild_count += 1;
+        layout::remove_index(&config.data_directory)?;
+    }
+}
+
+async fn run_once(
+    config: &Config,
+    genesis: &Charter,
+    key: &SecretKey,
+    stop: CancellationToken,
+) -> anyhow::Result<()> {
+    let (append_queue, requests) = mpsc::channel(ingress::MAX_QUEUED_REQUEST_COUNT);
+    let opening = open_node(config, genesis, key, append_queue, stop.clone());
+    let Some(node) = stop.run_until_cancelled(opening).await.transpose()? else {
+        return Ok(());
+    };
+    let listener = Listener::bind(config.listen, config.tls.as_ref())?;
+    tracing::info!(
+        replica_id = node.id,
+        url = listener.get_url(),
+        "the log replica is listening"
+    );
+    let serve = listener.serve(create_router(&node), stop.clone());
+    let replicate = async {
+        let _stop_on_return = stop.drop_guard_ref();
+        let Some(recovered) = stop.run_until_cancelled(recover(&node)).await.transpose()? else {
+            return Ok(());
+        };
+        node.spawn(ingress::run_ingress(node.clone(), requests));
+        node.spawn(run_leader_tasks(node.clone()));
+        node.spawn(blobs::run_repair(node.clone()));
+        node.spawn(blobs::run_scrub(node.clone()));
+        node.consensus
+            .run(recovered, Applier(node.clone()), stop.clone())
+            .await
+    };
+    let ((), result) = tokio::join!(serve, replicate);
+    // The files stay locked until the cancelled tasks have dropped their references.
+    let mut node = node;
+    let node = loop {
+        match Arc::try_unwrap(node) {
+            Ok(node) => break node,
+            Err(shared) => node = shared,
+        }
+        sleep(Duration::from_millis(5)).await;
+    };
+    let failure = node.failure.lock().take();
+    hearth_fetch::run_blocking(move || drop(node)).await;
+    failure.map_or(result, |failure| Err(failure.into()))
+}
+
+async fn open_node(
+    config: &Config,
+    genesis: &Charter,
+    key: &SecretKey,
+    append_queue: mpsc::Sender<ingress::Request>,
+    stop: CancellationToken,
+) -> anyhow::Result<Arc<Node>> {
+    let (layout, http) = (
+        Layout::new(&config.data_directory),
+        build_client(&ClientOptions::default())?,
+    );
+    let cosigners = cosigners::parse_cosigners(&config.options.cosigners)?;
+    let (index_directory, owned_genesis) = (layout.index_directory, genesis.clone());
+    let open_machine = move || {
+        let mut machine = LogMachine::open(&owned_genesis, DiskStore::open(&index_directory)?)?;
+        let applied_index = machine.get_store().get_initial_applied_index();
+        machine.save().flush(applied_index)?;
+        Ok::<_, StoreError>(machine)
+    };
+    let machine = hearth_fetch::run_blocking(open_machine).await?;
+    let charter = machine.get_registry().get_charter().clone();
+    let log = LogClient::new(http.clone(), &charter, config.url_overrides.clone());
+    let (id, known_charter) = find_own_charter(&log, genesis, &charter, key.public_key()).await;
+    let consensus_config = hearth_consensus::Config {
+        directory: layout.raft_directory,
+        network: genesis.compute_network_id(),
+        id,
+        key: key.clone(),
+        genesis_members: genesis.replicas.iter().map(Member::from).collect(),
+        url_overrides: (genesis.replicas.iter().chain(&known_charter.replicas))
+            .filter_map(|replica| {
+                Some((
+                    replica.id,
+                    config.url_overrides.0.get(&replica.url)?.clone(),
+                ))
+            })
+            .collect(),
+    };
+    let (size, metrics) = (machine.get_store().count_leaves(), metrics::Metrics::new());
+    metrics.log_size.set(size as i64);
+    Ok(Arc::new(Node {
+        id,
+        network: genesis.compute_network_id(),
+        keys: ReplicaKeys::derive(key),
+        options: config.options.clone(),
+        cosigners,
+        consensus: hearth_fetch::run_blocking(|| Consensus::open(consensus_config)).await?,
+        http,
+        blobs: BlobDirectory::open(&config.data_directory, Durability::Synced)
+            .context("cannot open the blob directory")?,
+        files: machine.get_store().get_files().clone(),
+        size: watch::Sender::new(size),
+        charter: watch::Sender::new(charter),
+        pending_seeds: watch::Sender::new(machine.get_pending_seeds().clone()),
+        machine: RwLock::new(machine),
+        checkpoint: watch::Sender::new(None),
+        verified_commands: Mutex::default(),
+        append_queue,
+        queued_bytes: Arc::new(Semaphore::new(ingress::MAX_QUEUED_BYTES)),
+        buckets: Mutex::default(),
+        metrics,
+        failure: Mutex::default(),
+        stop,
+    }))
+}
+
+/// Returns this replica's id and a charter that lists it. A replica that an amendment adds asks
+/// the others until that amendment is in the log.
+async fn find_own_charter(
+    log: &LogClient,
+    genesis: &Charter,
+    stored: &Charter,
+    key: PublicKey,
+) -> (u64, Charter) {
+    let find_id = |charter: &Charter| {
+        Some((
+            charter
+                .replicas
+                .iter()
+                .find(|replica| replica.key == key)?
+                .id,
+            charter.clone(),
+        ))
+    };
+    if let Some(found) = find_id(stored).or_else(|| find_id(genesis)) {
+        return found;
+    }
+    tracing::warn!(%key, "the charter lists no replica with this key; waiting for an amendment that adds it");
+    loop {
+        if let Some(found) = log
+            .fetch_heads(genesis)
+            .await
+            .ok()
+            .and_then(|(charter, ..)| find_id(&charter))
+        {
+            return found;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+fn create_router(node: &Arc<Node>) -> axum::Router {
+    let (peer_node, health_node) = (node.clone(), node.clone());
+    let check_health = move || {
+        health_node
+            .check_recovered()
+            .map_err(|error| error.to_string())?;
+        match health_node.consensus.get_status().waiting_for {
+            Some(cause) => Err(format!("waiting for {cause}")),
+            None if health_node.checkpoint.borrow().is_none() => {
+                Err("waiting for a cosigned checkpoint".to_owned())
+            }
+            None => Ok(()),
+        }
+    };
+    routes::create_router(node.clone())
+        .merge(blobs::create_router(node.clone()))
+        .merge(
+            node.consensus
+                .create_router(move |_, body| peer::handle_peer_request(peer_node.clone(), body)),
+        )
+        .merge(create_monitoring_router(
+            node.metrics.create_registry(),
+            check_health,
+        ))
+}
+
+/// Restores the Raft log, and then the blobs from the same peers: any blob that a majority held is
+/// on one of them.
+async fn recover(node: &Arc<Node>) -> anyhow::Result<Recovered> {
+    'recovery: loop {
+        let recovered = node.consensus.recover().await?;
+        for peer_id in recovered.peer_ids.iter().filter(|id| **id != node.id) {
+            if let Err(error) = node.copy_blobs(*peer_id).await {
+                tracing::warn!(peer_id, %error, "cannot copy blobs during recovery");
+                sleep(RETRY_DELAY).await;
+                continue 'recovery;
+            }
+        }
+        return Ok(recovered);
+    }
+}
+
+/// Runs the seeder and the checkpointer while this replica leads.
+async fn run_leader_tasks(node: Arc<Node>) {
+    let (mut statuses, mut charters) = (node.consensus.watch_status(), node.charter.subscribe());
+    loop {
+        let is_leader = statuses.borrow_and_update().role == Role::Leader;
+        let charter = charters.borrow_and_update().clone();
+        node.metrics.is_leader.set(is_leader.into());
+        let run_checkpointer = async {
+            while let Err(error) = checkpoints::run_checkpointer(&node, &charter).await {
+                tracing::debug!(%error, "cannot create a checkpoint");
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        tokio::select! {
+            _ = statuses.changed() => {}
+            _ = charters.changed() => {}
+            _ = futures::future::join(seeds::run_seeder(&node), run_checkpointer), if is_leader => {}
+        }
+    }
+}

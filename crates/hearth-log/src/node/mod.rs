@@ -1,0 +1,154 @@
+//! A running replica: the state that its tasks and request handlers share.
+
+mod applier;
+mod blobs;
+mod checkpoints;
+mod cosigners;
+mod error;
+mod ingress;
+mod lifecycle;
+mod metrics;
+mod peer;
+mod quota;
+mod routes;
+mod seeds;
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use error::NodeError;
+use hearth_blob::BlobDirectory;
+use hearth_consensus::{Consensus, Role};
+use hearth_core::{Charter, NetworkId};
+use hearth_io::CancellationToken;
+use hearth_tlog::SignedCheckpoint;
+pub use lifecycle::run;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use crate::storage::LeafFiles;
+use crate::{DiskStore, LogMachine, Options, ReplicaKeys, SeedInput, StoreError};
+
+/// How long a peer's request waits for this replica to apply the entries that it refers to.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
+
+struct Node {
+    id: u64,
+    network: NetworkId,
+    keys: ReplicaKeys,
+    options: Options,
+    cosigners: Vec<cosigners::Cosigner>,
+    consensus: Consensus,
+    http: reqwest::Client,
+    blobs: BlobDirectory,
+    /// Written only by the applier, and never held across an await.
+    machine: RwLock<LogMachine<DiskStore>>,
+    /// Readable below `size` without the lock of `machine`.
+    files: Arc<LeafFiles>,
+    /// The number of applied leaves, all of which are committed. It is updated after `charter` and
+    /// `pending_seeds`.
+    size: watch::Sender<u64>,
+    charter: watch::Sender<Arc<Charter>>,
+    pending_seeds: watch::Sender<BTreeMap<u64, SeedInput>>,
+    /// The newest checkpoint that a majority has signed. It never exceeds `size`.
+    checkpoint: watch::Sender<Option<Arc<SignedCheckpoint>>>,
+    /// The hashes of this replica's proposals in flight, whose signatures it has checked.
+    verified_commands: Mutex<HashSet<blake3::Hash>>,
+    append_queue: mpsc::Sender<ingress::Request>,
+    queued_bytes: Arc<Semaphore>,
+    buckets: Mutex<quota::Buckets>,
+    metrics: metrics::Metrics,
+    /// The first storage failure. It cancels `stop`.
+    failure: Mutex<Option<StoreError>>,
+    stop: CancellationToken,
+}
+
+impl Node {
+    fn get_charter(&self) -> Arc<Charter> {
+        self.charter.borrow().clone()
+    }
+
+    /// Spawns a task that ends with the replica.
+    fn spawn<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<Option<T>> {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task))
+    }
+
+    /// Runs disk or CPU work off the async threads. A storage failure stops the replica.
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, NodeError> {
+        let node = self.clone();
+        let result = hearth_fetch::run_blocking(move || {
+            work(&node).map_err(|error| node.report_failure(error))
+        })
+        .await;
+        // The state machine may be half-updated after a failure.
+        self.check_running()?;
+        result
+    }
+
+    fn report_failure(&self, error: StoreError) -> NodeError {
+        let response = NodeError::unavailable(&error);
+        self.failure.lock().get_or_insert(error);
+        self.stop.cancel();
+        response
+    }
+
+    fn check_running(&self) -> Result<(), NodeError> {
+        match self.stop.is_cancelled() {
+            true => Err(NodeError::unavailable("the replica is stopping")),
+            false => Ok(()),
+        }
+    }
+
+    /// Until recovery has finished, the replica releases no answer, share or signature.
+    fn check_recovered(&self) -> Result<(), NodeError> {
+        self.check_running()?;
+        let status = self.consensus.watch_status();
+        let status = status.borrow();
+        match status.role {
+            Role::Recovering | Role::Stopped => {
+                let cause = status.waiting_for.as_deref().unwrap_or("its peers");
+                Err(NodeError::unavailable(format!(
+                    "the replica is recovering and waits for {cause}"
+                )))
+            }
+            Role::Follower | Role::Candidate | Role::Leader => Ok(()),
+        }
+    }
+
+    /// Returns when `event` happens, `duration` passes or the replica stops.
+    async fn wait_at_most(&self, duration: Duration, event: impl Future) {
+        let _ = self
+            .stop
+            .run_until_cancelled(timeout(duration, event))
+            .await;
+    }
+
+    async fn wait_for_size(&self, size: u64) -> Result<(), NodeError> {
+        let mut sizes = self.size.subscribe();
+        self.wait_at_most(CATCH_UP_TIMEOUT, sizes.wait_for(|applied| *applied >= size))
+            .await;
+        let is_applied = *sizes.borrow() >= size;
+        is_applied.then_some(()).ok_or_else(|| {
+            NodeError::unavailable(format!("this replica has fewer than {size} leaves"))
+        })
+    }
+
+    /// Returns once this replica has applied everything that was committed before the call.
+    async fn wait_for_barrier(&self) -> Result<(), NodeError> {
+        let result = timeout(BARRIER_TIMEOUT, self.consensus.wait_for_read_barrier()).await;
+        let result = result.map_err(|_| {
+            NodeError::unavailable("this replica cannot confirm that it is current")
+        })?;
+        result.map_err(NodeError::unavailable)
+    }
+}

@@ -1,0 +1,115 @@
+//! The leader's rate limits. They are soft state outside the state machine: a new leader starts
+//! with full buckets. Only new, validly signed submissions are charged, so replaying someone's
+//! entries cannot use up their quota.
+
+use std::collections::HashMap;
+use std::time::Instant;
+
+use hearth_core::{ChannelName, OperatorId, Submission};
+
+use crate::{Options, Quota, Registry};
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(super) enum Account {
+    Records(OperatorId),
+    /// Separate, so that a stolen and revoked key cannot starve its operator.
+    RevokedKeyRecords(OperatorId),
+    OperatorBytes(OperatorId),
+    Schedules,
+    ChannelBytes(ChannelName),
+}
+
+/// Returns who pays for an admissible submission, and how much. Revocations and provisional
+/// outputs are bounded by the entries that they refer to; quorums are not limited.
+pub(super) fn find_charge(registry: &Registry, submission: &Submission) -> Option<(Account, u64)> {
+    let count_bytes = || borsh::object_length(submission).unwrap_or(0) as u64;
+    Some(match submission {
+        Submission::Record(record) => {
+            let key = registry.get_builder_key(&record.signer)?;
+            match key.revocation_index {
+                None => (Account::Records(key.operator), 1),
+                Some(_) => (Account::RevokedKeyRecords(key.operator), 1),
+            }
+        }
+        Submission::Delegation(signed) => {
+            (Account::OperatorBytes(signed.body.operator), count_bytes())
+        }
+        Submission::Subscription(signed) => {
+            (Account::OperatorBytes(signed.body.operator), count_bytes())
+        }
+        Submission::Schedule(signed) => (Account::Schedules, signed.body.digests.len() as u64),
+        Submission::Objects(signed) => (
+            Account::ChannelBytes(signed.body.channel.clone()),
+            count_bytes(),
+        ),
+        Submission::Release(signed) => (
+            Account::ChannelBytes(signed.body.channel.clone()),
+            count_bytes(),
+        ),
+        Submission::Amendment(_)
+        | Submission::Roster(_)
+        | Submission::Revocation(_)
+        | Submission::Provisional(_) => {
+            return None;
+        }
+    })
+}
+
+/// Each account's tokens at an instant. Accounts exist only for parties in the charter or roster.
+#[derive(Default)]
+pub(super) struct Buckets(HashMap<Account, (f64, Instant)>);
+
+impl Buckets {
+    pub(super) fn try_charge(
+        &mut self,
+        options: &Options,
+        account: Account,
+        cost: u64,
+        now: Instant,
+    ) -> bool {
+        let Quota { per_second, burst } = match account {
+            Account::Records(_) | Account::RevokedKeyRecords(_) => options.record_quota,
+            Account::OperatorBytes(_) => options.operator_byte_quota,
+            Account::Schedules => options.schedule_quota,
+            Account::ChannelBytes(_) => options.channel_byte_quota,
+        };
+        let (tokens, update_time) = self.0.entry(account).or_insert((burst as f64, now));
+        let refill = now.saturating_duration_since(*update_time).as_secs_f64() * per_second as f64;
+        (*tokens, *update_time) = ((*tokens + refill).min(burst as f64), now.max(*update_time));
+        let is_affordable = *tokens >= cost as f64;
+        if is_affordable {
+            *tokens -= cost as f64;
+        }
+        is_affordable
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn buckets_refill_up_to_the_burst_and_are_per_account() {
+        let options = Options {
+            record_quota: Quota {
+                per_second: 2,
+                burst: 5,
+            },
+            ..Options::default()
+        };
+        let (mut buckets, start) = (Buckets::default(), Instant::now());
+        let mut charge = |operator, cost, seconds| {
+            buckets.try_charge(
+                &options,
+                Account::Records(OperatorId(operator)),
+                cost,
+                start + Duration::from_secs(seconds),
+            )
+        };
+        assert!(charge(0, 5, 0) && !charge(0, 1, 0) && charge(1, 5, 0));
+        assert!(!charge(0, 3, 1) && charge(0, 2, 1));
+        assert!(!charge(0, 6, 100) && charge(0, 5, 100));
+    }
+}

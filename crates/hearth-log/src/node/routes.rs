@@ -1,0 +1,265 @@
+//! The public HTTP API of [`hearth_api::log`] and C2SP tlog-tiles.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use bytes::Bytes;
+use hearth_api::log::{
+    ACTIONS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH, EntriesQuery,
+    EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES, MAX_WAIT_MS, ReadQuery,
+    ReplicaStatus, STATE_PATH, STATUS_PATH,
+};
+use hearth_consensus::Role;
+use hearth_core::{ActionId, ObjectId};
+use hearth_io::{Borsh, HttpError};
+use hearth_tlog::{SignedCheckpoint, TileId, split_bundle};
+use serde_json::json;
+
+use super::ingress::Request;
+use super::{Node, NodeError};
+use crate::{Store, StoreError};
+
+const MAX_PAGE_LENGTH: u64 = 16_384;
+const MAX_PAGE_BYTES: u64 = 4 << 20;
+/// How long a read waits for a checkpoint that is recent enough.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Object lookups per hold of the state machine's lock.
+const LOOKUP_CHUNK_LENGTH: usize = 256;
+
+type NodeState = State<Arc<Node>>;
+
+pub(super) fn create_router(node: Arc<Node>) -> Router {
+    Router::new()
+        .route(APPEND_PATH, post(append_submissions))
+        .route(ENTRIES_PATH, get(get_entries))
+        .route(CHECKPOINT_PATH, get(get_checkpoint))
+        .route("/tile/{*path}", get(get_tile))
+        .route(STATE_PATH, get(get_state))
+        .route(STATUS_PATH, get(get_status))
+        .route(HAS_OBJECTS_PATH, post(check_objects))
+        .route(&format!("{ACTIONS_PATH}/{{action}}"), get(get_action))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .with_state(node)
+}
+
+fn limit_wait(wait_ms: u64) -> Duration {
+    Duration::from_millis(wait_ms.min(MAX_WAIT_MS))
+}
+
+async fn append_submissions(State(node): NodeState, body: Bytes) -> Result<Response, NodeError> {
+    let (start_time, status) = (Instant::now(), node.consensus.get_status());
+    if status.role != Role::Leader {
+        node.check_recovered()?;
+        return Err(NodeError::NotLeader {
+            leader_id: status.leader_id,
+        });
+    }
+    if body
+        .first_chunk()
+        .is_some_and(|length| u32::from_le_bytes(*length) as usize > MAX_APPEND_LENGTH)
+    {
+        return Err(HttpError::bad_request(format!(
+            "a request holds at most {MAX_APPEND_LENGTH} submissions"
+        ))
+        .into());
+    }
+    let overloaded = || NodeError::unavailable("the leader's append queue is full");
+    let queued_bytes = node
+        .queued_bytes
+        .clone()
+        .try_acquire_many_owned(body.len() as u32)
+        .map_err(|_| overloaded())?;
+    let submissions = borsh::from_slice(&body)
+        .map_err(|error| HttpError::bad_request(format!("malformed submissions: {error}")))?;
+    drop(body);
+    let (request, reply) = Request::new(submissions, queued_bytes);
+    node.append_queue
+        .try_send(request)
+        .map_err(|_| overloaded())?;
+    let results = reply
+        .await
+        .map_err(|_| NodeError::unavailable("the replica is stopping"))??;
+    node.metrics.count_results(&results);
+    node.metrics
+        .append_seconds
+        .observe(start_time.elapsed().as_secs_f64());
+    Ok(Borsh(results).into_response())
+}
+
+async fn get_entries(
+    State(node): NodeState,
+    Query(query): Query<EntriesQuery>,
+) -> Result<Response, NodeError> {
+    node.check_recovered()?;
+    let mut size = node.size.subscribe();
+    node.wait_at_most(
+        limit_wait(query.wait_ms),
+        size.wait_for(|size| *size > query.start),
+    )
+    .await;
+    let log_size = *size.borrow();
+    let range =
+        query.start.min(log_size)..query.start.saturating_add(MAX_PAGE_LENGTH).min(log_size);
+    let read_page = move |node: &Node| {
+        let bundle = node.files.read_bundle(range, MAX_PAGE_BYTES)?;
+        let leaves =
+            split_bundle(&bundle).map_err(|error| StoreError::Corrupt(error.to_string()))?;
+        Ok(Borsh(EntryPage {
+            log_size,
+            leaves: leaves.into_iter().map(<[u8]>::to_vec).collect(),
+        })
+        .into_response())
+    };
+    node.run_blocking(read_page).await
+}
+
+impl Node {
+    /// Returns a cosigned checkpoint of at least `min_size`. Without `min_size` it covers every
+    /// entry that was acknowledged or shown by any replica before the call.
+    async fn wait_for_checkpoint(
+        &self,
+        min_size: Option<u64>,
+        wait: Duration,
+    ) -> Result<Arc<SignedCheckpoint>, NodeError> {
+        self.check_recovered()?;
+        let min_size = match min_size {
+            Some(min_size) => min_size,
+            None => {
+                self.wait_for_barrier().await?;
+                *self.size.borrow()
+            }
+        };
+        let mut checkpoints = self.checkpoint.subscribe();
+        let is_recent = |signed: &Arc<SignedCheckpoint>| signed.checkpoint.size >= min_size;
+        self.wait_at_most(
+            wait,
+            checkpoints.wait_for(|signed| signed.as_ref().is_some_and(is_recent)),
+        )
+        .await;
+        let signed = checkpoints.borrow().clone().filter(is_recent);
+        signed.ok_or_else(|| {
+            NodeError::unavailable(format!(
+                "this replica has no cosigned checkpoint of size {min_size} yet"
+            ))
+        })
+    }
+}
+
+async fn get_checkpoint(
+    State(node): NodeState,
+    Query(query): Query<CheckpointQuery>,
+) -> Result<Response, NodeError> {
+    let wait = if query.min_size.is_some() {
+        limit_wait(query.wait_ms)
+    } else {
+        CHECKPOINT_TIMEOUT
+    };
+    let signed = node.wait_for_checkpoint(query.min_size, wait).await?;
+    Ok(([(header::CACHE_CONTROL, "no-store")], signed.to_string()).into_response())
+}
+
+async fn get_tile(State(node): NodeState, Path(path): Path<String>) -> Result<Response, NodeError> {
+    node.check_recovered()?;
+    let tile: TileId = format!("tile/{path}")
+        .parse()
+        .map_err(HttpError::not_found)?;
+    if !tile.is_in_tree(*node.size.borrow()) {
+        return Err(HttpError::not_found(format!("this replica does not have {tile} yet")).into());
+    }
+    let bytes = node
+        .run_blocking(move |node| node.files.read_tile(tile))
+        .await?;
+    Ok((
+        [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")],
+        bytes,
+    )
+        .into_response())
+}
+
+async fn get_state(State(node): NodeState) -> Result<Response, NodeError> {
+    node.check_recovered()?;
+    node.wait_for_barrier().await?;
+    let read_state = |node: &Node| {
+        let machine = node.machine.read();
+        Ok(machine
+            .get_registry()
+            .to_log_state(machine.get_store().count_leaves()))
+    };
+    Ok(Borsh(node.run_blocking(read_state).await?).into_response())
+}
+
+async fn get_status(State(node): NodeState) -> Json<ReplicaStatus> {
+    let status = node.consensus.get_status();
+    Json(ReplicaStatus {
+        replica_id: node.id,
+        role: format!("{:?}", status.role).to_lowercase(),
+        leader_id: status.leader_id,
+        term: status.term,
+        waiting_for: node.check_recovered().err().map(|error| error.to_string()),
+        log_size: *node.size.borrow(),
+        checkpoint_size: node
+            .checkpoint
+            .borrow()
+            .as_ref()
+            .map(|signed| signed.checkpoint.size),
+    })
+}
+
+async fn check_objects(
+    State(node): NodeState,
+    Borsh(ids): Borsh<Vec<ObjectId>>,
+) -> Result<Response, NodeError> {
+    node.check_recovered()?;
+    let check = move |node: &Node| {
+        let mut flags = Vec::with_capacity(ids.len());
+        for chunk in ids.chunks(LOOKUP_CHUNK_LENGTH) {
+            let machine = node.machine.read();
+            chunk
+                .iter()
+                .try_for_each(|id| machine.has_object(id).map(|flag| flags.push(flag)))?;
+        }
+        Ok(flags)
+    };
+    Ok(Borsh(node.run_blocking(check).await?).into_response())
+}
+
+async fn get_action(
+    State(node): NodeState,
+    Path(action): Path<ActionId>,
+    Query(query): Query<ReadQuery>,
+    headers: HeaderMap,
+) -> Result<Response, NodeError> {
+    let size = node
+        .wait_for_checkpoint(query.min_size, CHECKPOINT_TIMEOUT)
+        .await?
+        .checkpoint
+        .size;
+    let (history, verdict) = node
+        .run_blocking(move |node| node.machine.read().read_action(action, size))
+        .await?;
+    let accept = headers
+        .get(header::ACCEPT)
+        .and_then(|value| value.to_str().ok());
+    let body = if accept.is_some_and(|accept| accept.contains("application/json")) {
+        let mut report = verdict.map_or_else(
+            || json!({ "verdict": "unscheduled" }),
+            |verdict| json!(verdict),
+        );
+        report["action"] = json!(action);
+        report["checkpoint_size"] = json!(size);
+        report["entries"] = history
+            .entries
+            .iter()
+            .map(|(index, entry)| json!({ "index": index, "entry": entry }))
+            .collect();
+        Json(report).into_response()
+    } else {
+        Borsh(history).into_response()
+    };
+    Ok(([(header::CACHE_CONTROL, "no-store")], body).into_response())
+}

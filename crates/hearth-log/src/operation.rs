@@ -1,0 +1,93 @@
+//! The state machine's inputs, and the checks on them that need no state.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{NetworkId, PublicKey, Signable, Signature, SignatureBatch, Signed, Submission};
+use rayon::prelude::*;
+
+use crate::SeedProposal;
+
+/// Signatures per batch. Larger batches cost less per signature; smaller ones use more cores and
+/// limit the single checks that one invalid signature causes.
+const SIGNATURE_BATCH_LENGTH: usize = 256;
+
+/// One input of the state machine. A Raft command is [`hearth_core::encode`] of a list of these.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Operation {
+    Submit(Submission),
+    Seed(SeedProposal),
+}
+
+struct SignedMessage<'a> {
+    signer: &'a PublicKey,
+    message: Vec<u8>,
+    signature: &'a Signature,
+}
+
+impl<'a> SignedMessage<'a> {
+    fn new<T: Signable>(network: &NetworkId, signed: &'a Signed<T>) -> Self {
+        Self {
+            signer: &signed.signer,
+            message: signed.body.to_message(network),
+            signature: &signed.signature,
+        }
+    }
+
+    /// Returns `None` for a seed, and for k-of-n signatures, which the state machine checks
+    /// against the charter.
+    fn extract(network: &NetworkId, operation: &'a Operation) -> Option<Self> {
+        let Operation::Submit(submission) = operation else {
+            return None;
+        };
+        Some(match submission {
+            Submission::Amendment(_) | Submission::Roster(_) => return None,
+            Submission::Delegation(signed) => Self::new(network, signed),
+            Submission::Revocation(signed) => Self::new(network, signed),
+            Submission::Subscription(signed) => Self::new(network, signed),
+            Submission::Objects(signed) => Self::new(network, signed),
+            Submission::Release(signed) => Self::new(network, signed),
+            Submission::Schedule(signed) => Self::new(network, signed),
+            Submission::Record(signed) => Self::new(network, signed),
+            Submission::Provisional(signed) => Self::new(network, signed),
+        })
+    }
+}
+
+/// Returns whether the signature or the VRF proofs of each operation are valid, using every core.
+pub fn verify_operations(network: &NetworkId, operations: &[Operation]) -> Vec<bool> {
+    if operations.len() <= SIGNATURE_BATCH_LENGTH {
+        return verify_batch(network, operations);
+    }
+    let batch_count = operations.len().div_ceil(SIGNATURE_BATCH_LENGTH);
+    let batches = operations.par_chunks(operations.len().div_ceil(batch_count));
+    batches
+        .flat_map_iter(|batch| verify_batch(network, batch))
+        .collect()
+}
+
+fn verify_batch(network: &NetworkId, operations: &[Operation]) -> Vec<bool> {
+    let messages: Vec<_> = operations
+        .iter()
+        .map(|operation| SignedMessage::extract(network, operation))
+        .collect();
+    let is_batch_valid = messages.len() > 1 && {
+        let mut batch = SignatureBatch::default();
+        for signed in messages.iter().flatten() {
+            batch.push(signed.signer, &signed.message, signed.signature);
+        }
+        batch.is_valid()
+    };
+    let check = |(operation, message): (&Operation, Option<SignedMessage<'_>>)| match (
+        operation, message,
+    ) {
+        (Operation::Seed(proposal), _) => proposal.is_valid(),
+        (_, Some(signed)) => {
+            is_batch_valid
+                || signed
+                    .signer
+                    .verify(&signed.message, signed.signature)
+                    .is_ok()
+        }
+        (_, None) => true,
+    };
+    operations.iter().zip(messages).map(check).collect()
+}

@@ -1,0 +1,118 @@
+//! Rows in a redb file. redb checks no page on a read, so each value carries its own checksum.
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+
+use redb::{Database, ReadOnlyTable, ReadableDatabase, TableDefinition};
+
+use crate::{RowKey, StoreError};
+
+const TABLE: TableDefinition<&RowKey, &[u8]> = TableDefinition::new("rows");
+const CACHE_BYTES: usize = 512 << 20;
+/// A file up to this size has every page checked when it is opened, in about a second.
+const MAX_CHECKED_FILE_BYTES: u64 = 1 << 30;
+
+pub(super) type RowMap = HashMap<RowKey, Vec<u8>>;
+
+/// Runs a redb operation. redb can panic on a corrupt page.
+fn guard<T>(operation: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StoreError> {
+    match catch_unwind(AssertUnwindSafe(operation)) {
+        Ok(Ok(value)) => Ok(value),
+        Ok(Err(redb::Error::Io(error)))
+            if !matches!(
+                error.kind(),
+                ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::InvalidInput
+            ) =>
+        {
+            Err(error.into())
+        }
+        Ok(Err(error @ (redb::Error::PreviousIo | redb::Error::DatabaseAlreadyOpen))) => {
+            Err(std::io::Error::other(error.to_string()).into())
+        }
+        Ok(Err(error)) => Err(StoreError::Corrupt(error.to_string())),
+        Err(_) => Err(StoreError::Corrupt("redb panicked on a page".into())),
+    }
+}
+
+fn compute_checksum(key: &RowKey, value: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(key);
+    hasher.update(value);
+    hasher.finalize().to_le_bytes()
+}
+
+pub(super) struct RowFile(Database);
+
+impl RowFile {
+    pub(super) fn open(path: &Path) -> Result<Self, StoreError> {
+        let file_bytes = path.metadata().map_or(0, |metadata| metadata.len());
+        let mut database = guard(|| {
+            Ok(Database::builder()
+                .set_cache_size(CACHE_BYTES)
+                .create(path)?)
+        })?;
+        if (1..=MAX_CHECKED_FILE_BYTES).contains(&file_bytes)
+            && !guard(|| Ok(database.check_integrity()?))?
+        {
+            return Err(StoreError::Corrupt(format!(
+                "{} failed its integrity check",
+                path.display()
+            )));
+        }
+        let file = Self(database);
+        file.commit(&RowMap::new())?;
+        Ok(file)
+    }
+
+    /// Writes `rows` atomically and durably.
+    pub(super) fn commit(&self, rows: &RowMap) -> Result<(), StoreError> {
+        let mut rows: Vec<_> = rows.iter().collect();
+        rows.sort_unstable_by_key(|(key, _)| *key);
+        guard(|| {
+            let mut transaction = self.0.begin_write()?;
+            // Without the saved allocator state, a restart after a crash reads the whole file.
+            transaction.set_quick_repair(true);
+            let mut table = transaction.open_table(TABLE)?;
+            let mut stored = Vec::new();
+            for (key, value) in rows {
+                stored.clear();
+                stored.extend_from_slice(&compute_checksum(key, value));
+                stored.extend_from_slice(value);
+                table.insert(key, stored.as_slice())?;
+            }
+            drop(table);
+            Ok(transaction.commit()?)
+        })
+    }
+
+    pub(super) fn begin_read(&self) -> Result<RowReader, StoreError> {
+        guard(|| Ok(RowReader(self.0.begin_read()?.open_table(TABLE)?)))
+    }
+}
+
+/// The rows as of one commit.
+pub(super) struct RowReader(ReadOnlyTable<&'static RowKey, &'static [u8]>);
+
+impl RowReader {
+    pub(super) fn read_row<T>(
+        &self,
+        key: &RowKey,
+        decode: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>, StoreError> {
+        guard(|| {
+            let Some(stored) = redb::ReadableTable::get(&self.0, key)? else {
+                return Ok(None);
+            };
+            match stored.value().split_first_chunk() {
+                Some((checksum, value)) if *checksum == compute_checksum(key, value) => {
+                    Ok(Some(decode(value)))
+                }
+                _ => Err(redb::Error::Corrupted(
+                    "a row does not match its checksum".into(),
+                )),
+            }
+        })
+    }
+}

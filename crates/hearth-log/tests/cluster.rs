@@ -1,0 +1,249 @@
+//! Replicas over real sockets and disks.
+
+mod support;
+
+use std::time::Duration;
+
+use hearth_api::LogError;
+use hearth_api::log::Rejection;
+use hearth_core::*;
+use hearth_fetch::{Content, UploadAuthorization, Uploader};
+use hearth_log::{Options, Quota};
+use hearth_tlog::{MemoryTree, hash_leaf, list_new_tiles, split_bundle};
+use support::cluster::{Cluster, wait_until};
+use support::*;
+
+async fn start_cluster(replica_count: usize) -> Cluster {
+    let cluster = Cluster::start(replica_count, Options::default()).await;
+    cluster.append_all(&cluster.network.create_setup(4)).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_replica_serves_the_cosigned_tree() {
+    let mut cluster = start_cluster(5).await;
+    cluster.accept_actions(0..100).await;
+    cluster.wait_for_verdict(0, 99, "accepted").await;
+    let leaves = cluster
+        .log
+        .fetch_leaves(0, Duration::ZERO)
+        .await
+        .unwrap()
+        .leaves;
+    // Genesis, roster, 4 delegations, schedule, seed, and 3 records and 1 Evidence entry per action.
+    assert_eq!(leaves.len(), 408);
+    let tree: MemoryTree = leaves.iter().map(|leaf| hash_leaf(leaf)).collect();
+    for index in 0..5 {
+        let signed = cluster.fetch_checkpoint(index).await;
+        hearth_verify::verify_checkpoint(&signed, &cluster.network.genesis, &Default::default())
+            .unwrap();
+        assert_eq!(
+            (signed.checkpoint.size, signed.checkpoint.root),
+            (408, tree.compute_root())
+        );
+        for tile in list_new_tiles(0, 408) {
+            let bytes = cluster.get(index, &format!("/{tile}")).await.unwrap();
+            match tree.read_tile(tile) {
+                Some(expected) => assert_eq!(bytes, expected),
+                None => assert_eq!(
+                    split_bundle(&bytes).unwrap(),
+                    leaves[tile.index as usize * 256..][..tile.width.into()]
+                ),
+            }
+        }
+        for path in [
+            "/tile/0/001",
+            "/tile/entries/002.p/1",
+            "/tile/7/000.p/1",
+            "/tile/0/1",
+        ] {
+            assert_eq!(
+                cluster
+                    .get(index, path)
+                    .await
+                    .unwrap_err()
+                    .get_status()
+                    .unwrap(),
+                404,
+                "{path}"
+            );
+        }
+    }
+    assert_eq!(
+        cluster
+            .log
+            .fetch_action(&get_action(7), Some(408))
+            .await
+            .unwrap()
+            .entries
+            .len(),
+        6
+    );
+    assert_eq!(cluster.fetch_verdict(1, 100).await.unwrap(), "unscheduled");
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_is_applied_in_order_and_repeats_append_nothing() {
+    let mut cluster = start_cluster(1).await;
+    let network = &cluster.network;
+    let Submission::Record(mut forged) = network.create_record(1, 0, create_success(0)) else {
+        unreachable!()
+    };
+    forged.signature.0[3] ^= 1;
+    let submissions = [
+        network.create_record(0, 0, create_success(0)),
+        network.create_schedule([0]),
+        network.create_delegation(0, 9),
+        network.create_record(9, 0, create_success(1)),
+        Submission::Record(forged),
+        network.create_record(8, 0, create_success(0)),
+        network.create_record(2, 0, create_success(0)),
+    ];
+    let results = cluster.log.append_batch(&submissions).await.unwrap();
+    assert_eq!(results[0], Err(Rejection::NotScheduled));
+    assert_eq!(results[4], Err(Rejection::InvalidSignature));
+    assert!(matches!(results[5], Err(Rejection::Unauthorized(_))));
+    for index in [1, 2, 3, 6] {
+        let repeated = cluster
+            .log
+            .append(submissions[index].clone())
+            .await
+            .unwrap();
+        assert!(repeated.is_duplicate);
+        assert_eq!(repeated.index, results[index].as_ref().unwrap().index);
+    }
+    for body in [vec![1, 0, 0, 0, 200], vec![255; 8], Vec::new()] {
+        let response = cluster
+            .http
+            .post(format!("{}/v1/append", cluster.urls[0]))
+            .body(body)
+            .send()
+            .await
+            .unwrap();
+        assert_eq!(response.status(), 400);
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn quotas_are_per_operator_and_replays_are_free() {
+    let (record_quota, schedule_quota) = (
+        Quota {
+            per_second: 0,
+            burst: 3,
+        },
+        Quota {
+            per_second: 0,
+            burst: 5,
+        },
+    );
+    let mut cluster = Cluster::start(
+        1,
+        Options {
+            record_quota,
+            schedule_quota,
+            ..Options::default()
+        },
+    )
+    .await;
+    let network = &cluster.network;
+    cluster.append_all(&network.create_setup(4)).await;
+    cluster
+        .append_all(&[
+            network.create_delegation(0, 9),
+            network.create_schedule(0..5),
+        ])
+        .await;
+    let is_limited = async |submission| {
+        matches!(
+            cluster.log.append(submission).await,
+            Err(LogError::Rejected(Rejection::RateLimited))
+        )
+    };
+    assert!(is_limited(network.create_schedule([5])).await);
+    for (builder, action) in [(0, 0), (0, 0), (0, 0), (0, 0), (9, 1), (0, 2), (1, 0)] {
+        cluster
+            .log
+            .append(network.create_record(builder, action, create_success(0)))
+            .await
+            .unwrap();
+    }
+    assert!(is_limited(network.create_record(9, 3, create_success(0))).await);
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_leader_continues_and_a_minority_never_answers_pending() {
+    let mut cluster = start_cluster(3).await;
+    cluster.accept_actions(0..1).await;
+    let leader = cluster.find_leader().await;
+    let (survivor, third) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.stop_replica(leader).await;
+    cluster.accept_actions(1..2).await;
+    cluster.wait_for_verdict(survivor, 1, "accepted").await;
+    assert_eq!(cluster.fetch_verdict(third, 0).await.unwrap(), "accepted");
+    let size = cluster.fetch_checkpoint(survivor).await.checkpoint.size;
+    cluster.stop_replica(third).await;
+    assert_eq!(cluster.fetch_verdict(survivor, 1).await, None);
+    assert!(
+        cluster
+            .get(survivor, &format!("/checkpoint?min_size={size}"))
+            .await
+            .is_ok()
+    );
+    assert!(
+        cluster
+            .get(survivor, &format!("/checkpoint?min_size={}", size + 1))
+            .await
+            .is_err()
+    );
+    cluster.start_replica(leader);
+    cluster.start_replica(third);
+    let verdict = wait_until("an answer", async || cluster.fetch_verdict(leader, 1).await).await;
+    assert_eq!(verdict, "accepted");
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sources_need_a_majority_and_return_to_a_wiped_replica() {
+    let mut cluster = start_cluster(3).await;
+    let mut nar = Vec::new();
+    hearth_blob::write_file_nar(6, &b"source"[..], &mut nar).unwrap();
+    let blob = BlobRef::from_nar(&nar);
+    let objects = cluster
+        .network
+        .create_objects(vec![create_recipe("zlib", blob)]);
+    let refusal = cluster.log.append(objects.clone()).await;
+    assert!(
+        matches!(refusal, Err(LogError::Rejected(Rejection::MissingBlob(id))) if id == blob.id)
+    );
+    let uploader = Uploader::new(
+        cluster.http.clone(),
+        &cluster.network.genesis,
+        str::to_owned,
+    );
+    let upload = async |role| {
+        let authorization =
+            UploadAuthorization::sign_source(&cluster.network.id, &create_key(role, 0), blob);
+        uploader
+            .upload_source(authorization, Content::Nar(nar.clone().into()))
+            .await
+    };
+    assert!(upload("builder").await.is_err());
+    upload("publisher").await.unwrap();
+    cluster.log.append(objects).await.unwrap();
+    let expected = cluster.fetch_checkpoint(0).await.checkpoint;
+    cluster.stop_replica(2).await;
+    std::fs::remove_dir_all(cluster.get_data_directory(2)).unwrap();
+    cluster.start_replica(2);
+    assert_eq!(cluster.fetch_checkpoint(2).await.checkpoint, expected);
+    let path = format!("/{}", hearth_blob::get_blob_path(blob.id));
+    let stored = cluster.get(2, &path).await.unwrap();
+    std::fs::write(cluster.get_data_directory(1).join(&path[1..]), b"damaged").unwrap();
+    assert_eq!(
+        wait_until("the repair", async || cluster.get(1, &path).await.ok()).await,
+        stored
+    );
+    cluster.stop().await;
+}

@@ -1,0 +1,209 @@
+//! A network's keys and signed submissions, derived from fixed seeds.
+
+#![allow(dead_code, unreachable_pub)]
+
+pub mod cluster;
+
+use std::sync::Arc;
+
+use hearth_core::*;
+use hearth_log::{
+    Operation, ReplicaKeys, SeedInput, SeedProposal, VerifiedShare, describe_replica,
+};
+
+pub fn create_key(role: &str, index: u32) -> SecretKey {
+    SecretKey::from_seed(hash_in_domain("test-key", &(role, index)))
+}
+
+pub fn get_platform() -> Platform {
+    "x86_64-linux".parse().unwrap()
+}
+
+pub fn get_channel() -> ChannelName {
+    "stable".parse().unwrap()
+}
+
+fn create_digest(index: u32) -> ActionDigest {
+    ActionDigest(hash_in_domain("test-action", &index))
+}
+
+pub fn get_action(index: u32) -> ActionId {
+    ActionId::new(&get_platform(), &create_digest(index))
+}
+
+pub fn create_blob(index: u32) -> BlobRef {
+    BlobRef::from_nar(&index.to_le_bytes())
+}
+
+pub fn create_success(index: u32) -> Outcome {
+    Outcome::Success {
+        output: create_blob(index),
+    }
+}
+
+pub fn create_recipe(name: &str, source: BlobRef) -> Object {
+    Object::Recipe(Arc::new(Recipe {
+        name: name.parse().unwrap(),
+        version: "1".into(),
+        description: String::new(),
+        platform: get_platform(),
+        retry: 0,
+        dependencies: Default::default(),
+        job: Job::Import(source),
+    }))
+}
+
+pub struct Network {
+    pub genesis: Charter,
+    pub id: NetworkId,
+}
+
+impl Network {
+    /// Replica `i` has id `i` and the key `create_key("replica", i)`.
+    pub fn new(replica_urls: &[String]) -> Self {
+        let describe = |(index, url): (u32, &String)| {
+            describe_replica(index.into(), url, &create_key("replica", index))
+        };
+        let genesis = Charter {
+            origin: "example.org/log".into(),
+            sequence: 0,
+            curators: Quorum {
+                threshold: 1,
+                keys: [create_key("curator", 0).public_key()].into(),
+            },
+            channels: [(
+                get_channel(),
+                [create_key("publisher", 0).public_key()].into(),
+            )]
+            .into(),
+            replicas: (0..).zip(replica_urls).map(describe).collect(),
+            services: Services {
+                mirror_urls: Vec::new(),
+                schedulers: vec![Scheduler {
+                    url: "http://127.0.0.1:1".into(),
+                    key: create_key("scheduler", 0).public_key(),
+                }],
+                target_policy: DrawPolicy::DEFAULT,
+            },
+        };
+        Self {
+            id: genesis.compute_network_id(),
+            genesis,
+        }
+    }
+
+    pub fn sign<T: Signable>(&self, role: &str, index: u32, body: T) -> Signed<T> {
+        Signed::new(&self.id, &create_key(role, index), body)
+    }
+
+    /// Admits the operators, and delegates builder key `i` to operator `i`.
+    pub fn create_setup(&self, operator_count: u32) -> Vec<Submission> {
+        let create_operator = |index| {
+            let name = format!("operator-{index}").parse().unwrap();
+            let root_key = create_key("operator", index).public_key();
+            (
+                OperatorId(index),
+                Operator {
+                    name,
+                    root_key,
+                    weights: [(get_platform(), 1)].into(),
+                },
+            )
+        };
+        let update = RosterUpdate {
+            previous: Roster::default().hash,
+            changes: (0..operator_count).map(create_operator).collect(),
+        };
+        let roster = Submission::Roster(MultiSigned::new(
+            &self.id,
+            [&create_key("curator", 0)],
+            update,
+        ));
+        [roster]
+            .into_iter()
+            .chain((0..operator_count).map(|index| self.create_delegation(index, index)))
+            .collect()
+    }
+
+    pub fn create_delegation(&self, operator: u32, builder: u32) -> Submission {
+        let body = Delegation {
+            operator: OperatorId(operator),
+            key: create_key("builder", builder).public_key(),
+        };
+        Submission::Delegation(self.sign("operator", operator, body))
+    }
+
+    pub fn create_revocation(&self, operator: u32, builder: u32) -> Submission {
+        let body = Revocation {
+            operator: OperatorId(operator),
+            key: create_key("builder", builder).public_key(),
+        };
+        Submission::Revocation(self.sign("operator", operator, body))
+    }
+
+    pub fn create_schedule(&self, actions: impl IntoIterator<Item = u32>) -> Submission {
+        let body = Schedule {
+            platform: get_platform(),
+            digests: actions.into_iter().map(create_digest).collect(),
+        };
+        Submission::Schedule(self.sign("scheduler", 0, body))
+    }
+
+    pub fn create_record(&self, builder: u32, action: u32, outcome: Outcome) -> Submission {
+        Submission::Record(self.sign(
+            "builder",
+            builder,
+            Record {
+                action: get_action(action),
+                outcome,
+            },
+        ))
+    }
+
+    pub fn create_objects(&self, objects: Vec<Object>) -> Submission {
+        Submission::Objects(self.sign(
+            "publisher",
+            0,
+            ObjectBatch {
+                channel: get_channel(),
+                objects,
+            },
+        ))
+    }
+
+    pub fn create_release(&self, sequence: u64, root: TrieLink) -> Submission {
+        let body = Release {
+            channel: get_channel(),
+            sequence,
+            expires_at: u64::MAX,
+            root,
+            supersedes_previous: true,
+            reference_operator: None,
+            message: String::new(),
+        };
+        Submission::Release(self.sign("publisher", 0, body))
+    }
+
+    pub fn create_seed(
+        &self,
+        schedule_index: u64,
+        input: SeedInput,
+        replica_ids: &[u32],
+    ) -> Operation {
+        let create_share = |id: &u32| {
+            let proof = ReplicaKeys::derive(&create_key("replica", *id)).prove_share(&input);
+            VerifiedShare::verify(
+                &input,
+                (*id).into(),
+                self.genesis.replicas[*id as usize].vrf_key,
+                proof,
+            )
+            .unwrap()
+        };
+        Operation::Seed(SeedProposal::combine(
+            schedule_index,
+            input,
+            replica_ids.iter().map(create_share).collect(),
+        ))
+    }
+}
