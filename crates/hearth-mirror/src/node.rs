@@ -12,6 +12,7 @@ use hearth_api::mirror::{HAS_BLOBS_PATH, LOST_OUTPUTS_PATH, LostOutput, MAX_QUER
 use hearth_api::{LogClient, read_trust_file};
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_core::{BlobId, Entry, NetworkId, Standing};
+use hearth_evidence::EvidenceService;
 use hearth_fetch::server::{BLOB_ROUTE, BlobServer};
 use hearth_fetch::{FetchOptions, Fetcher, Source, SourceRole, run_blocking};
 use hearth_io::fs::DirectoryLock;
@@ -66,6 +67,7 @@ pub struct Mirror {
     pub(crate) metrics: Metrics,
     config: Config,
     log: LogClient,
+    evidence: EvidenceService,
     has_caught_up: AtomicBool,
     _lock: DirectoryLock,
 }
@@ -101,6 +103,7 @@ impl Mirror {
             log_size: watch::Sender::new(0),
             metrics: Metrics::default(),
             log: LogClient::new(http, &genesis, config.url_overrides.clone()),
+            evidence: EvidenceService::open(&config.data_directory, genesis.clone())?,
             catalog: RwLock::new(Catalog::new(genesis, config.url.as_deref())),
             config,
             has_caught_up: AtomicBool::new(false),
@@ -122,6 +125,7 @@ impl Mirror {
             .route(HAS_BLOBS_PATH, post(check_blobs))
             .with_state(self.clone())
             .merge(self.server.create_router())
+            .merge(self.evidence.create_router())
             .merge(create_monitoring_router(registry, move || {
                 mirror.check_health()
             }))
@@ -131,6 +135,7 @@ impl Mirror {
     pub async fn run_tasks(self: Arc<Self>, shutdown: CancellationToken) -> anyhow::Result<()> {
         tokio::select! {
             result = self.follow_log() => result,
+            () = self.evidence.clone().follow_log(self.log.clone(), shutdown.clone()) => Ok(()),
             () = self.run_repairs() => Ok(()),
             () = self.run_scans() => Ok(()),
             () = self.run_scrubber(self.config.scrub_bytes_per_second) => Ok(()),
