@@ -7,8 +7,10 @@ mod client;
 mod commands;
 mod context;
 mod exit;
+mod governance;
 mod network;
 mod progress;
+mod sample;
 
 use std::ffi::OsString;
 use std::io::IsTerminal;

@@ -22,6 +22,7 @@ pub(crate) struct NetworkArguments {
     /// The network's trust file [default: the one that `init` stored].
     #[arg(
         long,
+        global = true,
         env = "HEARTH_TRUST_FILE",
         hide_env_values = true,
         value_name = "FILE"

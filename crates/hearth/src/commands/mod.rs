@@ -2,19 +2,27 @@
 //! and `fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>`.
 
 mod completions;
+mod demo;
+mod devnet;
 mod gc;
 mod hash;
 mod init;
 mod install;
+mod key;
 mod list;
+mod network;
+mod node;
+mod operator;
 mod policy;
 mod promote;
+mod proposal;
 mod publish;
 mod remove;
 mod rollback;
+mod roster;
 mod run;
 mod search;
-mod status;
+pub(crate) mod status;
 mod upgrade;
 
 use crate::context::Context;
@@ -39,6 +47,8 @@ macro_rules! define_commands {
 // The help lists the commands in this order.
 define_commands! {
     // For everyone.
+    Demo => demo,
+    Devnet => devnet,
 
     // For developers.
     Init => init,
@@ -60,7 +70,15 @@ define_commands! {
     Promote => promote,
     Status => status,
 
+    // For curators.
+    Network => network,
+    Roster => roster,
+    Proposal => proposal,
+
     // For operators.
+    Key => key,
+    Operator => operator,
+    Node => node,
 
     // For shells.
     Completions => completions,
@@ -69,6 +87,9 @@ define_commands! {
 impl Command {
     /// Returns the `tracing` filter that applies when `$HEARTH_LOG` is unset.
     pub(crate) fn get_default_log_filter(&self) -> &'static str {
-        "error"
+        match self {
+            Self::Node(_) => "info,openraft=off",
+            _ => "error",
+        }
     }
 }

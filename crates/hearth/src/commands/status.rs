@@ -44,7 +44,7 @@ pub(crate) struct WaitArguments {
     pub(crate) wait: bool,
     /// Stop waiting after this many seconds, with exit status 4.
     #[arg(long, requires = "wait", value_name = "SECONDS")]
-    timeout: Option<u64>,
+    pub(crate) timeout: Option<u64>,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {

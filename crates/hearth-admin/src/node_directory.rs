@@ -1,0 +1,84 @@
+//! A self-contained directory from which `hearth node` runs. It can be moved to another machine,
+//! because its configuration holds relative paths.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::Context;
+use hearth_api::format_trust_file;
+use hearth_core::{Charter, SecretKey};
+use hearth_io::fs::write_durable;
+use hearth_io::key_file::{read_key_file, write_key_file};
+
+pub const CONFIG_FILE_NAME: &str = "config.toml";
+const KEY_FILE_NAME: &str = "node.key";
+const TRUST_FILE_NAME: &str = "trust.toml";
+
+#[derive(Debug)]
+pub struct NodeDirectory {
+    pub path: PathBuf,
+    pub config: toml::Table,
+}
+
+impl NodeDirectory {
+    pub fn new(path: PathBuf) -> Self {
+        let config = toml::toml! {
+            data_directory = "data"
+            trust_file = TRUST_FILE_NAME
+        };
+        Self { path, config }
+    }
+
+    /// Configures a listener on the port of `url`, with TLS if it is an `https` URL.
+    pub fn set_listener(&mut self, url: &str) -> anyhow::Result<()> {
+        let parsed = reqwest::Url::parse(url).with_context(|| format!("invalid URL {url:?}"))?;
+        let port = parsed
+            .port_or_known_default()
+            .with_context(|| format!("{url} has no port"))?;
+        let is_loopback = matches!(parsed.host_str(), Some("localhost" | "127.0.0.1"));
+        let host = if is_loopback {
+            Ipv4Addr::LOCALHOST
+        } else {
+            Ipv4Addr::UNSPECIFIED
+        };
+        self.config.insert(
+            "listen".into(),
+            SocketAddr::from((host, port)).to_string().into(),
+        );
+        if parsed.scheme() == "https" {
+            self.config.extend(toml::toml! {
+                [tls]
+                certificate_file = "tls.crt"
+                key_file = "tls.key"
+            });
+        }
+        Ok(())
+    }
+
+    /// Names the key file in the configuration. Its owner puts the file in the directory.
+    pub fn set_key_file(&mut self) {
+        self.config.insert("key_file".into(), KEY_FILE_NAME.into());
+    }
+
+    /// Returns the node's key, and generates it if the directory has none.
+    pub fn ensure_key(&mut self) -> anyhow::Result<SecretKey> {
+        self.set_key_file();
+        let path = self.path.join(KEY_FILE_NAME);
+        if !path.exists() {
+            write_key_file(&path, &SecretKey::generate())?;
+        }
+        Ok(read_key_file(&path)?)
+    }
+
+    /// Writes the configuration and a copy of the trust file.
+    pub fn write(&self, genesis: &Charter) -> anyhow::Result<()> {
+        write_durable(
+            &self.path.join(TRUST_FILE_NAME),
+            format_trust_file(genesis).as_bytes(),
+        )?;
+        Ok(write_durable(
+            &self.path.join(CONFIG_FILE_NAME),
+            self.config.to_string().as_bytes(),
+        )?)
+    }
+}

@@ -1,0 +1,175 @@
+//! A roster update or an amendment in a file, which collects signatures offline.
+
+use std::path::Path;
+
+use anyhow::Context;
+use hearth_core::{
+    Amendment, Charter, CharterChange, MultiSigned, NetworkId, PublicKey, RosterUpdate, SecretKey,
+    Submission,
+};
+use hearth_io::hint::add_hint;
+use hearth_io::{Diagnostic, TomlFile};
+use serde::{Deserialize, Serialize};
+
+const PROPOSAL_VERSION: u32 = 1;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Change {
+    Roster(MultiSigned<RosterUpdate>),
+    Amendment(MultiSigned<Amendment>),
+}
+
+/// Stored as JSON. The signatures cover the canonical encoding, not the file's text.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    version: u32,
+    pub network: NetworkId,
+    change: Change,
+}
+
+impl Proposal {
+    pub fn from_roster_update(network: NetworkId, update: RosterUpdate) -> Self {
+        let change = Change::Roster(MultiSigned::new(&network, [], update));
+        Self {
+            version: PROPOSAL_VERSION,
+            network,
+            change,
+        }
+    }
+
+    pub fn from_charter_change(
+        network: NetworkId,
+        charter: &Charter,
+        change: CharterChange,
+    ) -> Self {
+        let amendment = Amendment {
+            previous: charter.compute_hash(),
+            change,
+        };
+        let change = Change::Amendment(MultiSigned::new(&network, [], amendment));
+        Self {
+            version: PROPOSAL_VERSION,
+            network,
+            change,
+        }
+    }
+
+    pub fn read(path: &Path) -> Result<Self, Diagnostic> {
+        let create_error = |message: String| {
+            Diagnostic::new(path, message)
+                .with_hint("`hearth roster propose` and `hearth network propose` write proposals")
+        };
+        let proposal: Self = serde_json::from_str(&TomlFile::read(path)?.text)
+            .map_err(|error| create_error(format!("invalid proposal: {error}")))?;
+        if proposal.version != PROPOSAL_VERSION {
+            return Err(create_error(format!(
+                "unsupported proposal version {}",
+                proposal.version
+            )));
+        }
+        Ok(proposal)
+    }
+
+    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+        let text = serde_json::to_string_pretty(self)? + "\n";
+        Ok(hearth_io::fs::write_durable(path, text.as_bytes())?)
+    }
+
+    pub fn add_signature(&mut self, key: &SecretKey) {
+        match &mut self.change {
+            Change::Roster(update) => update.add_signature(&self.network, key),
+            Change::Amendment(amendment) => amendment.add_signature(&self.network, key),
+        }
+    }
+
+    pub fn list_signers(&self) -> Vec<PublicKey> {
+        let signatures = match &self.change {
+            Change::Roster(update) => &update.signatures,
+            Change::Amendment(amendment) => &amendment.signatures,
+        };
+        signatures.keys().copied().collect()
+    }
+
+    /// Describes everything that a signature agrees to, for a signer with no connection.
+    pub fn describe_change(&self) -> anyhow::Result<String> {
+        let mut text = format!("Network {}\n", self.network);
+        match &self.change {
+            Change::Roster(update) => {
+                for (id, operator) in &update.body.changes {
+                    let weights = (operator.weights.iter())
+                        .map(|(platform, weight)| format!("weight {weight} on {platform}"))
+                        .reduce(|left, right| format!("{left}, {right}"))
+                        .unwrap_or_else(|| "suspended".to_owned());
+                    let (name, key) = (&operator.name, operator.root_key);
+                    text += &format!("Operator {} is {name}, root key {key}, {weights}\n", id.0);
+                }
+            }
+            Change::Amendment(amendment) => {
+                text += "The charter gets this section:\n";
+                text +=
+                    &toml::to_string_pretty(&amendment.body.change).context("invalid change")?;
+            }
+        }
+        Ok(text)
+    }
+
+    pub fn into_submission(self) -> Submission {
+        match self.change {
+            Change::Roster(update) => Submission::Roster(update),
+            Change::Amendment(amendment) => Submission::Amendment(amendment),
+        }
+    }
+}
+
+/// Returns the one change that turns `current` into `edited`.
+pub fn find_charter_change(current: &Charter, edited: &Charter) -> anyhow::Result<CharterChange> {
+    anyhow::ensure!(
+        edited.origin == current.origin,
+        "a network's origin cannot change"
+    );
+    if edited.sequence != current.sequence {
+        let error = anyhow::anyhow!(
+            "the file is based on charter {}, but the network is at charter {}",
+            edited.sequence,
+            current.sequence
+        );
+        return Err(add_hint(
+            error,
+            "edit a new copy from `hearth network show`",
+        ));
+    }
+    if let Some(channel) = current
+        .channels
+        .keys()
+        .find(|name| !edited.channels.contains_key(*name))
+    {
+        anyhow::bail!("channel {channel} cannot be removed");
+    }
+    let publishers = (edited.channels.clone().into_iter())
+        .map(|(channel, keys)| CharterChange::Publishers { channel, keys });
+    let sections = [
+        CharterChange::Curators(edited.curators.clone()),
+        CharterChange::Replicas(edited.replicas.clone()),
+        CharterChange::Services(edited.services.clone()),
+    ];
+    let unchanged = Charter {
+        sequence: current.sequence + 1,
+        ..current.clone()
+    };
+    let mut changes = Vec::new();
+    for change in sections.into_iter().chain(publishers) {
+        if current.apply_change(change.clone())? != unchanged {
+            changes.push(change);
+        }
+    }
+    match changes.len() {
+        0 => anyhow::bail!("the file equals the current charter"),
+        1 => Ok(changes.remove(0)),
+        count => Err(add_hint(
+            anyhow::anyhow!("the file changes {count} sections, which different parties may sign"),
+            "change one of `curators`, `replicas`, `services` or a channel in each proposal",
+        )),
+    }
+}

@@ -1,0 +1,68 @@
+use std::path::{Path, PathBuf};
+
+use hearth_io::{CancellationToken, load_toml};
+use serde::de::DeserializeOwned;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::context::Context;
+
+/// Run one node until SIGTERM or SIGINT.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The node's role.
+    role: Role,
+    /// The node's TOML configuration. Relative paths in it start from its directory.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Also stop when standard input closes, so that the node does not outlive its parent.
+    #[arg(long)]
+    exit_with_stdin: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Role {
+    Log,
+    Scheduler,
+    Builder,
+    Mirror,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let shutdown = CancellationToken::new();
+    if arguments.exit_with_stdin {
+        let shutdown = shutdown.clone();
+        std::thread::spawn(move || {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            shutdown.cancel();
+        });
+    }
+    let path = &arguments.config;
+    match arguments.role {
+        Role::Log => context.block_on(run_node(path, shutdown, hearth_log::run)),
+        Role::Scheduler => context.block_on(run_node(path, shutdown, hearth_scheduler::run)),
+        Role::Mirror => context.block_on(run_node(path, shutdown, hearth_mirror::run)),
+        // Builds run on blocking threads, so one worker suffices and an idle builder stays small.
+        Role::Builder => tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?
+            .block_on(run_node(path, shutdown, hearth_builder::run)),
+    }
+}
+
+async fn run_node<C: DeserializeOwned>(
+    config_path: &Path,
+    shutdown: CancellationToken,
+    run_role: impl AsyncFnOnce(C, CancellationToken) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let config = load_toml(config_path)?;
+    std::env::set_current_dir(std::path::absolute(config_path)?.with_file_name(""))?;
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            tracing::info!("shutting down");
+            shutdown.cancel();
+        });
+    }
+    run_role(config, shutdown).await
+}

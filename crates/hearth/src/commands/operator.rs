@@ -1,0 +1,139 @@
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::Context as _;
+use hearth_admin::{CONFIG_FILE_NAME, NodeDirectory};
+use hearth_core::{
+    ChannelName, Delegation, OperatorId, PublicKey, Revocation, SecretKey, Signed, Submission,
+    Subscription,
+};
+use hearth_io::WithHint;
+use hearth_io::key_file::read_key_file;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::exit::{ExitStatus, WithExitStatus};
+use crate::governance::NetworkState;
+use crate::network::NetworkArguments;
+
+/// Manage an operator's builder keys and subscriptions with its root key.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The operator's private root key file.
+    #[arg(long, global = true, value_name = "FILE", env = "HEARTH_ROOT_KEY")]
+    root_key: Option<PathBuf>,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write a builder's directory with a new key and configuration, and delegate to that key.
+    AddBuilder {
+        /// The directory to write. It can then move to the builder's machine.
+        directory: PathBuf,
+        /// How many builds run at once.
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1024))]
+        slots: u32,
+    },
+    /// Let an existing builder key sign records for this operator.
+    Delegate {
+        /// The builder's public key.
+        key: PublicKey,
+    },
+    /// End a builder key's delegation for good. Its earlier records still count.
+    Revoke {
+        /// The builder's public key.
+        key: PublicKey,
+    },
+    /// Offer to build every action of these channels, for clients whose policy names you.
+    Subscribe {
+        /// The complete list. Pass none to unsubscribe.
+        channels: Vec<ChannelName>,
+    },
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let root_key_path = (arguments.root_key.context("no root key given"))
+        .with_hint("pass --root-key FILE")
+        .with_exit_status(ExitStatus::InvalidInput)?;
+    let root_key = read_key_file(&root_key_path)?;
+    context.block_on(async {
+        let network = NetworkState::fetch(&arguments.network, context).await?;
+        let operator = find_operator(&network, &root_key).with_exit_status(ExitStatus::Refused)?;
+        let delegate = |key| {
+            let signed = Signed::new(&network.id, &root_key, Delegation { operator, key });
+            (
+                Submission::Delegation(signed),
+                Some(key),
+                format!("Delegated to builder key {key}"),
+            )
+        };
+        let (submission, key, text) = match arguments.command {
+            Command::AddBuilder { directory, slots } => {
+                let config_path = directory.join(CONFIG_FILE_NAME);
+                let mut node = NodeDirectory::new(directory);
+                node.config.insert("slot_count".into(), slots.into());
+                let (submission, key, text) = delegate(node.ensure_key()?.public_key());
+                if !config_path.exists() {
+                    node.write(&network.genesis)?;
+                }
+                let command = format!("hearth node builder --config {}", config_path.display());
+                (
+                    submission,
+                    key,
+                    format!("{text}\nStart the builder with: {command}"),
+                )
+            }
+            Command::Delegate { key } => delegate(key),
+            Command::Revoke { key } => {
+                let signed = Signed::new(&network.id, &root_key, Revocation { operator, key });
+                (
+                    Submission::Revocation(signed),
+                    Some(key),
+                    format!("Revoked builder key {key}"),
+                )
+            }
+            Command::Subscribe { channels } => {
+                if let Some(name) = channels
+                    .iter()
+                    .find(|name| !network.charter.channels.contains_key(*name))
+                {
+                    return Err(anyhow::anyhow!("the network has no channel {name}"))
+                        .with_hint("`hearth network show` lists the channels")
+                        .with_exit_status(ExitStatus::InvalidInput);
+                }
+                let text = format!("Subscribed to {} channels", channels.len());
+                let sequence = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
+                let body = Subscription {
+                    operator,
+                    sequence,
+                    channels: channels.into_iter().collect(),
+                };
+                (
+                    Submission::Subscription(Signed::new(&network.id, &root_key, body)),
+                    None,
+                    text,
+                )
+            }
+        };
+        let receipt = network.append(submission).await?;
+        context.print_report(&json!({"index": receipt.index, "builder_key": key}), |_| {
+            text
+        })
+    })
+}
+
+fn find_operator(network: &NetworkState, root_key: &SecretKey) -> anyhow::Result<OperatorId> {
+    let key = root_key.public_key();
+    (network
+        .roster
+        .operators
+        .iter()
+        .position(|operator| operator.root_key == key))
+    .map(|index| OperatorId(index as u32))
+    .with_context(|| format!("no operator in the roster has the root key {key}"))
+    .with_hint("send that public key to the curators, who admit you with `hearth roster propose`")
+}

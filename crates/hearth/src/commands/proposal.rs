@@ -1,0 +1,102 @@
+use std::path::{Path, PathBuf};
+
+use hearth_admin::Proposal;
+use hearth_core::Quorum;
+use hearth_io::Diagnostic;
+use hearth_io::key_file::read_key_file;
+
+use crate::context::Context;
+use crate::governance::NetworkState;
+use crate::network::NetworkArguments;
+
+/// Review, sign and submit a change to the roster or the charter.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print what a proposal changes and who signed it. Needs no connection.
+    Show {
+        /// The proposal file.
+        file: PathBuf,
+    },
+    /// Add a signature to a proposal file. Needs no connection.
+    Sign {
+        /// The proposal file.
+        file: PathBuf,
+        /// The signer's private key file.
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+    },
+    /// Append a proposal that has enough signatures to the log.
+    Submit {
+        /// The proposal file.
+        file: PathBuf,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    match arguments.command {
+        Command::Show { file } => print_proposal(&Proposal::read(&file)?, context),
+        Command::Sign { file, key } => {
+            let mut proposal = Proposal::read(&file)?;
+            proposal.add_signature(&read_key_file(&key)?);
+            proposal.write(&file)?;
+            print_proposal(&proposal, context)
+        }
+        Command::Submit { file, network } => context.block_on(async {
+            let proposal = Proposal::read(&file)?;
+            let network = NetworkState::fetch(&network, context).await?;
+            if proposal.network != network.id {
+                let message = format!(
+                    "the proposal is for network {}, not {}",
+                    proposal.network, network.id
+                );
+                let hint = "pass that network's --trust-file";
+                return Err(Diagnostic::new(&file, message).with_hint(hint).into());
+            }
+            let receipt = network.append(proposal.into_submission()).await?;
+            context.print_report(&receipt, |receipt| {
+                format!("Logged at index {}", receipt.index)
+            })
+        }),
+    }
+}
+
+fn print_proposal(proposal: &Proposal, context: &Context) -> anyhow::Result<()> {
+    let mut text = proposal.describe_change()?;
+    text.extend(
+        proposal
+            .list_signers()
+            .iter()
+            .map(|key| format!("Signed by {key}\n")),
+    );
+    context.print_report(proposal, |_| text)
+}
+
+/// Writes a new proposal, prints it, and says who must sign it.
+pub(super) fn save_proposal(
+    proposal: &Proposal,
+    authority: &Quorum,
+    path: &Path,
+    context: &Context,
+) -> anyhow::Result<()> {
+    proposal.write(path)?;
+    print_proposal(proposal, context)?;
+    let keys: String = authority
+        .keys
+        .iter()
+        .map(|key| format!("\n  {key}"))
+        .collect();
+    context.print_progress(format_args!(
+        "Wrote {}. Before `hearth proposal submit`, {} of these keys must `hearth proposal sign` it:{keys}",
+        path.display(),
+        authority.threshold,
+    ));
+    Ok(())
+}

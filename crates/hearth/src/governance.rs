@@ -1,0 +1,37 @@
+//! The current charter and roster, for the commands that show or change them.
+
+use hearth_api::LogClient;
+use hearth_api::log::Receipt;
+use hearth_core::{Charter, NetworkId, Roster, Submission};
+
+use crate::context::Context;
+use crate::network::{Network, NetworkArguments, convert_log_error};
+
+pub(crate) struct NetworkState {
+    pub(crate) id: NetworkId,
+    pub(crate) genesis: Charter,
+    pub(crate) charter: Charter,
+    pub(crate) roster: Roster,
+    log: LogClient,
+}
+
+impl NetworkState {
+    pub(crate) async fn fetch(
+        arguments: &NetworkArguments,
+        context: &Context,
+    ) -> anyhow::Result<Self> {
+        let Network { genesis, log, .. } = arguments.connect(context)?;
+        let (charter, roster, _) = log.fetch_heads(&genesis).await.map_err(convert_log_error)?;
+        Ok(Self {
+            id: genesis.compute_network_id(),
+            genesis,
+            charter,
+            roster,
+            log,
+        })
+    }
+
+    pub(crate) async fn append(&self, submission: Submission) -> anyhow::Result<Receipt> {
+        self.log.append(submission).await.map_err(convert_log_error)
+    }
+}
