@@ -13,6 +13,8 @@ use tracing_subscriber::EnvFilter;
 pub enum Command {
     /// Write a workload.
     Generate(crate::generate::GenerateCommand),
+    /// Run a workload on the planner and the dispatchers in virtual time.
+    Simulate(crate::simulate::SimulateCommand),
     /// Run the `hearth` command line of the same build.
     #[command(disable_help_flag = true)]
     Hearth {
@@ -36,6 +38,7 @@ impl Command {
             Self::Hearth { arguments } => {
                 Ok(hearth::run(["hearth".into()].into_iter().chain(arguments)))
             }
+            Self::Simulate(command) => command.run(),
         }
     }
 }

@@ -8,5 +8,6 @@ pub mod ground_truth;
 pub mod recipes;
 pub mod report;
 pub mod roster;
+pub mod simulate;
 pub mod source;
 pub mod workload;

@@ -7,7 +7,8 @@ use crate::Millis;
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
-    /// A disputed action is built until this many times the threshold have answered.
+    /// A disputed action is built while some output has a quarter of the votes, until this many
+    /// operators have answered.
     pub dispute_budget: u32,
     /// The shortest time after which an overdue run is cancelled. It doubles with each expiry.
     pub min_lease_ms: Millis,
@@ -18,7 +19,7 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         Self {
-            dispute_budget: 12,
+            dispute_budget: 400,
             min_lease_ms: 10_000,
             max_lease_ms: 48 * 3_600_000,
         }

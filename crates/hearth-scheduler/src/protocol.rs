@@ -45,7 +45,11 @@ pub struct Offer {
 impl Offer {
     pub(crate) fn can_run(&self, recipe: &Recipe) -> bool {
         self.platform == recipe.platform
-            && get_profile(recipe).is_none_or(|profile| self.profiles.contains(profile))
+            && get_profile(recipe).is_none_or(|profile| {
+                self.profiles
+                    .iter()
+                    .any(|offered| offered.supports(profile))
+            })
     }
 }
 

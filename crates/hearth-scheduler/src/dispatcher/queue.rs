@@ -31,7 +31,11 @@ impl Queue {
         let is_match = |group: &BTreeMap<QueueKey, QueuedRun>| {
             group.values().next().is_some_and(|other| {
                 let other = &other.task.recipe;
-                other.platform == recipe.platform && get_profile(other) == get_profile(recipe)
+                other.platform == recipe.platform
+                    && match (get_profile(other), get_profile(recipe)) {
+                        (Some(left), Some(right)) => left.supports(right),
+                        (left, right) => left == right,
+                    }
             })
         };
         let index = (self.groups.iter().position(is_match))

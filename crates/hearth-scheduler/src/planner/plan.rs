@@ -133,7 +133,7 @@ impl Planner {
         let window: Vec<_> = list_candidates(ledger, action)
             .take(window_length)
             .collect();
-        let tally = Tally::new(action, |operator| {
+        let mut tally = Tally::new(action, |operator| {
             f32::from(window.contains(&operator) || job.find_run(operator).is_some())
         });
         let verdict = action
@@ -145,10 +145,8 @@ impl Planner {
         {
             job.disputed_at.get_or_insert(now);
         }
-        let is_promising = tally
-            .get_leader()
-            .is_some_and(|leader| leader.output.is_some() && leader.support > 1.0)
-            && tally.sum_support() < (self.policy.dispute_budget * rule.threshold()) as f32;
+        let is_promising = tally.is_promising(self.policy.dispute_budget);
+        tally.seeks_dispute = verdict == Some(Verdict::Pending) && tally.is_scattered();
         let (selection, class) = match verdict {
             Some(Verdict::Pending) => (
                 self.select_operators(ledger, job, action, &tally),

@@ -3,6 +3,10 @@
 use hearth_core::{BlobRef, OperatorId};
 use hearth_ledger::ActionState;
 
+/// A disputed action gets this many votes before it is given up. Under a low threshold, a few
+/// unlucky runs can dispute an action whose runs mostly agree.
+const MIN_SAMPLE_COUNT: f32 = 9.0;
+
 /// The operators that agree on one output, or that report a failure.
 #[derive(Debug)]
 pub(super) struct Group {
@@ -17,6 +21,8 @@ pub(super) struct Group {
 pub(super) struct Tally {
     /// The group with the most support is first.
     pub groups: Vec<Group>,
+    /// Whether the runs pursue the verdict `disputed`, and not the leader's outcome.
+    pub seeks_dispute: bool,
 }
 
 impl Tally {
@@ -38,17 +44,32 @@ impl Tally {
             groups[index].support += get_support(vote.operator);
         }
         groups.sort_by(|left, right| right.support.total_cmp(&left.support));
-        Self { groups }
+        Self {
+            groups,
+            seeks_dispute: false,
+        }
     }
 
     pub(super) fn get_leader(&self) -> Option<&Group> {
         self.groups.first().filter(|group| group.support > 0.0)
     }
 
-    /// Whether at least three operators have answered and no two with support agree. The action
-    /// is then built until it is disputed, which takes far fewer runs than chasing one output.
+    /// Whether the leader has at most a third of the support, so that its score does not rise. The
+    /// action is then built until it is disputed, which takes far fewer runs than chasing an output.
     pub(super) fn is_scattered(&self) -> bool {
-        self.groups.get(2).is_some_and(|group| group.support > 0.0) && self.groups[0].support <= 1.0
+        self.get_leader()
+            .is_some_and(|leader| 3.0 * leader.support <= self.sum_support())
+    }
+
+    /// Whether further runs of a disputed action can be expected to get an output accepted.
+    pub(super) fn is_promising(&self, budget: u32) -> bool {
+        let total = self.sum_support();
+        total < budget as f32
+            && self.get_leader().is_some_and(|leader| {
+                let has_share = 4.0 * leader.support >= total || total < 2.0 * MIN_SAMPLE_COUNT;
+                leader.output.is_some()
+                    && (total < MIN_SAMPLE_COUNT || (leader.support > 1.0 && has_share))
+            })
     }
 
     /// Returns whether the operator's vote helps toward the verdict that is pursued, or `None` if
@@ -58,7 +79,7 @@ impl Tally {
             .groups
             .iter()
             .position(|group| group.operators.contains(&operator))?;
-        Some(if self.is_scattered() {
+        Some(if self.seeks_dispute {
             index > 0 && self.groups[index].output.is_some()
         } else {
             index == 0 && self.get_leader().is_some()
@@ -66,7 +87,7 @@ impl Tally {
     }
 
     /// Returns the number of votes with support.
-    pub(super) fn sum_support(&self) -> f32 {
+    fn sum_support(&self) -> f32 {
         self.groups.iter().map(|group| group.support).sum()
     }
 }

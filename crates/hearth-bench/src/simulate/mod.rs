@@ -1,0 +1,110 @@
+//! `hearth-bench simulate`: the product's planner, dispatchers, ledger and judge in virtual time.
+//!
+//! The log, the mirrors, the network and the builders are models with fixed latencies and
+//! unlimited throughput. The same workload and options give the same rollout figures.
+
+mod builder;
+mod log;
+mod observer;
+mod schedulers;
+mod script;
+mod world;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use hearth_scheduler::Policy;
+use serde::Serialize;
+
+use crate::bound::compute_lower_bound;
+use crate::ground_truth::GroundTruth;
+use crate::report::{ReportOptions, RolloutReport};
+use crate::roster::{FleetRoster, PolicyName};
+use crate::workload::Workload;
+
+#[derive(Debug, Clone, clap::Parser)]
+pub struct SimulateOptions {
+    #[arg(long, value_enum, default_value_t = PolicyName::Default)]
+    pub policy: PolicyName,
+    /// Seeds the draws and the builders' scripts.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    pub scheduler_count: u16,
+    /// Multiplies build times in the untimed setup phase.
+    #[arg(long, default_value_t = 0.1)]
+    pub setup_time_factor: f64,
+    /// The one-way latency between any two nodes.
+    #[arg(long, default_value_t = 1)]
+    pub network_latency_ms: u64,
+    /// The time from an append until followers see it.
+    #[arg(long, default_value_t = 5)]
+    pub log_latency_ms: u64,
+    /// Each builder's bandwidth for inputs and outputs, in megabytes per second.
+    #[arg(long, default_value_t = 100.0)]
+    pub bandwidth: f64,
+    /// A field of the scheduler's policy in TOML, such as `dispute_budget=8`. May be repeated.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub settings: Vec<String>,
+    /// Print progress and fleet utilization at this interval of virtual time.
+    #[arg(long, value_name = "MS")]
+    pub trace_interval_ms: Option<u64>,
+}
+
+impl Default for SimulateOptions {
+    fn default() -> Self {
+        clap::Parser::parse_from(["simulate"])
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct SimulateCommand {
+    /// A workload from `generate`.
+    directory: PathBuf,
+    #[command(flatten)]
+    options: SimulateOptions,
+    #[command(flatten)]
+    report: ReportOptions,
+}
+
+#[derive(Debug, Serialize)]
+pub struct SimulationReport {
+    #[serde(flatten)]
+    pub rollout: RolloutReport,
+    #[serde(flatten)]
+    pub details: observer::Details,
+}
+
+impl SimulateCommand {
+    pub fn run(&self) -> Result<ExitCode> {
+        let report = simulate_workload(&Workload::load(&self.directory)?, &self.options)?;
+        self.report
+            .write_report(&report, report.rollout.violations.violation_count)
+    }
+}
+
+pub fn simulate_workload(
+    workload: &Workload,
+    options: &SimulateOptions,
+) -> Result<SimulationReport> {
+    ensure!(
+        options.bandwidth > 0.0 && options.setup_time_factor >= 0.0,
+        "--bandwidth must be positive and --setup-time-factor must not be negative"
+    );
+    let policy: Policy = toml::from_str(&options.settings.join("\n")).context("invalid --set")?;
+    let ground_truth = GroundTruth::new(workload)?;
+    let roster = FleetRoster::new(&workload.fleet, options.policy);
+    let lower_bound = compute_lower_bound(workload, &ground_truth, &roster);
+    let mut world = world::World::new(workload, &ground_truth, &roster, options, policy)?;
+    script::run_phases(&mut world, lower_bound.p100.bound_ms)?;
+    let (measurements, details) = world.finish();
+    let rollout = RolloutReport::new(
+        workload,
+        &ground_truth,
+        options.policy.as_str(),
+        lower_bound,
+        measurements,
+    );
+    Ok(SimulationReport { rollout, details })
+}

@@ -1,0 +1,219 @@
+//! Plays the workload's phases and events.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use hearth_core::{KeyIndex, Recipe};
+use hearth_scheduler::Millis;
+
+use super::log::create_release_entries;
+use super::world::World;
+use crate::recipes::{apply_revision, create_base_recipes, create_recipe};
+use crate::workload::{EventKind, FaultRole, NondeterminismKind, Package, Phase};
+
+/// Builders connect during this time before the first event.
+const START_UP_MS: Millis = 3_000;
+/// How often the end of a phase is checked.
+const CHECK_INTERVAL_MS: Millis = 500;
+/// How long the log has no leader after it loses one.
+const LOG_ELECTION_MS: Millis = 1_500;
+/// A phase is given up after this multiple of the lower bound, plus [`MIN_PHASE_TIMEOUT_MS`].
+const PHASE_TIMEOUT_FACTOR: f64 = 40.0;
+const MIN_PHASE_TIMEOUT_MS: Millis = 3_600_000;
+
+struct Script<'w, 'a> {
+    world: &'w mut World<'a>,
+    base_recipes: Vec<Arc<Recipe>>,
+    /// The machines that each machine name or operator name stands for.
+    machines: HashMap<(bool, &'a str), Vec<KeyIndex>>,
+    phase_timeout_ms: Millis,
+    next_trace_at: Millis,
+}
+
+pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
+    let fleet = &world.workload.fleet;
+    let mut machines = HashMap::<_, Vec<_>>::new();
+    for (index, (operator, machine)) in (0..).zip(fleet.list_machines()) {
+        for name in [
+            (false, machine.name.as_str()),
+            (true, fleet.operators[operator].name.as_str()),
+        ] {
+            machines.entry(name).or_default().push(KeyIndex(index));
+        }
+    }
+    world.advance_to(START_UP_MS)?;
+    let mut script = Script {
+        base_recipes: create_base_recipes(world.workload)?,
+        world,
+        machines,
+        phase_timeout_ms: ((PHASE_TIMEOUT_FACTOR * bound_ms) as Millis)
+            .saturating_add(MIN_PHASE_TIMEOUT_MS),
+        next_trace_at: 0,
+    };
+    let is_built = script.run_phase(Phase::Setup, |world, has_events| {
+        !has_events && is_settled(world)
+    })?;
+    ensure!(is_built, "the scheduler did not finish the base revision");
+    let world = &mut *script.world;
+    world.time_factor = 1.0;
+    world.observer.is_timing = true;
+    world.observer.change_started_at =
+        world.now + world.ground_truth.get_change_start_ms() as Millis;
+    script.run_phase(Phase::Rebuild, |world, _| {
+        world.observer.count_pending_scored() == Some(0)
+    })?;
+    // The remaining churn is not played, so every machine returns.
+    (0..script.world.builders.len() as u32)
+        .for_each(|index| script.world.set_online(KeyIndex(index), true));
+    if script.run_phase(Phase::AfterRebuild, |world, has_events| {
+        !has_events && is_settled(world)
+    })? {
+        let observer = &mut script.world.observer;
+        observer.details.settled_ms =
+            Some(script.world.now.saturating_sub(observer.change_started_at));
+    }
+    Ok(())
+}
+
+fn is_settled(world: &World) -> bool {
+    (world.planner.as_ref())
+        .is_some_and(|(_, planner)| planner.get_status(&world.ledger).open_action_count == 0)
+}
+
+impl Script<'_, '_> {
+    /// Plays events until `is_finished`, which is told whether any remain. Returns false on a timeout.
+    fn run_phase(
+        &mut self,
+        phase: Phase,
+        is_finished: impl Fn(&World, bool) -> bool,
+    ) -> Result<bool> {
+        let started_at = self.world.now;
+        let mut events = self.world.workload.get_phase_events(phase).peekable();
+        while self.world.now - started_at < self.phase_timeout_ms {
+            let check_at = self.world.now + CHECK_INTERVAL_MS;
+            while let Some(event) =
+                events.next_if(|event| started_at + (event.at_ms as Millis) < check_at)
+            {
+                self.world.advance_to(started_at + event.at_ms as Millis)?;
+                self.play_event(&event.kind)?;
+            }
+            self.world.advance_to(check_at)?;
+            self.trace_progress(phase, started_at);
+            if is_finished(self.world, events.peek().is_some()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn play_event(&mut self, event: &EventKind) -> Result<()> {
+        let (ground_truth, world) = (self.world.ground_truth, &mut *self.world);
+        match event {
+            EventKind::Submit { revision: name, .. }
+            | EventKind::Resubmit { revision: name, .. } => {
+                let index = ground_truth.find_revision(name)?;
+                let revision = &ground_truth.revisions[index];
+                let recipes = apply_revision(&self.base_recipes, revision);
+                for entry in
+                    create_release_entries(&world.ledger, &revision.channel, &recipes, true)?
+                {
+                    world.apply_entry(&entry)?;
+                }
+                if index == ground_truth.final_revision
+                    && world.observer.count_pending_scored().is_none()
+                {
+                    world.observer.set_target(
+                        world.now,
+                        world.workload,
+                        ground_truth,
+                        &world.ledger,
+                    )?;
+                }
+            }
+            EventKind::BackgroundJob {
+                name,
+                submitter,
+                cpu_ms,
+                output_bytes,
+            } => {
+                let package = Package {
+                    name: name.clone(),
+                    deps: Vec::new(),
+                    cpu_ms: *cpu_ms,
+                    output_bytes: *output_bytes,
+                    nondeterminism_probability: 0.0,
+                    nondeterminism_kind: NondeterminismKind::None,
+                };
+                world.packages.insert(name.clone(), package);
+                world
+                    .observer
+                    .submitted_jobs
+                    .insert(name.clone(), world.now);
+                let recipes = [Arc::new(create_recipe(name, *output_bytes)?)];
+                for entry in create_release_entries(&world.ledger, submitter, &recipes, false)? {
+                    world.apply_entry(&entry)?;
+                }
+            }
+            EventKind::MachineOffline { machine } => self.set_online(false, machine, false)?,
+            EventKind::MachineOnline { machine } => self.set_online(false, machine, true)?,
+            EventKind::OperatorOffline { operator } => self.set_online(true, operator, false)?,
+            EventKind::OperatorOnline { operator } => self.set_online(true, operator, true)?,
+            EventKind::CollusionStart => world.has_collusion_started = true,
+            EventKind::NodeFault {
+                role: FaultRole::Storage,
+                ..
+            } => world.log_available_at = world.now + LOG_ELECTION_MS,
+            EventKind::NodeFault {
+                role: FaultRole::Scheduler,
+                kind,
+                duration_ms,
+            } => {
+                world.fail_planner(*kind, *duration_ms as Millis);
+            }
+            EventKind::DefineProfiles { .. } | EventKind::Install { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn set_online(&mut self, is_operator: bool, name: &str, is_online: bool) -> Result<()> {
+        let keys = self.machines.get(&(is_operator, name)).cloned();
+        for key in
+            keys.with_context(|| format!("an event names {name:?}, which is not in the fleet"))?
+        {
+            self.world.set_online(key, is_online);
+        }
+        Ok(())
+    }
+
+    fn trace_progress(&mut self, phase: Phase, started_at: Millis) {
+        let world = &*self.world;
+        let Some(interval_ms) = world
+            .options
+            .trace_interval_ms
+            .filter(|_| world.now >= self.next_trace_at)
+        else {
+            return;
+        };
+        self.next_trace_at = world.now + interval_ms;
+        let status = world
+            .planner
+            .as_ref()
+            .map(|(_, planner)| planner.get_status(&world.ledger))
+            .unwrap_or_default();
+        let run_count: usize = world
+            .builders
+            .iter()
+            .map(|builder| builder.count_runs())
+            .sum();
+        eprintln!(
+            "{phase:?} {:>7.1} s: {:>6} scored pending, {:>6} open, {:>6} queued, {run_count:>5} of {} slots busy, {} runs",
+            (world.now - started_at) as f64 / 1e3,
+            world.observer.count_pending_scored().unwrap_or(0),
+            status.open_action_count,
+            status.queued_run_count,
+            status.online_slot_count,
+            world.observer.measurements.run_count,
+        );
+    }
+}
