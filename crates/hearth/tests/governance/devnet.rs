@@ -1,0 +1,52 @@
+use std::path::Path;
+
+use serde_json::Value;
+
+use crate::workspace::Workspace;
+
+/// Stops the network even if an assertion fails.
+struct DevnetGuard<'a>(&'a Path);
+
+impl Drop for DevnetGuard<'_> {
+    fn drop(&mut self) {
+        if let Ok(manifest) = hearth_devnet::Manifest::read(self.0) {
+            manifest.destroy(self.0).unwrap();
+        }
+    }
+}
+
+#[test]
+fn devnet_serves_the_sample_and_leaves_nothing_behind() {
+    let workspace = Workspace::new();
+    let directory = workspace.get_path("network");
+    let _guard = DevnetGuard(&directory);
+    workspace.run("devnet up --directory network");
+    assert!(
+        workspace
+            .run_expecting(2, "devnet up --directory network")
+            .contains("already exists")
+    );
+    let manifest = hearth_devnet::Manifest::read(&directory).unwrap();
+    let status: Value =
+        serde_json::from_str(&workspace.run("devnet status --directory network --json")).unwrap();
+    let nodes = status["nodes"].as_array().unwrap();
+    assert_eq!(
+        nodes
+            .iter()
+            .filter(|node| node["role"] == "log" && node["is_running"] == true)
+            .count(),
+        5
+    );
+
+    workspace.run("init --trust-file network/trust.toml --channel stable");
+    workspace.run("install editor");
+    assert!(
+        workspace
+            .run_expecting(3, "install clock")
+            .contains("timestamped")
+    );
+
+    workspace.run("devnet down --directory network");
+    assert!(!directory.exists());
+    assert!(manifest.nodes.iter().all(|node| !node.is_running()));
+}

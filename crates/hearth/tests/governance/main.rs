@@ -1,0 +1,6 @@
+//! Founding, running and changing a network with the command line alone.
+
+mod devnet;
+mod roster_file;
+mod rotation;
+mod workspace;
