@@ -10,6 +10,8 @@ mod check;
 mod error;
 mod fetch;
 mod files;
+#[cfg(feature = "fixture")]
+pub mod fixture;
 mod follower;
 mod index;
 mod layout;

@@ -1,0 +1,234 @@
+//! The follower, the routes and the client over loopback HTTP.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{Query as UrlQuery, State};
+use axum::routing::{get, post};
+use hearth_api::log::{CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH, EntriesQuery, EntryPage};
+use hearth_api::{LogClient, UrlOverrides};
+use hearth_core::{DrawPolicy, OperatorId};
+use hearth_evidence::fixture::{TestLog, get_channel};
+use hearth_evidence::*;
+use hearth_io::{Borsh, CancellationToken, ClientOptions, build_client};
+use hearth_verify::{ClientState, Policy};
+use tempfile::TempDir;
+use tokio::sync::watch;
+
+use crate::files::create_tree;
+use crate::{
+    Status, VerifiedGraph, assemble_bundle, build_pair, create_query, create_verifier, publish_pair,
+};
+
+async fn serve_router(router: Router) -> EvidenceSource {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async { axum::serve(listener, router).await });
+    url.parse().unwrap()
+}
+
+fn write_mirror(log: &TestLog) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    log.write_mirror(directory.path());
+    directory
+}
+
+fn create_client() -> reqwest::Client {
+    build_client(&ClientOptions::default()).unwrap()
+}
+
+async fn fetch_package(
+    log: &TestLog,
+    sources: &[EvidenceSource],
+    package: &str,
+) -> Result<VerifiedGraph, FetchError> {
+    let verifier = create_verifier(
+        log,
+        &Policy::default(),
+        &ClientState::default(),
+        create_query(package),
+    );
+    fetch_graph(&create_client(), sources, Arc::new(verifier), |_| {}).await
+}
+
+#[tokio::test]
+async fn a_mirror_a_web_server_and_a_directory_give_the_same_closure() {
+    let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+    let recipes = create_tree(2000);
+    log.publish_release(&recipes);
+    for index in [0, 1, 2, 4, 8, 16] {
+        log.build_recipe(&recipes[index]);
+    }
+    let directory = write_mirror(&log);
+    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let sources = [
+        serve_router(service.create_router()).await,
+        serve_router(
+            Router::new().fallback_service(tower_http::services::ServeDir::new(directory.path())),
+        )
+        .await,
+        format!("file://{}", directory.path().display())
+            .parse()
+            .unwrap(),
+    ];
+    let expected = crate::verify_package(&log, &Policy::default(), "p16")
+        .to_closure()
+        .unwrap();
+    for source in sources.chunks(1) {
+        assert_eq!(
+            fetch_package(&log, source, "p16")
+                .await
+                .unwrap()
+                .to_closure()
+                .unwrap(),
+            expected
+        );
+        let result = fetch_package(&log, source, "absent").await;
+        assert!(
+            matches!(
+                result,
+                Err(FetchError::NotFound(LookupError::UnknownPackage(_)))
+            ),
+            "{source:?}"
+        );
+        let summaries = search_packages(&create_client(), source, &get_channel(), "p199")
+            .await
+            .unwrap();
+        assert_eq!(summaries.len(), 11);
+    }
+}
+
+#[tokio::test]
+async fn sources_that_stall_corrupt_deny_or_withhold_are_bypassed() {
+    let (log, _) = build_pair(4);
+    let verifier = create_verifier(
+        &log,
+        &Policy::default(),
+        &ClientState::default(),
+        create_query("app"),
+    );
+    let mut bundle = assemble_bundle(&log, &verifier);
+    bundle.inclusion_proof.hashes[0][0] ^= 1;
+    let serve_answer = |answer: Result<_, LookupError>| {
+        let body = hearth_core::encode(&answer);
+        serve_router(Router::new().route(BUNDLE_PATH, post(|| async { body })))
+    };
+    let old_mirror = write_mirror(&publish_pair(4, DrawPolicy::DEFAULT).0);
+    let mirror = write_mirror(&log);
+    let sources = [
+        serve_router(Router::new().fallback(std::future::pending::<()>)).await,
+        serve_answer(Ok(bundle)).await,
+        serve_router(Router::new().fallback(|| async { "not evidence" })).await,
+        serve_router(Router::new()).await,
+        serve_answer(Err(LookupError::UnknownChannel(get_channel()))).await,
+        EvidenceSource::Directory(old_mirror.path().into()),
+        EvidenceSource::Directory(mirror.path().into()),
+    ];
+    assert!(
+        fetch_package(&log, &sources, "app")
+            .await
+            .unwrap()
+            .to_closure()
+            .is_ok()
+    );
+    let refusal = fetch_package(&log, &sources[1..6], "app")
+        .await
+        .unwrap()
+        .to_closure()
+        .unwrap_err();
+    assert_eq!(refusal.status, Status::Pending);
+    let result = fetch_package(&log, &sources[1..4], "app").await;
+    assert!(matches!(result, Err(FetchError::Unavailable(failures)) if failures.len() == 3));
+}
+
+/// Serves the checkpoint and the entries of the latest log in `receiver`, three leaves at a time.
+async fn serve_log(receiver: watch::Receiver<TestLog>) -> LogClient {
+    type Log = State<watch::Receiver<TestLog>>;
+    let get_checkpoint = |State(mut log): Log, UrlQuery(query): UrlQuery<CheckpointQuery>| async move {
+        let has_size = |log: &TestLog| Some(log.leaves.len() as u64) >= query.min_size;
+        log.wait_for(has_size)
+            .await
+            .map(|log| log.sign_checkpoint().to_string())
+            .map_err(drop)
+    };
+    let get_entries = |State(log): Log, UrlQuery(query): UrlQuery<EntriesQuery>| async move {
+        let leaves = &log.borrow().leaves;
+        Borsh(EntryPage {
+            log_size: leaves.len() as u64,
+            leaves: leaves
+                .iter()
+                .skip(query.start as usize)
+                .take(3)
+                .cloned()
+                .collect(),
+        })
+    };
+    let genesis = receiver.borrow().genesis.clone();
+    let router = Router::new()
+        .route(CHECKPOINT_PATH, get(get_checkpoint))
+        .route(ENTRIES_PATH, get(get_entries));
+    let url = serve_router(router.with_state(receiver)).await.to_string();
+    let overrides = genesis
+        .replicas
+        .iter()
+        .map(|replica| (replica.url.clone(), url.clone()))
+        .collect();
+    LogClient::new(create_client(), &genesis, UrlOverrides(overrides))
+}
+
+#[tokio::test]
+async fn a_mirror_follows_the_log_and_rebuilds_damaged_files() {
+    let (mut log, recipes) = publish_pair(4, DrawPolicy::DEFAULT);
+    let (sender, receiver) = watch::channel(log.clone());
+    let directory = tempfile::tempdir().unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let sources = [serve_router(service.create_router()).await];
+    tokio::spawn(service.follow_log(serve_log(receiver).await, CancellationToken::new()));
+    let wait_for_log = async |log: &TestLog| {
+        sender.send_replace(log.clone());
+        let size = log.leaves.len() as u64;
+        let served_size = fetch_served_size(
+            &create_client(),
+            &sources[0].to_string(),
+            size,
+            Duration::from_secs(30),
+        )
+        .await;
+        assert_eq!(served_size.unwrap(), size);
+    };
+    for recipe in &recipes {
+        wait_for_log(&log).await;
+        assert!(
+            fetch_package(&log, &sources, "app")
+                .await
+                .unwrap()
+                .to_closure()
+                .is_err()
+        );
+        log.build_recipe(recipe);
+    }
+    wait_for_log(&log).await;
+    assert!(
+        fetch_package(&log, &sources, "app")
+            .await
+            .unwrap()
+            .to_closure()
+            .is_ok()
+    );
+
+    std::fs::write(directory.path().join("evidence/hashes/0"), [0; 4096]).unwrap();
+    let error = fetch_package(&log, &sources, "app").await.unwrap_err();
+    assert!(error.to_string().contains("repairing"), "{error}");
+    for _ in 0..2 {
+        log.delegate_key(OperatorId(0));
+        wait_for_log(&log).await;
+    }
+    assert!(
+        fetch_package(&log, &sources, "app")
+            .await
+            .unwrap()
+            .to_closure()
+            .is_ok()
+    );
+}
