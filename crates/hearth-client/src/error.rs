@@ -21,7 +21,7 @@ pub enum ClientError {
     #[error("cannot create the HTTP client: {0}")]
     HttpClient(String),
     /// The evidence is valid and does not satisfy the policy.
-    #[error("refused: {0}")]
+    #[error(transparent)]
     Refused(#[from] Box<Refusal>),
     /// No source gave valid evidence.
     #[error(transparent)]

@@ -254,9 +254,10 @@ fn format_explanation(explanation: &Explanation) -> String {
             "- Draw: the score in draw order reaches {threshold} (+1 for a voucher, -1/2 for any other operator),"
         );
         let _ = writeln!(text, "  or any {count_threshold} operators vouch.");
+        let risk = format!("{forgery_risk:.1e}").replace("0.0e0", "0");
         let _ = writeln!(
             text,
-            "  If the heaviest {colluder_count} collude, the forgery risk is {forgery_risk:.1e} per action."
+            "  If the heaviest {colluder_count} collude, the forgery risk is {risk} per action."
         );
     }
     for rule in &explanation.rules {

@@ -1,0 +1,8 @@
+//! The developers' and maintainers' commands, run as the real binary against real nodes.
+
+mod harness;
+mod history;
+mod install;
+mod offline;
+mod publish;
+mod store;

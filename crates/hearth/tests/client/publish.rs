@@ -1,0 +1,79 @@
+//! The maintainers' commands.
+
+use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_recipes};
+
+#[test]
+fn publish_sends_only_changes_and_promote_builds_nothing() {
+    let network = TestNetwork::start();
+    network.write_file("recipes/all.toml", list_sample_recipes("2.36").concat());
+    let mut transcript = network.record(&[
+        "status",
+        "publish recipes",
+        "publish recipes --channel stagign",
+        "publish recipes --channel staging --key-file network/keys/curator.key",
+        "promote staging stable",
+        "publish recipes --channel staging",
+        "publish recipes --channel staging",
+    ]);
+    network.write_file("recipes/all.toml", list_sample_recipes("2.37").concat());
+    transcript += &network.record(&[
+        "publish recipes --channel staging",
+        "--quiet status --channel staging --wait --timeout 120",
+    ]);
+    transcript += &network.record(&[
+        "promote staging stable --release 1",
+        "promote staging stable --release 2",
+        "promote staging stable",
+        "status",
+    ]);
+    network.wait_for_mirror();
+    transcript += &network.record(&["install lua"]);
+    assert_transcript!(transcript);
+}
+
+#[test]
+fn invalid_collection_appends_nothing() {
+    let network = TestNetwork::start();
+    let get_log_size = || {
+        network
+            .runtime
+            .block_on(network.devnet.log.fetch_state())
+            .unwrap()
+            .log_size
+    };
+    let initial_size = get_log_size();
+    network.write_file("recipes/good.toml", list_sample_recipes("2.36").concat());
+    network.write_file(
+        "recipes/typo.toml",
+        format_recipe("curl", "8", &["zilb"], ""),
+    );
+    assert_transcript!(network.record(&[
+        "publish recipes --channel stable",
+        "publish missing --channel stable"
+    ]));
+    assert_eq!(get_log_size(), initial_size);
+}
+
+#[test]
+fn collection_that_spans_many_log_entries_is_published_whole() {
+    let mut network = TestNetwork::start();
+    for index in network.devnet.list_indexes(hearth_devnet::Role::Scheduler) {
+        network.devnet.nodes[index].kill();
+    }
+    let mut recipes: Vec<_> = (0..2000)
+        .map(|index| format_recipe(&format!("p{index}"), "1", &[], ""))
+        .collect();
+    network.write_file("recipes/all.toml", recipes.concat());
+    assert_eq!(
+        network.run_json("publish recipes --channel stable")["uploaded_recipe_count"],
+        2000
+    );
+    recipes[7] = format_recipe("p7", "2", &[], "");
+    network.write_file("recipes/all.toml", recipes.concat());
+    assert_eq!(
+        network.run_json("publish recipes --channel stable")["uploaded_recipe_count"],
+        1
+    );
+    network.wait_for_mirror();
+    assert_eq!(network.run_json("search").as_array().unwrap().len(), 2000);
+}
