@@ -4,11 +4,16 @@
 //! or take slices, and have a `finish` method that reports truncation. `docs/blobs.md` specifies
 //! the formats.
 
+mod diff;
 mod directory;
 mod error;
 mod nar;
 mod stored;
 
+pub use diff::{
+    ByteRange, FileDifference, MAX_LISTED_FILES, MAX_LISTED_RANGES, Node, TreeDifference,
+    diff_trees,
+};
 pub use directory::{BlobDirectory, Durability, PendingBlob, PendingCopy, get_blob_path};
 pub use error::BlobError;
 pub use nar::{

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
+use hearth_blob::{BlobError, hash_path};
 use hearth_core::{BlobRef, CommandJob, Outcome};
 use hearth_sandbox::{Build, Console, Limits, Mount, remove_tree, run_build};
 
@@ -101,7 +102,7 @@ impl CommandRunner {
         let build_and_clean_up = move || {
             let _pins = (input_pins, source_pins);
             self.cache.evict_inputs()?;
-            let product = create_product(&Build {
+            let outcome = run_command_build(&Build {
                 name: name.as_str(),
                 script: &job.script,
                 environment: &job.environment,
@@ -113,32 +114,63 @@ impl CommandRunner {
                 limits: &self.limits,
                 cancel: &cancel,
                 console: Console::Capture,
-            });
-            remove_tree(&scratch_directory)?;
-            product
+            })?;
+            anyhow::Ok(match outcome {
+                CommandOutcome::Success { output, path } => Product {
+                    outcome: Outcome::Success { output },
+                    content: Some(Content::Path(path)),
+                },
+                CommandOutcome::Failure { log } => Product::failure_from_log(log),
+            })
         };
         Ok(run_blocking(build_and_clean_up).await??)
     }
 }
 
-/// Runs `build`, and moves its output beside the scratch directory.
-fn create_product(build: &Build<'_>) -> anyhow::Result<Product> {
-    match run_build(build)? {
+pub(crate) enum CommandOutcome {
+    /// `path` is beside the scratch directory.
+    Success {
+        output: BlobRef,
+        path: PathBuf,
+    },
+    Failure {
+        log: Vec<u8>,
+    },
+}
+
+/// Runs `build`, hashes its output and removes its scratch directory. An error is the host's.
+pub(crate) fn run_command_build(build: &Build<'_>) -> anyhow::Result<CommandOutcome> {
+    let outcome = run_build(build)
+        .map_err(anyhow::Error::from)
+        .and_then(|outcome| collect_output(build, outcome));
+    remove_tree(build.scratch_directory)?;
+    outcome
+}
+
+fn collect_output(
+    build: &Build<'_>,
+    outcome: hearth_sandbox::Outcome,
+) -> anyhow::Result<CommandOutcome> {
+    let (mut log, reason) = match outcome {
+        hearth_sandbox::Outcome::Failure { exit_code, log } => {
+            (log, format!("the build exited with code {exit_code}"))
+        }
         hearth_sandbox::Outcome::Success {
-            output_directory, ..
-        } => {
-            let output = hearth_blob::hash_path(&output_directory)?;
-            anyhow::ensure!(!build.cancel.is_cancelled(), "the run was cancelled");
-            let path = build.scratch_directory.with_extension("output");
-            fs_err::rename(output_directory, &path)?;
-            Ok(Product {
-                outcome: Outcome::Success { output },
-                content: Some(Content::Path(path)),
-            })
-        }
-        hearth_sandbox::Outcome::Failure { exit_code, mut log } => {
-            log.extend(format!("hearth: the build exited with code {exit_code}\n").bytes());
-            Ok(Product::failure_from_log(log))
-        }
-    }
+            output_directory,
+            log,
+        } => match hash_path(&output_directory) {
+            Ok(output) => {
+                anyhow::ensure!(!build.cancel.is_cancelled(), "the run was cancelled");
+                let path = build.scratch_directory.with_extension("output");
+                fs_err::rename(output_directory, &path)?;
+                return Ok(CommandOutcome::Success { output, path });
+            }
+            Err(BlobError::Unarchivable { reason, .. }) => {
+                (log, format!("invalid output: {reason}"))
+            }
+            Err(error) => return Err(error.into()),
+        },
+    };
+    log.extend(format!("hearth: {reason}\n").bytes());
+    Ok(CommandOutcome::Failure { log })
 }

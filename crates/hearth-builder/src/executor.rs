@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use hearth_core::{Job, Outcome, SyntheticJob};
 
 use crate::command::CommandRunner;
-use crate::synthetic::{MAX_OUTPUT_BYTES, choose_variant, create_output};
+use crate::synthetic::run_job;
 use crate::{Executor, Product, Run, RunError};
 
 pub(crate) struct HostExecutor {
@@ -34,13 +34,6 @@ impl Executor for HostExecutor {
 }
 
 async fn run_synthetic_job(run: &Run, job: SyntheticJob) -> Result<Product, RunError> {
-    if job.output_bytes > MAX_OUTPUT_BYTES {
-        let error = anyhow::anyhow!(
-            "output_bytes {} exceeds {MAX_OUTPUT_BYTES}",
-            job.output_bytes
-        );
-        return Err(error.into());
-    }
     run.verify_inputs().await?;
     let (action, cancel) = (run.action, run.cancel.clone());
     run_blocking(move || {
@@ -48,13 +41,9 @@ async fn run_synthetic_job(run: &Run, job: SyntheticJob) -> Result<Product, RunE
         while started_at.elapsed() < duration && !cancel.is_cancelled() {
             std::hint::black_box(blake3::hash(&[0; 16 << 10]));
         }
-        let variant = choose_variant(
-            job.nondeterminism_kind,
-            f64::from(job.nondeterminism_ppm) / 1e6,
-        );
-        Product::from_nar(create_output(&action, job.output_bytes, variant))
+        Ok(Product::from_nar(run_job(&action, &job)?))
     })
-    .await
+    .await?
 }
 
 pub(crate) async fn run_blocking<T: Send + 'static>(

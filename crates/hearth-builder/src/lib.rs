@@ -7,6 +7,7 @@ mod builder;
 mod command;
 mod executor;
 mod input_cache;
+mod local;
 mod metrics;
 mod node;
 mod outbox;
@@ -17,6 +18,7 @@ pub mod synthetic;
 
 pub use builder::{Builder, BuilderOptions};
 pub use hearth_fetch::Content;
+pub use local::{LocalAction, LocalOutcome, LocalStore, list_mounted_packages};
 pub use node::{Config, run};
 pub use publisher::{Product, Publisher};
 pub use run::{Executor, Run, RunError};

@@ -1,7 +1,7 @@
 //! The outputs of synthetic jobs.
 
 use hearth_blob::Tree;
-use hearth_core::{ActionId, NondeterminismKind, hash_in_domain};
+use hearth_core::{ActionId, NondeterminismKind, SyntheticJob, hash_in_domain};
 
 /// The largest `output_bytes`. A synthetic output is held in memory.
 pub const MAX_OUTPUT_BYTES: u64 = 2 << 30;
@@ -24,6 +24,20 @@ pub fn create_output(action: &ActionId, output_bytes: u64, variant: u64) -> Vec<
         *byte ^= mask;
     }
     Tree::from_entries([("data", Tree::from_contents(data))]).to_nar()
+}
+
+/// Returns the NAR of one run of `job`, without spending its CPU time.
+pub(crate) fn run_job(action: &ActionId, job: &SyntheticJob) -> anyhow::Result<Vec<u8>> {
+    anyhow::ensure!(
+        job.output_bytes <= MAX_OUTPUT_BYTES,
+        "output_bytes {} exceeds {MAX_OUTPUT_BYTES}",
+        job.output_bytes
+    );
+    let variant = choose_variant(
+        job.nondeterminism_kind,
+        f64::from(job.nondeterminism_ppm) / 1e6,
+    );
+    Ok(create_output(action, job.output_bytes, variant))
 }
 
 /// Picks the variant of one run, which differs from the canonical one with `probability`.

@@ -1,12 +1,13 @@
 //! The TOML form of recipes, and the checks that need only one file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use hearth_core::{
     BlobRef, CommandJob, DependencyKind, Job, NondeterminismKind, PackageName, Platform, Recipe,
-    SandboxProfile, SourceName, SyntheticJob,
+    SandboxProfile, SealParameters, SourceName, SyntheticJob,
 };
 use hearth_io::{Diagnostic, TomlFile};
 use serde::Deserialize;
@@ -48,23 +49,40 @@ struct CommandTable {
     script: Spanned<String>,
     #[serde(default)]
     profile: ProfileName,
+    seal: Option<Spanned<SealTable>>,
     #[serde(default)]
     environment: BTreeMap<String, Spanned<String>>,
     #[serde(default)]
     sources: BTreeMap<SourceName, SourceTable>,
 }
 
-#[derive(Clone, Copy, Default, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum ProfileName {
     #[default]
+    Sealed,
     Isolated,
 }
 
-impl ProfileName {
-    fn to_profile(self) -> SandboxProfile {
-        match self {
-            Self::Isolated => SandboxProfile::Isolated { version: 1 },
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SealTable {
+    epoch: Option<u64>,
+    seed: Option<u64>,
+    cpu_count: Option<u32>,
+    #[serde(default)]
+    real_file_time_programs: BTreeSet<String>,
+}
+
+impl SealTable {
+    fn to_parameters(&self) -> SealParameters {
+        let defaults = SealParameters::default();
+        SealParameters {
+            epoch: self.epoch.unwrap_or(defaults.epoch),
+            seed: self.seed.unwrap_or(defaults.seed),
+            cpu_count: self.cpu_count.unwrap_or(defaults.cpu_count),
+            real_file_time_programs: self.real_file_time_programs.clone(),
+            ..defaults
         }
     }
 }
@@ -171,7 +189,7 @@ impl PackageTable {
                     .map(|(name, source)| (name.clone(), get_blob(source)))
                     .collect(),
                 root: command.root.get_ref().clone(),
-                profile: command.profile.to_profile(),
+                profile: command.to_profile(),
             }),
             (_, Some(source), _) => Job::Import(get_blob(source)),
             (_, _, Some(synthetic)) => Job::Synthetic(synthetic.to_job()),
@@ -200,7 +218,25 @@ fn is_http_url(text: &str) -> bool {
 }
 
 impl CommandTable {
+    fn to_profile(&self) -> SandboxProfile {
+        match (self.profile, &self.seal) {
+            (ProfileName::Isolated, _) => SandboxProfile::ISOLATED,
+            (ProfileName::Sealed, None) => SandboxProfile::default(),
+            (ProfileName::Sealed, Some(seal)) => {
+                SandboxProfile::Sealed(seal.get_ref().to_parameters())
+            }
+        }
+    }
+
     fn validate(&self) -> Result<(), Defect> {
+        if let Some(seal) = &self.seal {
+            if self.profile == ProfileName::Isolated {
+                let message = "`seal` has no effect in the `isolated` profile".to_owned();
+                return Err((seal.span(), message, "remove `seal` or `profile`"));
+            }
+            (seal.get_ref().to_parameters().validate(SystemTime::now()))
+                .map_err(|message| (seal.span(), message, "omit the key to use its default"))?;
+        }
         let mut texts = self.environment.values().chain([&self.script]);
         if let Some(text) = texts.find(|text| text.get_ref().contains('\0')) {
             let message = "a script or an environment value contains a NUL character".to_owned();

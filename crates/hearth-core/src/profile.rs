@@ -1,6 +1,7 @@
 //! Sandbox profiles. Every parameter here is part of the action id.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -68,10 +69,17 @@ impl Default for SandboxProfile {
 
 impl SealParameters {
     /// Returns a message that names the first parameter that is out of range.
-    pub fn validate(&self) -> Result<(), String> {
+    pub fn validate(&self, now: SystemTime) -> Result<(), String> {
         if !(MIN_EPOCH..=MAX_EPOCH).contains(&self.epoch) {
             return Err(format!(
                 "`epoch` is {}, outside {MIN_EPOCH} to {MAX_EPOCH}",
+                self.epoch
+            ));
+        }
+        // File times are clamped down to the epoch, so earlier real times would show through.
+        if now < SystemTime::UNIX_EPOCH + Duration::from_secs(self.epoch) {
+            return Err(format!(
+                "`epoch` is {}, which is later than the system clock",
                 self.epoch
             ));
         }

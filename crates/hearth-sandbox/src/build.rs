@@ -9,7 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use hearth_core::{SANDBOX_VERSION, SandboxProfile};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -139,15 +139,9 @@ fn check_profile(profile: &SandboxProfile) -> Result<(), HostError> {
         )));
     }
     if let SandboxProfile::Sealed(parameters) = profile {
-        parameters.validate().map_err(HostError::Unsupported)?;
-        // File times are clamped down to the epoch, so earlier real times would show through.
-        if SystemTime::now() < SystemTime::UNIX_EPOCH + Duration::from_secs(parameters.epoch) {
-            let message = format!(
-                "its epoch {} is later than the system clock",
-                parameters.epoch
-            );
-            return Err(HostError::Unsupported(message));
-        }
+        parameters
+            .validate(SystemTime::now())
+            .map_err(HostError::Unsupported)?;
     }
     Ok(())
 }

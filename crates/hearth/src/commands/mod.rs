@@ -1,6 +1,7 @@
 //! One module per command. Each has a clap `Arguments` type, whose doc comment is the help text,
 //! and `fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>`.
 
+mod build;
 mod completions;
 mod demo;
 mod devnet;
@@ -66,6 +67,7 @@ define_commands! {
     // For auditors.
 
     // For maintainers.
+    Build => build,
     Publish => publish,
     Promote => promote,
     Status => status,
