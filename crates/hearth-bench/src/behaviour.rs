@@ -33,7 +33,7 @@ impl OutputVariant {
 pub enum RunScript {
     /// Build for the true duration, upload and sign.
     Build(OutputVariant),
-    /// Upload and sign [`OutputVariant::Forged`] at once, under every key of the machine.
+    /// Upload and sign [`OutputVariant::Forged`] at once.
     Forge,
     /// Keep the lease and never finish.
     Stall,
@@ -45,11 +45,11 @@ pub enum RunScript {
     ReportFailure,
 }
 
-/// Whether an operator forges the action `action_id` of `package`. Every colluder with the same
-/// script selects the same actions.
-pub fn is_forgery_target(
+/// Whether an operator forges the action `action_id` of `package`, if it knows the package. Every
+/// colluder with the same script selects the same actions.
+pub fn is_forgery_target<'a>(
     behaviour: &Behaviour,
-    package: &Package,
+    package: impl Into<Option<&'a Package>>,
     action_id: &[u8; 32],
     has_collusion_started: bool,
 ) -> bool {
@@ -64,7 +64,10 @@ pub fn is_forgery_target(
     };
     (initially_on || has_collusion_started)
         && (hash_to_fraction("forgery target", action_id) < forge_probability
-            || forge_all_nondeterministic && !package.is_deterministic())
+            || forge_all_nondeterministic
+                && package
+                    .into()
+                    .is_some_and(|package| !package.is_deterministic()))
 }
 
 pub fn choose_run_script(

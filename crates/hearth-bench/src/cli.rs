@@ -15,6 +15,12 @@ pub enum Command {
     Generate(crate::generate::GenerateCommand),
     /// Run a workload on the planner and the dispatchers in virtual time.
     Simulate(crate::simulate::SimulateCommand),
+    /// Run a workload on real node processes.
+    Run(Box<crate::run::RunCommand>),
+    /// Run some of the builders of a `run` command.
+    Host(crate::host::HostCommand),
+    /// Run one node of a `run` command that is on another machine.
+    Node(crate::run::NodeCommand),
     /// Run the `hearth` command line of the same build.
     #[command(disable_help_flag = true)]
     Hearth {
@@ -30,11 +36,14 @@ pub fn get_hearth_program() -> std::io::Result<Vec<OsString>> {
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-        if !matches!(self, Self::Hearth { .. }) {
+        if !matches!(self, Self::Hearth { .. } | Self::Node(_)) {
             initialize_process();
         }
         match self {
             Self::Generate(command) => command.run().map(|()| ExitCode::SUCCESS),
+            Self::Run(command) => command.run(),
+            Self::Host(command) => command.run().map(|()| ExitCode::SUCCESS),
+            Self::Node(command) => command.run(),
             Self::Hearth { arguments } => {
                 Ok(hearth::run(["hearth".into()].into_iter().chain(arguments)))
             }

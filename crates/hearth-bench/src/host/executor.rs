@@ -1,0 +1,93 @@
+//! The scripted [`Executor`]: true durations, speeds, nondeterminism and misbehavior around the
+//! real builder. A build sleeps, to stand for another machine's CPU.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hearth_builder::synthetic::create_output;
+use hearth_builder::{Executor, Product, Run, RunError};
+use hearth_core::ActionId;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::script::{CostTable, DriverState};
+use crate::behaviour::{OutputVariant, RunScript, choose_run_script};
+use crate::workload::Behaviour;
+
+/// A forgery does not depend on the package, so colluders can sign it from the action id alone.
+const FORGED_OUTPUT_BYTES: u64 = 64;
+
+/// Returns the NAR that `variant` gives for `action`.
+pub fn create_variant_nar(action: &ActionId, output_bytes: u64, variant: OutputVariant) -> Vec<u8> {
+    let is_forged = variant == OutputVariant::Forged;
+    let output_bytes = if is_forged {
+        FORGED_OUTPUT_BYTES
+    } else {
+        output_bytes
+    };
+    create_output(action, output_bytes, variant.to_nonce())
+}
+
+/// What the machines of one host share.
+pub(super) struct HostContext {
+    pub(super) costs: CostTable,
+    pub(super) setup_time_factor: f64,
+    pub(super) state: watch::Receiver<DriverState>,
+    /// Runs that started after setup and are not reported yet.
+    pub(super) started_runs: Mutex<Vec<(ActionId, Instant)>>,
+}
+
+pub(super) struct ScriptedExecutor {
+    pub(super) host: Arc<HostContext>,
+    pub(super) behaviour: Behaviour,
+    pub(super) speed: f64,
+}
+
+impl Executor for ScriptedExecutor {
+    async fn execute(&self, run: &Run) -> Result<Product, RunError> {
+        let (host, action) = (&self.host, run.action);
+        let package = host.costs[run.assignment.recipe.name.as_str()].to_package();
+        let (is_setup_complete, has_collusion_started) = {
+            let state = host.state.borrow();
+            (state.is_setup_complete, state.has_collusion_started)
+        };
+        let mut duration_ms = package.cpu_ms / self.speed;
+        if is_setup_complete {
+            host.started_runs.lock().push((action, Instant::now()));
+        } else {
+            duration_ms *= host.setup_time_factor;
+        }
+        let create_product =
+            |variant| Product::from_nar(create_variant_nar(&action, package.output_bytes, variant));
+        let build = async |variant| {
+            run.verify_inputs().await?;
+            if duration_ms > 0.0 {
+                tokio::time::sleep(Duration::from_secs_f64(duration_ms / 1000.0)).await;
+            }
+            Ok::<_, RunError>(create_product(variant))
+        };
+        let script = choose_run_script(
+            &self.behaviour,
+            &package,
+            &action.0,
+            has_collusion_started,
+            &mut rand::rng(),
+        );
+        match script {
+            RunScript::Build(variant) => build(variant).await,
+            RunScript::Forge => Ok(create_product(OutputVariant::Forged)),
+            RunScript::Stall => std::future::pending().await,
+            RunScript::ReportFailure => {
+                Ok(Product::failure_from_log(b"scripted failure\n".to_vec()))
+            }
+            RunScript::Withhold(variant) => Ok(Product {
+                content: None,
+                ..build(variant).await?
+            }),
+            RunScript::Equivocate(first, second) => {
+                run.publisher.publish(action, build(first).await?).await;
+                Ok(create_product(second))
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! `hearth-bench host`: a process that runs some of a workload's machines as real builders, each
+//! with its own key, connections and state.
+
+mod executor;
+pub(crate) mod script;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hearth_api::UrlOverrides;
+use hearth_builder::{Builder, BuilderOptions};
+use hearth_core::{Charter, Platform};
+use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
+use hearth_io::{CancellationToken, ClientOptions, build_client};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+pub use executor::create_variant_nar;
+use executor::{HostContext, ScriptedExecutor};
+use script::*;
+
+use crate::workload::Behaviour;
+
+/// A host exits when the driver is unreachable for this long.
+const DRIVER_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Debug, clap::Args)]
+pub struct HostCommand {
+    /// The URL of the `hearth-bench run` process.
+    #[arg(long)]
+    driver_url: String,
+    /// From 0 to the driver's `--host-count` minus 1.
+    #[arg(long)]
+    host_index: u32,
+    #[arg(long, default_value_t = 1)]
+    thread_count: usize,
+}
+
+impl HostCommand {
+    pub fn run(&self) -> Result<()> {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        if self.thread_count > 1 {
+            builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(self.thread_count);
+        }
+        builder.enable_all().build()?.block_on(self.run_machines())
+    }
+
+    async fn run_machines(&self) -> Result<()> {
+        let http = build_client(&ClientOptions::default())?;
+        let script_url = format!("{}{SCRIPT_PATH}/{}", self.driver_url, self.host_index);
+        let script =
+            retry_request(|| fetch_bytes(http.get(&script_url), MAX_MESSAGE_BYTES)).await?;
+        let script: HostScript = serde_json::from_slice(&script)?;
+        let costs_url = format!("{}{COSTS_PATH}", self.driver_url);
+        let (state_sender, state) = watch::channel(DriverState::default());
+        let host = Arc::new(HostContext {
+            costs: retry_request(|| fetch_borsh(http.get(&costs_url), MAX_MESSAGE_BYTES)).await?,
+            setup_time_factor: script.setup_time_factor,
+            state,
+            started_runs: Default::default(),
+        });
+        let genesis = Arc::new(script.genesis);
+        let mut machines = JoinSet::new();
+        for machine in script.machines {
+            machines.spawn(run_machine(host.clone(), genesis.clone(), machine));
+        }
+
+        let report_url = format!("{}{REPORT_PATH}", self.driver_url);
+        loop {
+            if let Some(result) = machines.try_join_next() {
+                result??;
+            }
+            let started_runs = std::mem::take(&mut *host.started_runs.lock());
+            let state_version = state_sender.borrow().version;
+            let send_report = || {
+                let report = HostReport {
+                    host_index: self.host_index,
+                    state_version,
+                    started_runs: (started_runs.iter())
+                        .map(|(action, start)| (*action, start.elapsed().as_micros() as u64))
+                        .collect(),
+                };
+                fetch_borsh(
+                    http.post(&report_url).body(encode(&report)),
+                    MAX_MESSAGE_BYTES,
+                )
+            };
+            let state: DriverState = retry_request(send_report).await?;
+            if state.version == state_version {
+                tokio::time::sleep(Duration::from_millis(script.report_interval_ms)).await;
+            } else {
+                state_sender.send_replace(state);
+            }
+        }
+    }
+}
+
+pub(crate) async fn retry_request<T, F>(send: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T, hearth_io::RequestError>>,
+{
+    let deadline = Instant::now() + DRIVER_TIMEOUT;
+    loop {
+        match send().await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_DELAY).await,
+            result => return result.context("cannot reach the driver"),
+        }
+    }
+}
+
+/// Runs one builder whenever its machine is online. Going offline loses the runs in progress.
+async fn run_machine(
+    host: Arc<HostContext>,
+    genesis: Arc<Charter>,
+    script: MachineScript,
+) -> Result<()> {
+    let slot_multiplier = match script.behaviour {
+        Behaviour::Hoard { slot_multiplier } => slot_multiplier,
+        _ => 1,
+    };
+    let options = BuilderOptions {
+        genesis,
+        key: script
+            .list_keys()
+            .next()
+            .context("the machine has no key")?,
+        platform: Platform::get_host(),
+        slot_count: script.machine.slots * slot_multiplier,
+        profiles: Vec::new(),
+        url_overrides: UrlOverrides::default(),
+        outbox_directory: None,
+    };
+    let builder = Builder::new(options, build_client(&ClientOptions::default())?)?;
+    let mut state = host.state.clone();
+    let executor = Arc::new(ScriptedExecutor {
+        host,
+        behaviour: script.behaviour,
+        speed: script.machine.speed,
+    });
+    let is_offline = |state: &DriverState| state.offline_machines.contains(&script.index);
+    loop {
+        state.wait_for(|state| !is_offline(state)).await?;
+        tokio::select! {
+            _ = builder.run(executor.clone(), CancellationToken::new()) => anyhow::bail!("a builder stopped"),
+            _ = state.wait_for(is_offline) => {}
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! What the driver and its builder hosts exchange. Hosts only dial out, so they can run anywhere.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{ActionId, Charter, SecretKey};
+use serde::{Deserialize, Serialize};
+
+use crate::workload::{Behaviour, Machine, NondeterminismKind, Package};
+
+/// `GET <path>/<host index>`: a [`HostScript`] as JSON.
+pub(crate) const SCRIPT_PATH: &str = "/script";
+/// `GET`: a [`CostTable`].
+pub(crate) const COSTS_PATH: &str = "/costs";
+/// `POST`: a [`HostReport`] to a [`DriverState`].
+pub(crate) const REPORT_PATH: &str = "/report";
+pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 30;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct HostScript {
+    pub(crate) genesis: Charter,
+    pub(crate) machines: Vec<MachineScript>,
+    /// Multiplies durations before the `rebuild` phase.
+    pub(crate) setup_time_factor: f64,
+    pub(crate) report_interval_ms: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct MachineScript {
+    /// The machine's index in the fleet.
+    pub(crate) index: u32,
+    pub(crate) machine: Machine,
+    pub(crate) behaviour: Behaviour,
+    pub(crate) key_seed: [u8; 32],
+}
+
+impl MachineScript {
+    /// Returns the key that the machine polls with, then its other keys.
+    pub(crate) fn list_keys(&self) -> impl Iterator<Item = SecretKey> {
+        let seed_key = SecretKey::from_seed(self.key_seed);
+        (0..self.machine.key_count).map(move |index| seed_key.derive_key(&index.to_string()))
+    }
+}
+
+/// The true costs of each package and background job, by name.
+pub(crate) type CostTable = BTreeMap<String, TrueCost>;
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TrueCost {
+    pub(crate) cpu_ms: f64,
+    pub(crate) output_bytes: u64,
+    pub(crate) nondeterminism_probability: f64,
+    pub(crate) nondeterminism_kind: NondeterminismKind,
+}
+
+impl TrueCost {
+    pub(crate) fn from_package(package: &Package) -> Self {
+        Self {
+            cpu_ms: package.cpu_ms,
+            output_bytes: package.output_bytes,
+            nondeterminism_probability: package.nondeterminism_probability,
+            nondeterminism_kind: package.nondeterminism_kind,
+        }
+    }
+
+    /// Returns a package without a name or dependencies.
+    pub(crate) fn to_package(self) -> Package {
+        Package {
+            name: String::new(),
+            deps: Vec::new(),
+            cpu_ms: self.cpu_ms,
+            output_bytes: self.output_bytes,
+            nondeterminism_probability: self.nondeterminism_probability,
+            nondeterminism_kind: self.nondeterminism_kind,
+        }
+    }
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HostReport {
+    pub(crate) host_index: u32,
+    /// The version of the [`DriverState`] that the host has applied.
+    pub(crate) state_version: u64,
+    /// Runs that started since the last report, each with its age in microseconds. Ages need no
+    /// common clock.
+    pub(crate) started_runs: Vec<(ActionId, u64)>,
+}
+
+/// The effect of the events so far on one host.
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DriverState {
+    pub(crate) version: u64,
+    pub(crate) is_setup_complete: bool,
+    pub(crate) has_collusion_started: bool,
+    pub(crate) offline_machines: Vec<u32>,
+}

@@ -1,0 +1,200 @@
+//! What scripted operators send without a lease: forged records, forged outputs and floods.
+//!
+//! Colluders learn of an action from its `Schedule` entry, so they answer before anyone else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use hearth_api::LogClient;
+use hearth_api::log::MAX_APPEND_LENGTH;
+use hearth_core::{ActionId, BlobRef, NetworkId, Outcome, Record, SecretKey, Signed, Submission};
+use hearth_fetch::{Content, Uploader};
+use rand::seq::IndexedRandom;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
+
+use super::fleet::FleetDriver;
+use super::observer::LogEvent;
+use crate::behaviour::{OutputVariant, is_forgery_target};
+use crate::host::create_variant_nar;
+use crate::workload::{Behaviour, Workload};
+
+/// For one in this many targets, a colluder signs with every key that it has.
+const ALL_KEYS_PERIOD: u8 = 64;
+const MAX_EVENTS_PER_BATCH: usize = 64;
+const MAX_CONCURRENT_BATCHES: usize = 8;
+const FLOOD_UPLOAD_BYTES: u64 = 64 << 10;
+const FLOOD_RECORDS_PER_REQUEST: usize = 16;
+
+pub(super) struct Adversary {
+    workload: Arc<Workload>,
+    fleet: Arc<FleetDriver>,
+    network: NetworkId,
+    log: LogClient,
+    uploader: Uploader,
+    /// Each scripted operator's behaviour and builder keys.
+    operators: Vec<(Behaviour, Vec<SecretKey>)>,
+}
+
+impl Adversary {
+    pub(super) fn new(
+        workload: Arc<Workload>,
+        fleet: Arc<FleetDriver>,
+        network: NetworkId,
+        log: LogClient,
+        uploader: Uploader,
+    ) -> Self {
+        let operators = (fleet.machines.chunk_by(|left, right| left.0 == right.0))
+            .filter(|machines| machines[0].1.behaviour != Behaviour::Honest)
+            .map(|machines| {
+                let keys = machines.iter().flat_map(|(_, script)| script.list_keys());
+                (machines[0].1.behaviour, keys.collect())
+            })
+            .collect();
+        Self {
+            workload,
+            fleet,
+            network,
+            log,
+            uploader,
+            operators,
+        }
+    }
+
+    pub(super) async fn react_to_log(
+        self: Arc<Self>,
+        mut receiver: mpsc::UnboundedReceiver<LogEvent>,
+    ) -> Result<()> {
+        let (latest_action, _) = watch::channel(None);
+        let mut floods = JoinSet::new();
+        for (behaviour, keys) in &self.operators {
+            if let Behaviour::Flood {
+                requests_per_second,
+            } = *behaviour
+            {
+                let interval = Duration::try_from_secs_f64(1.0 / requests_per_second)?;
+                floods.spawn(self.clone().send_flood(
+                    keys.clone(),
+                    interval,
+                    latest_action.subscribe(),
+                ));
+            }
+        }
+        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCHES));
+        let has_colluders = (self.operators.iter())
+            .any(|(behaviour, _)| matches!(behaviour, Behaviour::Collude { .. }));
+        let mut events = Vec::new();
+        while receiver.recv_many(&mut events, MAX_EVENTS_PER_BATCH).await > 0 {
+            if let Some(LogEvent::Scheduled(action, _)) = events.last() {
+                latest_action.send_replace(Some(*action));
+            }
+            let (adversary, events) = (self.clone(), std::mem::take(&mut events));
+            if has_colluders {
+                let permit = permits.clone().acquire_owned().await?;
+                tokio::spawn(async move {
+                    adversary.collude(events).await;
+                    drop(permit);
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// The network may refuse any of this, so results are ignored.
+    async fn collude(&self, events: Vec<LogEvent>) {
+        let mut submissions = Vec::new();
+        for event in events {
+            match event {
+                LogEvent::Scheduled(action, package) => {
+                    submissions.extend(self.sign_forgeries(action, package));
+                }
+                LogEvent::Accepted(evidence) => {
+                    let nar = create_variant_nar(&evidence.action, 0, OutputVariant::Forged);
+                    if BlobRef::from_nar(&nar) == evidence.output {
+                        let record = self.sign_output(
+                            &self.operators[0].1[0],
+                            evidence.action,
+                            evidence.output,
+                        );
+                        let _ = self
+                            .uploader
+                            .upload_output(&record, Content::Nar(nar.into()))
+                            .await;
+                    }
+                }
+            }
+        }
+        for batch in submissions.chunks(MAX_APPEND_LENGTH) {
+            let _ = self.log.append_batch(batch).await;
+        }
+    }
+
+    fn sign_forgeries(&self, action: ActionId, package: Option<usize>) -> Vec<Submission> {
+        let package = package.map(|index| &self.workload.packages[index]);
+        let has_started = self.fleet.has_collusion_started();
+        let output = BlobRef::from_nar(&create_variant_nar(&action, 0, OutputVariant::Forged));
+        let uses_all_keys = action.0[0].is_multiple_of(ALL_KEYS_PERIOD);
+        (self.operators.iter())
+            .filter(|(behaviour, _)| {
+                matches!(
+                    behaviour,
+                    Behaviour::Collude {
+                        publish_unassigned: true,
+                        ..
+                    }
+                ) && is_forgery_target(behaviour, package, &action.0, has_started)
+            })
+            .flat_map(|(_, keys)| {
+                keys.sample(&mut rand::rng(), if uses_all_keys { keys.len() } else { 1 })
+            })
+            .map(|key| Submission::Record(self.sign_output(key, action, output)))
+            .collect()
+    }
+
+    /// Each request is an upload of new bytes and a batch of new records, all validly signed.
+    async fn send_flood(
+        self: Arc<Self>,
+        keys: Vec<SecretKey>,
+        interval: Duration,
+        latest_action: watch::Receiver<Option<ActionId>>,
+    ) {
+        let mut ticks = tokio::time::interval(interval);
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+        for key in keys.iter().cycle() {
+            ticks.tick().await;
+            let Some(action) = *latest_action.borrow() else {
+                continue;
+            };
+            let create_nar =
+                |size| create_variant_nar(&action, size, OutputVariant::Unique(rand::random()));
+            let nar = create_nar(FLOOD_UPLOAD_BYTES);
+            let upload = self.sign_output(key, action, BlobRef::from_nar(&nar));
+            let submissions: Vec<_> = (0..FLOOD_RECORDS_PER_REQUEST)
+                .map(|_| {
+                    Submission::Record(self.sign_output(
+                        key,
+                        action,
+                        BlobRef::from_nar(&create_nar(0)),
+                    ))
+                })
+                .collect();
+            let _ = tokio::join!(
+                self.uploader
+                    .upload_output(&upload, Content::Nar(nar.into())),
+                self.log.append_batch(&submissions),
+            );
+        }
+    }
+
+    fn sign_output(&self, key: &SecretKey, action: ActionId, output: BlobRef) -> Signed<Record> {
+        Signed::new(
+            &self.network,
+            key,
+            Record {
+                action,
+                outcome: Outcome::Success { output },
+            },
+        )
+    }
+}

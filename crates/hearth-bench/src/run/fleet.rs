@@ -1,0 +1,248 @@
+//! The driver's side of the builder hosts: their scripts, their state and the runs that they report.
+
+use std::collections::{HashMap, HashSet};
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use bytes::Bytes;
+use hearth_core::{ActionId, Charter, SecretKey};
+use hearth_devnet::DevnetOperator;
+use hearth_io::wire::encode;
+use hearth_io::{Borsh, HttpError};
+use parking_lot::Mutex;
+
+use crate::host::script::*;
+use crate::roster::FleetRoster;
+use crate::workload::{EventKind, NondeterminismKind, Workload};
+
+/// The driver receives about this many reports per second from a large number of hosts.
+const MAX_REPORTS_PER_SECOND: u64 = 2_000;
+const MIN_REPORT_INTERVAL_MS: u64 = 50;
+
+pub(super) struct FleetDriver {
+    /// Each machine's script with the index of its operator. Machine `i` runs on host `i % n`.
+    pub(super) machines: Vec<(usize, MachineScript)>,
+    genesis: Charter,
+    setup_time_factor: f64,
+    encoded_costs: Bytes,
+    state: Mutex<FleetState>,
+}
+
+#[derive(Default)]
+struct FleetState {
+    /// Its list of offline machines is unused.
+    common: DriverState,
+    offline_names: HashSet<OfflineName>,
+    /// Per host: the state version that it has applied.
+    applied_versions: Vec<u64>,
+    run_starts: HashMap<ActionId, Vec<Instant>>,
+    run_count: u64,
+}
+
+/// A machine is offline while it or its operator is.
+#[derive(PartialEq, Eq, Hash)]
+pub(super) enum OfflineName {
+    Machine(String),
+    Operator(usize),
+}
+
+impl FleetDriver {
+    pub(super) fn new(
+        workload: &Workload,
+        genesis: Charter,
+        host_count: usize,
+        setup_time_factor: f64,
+    ) -> Self {
+        let machines = (workload.fleet.list_machines().zip(0..))
+            .map(|((operator, machine), index)| {
+                let script = MachineScript {
+                    index,
+                    machine: machine.clone(),
+                    behaviour: workload.fleet.operators[operator].behaviour,
+                    key_seed: rand::random(),
+                };
+                (operator, script)
+            })
+            .collect();
+        let mut state = FleetState {
+            applied_versions: vec![0; host_count],
+            ..FleetState::default()
+        };
+        state.common.version = 1;
+        Self {
+            machines,
+            genesis,
+            setup_time_factor,
+            encoded_costs: encode(&create_cost_table(workload)).into(),
+            state: Mutex::new(state),
+        }
+    }
+
+    /// Returns the roster's operators, in the fleet's order, with every machine's keys.
+    pub(super) fn describe_operators(
+        &self,
+        workload: &Workload,
+        roster: &FleetRoster,
+    ) -> Result<Vec<DevnetOperator>> {
+        let mut operators = Vec::new();
+        for (operator, &weight) in workload.fleet.operators.iter().zip(&roster.weights) {
+            operators.push(DevnetOperator {
+                name: operator.name.parse()?,
+                root_key: SecretKey::generate(),
+                weight,
+                builder_keys: Vec::new(),
+            });
+        }
+        for (operator, script) in &self.machines {
+            let keys = script.list_keys().map(|key| key.public_key());
+            operators[*operator].builder_keys.extend(keys);
+        }
+        Ok(operators)
+    }
+
+    /// Returns the routes that serve the hosts.
+    pub(super) fn create_router(self: &Arc<Self>) -> Router {
+        Router::new()
+            .route(&format!("{SCRIPT_PATH}/{{host_index}}"), get(get_script))
+            .route(
+                COSTS_PATH,
+                get(async |State(fleet): State<Arc<Self>>| fleet.encoded_costs.clone()),
+            )
+            .route(REPORT_PATH, post(handle_report))
+            .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
+            .with_state(self.clone())
+    }
+
+    pub(super) fn update_state(&self, update: impl FnOnce(&mut DriverState)) {
+        let common = &mut self.state.lock().common;
+        update(common);
+        common.version += 1;
+    }
+
+    pub(super) fn set_offline(&self, name: OfflineName, is_offline: bool) {
+        let mut state = self.state.lock();
+        if is_offline {
+            state.offline_names.insert(name);
+        } else {
+            state.offline_names.remove(&name);
+        }
+        state.common.version += 1;
+    }
+
+    pub(super) fn clear_offline(&self) {
+        self.state.lock().offline_names.clear();
+        self.update_state(|_| {});
+    }
+
+    pub(super) fn has_collusion_started(&self) -> bool {
+        self.state.lock().common.has_collusion_started
+    }
+
+    /// Makes every host report once more, and waits until each has applied the current state.
+    pub(super) async fn synchronize_hosts(&self) {
+        self.update_state(|_| {});
+        let version = self.state.lock().common.version;
+        while (self.state.lock().applied_versions.iter()).any(|&applied| applied < version) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub(super) fn get_run_count(&self) -> u64 {
+        self.state.lock().run_count
+    }
+
+    /// Returns the start time of each run since the end of setup, by action.
+    pub(super) fn take_run_starts(&self) -> HashMap<ActionId, Vec<Instant>> {
+        std::mem::take(&mut self.state.lock().run_starts)
+    }
+
+    fn list_host_machines(
+        &self,
+        host_index: usize,
+        host_count: usize,
+    ) -> Result<impl Iterator<Item = &(usize, MachineScript)>, HttpError> {
+        if host_index >= host_count {
+            let message =
+                format!("host index {host_index} is not below the host count {host_count}");
+            return Err(HttpError::not_found(message));
+        }
+        Ok(self.machines.iter().skip(host_index).step_by(host_count))
+    }
+}
+
+fn create_cost_table(workload: &Workload) -> CostTable {
+    let packages = (workload.packages.iter())
+        .map(|package| (package.name.clone(), TrueCost::from_package(package)));
+    let jobs = workload
+        .events
+        .iter()
+        .filter_map(|event| match &event.kind {
+            EventKind::BackgroundJob {
+                name,
+                cpu_ms,
+                output_bytes,
+                ..
+            } => {
+                let cost = TrueCost {
+                    cpu_ms: *cpu_ms,
+                    output_bytes: *output_bytes,
+                    nondeterminism_probability: 0.0,
+                    nondeterminism_kind: NondeterminismKind::None,
+                };
+                Some((name.clone(), cost))
+            }
+            _ => None,
+        });
+    jobs.chain(packages).collect()
+}
+
+async fn get_script(
+    State(fleet): State<Arc<FleetDriver>>,
+    Path(host_index): Path<usize>,
+) -> Result<Json<HostScript>, HttpError> {
+    let host_count = fleet.state.lock().applied_versions.len();
+    let machines = fleet.list_host_machines(host_index, host_count)?;
+    Ok(Json(HostScript {
+        genesis: fleet.genesis.clone(),
+        machines: machines.map(|(_, script)| script.clone()).collect(),
+        setup_time_factor: fleet.setup_time_factor,
+        report_interval_ms: (1000 * host_count as u64 / MAX_REPORTS_PER_SECOND)
+            .max(MIN_REPORT_INTERVAL_MS),
+    }))
+}
+
+async fn handle_report(
+    State(fleet): State<Arc<FleetDriver>>,
+    Borsh(report): Borsh<HostReport>,
+) -> Result<Borsh<DriverState>, HttpError> {
+    let (now, host_index) = (Instant::now(), report.host_index as usize);
+    let mut state = fleet.state.lock();
+    let offline_machines = (fleet.list_host_machines(host_index, state.applied_versions.len())?)
+        .filter(|(operator, script)| {
+            state
+                .offline_names
+                .contains(&OfflineName::Operator(*operator))
+                || state
+                    .offline_names
+                    .contains(&OfflineName::Machine(script.machine.name.clone()))
+        })
+        .map(|(_, script)| script.index)
+        .collect();
+    state.applied_versions[host_index] = report.state_version;
+    state.run_count += report.started_runs.len() as u64;
+    for (action, age_us) in report.started_runs {
+        let start = now
+            .checked_sub(Duration::from_micros(age_us))
+            .unwrap_or(now);
+        state.run_starts.entry(action).or_default().push(start);
+    }
+    Ok(Borsh(DriverState {
+        offline_machines,
+        ..state.common.clone()
+    }))
+}

@@ -1,0 +1,295 @@
+//! Install events: real clients that download from the workload's scripted sources.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use hearth_blob::{hash_path, remove_tree};
+use hearth_client::{Client, ClientError, Directories, InstallOptions, Settings, Store};
+use hearth_core::{ChannelName, Charter};
+use hearth_fetch::run_blocking;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::driver::Driver;
+use super::submitter::BASE_CHANNEL;
+use crate::report::{Violations, select_quantile};
+use crate::roster::PolicyName;
+use crate::source::ScriptedSource;
+use crate::workload::{ClientName, EventKind, Profile, Workload};
+
+#[derive(Debug, Serialize)]
+pub(super) struct InstallFigures {
+    install_count: usize,
+    refused_install_count: usize,
+    install_p50_ms: Option<f64>,
+    install_p99_ms: Option<f64>,
+    /// Responses that a scripted source corrupted, withheld or delayed.
+    source_fault_count: u64,
+}
+
+struct ClientState {
+    home: PathBuf,
+    /// The home is deleted after the client's last install.
+    remaining_install_count: usize,
+}
+
+#[derive(Default)]
+struct Outcomes {
+    durations_ms: Vec<f64>,
+    refused_count: usize,
+    violations: Vec<String>,
+}
+
+pub(super) struct Installer {
+    policy: PolicyName,
+    sources: Vec<ScriptedSource>,
+    /// Whether no scripted source is a mirror, so that clients need the charter's.
+    use_mirrors: bool,
+    clients: HashMap<ClientName, tokio::sync::Mutex<ClientState>>,
+    profiles: Mutex<HashMap<String, Arc<Profile>>>,
+    outcomes: Mutex<Outcomes>,
+}
+
+impl Installer {
+    pub(super) fn new(
+        workload: &Workload,
+        genesis: &Charter,
+        policy: PolicyName,
+        directory: PathBuf,
+    ) -> Result<Self> {
+        let scripts = &workload.fleet.sources;
+        let sources = (scripts
+            .iter()
+            .zip(genesis.services.mirror_urls.iter().cycle()))
+        .map(|(script, url)| ScriptedSource::start(script.clone(), url))
+        .collect::<Result<_>>()?;
+        let mut clients = HashMap::new();
+        for (index, event) in workload.events.iter().enumerate() {
+            if let EventKind::Install { client, .. } = &event.kind {
+                let home = directory.join(index.to_string());
+                let state = ClientState {
+                    home,
+                    remaining_install_count: 0,
+                };
+                let state = clients
+                    .entry(client.clone())
+                    .or_insert(tokio::sync::Mutex::new(state));
+                state.get_mut().remaining_install_count += 1;
+            }
+        }
+        Ok(Self {
+            policy,
+            sources,
+            use_mirrors: !scripts.iter().any(|script| script.held_fraction >= 1.0),
+            clients,
+            profiles: Mutex::default(),
+            outcomes: Mutex::default(),
+        })
+    }
+
+    pub(super) fn define_profiles(&self, profiles: &[Profile]) {
+        let entries = profiles
+            .iter()
+            .map(|profile| (profile.name.clone(), Arc::new(profile.clone())));
+        self.profiles.lock().extend(entries);
+    }
+
+    pub(super) async fn install_profile(
+        &self,
+        driver: &Driver,
+        client: &ClientName,
+        revision: usize,
+        profile: &str,
+        has_base_cached: bool,
+    ) -> Result<()> {
+        let profile = (self.profiles.lock().get(profile).cloned())
+            .with_context(|| format!("an install event names the undefined profile {profile:?}"))?;
+        let roots = profile
+            .roots
+            .iter()
+            .map(|name| driver.workload.find_package(name));
+        let roots = roots.collect::<Result<Vec<_>>>()?;
+        let options = InstallOptions::new(
+            profile
+                .roots
+                .iter()
+                .map(|name| name.parse())
+                .collect::<Result<Vec<_>, _>>()?,
+        );
+        let mut state = self.clients[client].lock().await;
+        let directories = Directories::under(&state.home);
+        let open_client =
+            |channel| self.open_client(&driver.network.genesis, &directories, channel);
+        if has_base_cached {
+            // Revision `base` may refuse the profile, and the client then starts with an empty store.
+            let _ = open_client(BASE_CHANNEL.parse()?)?
+                .install(&options, Arc::new(()))
+                .await;
+        }
+        let channel = match revision {
+            0 => BASE_CHANNEL,
+            _ => &driver.ground_truth.revisions[revision].channel,
+        };
+        let client = open_client(channel.parse()?)?;
+        let was_installable = is_installable(driver, revision, &roots, true);
+        let start = Instant::now();
+        let result = client.install(&options, Arc::new(())).await;
+        let duration_ms = start.elapsed().as_secs_f64() * 1000.0;
+
+        let violation = match result {
+            Ok(_) => {
+                self.outcomes.lock().durations_ms.push(duration_ms);
+                // Under `three` colluders can get an action that never agrees accepted.
+                if profile.must_be_refused() && !is_installable(driver, revision, &roots, false) {
+                    Some("P1: it must be refused, but was installed".to_owned())
+                } else {
+                    let result =
+                        check_installation(driver, &directories, &options, revision, &roots).await;
+                    result.err().map(|error| format!("P1: {error:#}"))
+                }
+            }
+            Err(error) => {
+                self.outcomes.lock().refused_count +=
+                    usize::from(matches!(error, ClientError::Refused(_)));
+                let error = anyhow::Error::from(error);
+                was_installable.then(|| format!("P5: it is installable, but failed: {error:#}"))
+            }
+        };
+        let describe = |violation| format!("{violation} (profile {})", profile.name);
+        self.outcomes
+            .lock()
+            .violations
+            .extend(violation.map(describe));
+        state.remaining_install_count -= 1;
+        if state.remaining_install_count == 0 {
+            let home = state.home.clone();
+            run_blocking(move || remove_tree(&home)).await?;
+        }
+        Ok(())
+    }
+
+    fn open_client(
+        &self,
+        genesis: &Charter,
+        directories: &Directories,
+        channel: ChannelName,
+    ) -> Result<Client> {
+        let mut sources: Vec<_> = self
+            .sources
+            .iter()
+            .map(|source| source.url.clone())
+            .collect();
+        rand::seq::SliceRandom::shuffle(&mut sources[..], &mut rand::rng());
+        let settings = Settings {
+            policy: self.policy.as_str().to_owned(),
+            sources,
+            use_mirrors: self.use_mirrors,
+            ..Settings::new(channel)
+        };
+        Ok(Client::new(directories, genesis.clone(), settings)?)
+    }
+
+    pub(super) fn summarize_installs(&self, violations: &mut Violations) -> InstallFigures {
+        let mut outcomes = std::mem::take(&mut *self.outcomes.lock());
+        outcomes
+            .violations
+            .into_iter()
+            .for_each(|violation| violations.add(violation));
+        InstallFigures {
+            install_count: outcomes.durations_ms.len(),
+            refused_install_count: outcomes.refused_count,
+            install_p50_ms: select_quantile(&mut outcomes.durations_ms, 0.5),
+            install_p99_ms: select_quantile(&mut outcomes.durations_ms, 0.99),
+            source_fault_count: self
+                .sources
+                .iter()
+                .map(ScriptedSource::get_fault_count)
+                .sum(),
+        }
+    }
+}
+
+/// Whether the log has accepted the build graphs of `roots`, and, if `must_be_fetchable`, a mirror
+/// serves them. It is false for a revision that is not observed.
+fn is_installable(
+    driver: &Driver,
+    revision: usize,
+    roots: &[usize],
+    must_be_fetchable: bool,
+) -> bool {
+    let closure = driver.workload.compute_closure(roots);
+    let observations = driver.observer.observations.lock();
+    observations
+        .revisions
+        .get(&revision)
+        .is_some_and(|revision| {
+            closure.into_iter().all(|package| {
+                let fetchable_time = revision
+                    .get_action(package)
+                    .and_then(|action| observations.get_fetchable_time(&action));
+                revision.is_installable(package) && (fetchable_time.is_some() || !must_be_fetchable)
+            })
+        })
+}
+
+/// Checks that the profile holds the closure of `roots`, each package with the accepted bytes.
+async fn check_installation(
+    driver: &Driver,
+    directories: &Directories,
+    options: &InstallOptions,
+    revision: usize,
+    roots: &[usize],
+) -> Result<()> {
+    let manifest = hearth_client::Profile::new(directories, &options.profile)
+        .read_current()?
+        .manifest;
+    let root_ids = options
+        .packages
+        .iter()
+        .filter_map(|name| Some(manifest.roots.get(name)?.closure_id));
+    let (mut installed, mut outputs) = (BTreeSet::new(), Vec::new());
+    for id in manifest.list_closure(root_ids) {
+        let package = &manifest.packages[&id];
+        let (name, index) = (
+            &package.name,
+            driver.workload.find_package(package.name.as_str())?,
+        );
+        let observations = driver.observer.observations.lock();
+        let accepted_output = observations
+            .acceptances
+            .get(&package.action)
+            .map(|each| each.evidence.output);
+        ensure!(
+            accepted_output == Some(package.output),
+            "package {name} was installed with an unaccepted output"
+        );
+        ensure!(
+            (observations.revisions.get(&revision))
+                .is_none_or(|revision| revision.get_action(index) == Some(package.action)),
+            "package {name} was installed from another revision"
+        );
+        installed.insert(index);
+        outputs.push(package.output);
+    }
+    ensure!(
+        installed
+            .into_iter()
+            .eq(driver.workload.compute_closure(roots)),
+        "the installed packages are not the closure of the roots"
+    );
+    let store = Store::new(&directories.data);
+    run_blocking(move || {
+        outputs.into_iter().try_for_each(|output| {
+            ensure!(
+                hash_path(&store.get_path(output.id))? == output,
+                "the installed bytes of {} are wrong",
+                output.id
+            );
+            Ok(())
+        })
+    })
+    .await
+}

@@ -1,0 +1,328 @@
+//! `hearth-bench run`: a workload on real node processes, sockets, signatures and disks.
+//!
+//! This process is the driver. It plays the events, watches the log and the mirrors from outside,
+//! and checks every result. The builders run in [`crate::host`] processes.
+
+mod adversary;
+mod check;
+mod driver;
+mod fleet;
+mod installs;
+mod network;
+mod observer;
+mod phases;
+mod remote;
+mod submitter;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use hearth_api::UrlOverrides;
+use hearth_collection::Publisher;
+use hearth_core::{OperatorId, PublicKey};
+use hearth_devnet::{Devnet, DevnetOptions, Role};
+use hearth_fetch::Uploader;
+use hearth_io::{CancellationToken, ClientOptions, Listener, build_client};
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use self::adversary::Adversary;
+use self::check::Checker;
+use self::driver::Driver;
+use self::fleet::FleetDriver;
+use self::installs::{InstallFigures, Installer};
+use self::network::{Network, Usage};
+use self::observer::Observer;
+pub use self::remote::NodeCommand;
+use self::remote::RemoteOptions;
+use self::submitter::{BASE_CHANNEL, Submitter, assign_channels};
+use crate::bound::compute_lower_bound;
+use crate::ground_truth::GroundTruth;
+use crate::recipes::create_base_recipes;
+use crate::report::{ReportOptions, RolloutReport};
+use crate::roster::{FleetRoster, PolicyName};
+use crate::workload::Workload;
+
+const MACHINES_PER_HOST: usize = 160;
+
+#[derive(Debug, clap::Args)]
+pub struct RunCommand {
+    /// The workload's directory.
+    #[arg(value_name = "DIR")]
+    workload_directory: PathBuf,
+    #[arg(long, default_value = "default")]
+    policy: PolicyName,
+    /// Multiplies every duration of the untimed setup phase.
+    #[arg(long, default_value_t = 0.1)]
+    setup_time_factor: f64,
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..))]
+    replica_count: u16,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    scheduler_count: u16,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    mirror_count: u16,
+    /// The number of builder host processes. The default is one for 160 machines.
+    #[arg(long)]
+    host_count: Option<usize>,
+
+    /// Keep the nodes' data and logs in this new directory, instead of a temporary one.
+    #[arg(long, value_name = "DIR")]
+    work_directory: Option<PathBuf>,
+    #[command(flatten)]
+    report: ReportOptions,
+    #[command(flatten)]
+    remote: RemoteOptions,
+}
+
+#[derive(Serialize)]
+struct RunReport {
+    #[serde(flatten)]
+    rollout: RolloutReport,
+    #[serde(flatten)]
+    installs: InstallFigures,
+    /// How a synthetic build passes its time.
+    build_mode: &'static str,
+    setup_time_factor: f64,
+    setup_ms: f64,
+    /// The time until the log acknowledged the final revision's release.
+    publish_ms: Option<f64>,
+    replica_count: usize,
+    scheduler_count: usize,
+    mirror_count: usize,
+    host_count: usize,
+    log_size: u64,
+    /// By role. CPU time covers the `rebuild` phase, and memory the whole run until its end.
+    usage: BTreeMap<&'static str, Usage>,
+}
+
+/// A running network, and the tasks that watch it.
+struct Session {
+    driver: Arc<Driver>,
+    key_owners: HashMap<PublicKey, OperatorId>,
+    /// These end only on an error.
+    watchers: JoinSet<Result<()>>,
+}
+
+impl RunCommand {
+    pub fn run(&self) -> Result<ExitCode> {
+        ensure!(
+            self.setup_time_factor >= 0.0,
+            "--setup-time-factor must not be negative"
+        );
+        let workload = Arc::new(Workload::load(&self.workload_directory)?);
+        let temporary_directory = tempfile::Builder::new().prefix("hearth-bench-").tempdir()?;
+        let directory = self
+            .work_directory
+            .as_deref()
+            .unwrap_or(temporary_directory.path());
+        let result = tokio::runtime::Runtime::new()?.block_on(async {
+            tokio::select! {
+                result = self.run_workload(workload, directory) => result,
+                _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+            }
+        });
+        // Client stores are read-only trees, which a plain recursive removal cannot delete.
+        hearth_blob::remove_tree(temporary_directory.path())?;
+        let report = result?;
+        self.report
+            .write_report(&report, report.rollout.violations.violation_count)
+    }
+
+    fn get_node_count(&self, role: Role) -> usize {
+        match role {
+            _ if self.remote.has_remote_nodes() => self.remote.get_addresses(role).len(),
+            Role::Log => self.replica_count.into(),
+            Role::Scheduler => self.scheduler_count.into(),
+            Role::Mirror => self.mirror_count.into(),
+            Role::Builder => 0,
+        }
+    }
+
+    fn get_host_count(&self, workload: &Workload) -> usize {
+        let machine_count = workload.fleet.list_machines().count();
+        (self
+            .host_count
+            .unwrap_or(machine_count.div_ceil(MACHINES_PER_HOST)))
+        .clamp(1, machine_count)
+    }
+
+    async fn run_workload(&self, workload: Arc<Workload>, directory: &Path) -> Result<RunReport> {
+        let roster = FleetRoster::new(&workload.fleet, self.policy);
+        let Session {
+            driver,
+            key_owners,
+            mut watchers,
+        } = self
+            .start_session(workload.clone(), &roster, directory)
+            .await?;
+        let run_phases = async {
+            let setup_start = Instant::now();
+            driver.run_setup().await?;
+            let (setup_usage, start) = (driver.network.read_usage(), Instant::now());
+            driver.run_rebuild(start).await?;
+            let mut usage = driver.network.read_usage();
+            for (role, usage) in &mut usage {
+                let setup_seconds = setup_usage.get(role).map_or(0.0, |usage| usage.cpu_seconds);
+                usage.cpu_seconds = (usage.cpu_seconds - setup_seconds).max(0.0);
+            }
+            driver.run_after_rebuild().await?;
+            anyhow::Ok((start - setup_start, start, usage))
+        };
+        let result = tokio::select! {
+            result = run_phases => result,
+            Some(result) = watchers.join_next() => result?.and(Err(anyhow::anyhow!("a watcher ended"))),
+        };
+        watchers.shutdown().await;
+        driver.network.stop_processes();
+        let (setup_duration, start, usage) = result?;
+
+        let ground_truth = &driver.ground_truth;
+        let mut measurements = driver.collect_measurements(start);
+        let observations = &driver.observer.observations.lock();
+        let policy = self.policy;
+        Checker {
+            workload: &workload,
+            ground_truth,
+            roster: &roster,
+            policy,
+            key_owners,
+            observations,
+        }
+        .check_run(&mut measurements);
+        let installs = driver
+            .installer
+            .summarize_installs(&mut measurements.violations);
+        let lower_bound = compute_lower_bound(&workload, ground_truth, &roster);
+        let publish_duration = driver
+            .publish_durations
+            .lock()
+            .remove(&ground_truth.final_revision);
+        Ok(RunReport {
+            rollout: RolloutReport::new(
+                &workload,
+                ground_truth,
+                policy.as_str(),
+                lower_bound,
+                measurements,
+            ),
+            installs,
+            build_mode: "sleep",
+            setup_time_factor: self.setup_time_factor,
+            setup_ms: setup_duration.as_secs_f64() * 1000.0,
+            publish_ms: publish_duration.map(|duration| duration.as_secs_f64() * 1000.0),
+            replica_count: self.get_node_count(Role::Log),
+            scheduler_count: self.get_node_count(Role::Scheduler),
+            mirror_count: self.get_node_count(Role::Mirror),
+            host_count: self.get_host_count(&workload),
+            log_size: observations.ledger.get_size(),
+            usage,
+        })
+    }
+
+    async fn start_session(
+        &self,
+        workload: Arc<Workload>,
+        roster: &FleetRoster,
+        directory: &Path,
+    ) -> Result<Session> {
+        let ground_truth = Arc::new(GroundTruth::new(&workload)?);
+        let base_recipes = create_base_recipes(&workload)?;
+        let channels = assign_channels(&workload, &ground_truth)?;
+        let mut channel_names: BTreeSet<_> = channels.values().cloned().collect();
+        channel_names.insert(BASE_CHANNEL.parse()?);
+        let options = DevnetOptions {
+            program: crate::cli::get_hearth_program()?,
+            replica_count: self.get_node_count(Role::Log),
+            scheduler_count: self.get_node_count(Role::Scheduler),
+            mirror_count: self.get_node_count(Role::Mirror),
+            operator_count: 0,
+            target_policy: self.policy.to_draw_policy(),
+            channels: channel_names.into_iter().collect(),
+            ..DevnetOptions::new(directory.join("network"), "")
+        };
+        let http = build_client(&ClientOptions::default())?;
+        let mut devnet = Devnet::create(options)?;
+        let node_router = self.remote.relocate_nodes(&mut devnet, &http)?;
+        let (genesis, log) = (devnet.genesis.clone(), devnet.log.clone());
+        let host_count = self.get_host_count(&workload);
+        let fleet = Arc::new(FleetDriver::new(
+            &workload,
+            genesis.clone(),
+            host_count,
+            self.setup_time_factor,
+        ));
+        let listener = Listener::bind(self.remote.listen, None)?;
+        let driver_url = listener.get_url();
+        tokio::spawn(listener.serve(
+            fleet.create_router().merge(node_router),
+            CancellationToken::new(),
+        ));
+        if self.remote.has_remote_nodes() {
+            for index in 0..devnet.nodes.len() {
+                devnet.wait_until_healthy(index).await?;
+            }
+        } else {
+            devnet.start().await.context("cannot start the network")?;
+        }
+        let operators = fleet.describe_operators(&workload, roster)?;
+        devnet.admit_operators(&operators).await?;
+        let key_owners = (operators.iter().zip(0..))
+            .flat_map(|(operator, id)| {
+                operator
+                    .builder_keys
+                    .iter()
+                    .map(move |&key| (key, OperatorId(id)))
+            })
+            .collect();
+
+        let observer = Arc::new(Observer::new(http.clone(), &genesis));
+        let uploader = Uploader::new(http.clone(), &genesis, str::to_owned);
+        let adversary = Adversary::new(
+            workload.clone(),
+            fleet.clone(),
+            devnet.network,
+            log.clone(),
+            uploader,
+        );
+        let (event_sender, event_receiver) = tokio::sync::mpsc::unbounded_channel();
+        let mut watchers = JoinSet::new();
+        watchers.spawn(observer.clone().follow_log(log, event_sender));
+        watchers.spawn(Arc::new(adversary).react_to_log(event_receiver));
+        for url in &genesis.services.mirror_urls {
+            watchers.spawn(observer.clone().follow_mirror(url.clone()));
+        }
+        let publisher = Publisher::new(
+            http.clone(),
+            genesis.clone(),
+            devnet.publisher_key.clone(),
+            UrlOverrides::default(),
+        );
+        let network = Network::new(http, devnet);
+        if !self.remote.remote_hosts {
+            network.start_hosts(&driver_url, host_count)?;
+        }
+        let driver = Arc::new(Driver {
+            installer: Installer::new(&workload, &genesis, self.policy, directory.join("clients"))?,
+            submitter: Submitter::new(publisher, ground_truth.clone(), base_recipes),
+            workload,
+            ground_truth,
+            network,
+            fleet,
+            observer,
+            channels,
+            event_tasks: Default::default(),
+            background_jobs: Default::default(),
+            publish_durations: Default::default(),
+        });
+        Ok(Session {
+            driver,
+            key_owners,
+            watchers,
+        })
+    }
+}

@@ -1,0 +1,225 @@
+//! The processes under test: starting them, injecting node faults, and reading their resource use.
+
+use std::collections::BTreeMap;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hearth_api::log::STATUS_PATH;
+use hearth_api::status::{MAX_STATUS_BYTES, NODE_STATUS_PATH, NodeStatus};
+use hearth_core::Charter;
+use hearth_devnet::{Devnet, Role, Signal};
+use hearth_io::wire::fetch_bytes;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::process::{Child, Command};
+
+use crate::workload::{FaultKind, FaultRole};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The unit of the times in `/proc/<pid>/stat`.
+const CLOCK_TICKS_PER_SECOND: f64 = 100.0;
+
+/// The resource use of the local processes of one role.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub(super) struct Usage {
+    pub(super) process_count: usize,
+    pub(super) cpu_seconds: f64,
+    /// The highest peak resident size of one process.
+    pub(super) peak_memory_bytes: u64,
+}
+
+pub(super) struct Network {
+    pub(super) genesis: Charter,
+    pub(super) http: reqwest::Client,
+    devnet: Mutex<Devnet>,
+    hosts: Mutex<Vec<Child>>,
+}
+
+impl Network {
+    pub(super) fn new(http: reqwest::Client, devnet: Devnet) -> Self {
+        Self {
+            genesis: devnet.genesis.clone(),
+            http,
+            devnet: Mutex::new(devnet),
+            hosts: Mutex::default(),
+        }
+    }
+
+    pub(super) fn start_hosts(&self, driver_url: &str, host_count: usize) -> Result<()> {
+        for host_index in 0..host_count {
+            let mut command = Command::new(std::env::current_exe()?);
+            command.args([
+                "host",
+                "--driver-url",
+                driver_url,
+                "--host-index",
+                &host_index.to_string(),
+            ]);
+            let child = command
+                .stdin(Stdio::null())
+                .stdout(Stdio::null())
+                .kill_on_drop(true)
+                .spawn();
+            self.hosts
+                .lock()
+                .push(child.context("cannot start a builder host")?);
+        }
+        Ok(())
+    }
+
+    /// Fails if a node or a builder host has exited by itself.
+    pub(super) fn check_running(&self) -> Result<()> {
+        for host in self.hosts.lock().iter_mut() {
+            if let Some(status) = host.try_wait()? {
+                anyhow::bail!("a builder host ended with {status}");
+            }
+        }
+        self.devnet.lock().check_running()
+    }
+
+    pub(super) fn stop_processes(&self) {
+        self.hosts.lock().clear();
+        self.devnet
+            .lock()
+            .nodes
+            .iter_mut()
+            .for_each(|node| node.kill());
+    }
+
+    /// Returns the active planner's index among the schedulers, and its status.
+    pub(super) async fn fetch_planner_status(&self) -> Option<(usize, NodeStatus)> {
+        let schedulers = self.genesis.services.schedulers.iter();
+        let urls = schedulers.map(|scheduler| [&scheduler.url, NODE_STATUS_PATH].concat());
+        self.find_active_node(urls, |status: &NodeStatus| status.is_planner)
+            .await
+    }
+
+    /// Returns the leader's index among the replicas.
+    async fn fetch_leader_index(&self) -> Option<usize> {
+        let urls =
+            (self.genesis.replicas.iter()).map(|replica| [&replica.url, STATUS_PATH].concat());
+        let is_leader = |status: &serde_json::Value| status["role"] == "leader";
+        Some(self.find_active_node(urls, is_leader).await?.0)
+    }
+
+    /// Returns the position and the JSON status of the first of `urls` to answer that it is active.
+    async fn find_active_node<T: DeserializeOwned>(
+        &self,
+        urls: impl Iterator<Item = String>,
+        is_active: fn(&T) -> bool,
+    ) -> Option<(usize, T)> {
+        let requests: Vec<_> = urls
+            .enumerate()
+            .map(|(index, url)| {
+                let request = self.http.get(url).timeout(STATUS_TIMEOUT);
+                Box::pin(async move {
+                    let body = fetch_bytes(request, MAX_STATUS_BYTES).await.map_err(drop)?;
+                    let status = serde_json::from_slice(&body).map_err(drop)?;
+                    is_active(&status).then_some((index, status)).ok_or(())
+                })
+            })
+            .collect();
+        Some(futures::future::select_ok(requests).await.ok()?.0)
+    }
+
+    /// A crash is SIGKILL and a restart. A partition is SIGSTOP and SIGCONT: the node's connections
+    /// stay open and silent, and it returns with its old view of the network.
+    pub(super) async fn inject_fault(
+        &self,
+        role: FaultRole,
+        kind: FaultKind,
+        duration: Duration,
+    ) -> Result<()> {
+        let (node_role, node_count) = match role {
+            FaultRole::Storage => (Role::Log, (self.genesis.replicas.len() - 1) / 2),
+            FaultRole::Scheduler => (Role::Scheduler, 1),
+        };
+        let active_index = loop {
+            let index = match role {
+                FaultRole::Storage => self.fetch_leader_index().await,
+                FaultRole::Scheduler => self.fetch_planner_status().await.map(|(index, _)| index),
+            };
+            match index {
+                Some(index) => break index,
+                None => tokio::time::sleep(RETRY_DELAY).await,
+            }
+        };
+        let is_local = self
+            .devnet
+            .lock()
+            .nodes
+            .iter()
+            .any(|node| node.get_pid().is_some());
+        anyhow::ensure!(is_local, "a node_fault event needs nodes on this machine");
+        let mut targets = self.devnet.lock().list_indexes(node_role);
+        targets.rotate_left(active_index);
+        targets.truncate(node_count);
+        let set_faulty = |is_faulty| {
+            targets.iter().try_for_each(|&index| {
+                let node = &mut self.devnet.lock().nodes[index];
+                match (kind, is_faulty) {
+                    (FaultKind::Crash, true) => node.kill(),
+                    (FaultKind::Crash, false) => node.start()?,
+                    // An overlapping crash has already taken the node out.
+                    (FaultKind::Partition, _) if node.get_pid().is_none() => {}
+                    (FaultKind::Partition, true) => node.send_signal(Signal::STOP)?,
+                    (FaultKind::Partition, false) => node.send_signal(Signal::CONT)?,
+                }
+                anyhow::Ok(())
+            })
+        };
+        tracing::info!("{kind:?} of {node_role:?} nodes {targets:?} for {duration:?}");
+        set_faulty(true)?;
+        tokio::time::sleep(duration).await;
+        set_faulty(false)
+    }
+
+    /// Returns the resource use so far by role. A restarted node counts from its restart.
+    pub(super) fn read_usage(&self) -> BTreeMap<&'static str, Usage> {
+        let mut processes = vec![("driver", Some(std::process::id()))];
+        processes.extend(
+            self.devnet
+                .lock()
+                .nodes
+                .iter()
+                .map(|node| (node.role.as_str(), node.get_pid())),
+        );
+        processes.extend(
+            self.hosts
+                .lock()
+                .iter()
+                .map(|host| ("builder_host", host.id())),
+        );
+        let mut usages = BTreeMap::<_, Usage>::new();
+        for (role, pid) in processes {
+            if let Some((cpu_seconds, peak_memory_bytes)) = pid.and_then(read_process_usage) {
+                let usage = usages.entry(role).or_default();
+                usage.process_count += 1;
+                usage.cpu_seconds += cpu_seconds;
+                usage.peak_memory_bytes = usage.peak_memory_bytes.max(peak_memory_bytes);
+            }
+        }
+        usages
+    }
+}
+
+/// Returns the user and system CPU seconds and the peak resident bytes, as proc(5) defines them.
+fn read_process_usage(pid: u32) -> Option<(f64, u64)> {
+    let stat = fs_err::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let tick_count: f64 = times
+        .map(|ticks| ticks.parse::<f64>().ok())
+        .sum::<Option<_>>()?;
+    let status = fs_err::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let peak_kib: u64 = status
+        .split_once("VmHWM:")?
+        .1
+        .split_whitespace()
+        .next()?
+        .parse()
+        .ok()?;
+    Some((tick_count / CLOCK_TICKS_PER_SECOND, peak_kib * 1024))
+}

@@ -1,0 +1,163 @@
+//! Publishes revisions and background jobs through the maintainers' real publisher.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use hearth_collection::{Collection, PublishError, PublishOptions, Publisher};
+use hearth_core::{ActionDigest, ActionId, ChannelName, Recipe};
+use hearth_fetch::run_blocking;
+use parking_lot::Mutex;
+
+use crate::ground_truth::GroundTruth;
+use crate::recipes::{apply_revision, create_recipe};
+use crate::workload::{EventKind, Workload};
+
+/// Keeps revision `base` installable after its submitter's channel has moved on.
+pub(super) const BASE_CHANNEL: &str = "base-revision";
+/// Beyond this many, submitters of background jobs share channels, so that the charter fits in a
+/// log entry.
+const MAX_BACKGROUND_CHANNEL_COUNT: usize = 256;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns the channel that each event publishes on, by the event's index.
+pub(super) fn assign_channels(
+    workload: &Workload,
+    ground_truth: &GroundTruth,
+) -> Result<BTreeMap<usize, ChannelName>> {
+    let mut channels = BTreeMap::new();
+    let mut latest_revisions = HashMap::new();
+    let mut background_indexes = HashMap::new();
+    for (index, event) in workload.events.iter().enumerate() {
+        let channel = match &event.kind {
+            EventKind::Submit { revision, .. } => {
+                let channel =
+                    &ground_truth.revisions[ground_truth.find_revision(revision)?].channel;
+                latest_revisions.insert(channel, revision);
+                channel.clone()
+            }
+            // Republishing an older revision on its own channel would revert the channel.
+            EventKind::Resubmit {
+                revision,
+                submitter,
+            } => match latest_revisions.get(submitter) {
+                Some(&latest) if latest == revision => submitter.clone(),
+                _ => format!("{submitter}-resubmissions"),
+            },
+            EventKind::BackgroundJob { submitter, .. } => {
+                let next_index = background_indexes.len() % MAX_BACKGROUND_CHANNEL_COUNT;
+                format!(
+                    "background-jobs-{}",
+                    background_indexes.entry(submitter).or_insert(next_index)
+                )
+            }
+            _ => continue,
+        };
+        channels.insert(index, channel.parse()?);
+    }
+    Ok(channels)
+}
+
+pub(super) struct Submitter {
+    publisher: Publisher,
+    ground_truth: Arc<GroundTruth>,
+    base_recipes: Vec<Arc<Recipe>>,
+    prepared_collections: Mutex<HashMap<usize, Collection>>,
+    /// Publications on one channel wait for each other, in order.
+    channel_locks: Mutex<HashMap<ChannelName, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+impl Submitter {
+    pub(super) fn new(
+        publisher: Publisher,
+        ground_truth: Arc<GroundTruth>,
+        base_recipes: Vec<Arc<Recipe>>,
+    ) -> Self {
+        Self {
+            publisher,
+            ground_truth,
+            base_recipes,
+            prepared_collections: Mutex::default(),
+            channel_locks: Mutex::default(),
+        }
+    }
+
+    pub(super) fn list_recipes(&self, revision: usize) -> Vec<Arc<Recipe>> {
+        apply_revision(&self.base_recipes, &self.ground_truth.revisions[revision])
+    }
+
+    /// Hashes the revision's recipes now, which a maintainer does before publishing starts.
+    pub(super) fn prepare_revision(&self, revision: usize) -> Result<()> {
+        let collection = Collection::from_recipes(self.list_recipes(revision))?;
+        self.prepared_collections
+            .lock()
+            .insert(revision, collection);
+        Ok(())
+    }
+
+    /// Returns the index of the release in the log.
+    pub(super) async fn publish_revision(
+        &self,
+        revision: usize,
+        channel: ChannelName,
+    ) -> Result<u64> {
+        let lock = self
+            .channel_locks
+            .lock()
+            .entry(channel.clone())
+            .or_default()
+            .clone();
+        let _guard = lock.lock().await;
+        let prepared = self.prepared_collections.lock().remove(&revision);
+        let collection = match prepared {
+            Some(collection) => collection,
+            None => {
+                let recipes = self.list_recipes(revision);
+                run_blocking(|| Collection::from_recipes(recipes)).await?
+            }
+        };
+        self.publish(&collection, &PublishOptions::new(channel))
+            .await
+    }
+
+    /// Publishes a release of one package that supersedes nothing, and returns its action.
+    pub(super) async fn publish_job(
+        &self,
+        name: &str,
+        output_bytes: u64,
+        channel: ChannelName,
+    ) -> Result<ActionId> {
+        let recipe = create_recipe(name, output_bytes)?;
+        let action = ActionId::new(
+            &recipe.platform,
+            &ActionDigest::new(&recipe.compute_id(), &[]),
+        );
+        let lock = self
+            .channel_locks
+            .lock()
+            .entry(channel.clone())
+            .or_default()
+            .clone();
+        let _guard = lock.lock().await;
+        let options = PublishOptions {
+            supersedes_previous: false,
+            ..PublishOptions::new(channel)
+        };
+        self.publish(&Collection::from_recipes([recipe])?, &options)
+            .await?;
+        Ok(action)
+    }
+
+    /// Retries while the log is unavailable, as a maintainer would.
+    async fn publish(&self, collection: &Collection, options: &PublishOptions) -> Result<u64> {
+        loop {
+            match self.publisher.publish_collection(collection, options).await {
+                Err(PublishError::Log(hearth_api::LogError::Unavailable { .. })) => {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                result => return Ok(result?.log_index),
+            }
+        }
+    }
+}
