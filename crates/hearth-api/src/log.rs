@@ -3,7 +3,7 @@
 //!
 //! A replica that is recovering, or cannot meet a read's consistency, answers 503.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
@@ -130,6 +130,8 @@ pub struct ReplicaStatus {
     pub role: String,
     pub leader_id: Option<u64>,
     pub term: u64,
+    /// The replicas that vote. After an amendment it converges to the charter's.
+    pub voter_ids: BTreeSet<u64>,
     /// Why the replica answers no query yet.
     pub waiting_for: Option<String>,
     pub log_size: u64,

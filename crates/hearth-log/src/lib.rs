@@ -3,7 +3,9 @@
 //! [`LogMachine`] is the deterministic core: [`Operation`]s in, leaves out, over any [`Store`].
 //! [`run`] puts it behind Raft and HTTP.
 
+mod audit;
 mod config;
+mod fsck;
 mod keys;
 mod layout;
 mod node;
@@ -12,7 +14,9 @@ mod seed;
 mod state;
 mod storage;
 
+pub use audit::{AuditError, Auditor, Dissenter, LogAudit, audit_log};
 pub use config::{Config, CosignerConfig, Options, Quota};
+pub use fsck::{FsckReport, check_directory};
 pub use keys::{ReplicaKeys, describe_replica};
 pub use layout::Layout;
 pub use node::run;

@@ -1,6 +1,7 @@
 //! Applies committed Raft commands to the state machine.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -69,11 +70,7 @@ pub(super) struct Applier(pub Arc<Node>);
 
 impl StateMachine for Applier {
     fn get_applied_index(&self) -> u64 {
-        self.0
-            .machine
-            .read()
-            .get_store()
-            .get_initial_applied_index()
+        self.0.applied_index.load(Relaxed)
     }
 
     fn apply(&mut self, commands: &[Command]) -> anyhow::Result<Vec<Bytes>> {
@@ -114,6 +111,7 @@ impl Node {
             .save()
             .flush(applied_index)
             .map_err(|error| self.report_failure(error))?;
+        self.applied_index.store(applied_index, Relaxed);
         let charter = machine.get_registry().get_charter();
         self.charter.send_if_modified(|current| {
             !Arc::ptr_eq(&std::mem::replace(current, charter.clone()), charter)

@@ -91,7 +91,16 @@ async fn run_once(
         sleep(Duration::from_millis(5)).await;
     };
     let failure = node.failure.lock().take();
-    hearth_fetch::run_blocking(move || drop(node)).await;
+    let is_clean = failure.is_none() && result.is_ok();
+    let close = move || {
+        let (applied_index, mut machine) =
+            (node.applied_index.into_inner(), node.machine.into_inner());
+        // The snapshot spares the next start a replay.
+        is_clean
+            .then(|| machine.save().sync(applied_index))
+            .transpose()
+    };
+    let failure = failure.or(hearth_fetch::run_blocking(close).await.err());
     failure.map_or(result, |failure| Err(failure.into()))
 }
 
@@ -149,6 +158,7 @@ async fn open_node(
         size: watch::Sender::new(size),
         charter: watch::Sender::new(charter),
         pending_seeds: watch::Sender::new(machine.get_pending_seeds().clone()),
+        applied_index: machine.get_store().get_initial_applied_index().into(),
         machine: RwLock::new(machine),
         checkpoint: watch::Sender::new(None),
         verified_commands: Mutex::default(),

@@ -15,8 +15,11 @@ mod seeds;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+pub(crate) use applier::{apply_command, verify_commands};
+pub(crate) use blobs::{find_damaged_blobs, list_required_blobs};
 use error::NodeError;
 use hearth_blob::BlobDirectory;
 use hearth_consensus::{Consensus, Role};
@@ -47,6 +50,8 @@ struct Node {
     blobs: BlobDirectory,
     /// Written only by the applier, and never held across an await.
     machine: RwLock<LogMachine<DiskStore>>,
+    /// The Raft index of the last command in `machine`.
+    applied_index: AtomicU64,
     /// Readable below `size` without the lock of `machine`.
     files: Arc<LeafFiles>,
     /// The number of applied leaves, all of which are committed. It is updated after `charter` and

@@ -200,6 +200,7 @@ async fn get_status(State(node): NodeState) -> Json<ReplicaStatus> {
         role: format!("{:?}", status.role).to_lowercase(),
         leader_id: status.leader_id,
         term: status.term,
+        voter_ids: status.voter_ids,
         waiting_for: node.check_recovered().err().map(|error| error.to_string()),
         log_size: *node.size.borrow(),
         checkpoint_size: node

@@ -8,7 +8,7 @@ use hearth_core::{
     ActionId, BlobRef, Entry, Evidence, LoggedRecord, MAX_ENTRY_BYTES, Outcome, Provisional,
     Record, Seed, SeedEntry, Signed, Standing, Witness, encode,
 };
-use hearth_verify::{DrawRule, Judge, Passage, Verdict};
+use hearth_verify::{DrawRule, Judge, Passage, Verdict, Vote};
 
 use super::admission::require;
 use super::rows::{ActionRow, Key, RecordSummary, ScheduleKey, ScheduleRow};
@@ -280,6 +280,45 @@ impl<S: Store> LogMachine<S> {
             },
         )?;
         Ok(Entry::Provisional(signed.clone()))
+    }
+
+    /// Returns the records by valid keys that leaf `leaf_index` shows to contradict the action's
+    /// accepted output: the earlier ones for its `Evidence` entry, or a later record itself.
+    pub fn list_dissent(&self, action: ActionId, leaf_index: u64) -> Result<Vec<Vote>, StoreError> {
+        let row = action.require_row(&self.store)?;
+        let Some(index) = row
+            .evidence_index
+            .filter(|index| row.outcomes.len() > 1 && *index <= leaf_index)
+        else {
+            return Ok(Vec::new());
+        };
+        let leaf_indexes = if index == leaf_index {
+            0..=index
+        } else {
+            leaf_index..=leaf_index
+        };
+        let Entry::Evidence(evidence) = self.read_entry(index)? else {
+            return Err(StoreError::Corrupt(format!(
+                "leaf {index} is not an Evidence entry"
+            )));
+        };
+        let to_vote = |record: &RecordSummary| {
+            let output = match row.get_outcome(record) {
+                Outcome::Success { output } => Some(output),
+                Outcome::Failure { .. } => None,
+            };
+            Vote {
+                operator: record.operator,
+                output,
+            }
+        };
+        Ok((row.records.iter())
+            .filter(|record| {
+                leaf_indexes.contains(&record.leaf_index) && record.standing != Standing::RevokedKey
+            })
+            .map(to_vote)
+            .filter(|vote| vote.output != Some(evidence.output))
+            .collect())
     }
 
     /// Returns the entries about `action` among the first `log_size` leaves and, if it is

@@ -13,6 +13,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_tlog::{TileId, TileKind};
 pub use leaves::LeafFiles;
 use leaves::LeafWriter;
 use rows::{RowFile, RowMap, RowReader};
@@ -96,6 +97,33 @@ impl DiskStore {
 
     pub fn compute_root(&self) -> hearth_tlog::Hash {
         self.leaves.get_frontier().compute_root()
+    }
+
+    /// Reads the whole store, which must have no change since its last snapshot, and returns a hash
+    /// of its rows. They include the root, against which every leaf and tile is checked.
+    pub fn compute_fingerprint(&self) -> Result<[u8; 32], StoreError> {
+        let files = self.get_files();
+        for tile in hearth_tlog::list_new_tiles(0, self.count_leaves()) {
+            let bytes = files.read_tile(tile)?;
+            if tile.kind == TileKind::Entries {
+                let leaves = hearth_tlog::split_bundle(&bytes).unwrap_or_default();
+                let hashes: Vec<u8> = leaves
+                    .into_iter()
+                    .flat_map(hearth_tlog::hash_leaf)
+                    .collect();
+                if hashes
+                    != files.read_tile(TileId {
+                        kind: TileKind::Hashes { level: 0 },
+                        ..tile
+                    })?
+                {
+                    return Err(StoreError::Corrupt(format!(
+                        "{tile} does not match its leaf hashes"
+                    )));
+                }
+            }
+        }
+        self.reader.hash_rows()
     }
 
     /// Makes the appended leaves readable through [`LeafFiles`], starts a snapshot in the

@@ -96,6 +96,20 @@ impl RowFile {
 pub(super) struct RowReader(ReadOnlyTable<&'static RowKey, &'static [u8]>);
 
 impl RowReader {
+    pub(super) fn hash_rows(&self) -> Result<[u8; 32], StoreError> {
+        guard(|| {
+            let mut hasher = blake3::Hasher::new();
+            for row in redb::ReadableTable::iter(&self.0)? {
+                let (key, value) = row?;
+                hasher
+                    .update(key.value())
+                    .update(&value.value().len().to_le_bytes())
+                    .update(value.value());
+            }
+            Ok(hasher.finalize().into())
+        })
+    }
+
     pub(super) fn read_row<T>(
         &self,
         key: &RowKey,

@@ -1,0 +1,164 @@
+//! Offline check of a replica's directory: the index is recomputed from the Raft log and compared.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::Context;
+use hearth_blob::{BlobDirectory, Durability};
+use hearth_consensus::Command;
+use hearth_core::{BlobRef, Charter};
+use hearth_io::WithHint;
+use hearth_io::fs::{DirectoryLock, ignore_not_found};
+use serde::Serialize;
+
+use crate::node::{apply_command, find_damaged_blobs, list_required_blobs, verify_commands};
+use crate::{DiskStore, Layout, LogMachine, Store, StoreError, layout};
+
+/// Commands are replayed in batches of this size, so that signatures are checked in parallel.
+const REPLAY_BATCH_BYTES: usize = 4 << 20;
+
+/// The directory is intact if `problems` is empty.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct FsckReport {
+    pub raft_entry_count: u64,
+    pub leaf_count: u64,
+    pub blob_count: usize,
+    pub problems: Vec<String>,
+}
+
+/// The Raft index of a snapshot, and a hash of its rows and leaves.
+type Fingerprint = (u64, [u8; 32]);
+
+struct Replay {
+    machine: LogMachine<DiskStore>,
+    network: hearth_core::NetworkId,
+    commands: Vec<Command>,
+    command_bytes: usize,
+    required_blobs: BTreeSet<BlobRef>,
+    /// The stored index's fingerprint, until the replay has reproduced it.
+    unconfirmed: Option<Fingerprint>,
+}
+
+impl Replay {
+    fn push_command(&mut self, command: Command) -> anyhow::Result<()> {
+        let index = command.index;
+        self.command_bytes += command.bytes.len();
+        self.commands.push(command);
+        let is_snapshot = self
+            .unconfirmed
+            .is_some_and(|(applied_index, _)| applied_index == index);
+        if is_snapshot || self.command_bytes >= REPLAY_BATCH_BYTES {
+            self.apply_commands()?;
+        }
+        if is_snapshot {
+            self.machine.save().sync(index)?;
+            let computed = (index, self.machine.get_store().compute_fingerprint()?);
+            self.unconfirmed.take_if(|stored| *stored == computed);
+        }
+        Ok(())
+    }
+
+    fn apply_commands(&mut self) -> anyhow::Result<()> {
+        for command in verify_commands(&self.network, &std::mem::take(&mut self.commands), |_| {
+            false
+        })? {
+            let results = apply_command(&mut self.machine, &command)?;
+            let admitted = command
+                .iter()
+                .zip(results)
+                .filter(|(_, result)| result.is_ok());
+            self.required_blobs
+                .extend(admitted.flat_map(|((operation, _), _)| list_required_blobs(operation)));
+        }
+        self.command_bytes = 0;
+        Ok(self.machine.save().flush(0).map(drop)?)
+    }
+}
+
+fn read_fingerprint(index_directory: &Path) -> Result<Option<Fingerprint>, StoreError> {
+    if !index_directory.exists() {
+        return Ok(None);
+    }
+    let store = DiskStore::open(index_directory)?;
+    let applied_index = store.get_initial_applied_index();
+    (applied_index > 0)
+        .then(|| Ok((applied_index, store.compute_fingerprint()?)))
+        .transpose()
+}
+
+/// Checks a stopped replica. With `should_repair` it removes a wrong index and damaged blobs. The
+/// next start rebuilds the index and restores the Raft log and the blobs from the other replicas.
+pub fn check_directory(
+    data_directory: &Path,
+    genesis: &Charter,
+    should_repair: bool,
+) -> anyhow::Result<FsckReport> {
+    let layout = Layout::new(data_directory);
+    fs_err::metadata(&layout.raft_directory).context("not the data directory of a log replica")?;
+    let _lock = DirectoryLock::acquire(data_directory).with_hint("stop the replica first")?;
+    let (stored, mut index_problem) = match read_fingerprint(&layout.index_directory) {
+        Err(error @ StoreError::Corrupt(_)) => (None, Some(error.to_string())),
+        result => (result?, None),
+    };
+    let scratch_directory = data_directory.join("index.fsck");
+    ignore_not_found(fs_err::remove_dir_all(&scratch_directory))?;
+    let mut replay = Replay {
+        machine: LogMachine::open(genesis, DiskStore::open(&scratch_directory)?)?,
+        network: genesis.compute_network_id(),
+        commands: Vec::new(),
+        command_bytes: 0,
+        required_blobs: BTreeSet::new(),
+        unconfirmed: stored,
+    };
+    let raft = hearth_consensus::check_directory(&layout.raft_directory, |command| {
+        replay.push_command(command)
+    })?;
+    replay.apply_commands()?;
+    let Replay {
+        machine,
+        required_blobs,
+        unconfirmed,
+        ..
+    } = replay;
+    let leaf_count = machine.get_store().count_leaves();
+    drop(machine);
+    fs_err::remove_dir_all(&scratch_directory)?;
+    if let Some((applied_index, _)) = unconfirmed {
+        index_problem = Some(format!(
+            "the index differs from the Raft log's commands up to {applied_index}"
+        ));
+    }
+    if should_repair && index_problem.is_some() {
+        layout::remove_index(data_directory)?;
+    }
+    let mut report = FsckReport {
+        raft_entry_count: raft.entry_count,
+        leaf_count,
+        blob_count: 0,
+        problems: raft.problems,
+    };
+    report.problems.extend(index_problem);
+    check_blobs(data_directory, &required_blobs, should_repair, &mut report)?;
+    Ok(report)
+}
+
+fn check_blobs(
+    data_directory: &Path,
+    required: &BTreeSet<BlobRef>,
+    should_repair: bool,
+    report: &mut FsckReport,
+) -> std::io::Result<()> {
+    let blobs = BlobDirectory::open(data_directory, Durability::Synced)?;
+    report.blob_count = blobs.list_ids()?.len();
+    let missing = required.iter().filter(|blob| !blobs.contains(blob.id));
+    report
+        .problems
+        .extend(missing.map(|blob| format!("blob {} is missing", blob.id)));
+    for id in find_damaged_blobs(&blobs, || false)? {
+        report.problems.push(format!("blob {id} is damaged"));
+        if should_repair {
+            blobs.remove(id)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! Damaged indexes, `fsck`, replica replacement and outside cosigners.
+
+mod support;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use hearth_core::*;
+use hearth_log::{CosignerConfig, Options, audit_log, check_directory, describe_replica};
+use hearth_tlog::{KeyType, NoteSigner, SignedCheckpoint};
+use support::cluster::{Cluster, wait_until};
+use support::*;
+
+async fn start_cluster(options: Options) -> Cluster {
+    let cluster = Cluster::start(3, options).await;
+    cluster.append_all(&cluster.network.create_setup(4)).await;
+    cluster.accept_actions(0..80).await;
+    for index in 0..3 {
+        cluster.wait_for_verdict(index, 79, "accepted").await;
+    }
+    cluster
+}
+
+fn flip_bits(path: &Path, stride: usize) {
+    let mut bytes = std::fs::read(path).unwrap();
+    bytes
+        .iter_mut()
+        .skip(stride / 2)
+        .step_by(stride)
+        .for_each(|byte| *byte ^= 4);
+    std::fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_index_is_found_by_fsck_and_rebuilt_by_the_replica() {
+    let mut cluster = start_cluster(Options::default()).await;
+    let (expected, directory) = (
+        cluster.fetch_checkpoint(0).await.checkpoint,
+        cluster.get_data_directory(2),
+    );
+    let paths = ["/v1/entries?start=0", "/tile/0/000"];
+    let expected_bodies = [
+        cluster.get(0, paths[0]).await.unwrap(),
+        cluster.get(0, paths[1]).await.unwrap(),
+    ];
+    assert!(
+        check_directory(&directory, &cluster.network.genesis, false).is_err(),
+        "the replica is running"
+    );
+    for (name, stride) in [
+        ("leaves", 9_001),
+        ("offsets", 1_001),
+        ("hashes-0", 8_001),
+        ("hashes-1", 32),
+        ("rows.redb", 2_001),
+    ] {
+        cluster.stop_replica(2).await;
+        let report = check_directory(&directory, &cluster.network.genesis, false).unwrap();
+        assert_eq!(
+            (report.problems, report.leaf_count),
+            (Vec::new(), expected.size)
+        );
+        flip_bits(&directory.join("index").join(name), stride);
+        assert_eq!(
+            check_directory(&directory, &cluster.network.genesis, false)
+                .unwrap()
+                .problems
+                .len(),
+            1,
+            "{name}"
+        );
+        cluster.start_replica(2);
+        for (path, expected_body) in paths.iter().zip(&expected_bodies) {
+            let fetch = async || {
+                cluster
+                    .get(2, "/checkpoint")
+                    .await
+                    .and(cluster.get(2, path).await)
+                    .ok()
+            };
+            assert_eq!(wait_until(path, fetch).await, expected_body, "{name}");
+        }
+        assert_eq!(cluster.fetch_checkpoint(2).await.checkpoint, expected);
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_replica_gives_shares_and_signatures() {
+    let mut cluster = start_cluster(Options::default()).await;
+    cluster.stop_replica(0).await;
+    cluster.start_replica(3);
+    let genesis = cluster.network.genesis.clone();
+    let replacement = describe_replica(3, &cluster.urls[3], &create_key("replica", 3));
+    let change = CharterChange::Replicas([&genesis.replicas[1..], &[replacement]].concat());
+    let keys = [1, 2].map(|index| create_key("replica", index));
+    let amendment = MultiSigned::new(
+        &cluster.network.id,
+        &keys,
+        Amendment {
+            previous: genesis.compute_hash(),
+            change,
+        },
+    );
+    cluster
+        .append_all(&[Submission::Amendment(amendment)])
+        .await;
+    cluster.wait_for_verdict(3, 0, "accepted").await;
+    let is_voter = async || {
+        let status: hearth_api::log::ReplicaStatus =
+            serde_json::from_slice(&cluster.get(3, "/v1/status").await.ok()?).unwrap();
+        (status.voter_ids == [1, 2, 3].into()).then_some(())
+    };
+    wait_until("the membership change", is_voter).await;
+    cluster.log.fetch_heads(&genesis).await.unwrap();
+    cluster.stop_replica(1).await;
+    cluster.accept_actions(80..81).await;
+    cluster.wait_for_verdict(3, 80, "accepted").await;
+    let scratch_directory = tempfile::tempdir().unwrap();
+    let (audit, _) = audit_log(&cluster.log, &genesis, scratch_directory.path(), |_, _| {})
+        .await
+        .unwrap();
+    assert_eq!((audit.seed_count, audit.evidence_count), (2, 81));
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checkpoints_carry_outside_cosignatures_and_outlive_a_failing_cosigner() {
+    let signer = Arc::new(NoteSigner::new("example.org/cosigner", [7; 32]));
+    let key = signer.get_key(KeyType::Cosignature);
+    // The cosigner starts at size 1, as if an earlier leader had been there.
+    let size = Arc::new(parking_lot::Mutex::new(1));
+    let add_checkpoint = async move |body: String| {
+        let (proof, note) = body.split_once("\n\n").unwrap();
+        let (checkpoint, mut size) = (
+            note.parse::<SignedCheckpoint>().unwrap().checkpoint,
+            size.lock(),
+        );
+        if proof.lines().next() != Some(&format!("old {size}")) {
+            return (StatusCode::CONFLICT, format!("{size}\n"));
+        }
+        *size = checkpoint.size;
+        (
+            StatusCode::OK,
+            format!("{}\n", signer.cosign(&checkpoint.to_string(), 1)),
+        )
+    };
+    let listener = hearth_io::Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
+    let (url, shutdown) = (listener.get_url(), hearth_io::CancellationToken::new());
+    let router = axum::Router::new().route("/add-checkpoint", axum::routing::post(add_checkpoint));
+    let server = tokio::spawn(listener.serve(router, shutdown.clone()));
+    let cosigners = vec![CosignerConfig {
+        url,
+        key: key.to_string(),
+    }];
+    let cosigner_wait_ms = Duration::from_secs(3_600).as_millis() as u64;
+    let mut cluster = start_cluster(Options {
+        cosigners,
+        cosigner_wait_ms,
+        ..Options::default()
+    })
+    .await;
+    assert_eq!(
+        cluster
+            .fetch_checkpoint(1)
+            .await
+            .count_signers(std::slice::from_ref(&key)),
+        Ok(1)
+    );
+    shutdown.cancel();
+    server.await.unwrap();
+    for action in 80..83 {
+        cluster.accept_actions(action..action + 1).await;
+        cluster.wait_for_verdict(1, action, "accepted").await;
+    }
+    assert_eq!(
+        cluster.fetch_checkpoint(1).await.count_signers(&[key]),
+        Ok(0)
+    );
+    cluster.stop().await;
+}

@@ -1,0 +1,493 @@
+//! Admission rules, standings, `Evidence` entries and the monitor, without Raft.
+
+mod support;
+
+use hearth_api::log::{AppendResult, Rejection};
+use hearth_core::*;
+use hearth_log::*;
+use hearth_verify::{DrawRule, Verdict};
+use support::*;
+
+struct Log<S = MemoryStore> {
+    network: Network,
+    machine: LogMachine<S>,
+}
+
+fn create_network() -> Network {
+    Network::new(&[1, 2, 3].map(|port| format!("http://127.0.0.1:{port}")))
+}
+
+impl Log {
+    /// Actions 0 to 9 are scheduled and have no seed yet.
+    fn new(operator_count: u32) -> Self {
+        Log::with_store(operator_count, MemoryStore::default())
+    }
+}
+
+impl<S: Store> Log<S> {
+    fn with_store(operator_count: u32, store: S) -> Self {
+        let network = create_network();
+        let mut log = Self {
+            machine: LogMachine::open(&network.genesis, store).unwrap(),
+            network,
+        };
+        for submission in log.network.create_setup(operator_count) {
+            log.submit(|_| submission).unwrap();
+        }
+        log.submit(|network| network.create_schedule(0..10))
+            .unwrap();
+        log
+    }
+
+    fn apply(&mut self, operation: Operation) -> AppendResult {
+        match verify_operations(&self.network.id, std::slice::from_ref(&operation))[0] {
+            true => self.machine.apply_operation(&operation).unwrap(),
+            false => Err(Rejection::InvalidSignature),
+        }
+    }
+
+    fn submit(&mut self, create: impl FnOnce(&Network) -> Submission) -> AppendResult {
+        self.apply(Operation::Submit(create(&self.network)))
+    }
+
+    fn create_seed(&self, replica_ids: &[u32]) -> Operation {
+        let (index, input) = self.machine.get_pending_seeds().first_key_value().unwrap();
+        self.network.create_seed(*index, *input, replica_ids)
+    }
+
+    fn append_seed(&mut self) -> Seed {
+        let index = self.apply(self.create_seed(&[0, 2])).unwrap().index;
+        let Entry::Seed(entry) = self.machine.read_entry(index).unwrap() else {
+            panic!("expected a seed")
+        };
+        entry.seed
+    }
+
+    fn append_record(&mut self, builder: u32, action: u32, outcome: Outcome) -> Standing {
+        let index = self
+            .submit(|network| network.create_record(builder, action, outcome))
+            .unwrap()
+            .index;
+        let Entry::Record(logged) = self.machine.read_entry(index).unwrap() else {
+            panic!("expected a record")
+        };
+        logged.standing
+    }
+
+    fn list_leaves(&self) -> Vec<Vec<u8>> {
+        let store = self.machine.get_store();
+        (0..store.count_leaves())
+            .map(|index| store.read_leaf(index).unwrap())
+            .collect()
+    }
+
+    fn list_evidence(&self) -> Vec<Evidence> {
+        let entries = self
+            .list_leaves()
+            .into_iter()
+            .map(|leaf| decode(&leaf).unwrap());
+        entries
+            .filter_map(|entry| {
+                if let Entry::Evidence(evidence) = entry {
+                    Some(evidence)
+                } else {
+                    None
+                }
+            })
+            .collect()
+    }
+
+    fn get_verdict(&self, action: u32) -> Verdict {
+        self.machine
+            .read_action(get_action(action), self.machine.get_store().count_leaves())
+            .unwrap()
+            .1
+            .unwrap()
+    }
+
+    /// Every kind of standing, a dissenter on each side of an `Evidence` entry, and a release.
+    fn append_history(&mut self) {
+        self.append_seed();
+        self.append_record(3, 0, create_success(1));
+        (0..3).for_each(|builder| _ = self.append_record(builder, 0, create_success(0)));
+        self.append_record(
+            2,
+            0,
+            Outcome::Failure {
+                log: create_blob(5),
+            },
+        );
+        self.submit(|network| network.create_revocation(1, 1))
+            .unwrap();
+        self.append_record(1, 0, create_success(2));
+        self.submit(|network| network.create_release(1, TrieLink::Empty))
+            .unwrap();
+    }
+}
+
+#[test]
+fn many_keys_of_one_operator_vouch_once_and_are_limited() {
+    let mut log = Log::new(4);
+    log.append_seed();
+    assert_eq!(
+        log.append_record(
+            0,
+            0,
+            Outcome::Failure {
+                log: create_blob(1)
+            }
+        ),
+        Standing::FirstFailure
+    );
+    assert_eq!(
+        log.append_record(
+            0,
+            0,
+            Outcome::Failure {
+                log: create_blob(2)
+            }
+        ),
+        Standing::Repeated
+    );
+    for builder in 101..100 + MAX_RECORDS_PER_OPERATOR as u32 {
+        log.submit(|network| network.create_delegation(0, builder))
+            .unwrap();
+        assert_eq!(
+            log.append_record(
+                builder,
+                0,
+                Outcome::Failure {
+                    log: create_blob(1)
+                }
+            ),
+            Standing::Repeated
+        );
+        log.append_record(builder, 1, create_success(0));
+    }
+    assert_eq!(
+        log.append_record(0, 0, create_success(0)),
+        Standing::Vouches
+    );
+    assert!(matches!(
+        log.submit(|network| network.create_record(0, 0, create_success(1))),
+        Err(Rejection::Invalid(_))
+    ));
+    assert_eq!(
+        (log.get_verdict(1), log.list_evidence()),
+        (Verdict::Pending, Vec::new())
+    );
+}
+
+#[test]
+fn revocation_keeps_earlier_votes_and_ends_later_ones() {
+    let mut log = Log::new(4);
+    log.append_seed();
+    log.append_record(0, 0, create_success(0));
+    assert!(matches!(
+        log.submit(|network| network.create_revocation(1, 0)),
+        Err(Rejection::Invalid(_))
+    ));
+    log.submit(|network| network.create_revocation(0, 0))
+        .unwrap();
+    assert_eq!(
+        log.append_record(0, 1, create_success(0)),
+        Standing::RevokedKey
+    );
+    assert!(matches!(
+        log.submit(|network| network.create_delegation(1, 0)),
+        Err(Rejection::Invalid(_))
+    ));
+    for (builder, action) in [(1, 0), (2, 0), (1, 1), (2, 1)] {
+        log.append_record(builder, action, create_success(0));
+    }
+    assert!(matches!(log.get_verdict(0), Verdict::Accepted { .. }));
+    assert_eq!(log.get_verdict(1), Verdict::Pending);
+}
+
+#[test]
+fn evidence_needs_the_drawn_operators_and_lists_only_them() {
+    let mut log = Log::new(100);
+    let seed = log.append_seed();
+    let rule = DrawRule::new(vec![1; 100], &DrawPolicy::DEFAULT);
+    let order: Vec<u32> = rule
+        .draw(&seed, &get_action(0))
+        .map(|operator| operator.0)
+        .collect();
+    order[90..]
+        .iter()
+        .for_each(|builder| _ = log.append_record(*builder, 0, create_success(1)));
+    log.append_record(order[50], 0, create_success(0));
+    let drawn = &order[..rule.threshold() as usize];
+    for builder in drawn {
+        assert_eq!(log.list_evidence(), []);
+        log.append_record(*builder, 0, create_success(0));
+    }
+    log.append_record(order[60], 0, create_success(0));
+    let [evidence] = &log.list_evidence()[..] else {
+        panic!("expected one Evidence entry")
+    };
+    assert_eq!((evidence.output, evidence.seed), (create_blob(0), seed));
+    assert_eq!(
+        evidence
+            .witnesses
+            .iter()
+            .map(|witness| witness.key_index.0)
+            .collect::<Vec<_>>(),
+        drawn
+    );
+}
+
+#[test]
+fn records_before_the_seed_are_judged_with_it_and_no_policy_withdraws_acceptance() {
+    let mut log = Log::new(4);
+    (0..3).for_each(|builder| _ = log.append_record(builder, 4, create_success(0)));
+    assert_eq!(log.get_verdict(4), Verdict::Pending);
+    log.append_seed();
+    let accepted = log.get_verdict(4);
+    assert!(matches!(accepted, Verdict::Accepted { .. }));
+    let mut services = log.network.genesis.services.clone();
+    services.target_policy.min_operators = 4;
+    let amendment = Amendment {
+        previous: log.network.genesis.compute_hash(),
+        change: CharterChange::Services(services),
+    };
+    let mut amend = |role| {
+        log.submit(|network| {
+            Submission::Amendment(MultiSigned::new(
+                &network.id,
+                [&create_key(role, 0)],
+                amendment.clone(),
+            ))
+        })
+    };
+    assert!(matches!(
+        amend("scheduler"),
+        Err(Rejection::Unauthorized(_))
+    ));
+    amend("curator").unwrap();
+    (0..3).for_each(|builder| _ = log.append_record(builder, 5, create_success(0)));
+    assert_eq!(
+        (log.get_verdict(4), log.get_verdict(5)),
+        (accepted, Verdict::Pending)
+    );
+}
+
+#[test]
+fn a_schedule_gets_one_seed_from_exactly_a_majority() {
+    let mut log = Log::new(4);
+    for replica_ids in [&[0][..], &[0, 1, 2], &[1, 1]] {
+        assert!(matches!(
+            log.apply(log.create_seed(replica_ids)),
+            Err(Rejection::Invalid(_))
+        ));
+    }
+    let Operation::Seed(mut chosen) = log.create_seed(&[0, 1]) else {
+        unreachable!()
+    };
+    let other_input = log
+        .network
+        .create_seed(chosen.entry.schedule_index, [0; 32], &[0, 1]);
+    assert!(matches!(log.apply(other_input), Err(Rejection::Invalid(_))));
+    chosen.entry.seed.0[0] ^= 1;
+    assert_eq!(
+        log.apply(Operation::Seed(chosen)),
+        Err(Rejection::InvalidSignature)
+    );
+    let second = log.create_seed(&[1, 2]);
+    let seed = log.append_seed();
+    assert!(log.apply(second).unwrap().is_duplicate);
+    assert!(
+        log.submit(|network| network.create_schedule([3, 1]))
+            .unwrap()
+            .is_duplicate
+    );
+    log.submit(|network| network.create_schedule([3, 10]))
+        .unwrap();
+    assert_ne!(log.append_seed(), seed);
+    (0..3).for_each(|builder| _ = log.append_record(builder, 3, create_success(0)));
+    assert_eq!(log.list_evidence()[0].seed, seed);
+}
+
+#[test]
+fn releases_are_sequential_and_complete() {
+    let mut log = Log::new(1);
+    let recipe = create_recipe("zlib", create_blob(0));
+    let create_node = |link| {
+        Object::Node(TrieNode {
+            children: [link, TrieLink::Empty],
+        })
+    };
+    let (id, node) = (
+        recipe.compute_id(),
+        create_node(TrieLink::Recipe(recipe.compute_id())),
+    );
+    let root = TrieLink::Node(node.compute_id());
+    for objects in [
+        vec![node.clone(), recipe.clone()],
+        vec![recipe.clone(), create_node(TrieLink::Node(id))],
+    ] {
+        assert_eq!(
+            log.submit(|network| network.create_objects(objects)),
+            Err(Rejection::MissingObject(id))
+        );
+    }
+    for objects in [
+        Vec::new(),
+        vec![create_node(TrieLink::Empty)],
+        vec![recipe.clone(); 1_000],
+    ] {
+        assert!(matches!(
+            log.submit(|network| network.create_objects(objects)),
+            Err(Rejection::Invalid(_))
+        ));
+    }
+    assert!(matches!(
+        log.submit(|network| network.create_release(1, root)),
+        Err(Rejection::MissingObject(_))
+    ));
+    log.submit(|network| network.create_objects(vec![recipe.clone(), node]))
+        .unwrap();
+    assert!(
+        log.submit(|network| network.create_objects(vec![recipe]))
+            .unwrap()
+            .is_duplicate
+    );
+    assert!(matches!(
+        log.submit(|network| network.create_release(2, root)),
+        Err(Rejection::Conflict(_))
+    ));
+    let first = log
+        .submit(|network| network.create_release(1, root))
+        .unwrap();
+    log.submit(|network| network.create_release(2, TrieLink::Empty))
+        .unwrap();
+    assert_eq!(
+        log.submit(|network| network.create_release(1, root))
+            .unwrap()
+            .index,
+        first.index
+    );
+    let Submission::Release(next) = log.network.create_release(3, root) else {
+        unreachable!()
+    };
+    let result = log.submit(|network| Submission::Release(network.sign("scheduler", 0, next.body)));
+    assert!(matches!(result, Err(Rejection::Unauthorized(_))));
+}
+
+#[test]
+fn a_provisional_output_is_fixed_once_and_only_without_agreement() {
+    let mut log = Log::new(3);
+    log.append_seed();
+    let release_index = log
+        .submit(|network| network.create_release(1, TrieLink::Empty))
+        .unwrap()
+        .index;
+    let propose = |log: &mut Log, operator, output, release_index| {
+        let body = Provisional {
+            action: get_action(0),
+            output: create_blob(output),
+            operator: OperatorId(operator),
+            release_index,
+        };
+        log.submit(|network| Submission::Provisional(network.sign("scheduler", 0, body)))
+    };
+    (0..2).for_each(|builder| _ = log.append_record(builder, 0, create_success(builder)));
+    assert!(matches!(
+        propose(&mut log, 0, 0, release_index),
+        Err(Rejection::Conflict(_))
+    ));
+    log.append_record(2, 0, create_success(2));
+    for (output, release_index) in [(1, release_index), (0, 1), (0, u64::MAX)] {
+        assert!(matches!(
+            propose(&mut log, 0, output, release_index),
+            Err(Rejection::Invalid(_))
+        ));
+    }
+    assert!(!propose(&mut log, 0, 0, release_index).unwrap().is_duplicate);
+    assert!(propose(&mut log, 0, 0, release_index).unwrap().is_duplicate);
+    assert!(matches!(
+        propose(&mut log, 1, 1, release_index),
+        Err(Rejection::Conflict(_))
+    ));
+}
+
+#[test]
+fn a_reopened_disk_store_continues_from_its_snapshot() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut log = Log::with_store(300, DiskStore::open(directory.path()).unwrap());
+    log.machine.save().sync(7).unwrap();
+    log.append_history();
+    log.machine.save().flush(8).unwrap();
+    let (expected_leaves, network) = (log.list_leaves(), log.network);
+    drop(log.machine);
+    let store = DiskStore::open(directory.path()).unwrap();
+    let applied_index = store.get_initial_applied_index();
+    let mut log = Log {
+        machine: LogMachine::open(&network.genesis, store).unwrap(),
+        network,
+    };
+    if applied_index == 7 {
+        log.append_history();
+    }
+    assert_eq!(log.list_leaves(), expected_leaves);
+    let tree: hearth_tlog::MemoryTree = expected_leaves
+        .iter()
+        .map(|leaf| hearth_tlog::hash_leaf(leaf))
+        .collect();
+    assert_eq!(log.machine.get_store().compute_root(), tree.compute_root());
+}
+
+fn audit_leaves(genesis: &Charter, leaves: &[Vec<u8>]) -> Result<LogAudit, AuditError> {
+    let mut auditor = Auditor::new(genesis, MemoryStore::default())?;
+    auditor.replay_leaves(leaves)?;
+    auditor.finish()
+}
+
+#[test]
+fn the_monitor_lists_dissenters_and_refuses_any_altered_leaf() {
+    let mut log = Log::new(4);
+    log.append_history();
+    let (leaves, genesis) = (log.list_leaves(), &log.network.genesis);
+    let audit = audit_leaves(genesis, &leaves).unwrap();
+    assert_eq!(
+        (audit.record_count, audit.seed_count, audit.evidence_count),
+        (6, 1, 1)
+    );
+    let dissenters: Vec<_> = audit
+        .dissenters
+        .iter()
+        .map(|each| {
+            (
+                each.operator.as_str(),
+                each.other_output_count,
+                each.failure_count,
+            )
+        })
+        .collect();
+    assert_eq!(dissenters, [("operator-2", 0, 1), ("operator-3", 1, 0)]);
+    for (index, leaf) in leaves.iter().enumerate() {
+        for offset in (0..leaf.len()).rev().step_by(5) {
+            let mut altered = leaves[..=index].to_vec();
+            altered[index][offset] ^= 1;
+            altered.extend_from_slice(&leaves[index + 1..]);
+            assert!(
+                audit_leaves(genesis, &altered).is_err(),
+                "leaf {index}, byte {offset}"
+            );
+        }
+        let repeated = [&leaves[..], &leaves[index..=index]].concat();
+        assert!(audit_leaves(genesis, &repeated).is_err(), "leaf {index}");
+    }
+    let evidence_index = leaves
+        .iter()
+        .position(|leaf| matches!(decode(leaf), Ok(Entry::Evidence(_))))
+        .unwrap();
+    assert!(audit_leaves(genesis, &leaves[..evidence_index]).is_err());
+    assert!(
+        audit_leaves(
+            genesis,
+            &[&leaves[..evidence_index], &leaves[evidence_index + 1..]].concat()
+        )
+        .is_err()
+    );
+}
