@@ -3,6 +3,7 @@
 
 mod build;
 mod completions;
+mod dashboard;
 mod demo;
 mod devnet;
 mod gc;
@@ -71,6 +72,7 @@ define_commands! {
     Publish => publish,
     Promote => promote,
     Status => status,
+    Dashboard => dashboard,
 
     // For curators.
     Network => network,
@@ -90,7 +92,7 @@ impl Command {
     /// Returns the `tracing` filter that applies when `$HEARTH_LOG` is unset.
     pub(crate) fn get_default_log_filter(&self) -> &'static str {
         match self {
-            Self::Node(_) => "info,openraft=off",
+            Self::Node(_) | Self::Dashboard(_) => "info,openraft=off",
             _ => "error",
         }
     }

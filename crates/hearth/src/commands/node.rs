@@ -56,6 +56,12 @@ async fn run_node<C: DeserializeOwned>(
 ) -> anyhow::Result<()> {
     let config = load_toml(config_path)?;
     std::env::set_current_dir(std::path::absolute(config_path)?.with_file_name(""))?;
+    cancel_on_signal(&shutdown)?;
+    run_role(config, shutdown).await
+}
+
+/// Cancels `shutdown` on SIGTERM or SIGINT. Must be called inside a tokio runtime.
+pub(super) fn cancel_on_signal(shutdown: &CancellationToken) -> std::io::Result<()> {
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
         tokio::spawn(async move {
@@ -64,5 +70,5 @@ async fn run_node<C: DeserializeOwned>(
             shutdown.cancel();
         });
     }
-    run_role(config, shutdown).await
+    Ok(())
 }

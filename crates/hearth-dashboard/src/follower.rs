@@ -1,0 +1,96 @@
+//! The one writer of the model. Slow work happens under the read lock, so pages do not wait for it.
+
+use std::time::{Duration, Instant};
+
+use hearth_fetch::Source;
+use tokio::task::block_in_place;
+
+use crate::model::{Channel, ReleaseView, Summary};
+use crate::server::Dashboard;
+
+const POLL_WAIT: Duration = Duration::from_millis(500);
+const SUMMARY_INTERVAL: Duration = Duration::from_millis(250);
+/// Summaries take at most this share of one core.
+const MAX_SUMMARY_SHARE: f64 = 0.1;
+/// Entries applied under one hold of the write lock.
+const ENTRIES_PER_LOCK: usize = 2_048;
+
+/// Returns only if the log contradicts the trust file or itself.
+pub(crate) async fn follow_log(dashboard: &Dashboard) -> anyhow::Result<()> {
+    let start_size = loop {
+        match dashboard.log.fetch_state().await {
+            Ok(state) => break state.log_size,
+            Err(error) => tracing::warn!("{:#}", anyhow::Error::from(error)),
+        }
+        tokio::time::sleep(POLL_WAIT).await;
+    };
+    let (mut size, mut next_summary_at) = (0, Instant::now());
+    loop {
+        let entries = match dashboard.log.fetch_entries(size, POLL_WAIT).await {
+            Ok((entries, _)) => entries,
+            Err(error) => {
+                tracing::warn!("{:#}", anyhow::Error::from(error));
+                tokio::time::sleep(POLL_WAIT).await;
+                continue;
+            }
+        };
+        size += entries.len() as u64;
+        block_in_place(|| {
+            for chunk in entries.chunks(ENTRIES_PER_LOCK) {
+                dashboard.model.write().apply_entries(chunk)?;
+            }
+            let started_at = Instant::now();
+            if size >= start_size && started_at >= next_summary_at {
+                refresh_channels(dashboard);
+                next_summary_at = started_at
+                    + started_at
+                        .elapsed()
+                        .div_f64(MAX_SUMMARY_SHARE)
+                        .max(SUMMARY_INTERVAL);
+            }
+            anyhow::Ok(())
+        })?;
+    }
+}
+
+/// Moves each channel to its latest release, and recomputes the summaries that are stale.
+fn refresh_channels(dashboard: &Dashboard) {
+    let charter = dashboard.model.read().ledger.get_charter().clone();
+    dashboard.log.update_replicas(&charter);
+    dashboard
+        .fetcher
+        .set_sources(Source::list_nodes(&charter, str::to_owned));
+    for name in charter.channels.into_keys() {
+        let model = dashboard.model.read();
+        let Some(index) = model.ledger.find_release(&name, None) else {
+            continue;
+        };
+        let release = &model.ledger.get_releases()[index].release;
+        match model
+            .channels
+            .get(&name)
+            .filter(|channel| channel.release == *release)
+        {
+            None => {
+                let channel = Channel {
+                    release: release.clone(),
+                    view: ReleaseView::new(release, &model.ledger),
+                };
+                drop(model);
+                // The previous release is dropped after the lock.
+                let _previous = dashboard.model.write().channels.insert(name, channel);
+            }
+            Some(Channel { view: Ok(view), .. }) if view.is_summary_stale => {
+                let summary = Summary::new(&view.resolution, &model.ledger);
+                drop(model);
+                if let Some(Channel { view: Ok(view), .. }) =
+                    dashboard.model.write().channels.get_mut(&name)
+                {
+                    view.set_summary(summary);
+                }
+            }
+            Some(_) => {}
+        }
+    }
+    dashboard.model.write().updated_at = Some(Instant::now());
+}

@@ -1,0 +1,169 @@
+//! The packages of a channel's latest release, one package, and the disputes.
+
+use axum::extract::{Path, Query};
+use hearth_core::{ChannelName, PackageName};
+use hearth_io::HttpError;
+use hearth_ledger::PackageIndex;
+use maud::{Markup, html};
+use serde::Deserialize;
+
+use super::action::render_action;
+use super::{
+    PageQuery, PageResult, Refresh, STATUS_NAMES, State, render_package_link, render_page,
+    render_status, render_table, render_text,
+};
+use crate::model::{Model, ReleaseView};
+
+/// The most packages in each list on a package's page.
+const MAX_LINK_COUNT: usize = 300;
+
+#[derive(Deserialize)]
+pub(super) struct PackagesQuery {
+    #[serde(default)]
+    name: String,
+    #[serde(default)]
+    status: String,
+    #[serde(default)]
+    page: usize,
+}
+
+fn find_view<'a>(model: &'a Model, name: &ChannelName) -> Result<&'a ReleaseView, HttpError> {
+    let channel = model
+        .channels
+        .get(name)
+        .ok_or_else(|| HttpError::not_found(format!("channel {name} has no release")))?;
+    channel.view.as_ref().map_err(HttpError::not_found)
+}
+
+pub(super) async fn show_packages(
+    dashboard: State,
+    Path(channel): Path<ChannelName>,
+    Query(query): Query<PackagesQuery>,
+) -> PageResult {
+    let model = dashboard.read_model()?;
+    let view = find_view(&model, &channel)?;
+    let get_recipe = |index| &view.resolution.get_graph().get_package(index).recipe;
+    let search_text = query.name.trim().to_ascii_lowercase();
+    let status = STATUS_NAMES.iter().find(|each| each.1 == query.status);
+    let packages: Vec<_> = (view.packages_by_name.iter().copied())
+        .filter(|&index| {
+            status.is_none_or(|status| view.summary.statuses[index as usize] == status.0)
+        })
+        .filter(|&index| {
+            get_recipe(index)
+                .name
+                .as_str()
+                .to_ascii_lowercase()
+                .contains(&search_text)
+        })
+        .collect();
+    // A text that matches a name holds no other character that a query must encode.
+    let encoded_query = format!(
+        "name={}&status={}&",
+        search_text.replace('+', "%2B"),
+        status.map_or("", |each| each.1)
+    );
+    let body = html! {
+        form {
+            input type="search" name="name" value=(query.name) placeholder="Name" aria-label="Name";
+            select name="status" aria-label="Status" {
+                option value="" { "any status" }
+                @for (_, name) in STATUS_NAMES { option selected[name == query.status] { (name) } }
+            }
+            button { "Filter" }
+        }
+        (render_table(&["Package", "Version", "Status", "Description"], &packages, query.page, &encoded_query, |&index| html! {
+            td { (render_package_link(&channel, view, index)) }
+            td { (render_text(&get_recipe(index).version)) }
+            td { (render_status(view, index)) }
+            td { (render_text(&get_recipe(index).description)) }
+        }))
+    };
+    Ok(render_page(
+        &model,
+        &format!("Packages of {channel}"),
+        Refresh::Never,
+        body,
+    ))
+}
+
+pub(super) fn render_blockers(
+    channel: &ChannelName,
+    view: &ReleaseView,
+    blockers: &[(PackageIndex, u32)],
+    page: usize,
+) -> Markup {
+    render_table(
+        &["Package", "Status", "Packages blocked"],
+        blockers,
+        page,
+        "",
+        |&(index, blocked_count)| {
+            html! {
+                td { (render_package_link(channel, view, index)) }
+                td { (render_status(view, index)) }
+                td { (blocked_count) }
+            }
+        },
+    )
+}
+
+pub(super) async fn show_disputes(
+    dashboard: State,
+    Path(channel): Path<ChannelName>,
+    Query(query): Query<PageQuery>,
+) -> PageResult {
+    let model = dashboard.read_model()?;
+    let view = find_view(&model, &channel)?;
+    let body = render_blockers(&channel, view, &view.summary.blockers, query.page);
+    Ok(render_page(
+        &model,
+        &format!("Disputes and failures of {channel}"),
+        Refresh::Never,
+        body,
+    ))
+}
+
+pub(super) async fn show_package(
+    dashboard: State,
+    Path((channel, name)): Path<(ChannelName, PackageName)>,
+    Query(query): Query<PageQuery>,
+) -> PageResult {
+    let model = dashboard.read_model()?;
+    let view = find_view(&model, &channel)?;
+    let graph = view.resolution.get_graph();
+    let index = (graph.find_package(name.as_str()))
+        .ok_or_else(|| HttpError::not_found(format!("{channel} has no package {name}")))?;
+    let recipe = &graph.get_package(index).recipe;
+    let mut blockers = view.resolution.list_blockers(&view.summary.statuses, index);
+    blockers.retain(|blocker| *blocker != index);
+    let lists = [
+        ("Blocked by", &blockers[..]),
+        ("Dependencies", graph.get_dependencies(index)),
+        ("Dependents", graph.get_dependents(index)),
+    ];
+    let action = view
+        .resolution
+        .get_action(index)
+        .and_then(|id| model.ledger.find_action(&id));
+    let body = html! {
+        p { (render_status(view, index)) " " (render_text(&recipe.description)) }
+        dl {
+            dt { "Version" } dd { (render_text(&recipe.version)) }
+            dt { "Channel" } dd { a href={ "/channels/" (channel) } { (channel) } }
+            @for (label, packages) in lists.into_iter().filter(|list| !list.1.is_empty()) {
+                dt { (label) }
+                dd.links {
+                    @for &package in packages.iter().take(MAX_LINK_COUNT) { (render_package_link(&channel, view, package)) " " }
+                    @if packages.len() > MAX_LINK_COUNT { "and " (packages.len() - MAX_LINK_COUNT) " more" }
+                }
+            }
+        }
+        h2 { "Action" }
+        @match action {
+            Some(action) => (render_action(&model.ledger, action, query.page)),
+            None => p.muted { "Not scheduled yet." },
+        }
+    };
+    Ok(render_page(&model, name.as_str(), Refresh::Never, body))
+}

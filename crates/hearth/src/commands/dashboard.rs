@@ -1,0 +1,41 @@
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use hearth_io::{CancellationToken, Listener, TlsConfig};
+
+use super::node::cancel_on_signal;
+use crate::context::Context;
+use crate::network::NetworkArguments;
+
+/// Serve a read-only web view of a network: rebuilds, packages, disputes, operators and nodes.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The address and port to listen on. Port 0 picks a free one.
+    #[arg(long, default_value = "127.0.0.1:7700", value_name = "ADDRESS")]
+    listen: SocketAddr,
+    /// A PEM certificate chain, to serve HTTPS.
+    #[arg(long, requires = "tls_key_file", value_name = "FILE")]
+    tls_certificate_file: Option<PathBuf>,
+    /// The certificate's PEM private key.
+    #[arg(long, requires = "tls_certificate_file", value_name = "FILE")]
+    tls_key_file: Option<PathBuf>,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let genesis = arguments.network.connect(context)?.genesis;
+    let tls = (arguments.tls_certificate_file.zip(arguments.tls_key_file)).map(
+        |(certificate_file, key_file)| TlsConfig {
+            certificate_file,
+            key_file,
+        },
+    );
+    context.block_on(async {
+        let listener = Listener::bind(arguments.listen, tls.as_ref())?;
+        let (url, shutdown) = (listener.get_url(), CancellationToken::new());
+        cancel_on_signal(&shutdown)?;
+        context.print_report(&serde_json::json!({"url": url}), |_| url.clone())?;
+        hearth_dashboard::serve_dashboard(&genesis, listener, shutdown).await
+    })
+}

@@ -1,0 +1,110 @@
+#!/usr/bin/env bash
+# Loads every dashboard page in Chromium, with markup in a description, a release message and a log.
+# With $SCREENSHOT_DIRECTORY set, also saves a picture of each page there.
+set -euo pipefail
+if ! command -v chromium >/dev/null || ! command -v busybox >/dev/null; then
+  flock /tmp/hearth-apt.lock apt-get install -y -qq chromium busybox-static fonts-dejavu-core >/dev/null
+fi
+
+directory=$(mktemp -d)
+cd "$directory"
+dashboard_pid=
+clean_up() {
+  [ -z "$dashboard_pid" ] || kill "$dashboard_pid"
+  "$HEARTH" devnet down --directory network
+  rm -rf "$directory"
+}
+trap clean_up EXIT
+export HEARTH_HOME=$directory/home HEARTH_TRUST_FILE=network/trust.toml
+export HEARTH_PUBLISHER_KEY_FILE=network/keys/publisher.key
+
+start_dashboard() {
+  rm -f url.fifo && mkfifo url.fifo
+  "$HEARTH" dashboard --listen 127.0.0.1:0 >url.fifo &
+  dashboard_pid=$!
+  read -r url <url.fifo
+}
+
+# load_page NAME PATH writes the DOM that Chromium builds to NAME.html.
+load_page() {
+  local options=(--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
+    --disable-component-update --disable-sync "--user-data-dir=$directory/chromium" "--window-size=1200,860")
+  [ "$(id -u)" -ne 0 ] || options+=(--no-sandbox)
+  [ -z "${SCREENSHOT_DIRECTORY:-}" ] || options+=("--screenshot=$SCREENSHOT_DIRECTORY/$1.png")
+  timeout 60 chromium "${options[@]}" --dump-dom "$url$2" >"$1.html" 2>/dev/null
+  if grep -qE '<(script|img)' "$1.html"; then
+    echo "page $2 contains an injected element" >&2
+    exit 1
+  fi
+}
+
+expect_text() {
+  grep -qF -- "$2" "$1.html" || { echo "page $1 lacks: $2" >&2 && cat "$1.html" >&2 && exit 1; }
+}
+
+# find_link NAME PATTERN prints the first link of page NAME whose target matches PATTERN.
+find_link() {
+  grep -oE "href=\"[^\"]*$2[^\"]*\"" "$1.html" | sed -n '1s/href="\(.*\)"/\1/p'
+}
+
+wait_for_text() {
+  for _ in $(seq 300); do
+    if [[ $(curl -s "$url$1") == *"$2"* ]]; then return; fi
+    sleep 0.2
+  done
+  echo "page $1 never showed: $2" >&2
+  exit 1
+}
+
+"$HEARTH" devnet up --directory network >/dev/null
+start_dashboard
+wait_for_text / installable
+
+markup='<script>alert(1)</script><img src=x>'
+escaped='&lt;script&gt;alert(1)&lt;/script&gt;&lt;img src=x&gt;'
+install -D "$(command -v busybox)" network/collection/sources/shell/bin/sh
+cat >network/collection/markup.toml <<TOML
+[[package]]
+name = "shell"
+import = { path = "sources/shell" }
+
+[[package]]
+name = "broken"
+description = "$markup"
+command = { root = "shell", script = "echo '$markup'; exit 1" }
+TOML
+sed -i 's/"1.0"/"2.0"/' network/collection/core.toml
+"$HEARTH" publish network/collection --channel stable --message "$markup" --wait --timeout 120 >/dev/null
+wait_for_text / '<b>18</b>installable'
+wait_for_text / '<b>1</b>failed'
+
+load_page overview /
+expect_text overview "$escaped"
+expect_text overview '<b>1</b>disputed'
+load_page packages '/channels/stable?name=BRO&status=failed'
+expect_text packages "$escaped"
+load_page failed "$(find_link packages /packages/)"
+load_page log "$(find_link failed /logs/)"
+expect_text log "$escaped"
+load_page disputes /channels/stable/disputes
+load_page disputed "$(find_link disputes /packages/)"
+expect_text disputed '<h1>timestamped</h1>'
+load_page diff "$(find_link disputed /diff/)"
+expect_text diff data
+load_page operators /operators
+expect_text operators operator-4
+load_page accepted /channels/stable/packages/core
+action_path=$(find_link accepted /actions/)
+load_page action "$action_path"
+expect_text action 'badge accepted'
+
+# A restarted dashboard answers 503 or "accepted", and nothing in between.
+kill "$dashboard_pid"
+start_dashboard
+curl -sf --retry 100 --retry-delay 1 --retry-max-time 60 "$url$action_path" >restarted.html
+expect_text restarted 'badge accepted'
+
+kill "$(jq '[.nodes[] | select(.role == "mirror")][0].pid' network/devnet.json)"
+wait_for_text /cluster unhealthy
+load_page cluster /cluster
+expect_text cluster leader
