@@ -24,28 +24,14 @@ pub(crate) struct Downloader<'a> {
     has_recovered: bool,
 }
 
-impl<'a> Downloader<'a> {
-    pub(crate) fn new(client: &'a Client, writer: Arc<StoreWriter>) -> Self {
-        let fetcher = Fetcher::new(client.http.clone(), Vec::new());
-        Self {
-            client,
-            writer,
-            fetcher,
-            staged_ids: HashSet::new(),
-            has_recovered: false,
-        }
-    }
-
-    pub(crate) fn get_source_reports(&self) -> Vec<SourceReport> {
-        self.fetcher.get_source_reports()
-    }
-
-    fn list_sources(&self, charter: &Charter) -> Vec<Source> {
+impl Client {
+    /// Returns the configured sources, followed by the nodes of `charter` if mirrors are in use.
+    pub fn list_blob_sources(&self, charter: &Charter) -> Vec<Source> {
         let Client {
             settings,
             directories,
             ..
-        } = self.client;
+        } = self;
         let (role, nodes) = if settings.use_mirrors {
             (
                 SourceRole::Nearby,
@@ -65,6 +51,23 @@ impl<'a> Downloader<'a> {
                 .filter(|node| !locations.contains(&node.location.to_string())),
         );
         sources
+    }
+}
+
+impl<'a> Downloader<'a> {
+    pub(crate) fn new(client: &'a Client, writer: Arc<StoreWriter>) -> Self {
+        let fetcher = Fetcher::new(client.http.clone(), Vec::new());
+        Self {
+            client,
+            writer,
+            fetcher,
+            staged_ids: HashSet::new(),
+            has_recovered: false,
+        }
+    }
+
+    pub(crate) fn get_source_reports(&self) -> Vec<SourceReport> {
+        self.fetcher.get_source_reports()
     }
 
     /// Stages each output of `closure` that the store lacks, and returns those outputs. It may be
@@ -87,7 +90,8 @@ impl<'a> Downloader<'a> {
         let mut blobs = missing_blobs.clone();
         blobs.retain(|blob| !self.staged_ids.contains(&blob.id));
         if !blobs.is_empty() {
-            self.fetcher.set_sources(self.list_sources(charter));
+            self.fetcher
+                .set_sources(self.client.list_blob_sources(charter));
             self.fetch_blobs(&blobs, reporter).await.map_err(|source| {
                 let package = closure
                     .iter()

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Mutex;
 
 use hearth_builder::{LocalAction, LocalOutcome, LocalStore};
-use hearth_core::BlobRef;
+use hearth_core::{BlobRef, Platform, Recipe};
 use hearth_io::hint::{add_hint, escape_control_characters};
 use hearth_sandbox::{Console, Limits};
 
@@ -30,6 +30,15 @@ pub(crate) fn open_local_store(context: &Context) -> anyhow::Result<LocalStore> 
     Ok(LocalStore::open(
         &context.get_directories()?.cache.join("builds"),
     )?)
+}
+
+pub(crate) fn check_platform(recipe: &Recipe) -> anyhow::Result<()> {
+    let (name, platform, host) = (&recipe.name, &recipe.platform, Platform::get_host());
+    if *platform != host {
+        let error = anyhow::anyhow!("{name} is for {platform}, and this machine is {host}");
+        return Err(ExitStatus::InvalidInput.wrap_error(error));
+    }
+    Ok(())
 }
 
 impl SandboxArguments {

@@ -6,9 +6,7 @@ use anyhow::Context as _;
 use hearth_blob::{TreeDifference, diff_trees};
 use hearth_builder::{LocalAction, LocalStore, list_mounted_packages};
 use hearth_collection::{Collection, load_collection};
-use hearth_core::{
-    ActionId, BlobRef, ClosureId, Job, PackageName, Platform, Recipe, SandboxProfile,
-};
+use hearth_core::{ActionId, BlobRef, ClosureId, Job, PackageName, Recipe, SandboxProfile};
 use hearth_io::WithHint;
 use hearth_io::hint::add_hint;
 use hearth_io::toml_file::find_closest_name;
@@ -18,7 +16,7 @@ use serde::Serialize;
 
 use crate::context::{Context, format_count, format_table};
 use crate::exit::{ExitStatus, WithExitStatus};
-use crate::local_build::{SandboxArguments, open_local_store};
+use crate::local_build::{SandboxArguments, check_platform, open_local_store};
 
 const FAILURE_HINT: &str = "add --verbose for the whole log, or --shell to debug in the sandbox";
 const SHELL_SCRIPT: &str = r#"export PS1="[$out] \$PWD\$ "
@@ -169,15 +167,7 @@ impl Session<'_> {
         &mut self,
         recipe: &Recipe,
     ) -> anyhow::Result<BTreeMap<PackageName, BlobRef>> {
-        if recipe.platform != Platform::get_host() {
-            let error = anyhow::anyhow!(
-                "{} is for {}, and this machine is {}",
-                recipe.name,
-                recipe.platform,
-                Platform::get_host()
-            );
-            return Err(ExitStatus::InvalidInput.wrap_error(error));
-        }
+        check_platform(recipe)?;
         for blob in recipe.list_sources() {
             let source = self
                 .collection

@@ -2,6 +2,7 @@
 //! and `fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>`.
 
 mod build;
+mod challenge;
 mod completions;
 mod dashboard;
 mod demo;
@@ -66,6 +67,7 @@ define_commands! {
     Hash => hash,
 
     // For auditors.
+    Challenge => challenge,
 
     // For maintainers.
     Build => build,
