@@ -126,6 +126,8 @@ pub struct ActionHistory {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub replica_id: u64,
+    /// The key of this replica's checkpoint signatures, as outside cosigners are configured with it.
+    pub verifier_key: String,
     /// `recovering`, `follower`, `candidate`, `leader` or `stopped`.
     pub role: String,
     pub leader_id: Option<u64>,

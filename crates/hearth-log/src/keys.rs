@@ -1,7 +1,7 @@
 //! A replica's three keys, which derive from its one key file.
 
 use hearth_core::{Charter, Replica, SecretKey, VrfKey, VrfProof};
-use hearth_tlog::{Checkpoint, NoteSignature, NoteSigner};
+use hearth_tlog::{Checkpoint, NoteKey, NoteSignature, NoteSigner};
 
 /// Signs checkpoints and produces seed shares.
 pub struct ReplicaKeys {
@@ -21,6 +21,10 @@ impl ReplicaKeys {
             cosigner_key: key.derive_key("cosigner"),
             vrf_key: vrf_r255::SecretKey::from_bytes(scalar).expect("the scalar is canonical"),
         }
+    }
+
+    pub fn get_verifier_key(&self, origin: &str) -> NoteKey {
+        NoteKey::for_log(origin, self.key.public_key().0)
     }
 
     pub fn prove_share(&self, input: &[u8; 32]) -> VrfProof {

@@ -197,6 +197,10 @@ async fn get_status(State(node): NodeState) -> Json<ReplicaStatus> {
     let status = node.consensus.get_status();
     Json(ReplicaStatus {
         replica_id: node.id,
+        verifier_key: node
+            .keys
+            .get_verifier_key(&node.get_charter().origin)
+            .to_string(),
         role: format!("{:?}", status.role).to_lowercase(),
         leader_id: status.leader_id,
         term: status.term,

@@ -7,6 +7,7 @@ mod completions;
 mod dashboard;
 mod demo;
 mod devnet;
+mod fsck;
 mod gc;
 mod hash;
 mod init;
@@ -85,6 +86,7 @@ define_commands! {
     Key => key,
     Operator => operator,
     Node => node,
+    Fsck => fsck,
 
     // For shells.
     Completions => completions,

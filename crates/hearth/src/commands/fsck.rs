@@ -1,0 +1,114 @@
+use std::path::{Path, PathBuf};
+
+use anyhow::anyhow;
+use hearth_api::read_trust_file;
+use hearth_io::hint::add_hint;
+use hearth_io::load_toml;
+use serde::{Deserialize, Serialize};
+
+use crate::client::convert_client_error;
+use crate::context::{Context, format_count};
+use crate::exit::ExitStatus;
+
+/// Recompute and check the data of a client store, a stopped log replica, a mirror or a cache.
+///
+/// The exit status is 3 if there is a problem.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// What to check.
+    #[arg(default_value = "client", requires_ifs = [("log", "config"), ("mirror", "config"), ("cache", "config")])]
+    role: Role,
+    /// The node's TOML configuration.
+    #[arg(long, value_name = "FILE", requires = "role")]
+    config: Option<PathBuf>,
+    /// Remove damaged data that can be fetched or derived again.
+    #[arg(long)]
+    repair: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Role {
+    Client,
+    Log,
+    Mirror,
+    Cache,
+}
+
+/// The part of a node's configuration that every role has.
+#[derive(Deserialize)]
+struct NodePaths {
+    data_directory: PathBuf,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let Arguments {
+        role,
+        config,
+        repair,
+    } = arguments;
+    match (role, config) {
+        (Role::Client, None) => {
+            let report = hearth_client::check_store(&context.get_directories()?, repair)
+                .map_err(convert_client_error)?;
+            let scope = format!(
+                "{} and {}",
+                format_count(report.tree_count, "output"),
+                format_count(report.generation_count, "generation")
+            );
+            let hint =
+                "`hearth fsck --repair` and then `hearth upgrade` fetch damaged outputs again";
+            print_problems(context, &report, &scope, &report.problems, hint)
+        }
+        (Role::Client, Some(_)) | (_, None) => Err(ExitStatus::InvalidInput.wrap_error(anyhow!(
+            "--config goes with the roles log, mirror and cache"
+        ))),
+        (Role::Log, Some(config_path)) => check_replica(&config_path, repair, context),
+        (Role::Mirror | Role::Cache, Some(config_path)) => {
+            let paths: NodePaths = load_toml(&config_path)?;
+            let report = hearth_mirror::check_directory(
+                &config_path.with_file_name("").join(paths.data_directory),
+                repair,
+            )?;
+            let scope = format_count(
+                report.blob_count as usize + report.damaged_blobs.len(),
+                "blob",
+            );
+            let problems: Vec<_> = report.damaged_blobs.values().cloned().collect();
+            let hint = "--repair removes damaged blobs, and the node fetches them again";
+            print_problems(context, &report, &scope, &problems, hint)
+        }
+    }
+}
+
+fn check_replica(config_path: &Path, repair: bool, context: &Context) -> anyhow::Result<()> {
+    let (config, base): (hearth_log::Config, _) =
+        (load_toml(config_path)?, config_path.with_file_name(""));
+    let genesis = read_trust_file(&base.join(config.trust_file))?;
+    let report = hearth_log::check_directory(&base.join(config.data_directory), &genesis, repair)?;
+    let scope = format!(
+        "a log of size {} and {}",
+        report.leaf_count,
+        format_count(report.blob_count, "blob")
+    );
+    let hint =
+        "run with --repair, then start the replica: it restores its data from the other replicas";
+    print_problems(context, &report, &scope, &report.problems, hint)
+}
+
+fn print_problems(
+    context: &Context,
+    report: &impl Serialize,
+    scope: &str,
+    problems: &[String],
+    hint: &str,
+) -> anyhow::Result<()> {
+    context.print_report(report, |_| {
+        let lines = problems.iter().cloned().chain([format!("Checked {scope}")]);
+        lines.collect::<Vec<_>>().join("\n")
+    })?;
+    if problems.is_empty() {
+        return Ok(());
+    }
+    let error = anyhow!("found {}", format_count(problems.len(), "problem"));
+    Err(ExitStatus::Refused.wrap_error(add_hint(error, hint)))
+}
