@@ -9,8 +9,16 @@ use hearth_tlog::SignedCheckpoint;
 
 use crate::{MAX_FINGERPRINT_COUNT, Status, VerifiedGraph, compute_fingerprint};
 
-/// The most accepted results kept. The least recently used are dropped and verified again.
+/// The most accepted results kept, over all policies. The least recently used are dropped and
+/// verified again.
 const MAX_ACCEPTED_COUNT: usize = 100_000;
+
+/// A prefix of [`crate::Policy::compute_hash`]. Only the client's own policies can collide.
+type PolicyTag = u64;
+
+fn get_policy_tag(policy_hash: &[u8; 32]) -> PolicyTag {
+    u64::from_le_bytes(policy_hash.as_chunks().0[0])
+}
 
 /// Belongs to one network. Store it with [`hearth_core::encode`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,9 +29,8 @@ pub struct ClientState {
     pub charter: Option<(u32, CharterHash)>,
     /// The newest release of each channel.
     pub release_sequences: BTreeMap<ChannelName, u64>,
-    /// The policy under which every result in `accepted` was verified.
-    policy_hash: [u8; 32],
-    accepted: BTreeMap<ActionId, AcceptedResult>,
+    /// A result counts only under the policy that accepted it.
+    accepted: BTreeMap<(PolicyTag, ActionId), AcceptedResult>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,14 +56,11 @@ impl ClientState {
             .or_default();
         *sequence = graph.release.sequence.max(*sequence);
 
-        if self.policy_hash != graph.policy_hash {
-            self.policy_hash = graph.policy_hash;
-            self.accepted.clear();
-        }
+        let tag = get_policy_tag(&graph.policy_hash);
         for package in &graph.packages {
             if let (Some(action), Status::Accepted { output }) = (package.action, &package.status) {
                 self.accepted.insert(
-                    action,
+                    (tag, action),
                     AcceptedResult {
                         output: *output,
                         last_used_size: size,
@@ -65,7 +69,11 @@ impl ClientState {
             }
         }
         if self.accepted.len() > MAX_ACCEPTED_COUNT {
-            self.accepted = self.list_recent(MAX_ACCEPTED_COUNT).into_iter().collect();
+            let results = select_recent(self.accepted.iter(), MAX_ACCEPTED_COUNT);
+            self.accepted = results
+                .into_iter()
+                .map(|(key, result)| (*key, *result))
+                .collect();
         }
     }
 
@@ -81,36 +89,33 @@ impl ClientState {
         policy_hash: &[u8; 32],
         action: &ActionId,
     ) -> Option<BlobRef> {
-        let result = self
-            .accepted
-            .get(action)
-            .filter(|_| self.policy_hash == *policy_hash)?;
-        Some(result.output)
+        Some(
+            self.accepted
+                .get(&(get_policy_tag(policy_hash), *action))?
+                .output,
+        )
     }
 
     pub(crate) fn list_fingerprints(&self, policy_hash: &[u8; 32]) -> BTreeSet<u64> {
-        if self.policy_hash != *policy_hash {
-            return BTreeSet::new();
-        }
-        let results = self.list_recent(MAX_FINGERPRINT_COUNT);
-        results
-            .iter()
-            .map(|(action, result)| compute_fingerprint(action, &result.output))
-            .collect()
-    }
-
-    fn list_recent(&self, max_count: usize) -> Vec<(ActionId, AcceptedResult)> {
-        let mut results: Vec<_> = self
+        let tag = get_policy_tag(policy_hash);
+        let results = self
             .accepted
             .iter()
-            .map(|(action, result)| (*action, *result))
-            .collect();
-        if results.len() > max_count {
-            results.select_nth_unstable_by_key(max_count, |(_, result)| {
-                Reverse(result.last_used_size)
-            });
-            results.truncate(max_count);
-        }
-        results
+            .filter(|((result_tag, _), _)| *result_tag == tag);
+        (select_recent(results, MAX_FINGERPRINT_COUNT).into_iter())
+            .map(|((_, action), result)| compute_fingerprint(action, &result.output))
+            .collect()
     }
+}
+
+fn select_recent<'a, K>(
+    results: impl Iterator<Item = (K, &'a AcceptedResult)>,
+    max_count: usize,
+) -> Vec<(K, &'a AcceptedResult)> {
+    let mut results: Vec<_> = results.collect();
+    if results.len() > max_count {
+        results.select_nth_unstable_by_key(max_count, |(_, result)| Reverse(result.last_used_size));
+        results.truncate(max_count);
+    }
+    results
 }

@@ -212,6 +212,25 @@ fn an_upgrade_gets_evidence_only_for_new_actions_and_only_under_the_same_policy(
 }
 
 #[test]
+fn withholding_cannot_withdraw_an_acceptance_even_after_a_query_under_another_policy() {
+    let (log, _) = build_pair(4);
+    let mut state = create_state(&log, "app");
+    let verifier = create_verifier(&log, &Policy::default(), &state, create_query("app"));
+    let bundle_without_witnesses = assemble_bundle(&log, &verifier);
+    state.record_graph(&verify_package(&log, &DrawPolicy::THREE.into(), "lib"));
+    let is_installable = |policy: Policy| {
+        let verifier = create_verifier(&log, &policy, &state, create_query("app"));
+        verifier
+            .verify_bundle(&bundle_without_witnesses)
+            .unwrap()
+            .to_closure()
+            .is_ok()
+    };
+    assert!(is_installable(Policy::default()));
+    assert!(!is_installable(DrawPolicy::THREE.into()));
+}
+
+#[test]
 fn an_acceptance_by_a_later_roster_survives_the_next_roster() {
     let (mut log, [lib, _]) = publish_pair(2, DrawPolicy::DEFAULT);
     let action = log.schedule_recipe(&lib);
