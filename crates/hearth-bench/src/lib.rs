@@ -6,6 +6,7 @@ pub mod cli;
 pub mod generate;
 pub mod ground_truth;
 pub mod host;
+pub mod install;
 pub mod recipes;
 pub mod report;
 pub mod roster;
