@@ -27,6 +27,8 @@ pub const HAS_OBJECTS_PATH: &str = "/v1/has-objects";
 /// `GET <path>/<action id>` with [`ReadQuery`]: an [`ActionHistory`], or its JSON form with the
 /// verdict for `Accept: application/json`.
 pub const ACTIONS_PATH: &str = "/v1/actions";
+/// `GET`: every revoked builder key in log order, as a linearizable `Vec<PublicKey>`.
+pub const REVOKED_KEYS_PATH: &str = "/v1/revoked-keys";
 /// `GET`: a [`ReplicaStatus`] as JSON, also during recovery.
 pub const STATUS_PATH: &str = "/v1/status";
 

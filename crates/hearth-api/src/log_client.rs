@@ -8,7 +8,8 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use hearth_core::{
-    ActionId, Charter, CharterError, DecodeError, Entry, ObjectId, Roster, RosterError, Submission,
+    ActionId, Charter, CharterError, DecodeError, Entry, ObjectId, PublicKey, Roster, RosterError,
+    Submission,
 };
 use hearth_io::RequestError;
 use hearth_io::wire::{check_status, encode, read_body};
@@ -19,8 +20,8 @@ use tokio::time::Instant;
 
 use crate::log::{
     ACTIONS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH, ENTRIES_PATH,
-    EntryPage, HAS_OBJECTS_PATH, LEADER_HEADER, LogState, MAX_BODY_BYTES, Receipt, Rejection,
-    STATE_PATH,
+    EntryPage, HAS_OBJECTS_PATH, LEADER_HEADER, LogState, MAX_BODY_BYTES, REVOKED_KEYS_PATH,
+    Receipt, Rejection, STATE_PATH,
 };
 
 /// How long one call retries across replicas by default.
@@ -193,6 +194,10 @@ impl LogClient {
 
     pub async fn fetch_state(&self) -> Result<LogState, LogError> {
         decode_body(&self.get(STATE_PATH, Duration::ZERO).await?)
+    }
+
+    pub async fn fetch_revoked_keys(&self) -> Result<Vec<PublicKey>, LogError> {
+        decode_body(&self.get(REVOKED_KEYS_PATH, Duration::ZERO).await?)
     }
 
     /// Returns the current charter and roster with the state that they come from, and dials that

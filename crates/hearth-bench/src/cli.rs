@@ -21,6 +21,7 @@ pub enum Command {
     Host(crate::host::HostCommand),
     /// Run one node of a `run` command that is on another machine.
     Node(crate::run::NodeCommand),
+    Log(crate::log::LogCommand),
     /// Time cold installs of a closure by the real client.
     Install(crate::install::InstallCommand),
     /// Run the `hearth` command line of the same build.
@@ -46,6 +47,7 @@ impl Command {
             Self::Run(command) => command.run(),
             Self::Host(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Node(command) => command.run(),
+            Self::Log(command) => command.run(),
             Self::Install(command) => command.run(),
             Self::Hearth { arguments } => {
                 Ok(hearth::run(["hearth".into()].into_iter().chain(arguments)))

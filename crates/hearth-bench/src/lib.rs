@@ -7,6 +7,7 @@ pub mod generate;
 pub mod ground_truth;
 pub mod host;
 pub mod install;
+pub mod log;
 pub mod recipes;
 pub mod report;
 pub mod roster;

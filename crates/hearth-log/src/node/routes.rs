@@ -11,8 +11,8 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use hearth_api::log::{
     ACTIONS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH, EntriesQuery,
-    EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES, MAX_WAIT_MS, ReadQuery,
-    ReplicaStatus, STATE_PATH, STATUS_PATH,
+    EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES, MAX_WAIT_MS, REVOKED_KEYS_PATH,
+    ReadQuery, ReplicaStatus, STATE_PATH, STATUS_PATH,
 };
 use hearth_consensus::Role;
 use hearth_core::{ActionId, ObjectId};
@@ -40,6 +40,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route(CHECKPOINT_PATH, get(get_checkpoint))
         .route("/tile/{*path}", get(get_tile))
         .route(STATE_PATH, get(get_state))
+        .route(REVOKED_KEYS_PATH, get(get_revoked_keys))
         .route(STATUS_PATH, get(get_status))
         .route(HAS_OBJECTS_PATH, post(check_objects))
         .route(&format!("{ACTIONS_PATH}/{{action}}"), get(get_action))
@@ -191,6 +192,15 @@ async fn get_state(State(node): NodeState) -> Result<Response, NodeError> {
             .to_log_state(machine.get_store().count_leaves()))
     };
     Ok(Borsh(node.run_blocking(read_state).await?).into_response())
+}
+
+async fn get_revoked_keys(State(node): NodeState) -> Result<Response, NodeError> {
+    node.check_recovered()?;
+    node.wait_for_barrier().await?;
+    node.run_blocking(|node| {
+        Ok(Borsh(node.machine.read().get_registry().get_revoked_keys()).into_response())
+    })
+    .await
 }
 
 async fn get_status(State(node): NodeState) -> Json<ReplicaStatus> {

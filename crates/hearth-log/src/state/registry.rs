@@ -44,6 +44,7 @@ pub struct Registry {
     releases: BTreeMap<ChannelName, (u64, Signed<Release>)>,
     builder_keys: HashMap<PublicKey, BuilderKey>,
     keys_by_index: Vec<PublicKey>,
+    revoked_keys: Vec<PublicKey>,
     operators: HashMap<OperatorId, OperatorState>,
     rules: Mutex<HashMap<RuleKey, Arc<DrawRule>>>,
 }
@@ -66,6 +67,7 @@ impl Registry {
             releases: BTreeMap::new(),
             builder_keys: HashMap::new(),
             keys_by_index: Vec::new(),
+            revoked_keys: Vec::new(),
             operators: HashMap::new(),
             rules: Mutex::default(),
         }
@@ -90,6 +92,10 @@ impl Registry {
 
     pub fn get_key_by_index(&self, index: KeyIndex) -> Option<PublicKey> {
         self.keys_by_index.get(index.0 as usize).copied()
+    }
+
+    pub fn get_revoked_keys(&self) -> &[PublicKey] {
+        &self.revoked_keys
     }
 
     pub(crate) fn get_builder_key(&self, key: &PublicKey) -> Option<BuilderKey> {
@@ -177,6 +183,7 @@ impl Registry {
                     .get_mut(&body.key)
                     .ok_or_else(refuse)?
                     .revocation_index = Some(index);
+                self.revoked_keys.push(body.key);
             }
             Entry::Subscription(Signed { body, .. }) => {
                 self.operators

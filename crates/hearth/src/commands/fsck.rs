@@ -5,6 +5,7 @@ use hearth_api::read_trust_file;
 use hearth_io::hint::add_hint;
 use hearth_io::load_toml;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use crate::client::convert_client_error;
 use crate::context::{Context, format_count};
@@ -38,6 +39,7 @@ enum Role {
 #[derive(Deserialize)]
 struct NodePaths {
     data_directory: PathBuf,
+    trust_file: Option<PathBuf>,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
@@ -64,20 +66,35 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         ))),
         (Role::Log, Some(config_path)) => check_replica(&config_path, repair, context),
         (Role::Mirror | Role::Cache, Some(config_path)) => {
-            let paths: NodePaths = load_toml(&config_path)?;
-            let report = hearth_mirror::check_directory(
-                &config_path.with_file_name("").join(paths.data_directory),
-                repair,
-            )?;
-            let scope = format_count(
-                report.blob_count as usize + report.damaged_blobs.len(),
-                "blob",
-            );
-            let problems: Vec<_> = report.damaged_blobs.values().cloned().collect();
-            let hint = "--repair removes damaged blobs, and the node fetches them again";
-            print_problems(context, &report, &scope, &problems, hint)
+            check_mirror(&config_path, repair, context)
         }
     }
+}
+
+/// A cache's directory is a mirror's without the evidence.
+fn check_mirror(config_path: &Path, repair: bool, context: &Context) -> anyhow::Result<()> {
+    let (paths, base): (NodePaths, _) = (load_toml(config_path)?, config_path.with_file_name(""));
+    let directory = base.join(paths.data_directory);
+    let blobs = hearth_mirror::check_directory(&directory, repair)?;
+    let blob_count = blobs.blob_count as usize + blobs.damaged_blobs.len();
+    let (mut problems, mut leaf_count): (Vec<_>, _) =
+        (blobs.damaged_blobs.into_values().collect(), 0);
+    if let Some(trust_file) = paths.trust_file {
+        match hearth_evidence::check_directory(
+            &directory,
+            &read_trust_file(&base.join(trust_file))?,
+        ) {
+            Ok(count) => leaf_count = count,
+            Err(error) => problems.push(format!("evidence: {:#}", anyhow!(error))),
+        }
+    }
+    let report = json!({"blob_count": blob_count, "leaf_count": leaf_count, "problems": problems});
+    let scope = format!(
+        "{} and evidence of size {leaf_count}",
+        format_count(blob_count, "blob")
+    );
+    let hint = "run with --repair, then restart the node: it fetches the damaged data again";
+    print_problems(context, &report, &scope, &problems, hint)
 }
 
 fn check_replica(config_path: &Path, repair: bool, context: &Context) -> anyhow::Result<()> {
