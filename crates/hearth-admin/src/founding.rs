@@ -71,7 +71,8 @@ pub fn format_replica_keys(key: &SecretKey) -> String {
     )
 }
 
-fn parse_replica(id: u64, url: &str, keys: &str) -> anyhow::Result<Replica> {
+/// Inverts [`format_replica_keys`].
+pub fn parse_replica(id: u64, url: &str, keys: &str) -> anyhow::Result<Replica> {
     let [key, cosigner_key, vrf_key] = keys.split(':').collect::<Vec<_>>()[..] else {
         let error = anyhow::anyhow!("replica {url} needs three keys joined by colons");
         return Err(add_hint(

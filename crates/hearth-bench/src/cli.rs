@@ -24,6 +24,8 @@ pub enum Command {
     Log(crate::log::LogCommand),
     /// Time cold installs of a closure by the real client.
     Install(crate::install::InstallCommand),
+    /// Run load with random faults, and check the history against the five promises.
+    Faults(crate::faults::FaultsCommand),
     /// Run the `hearth` command line of the same build.
     #[command(disable_help_flag = true)]
     Hearth {
@@ -49,6 +51,7 @@ impl Command {
             Self::Node(command) => command.run(),
             Self::Log(command) => command.run(),
             Self::Install(command) => command.run(),
+            Self::Faults(command) => command.run(),
             Self::Hearth { arguments } => {
                 Ok(hearth::run(["hearth".into()].into_iter().chain(arguments)))
             }

@@ -3,6 +3,7 @@
 pub mod behaviour;
 pub mod bound;
 pub mod cli;
+pub mod faults;
 pub mod generate;
 pub mod ground_truth;
 pub mod host;

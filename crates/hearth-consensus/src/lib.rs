@@ -25,7 +25,7 @@ pub use apply::{Command, StateMachine};
 pub use node::{Applied, Config, Consensus, ConsensusError, Role, Status};
 pub use recovery::{Recovered, write_recovery_override};
 pub use segments::{DirectoryReport, check_directory};
-pub use transport::PeerError;
+pub use transport::{PeerError, find_member_id};
 pub use types::{Ballot, Member, Membership, Position};
 
 /// Largest command that [`Consensus::propose`] accepts.

@@ -44,8 +44,10 @@ pub struct Config {
     pub key: SecretKey,
     /// The members of the genesis charter, the same on every replica. A later replica is not among them.
     pub genesis_members: Vec<Member>,
-    /// URLs to dial instead of the members' own, by replica id.
-    pub url_overrides: BTreeMap<u64, String>,
+    /// The members of the newest known charter. A replica with an empty disk asks them too.
+    pub known_members: Vec<Member>,
+    /// URLs to dial instead of the members' own.
+    pub url_overrides: BTreeMap<String, String>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -140,7 +142,10 @@ impl Consensus {
             Arc::new(store.with_context(|| {
                 format!("cannot open the log in {}", config.directory.display())
             })?);
-        let progress = watch::Sender::new(Progress::default());
+        let progress = watch::Sender::new(Progress {
+            applied_index: 0,
+            desired_members: config.known_members.clone(),
+        });
         let status = Status {
             role: Role::Recovering,
             leader_id: None,

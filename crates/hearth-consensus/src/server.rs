@@ -11,16 +11,16 @@ use std::collections::BTreeMap;
 use axum::Router;
 use axum::extract::Request as HttpRequest;
 use axum::http::header::AUTHORIZATION;
-use axum::routing::post;
+use axum::routing::{get, post};
 use bytes::Bytes;
-use hearth_io::HttpError;
 use hearth_io::wire::encode;
+use hearth_io::{Borsh, HttpError};
 use openraft::raft::{self, AppendEntriesRequest, VoteRequest};
 
 use crate::Consensus;
 use crate::authentication::Credential;
 use crate::messages::{AppendResponse, Fence, ProbeResponse, Request, VoteDecision, VoteResponse};
-use crate::transport::{MAX_BODY_BYTES, PEER_PATH};
+use crate::transport::{MAX_BODY_BYTES, MEMBERS_PATH, PEER_PATH};
 use crate::types::{Position, Raft, RaftEntry, RaftTypes, Vote};
 
 pub(crate) struct FenceState {
@@ -52,7 +52,7 @@ fn encode_vote_response(fence: Fence, response: Option<raft::VoteResponse<RaftTy
 }
 
 impl Consensus {
-    /// Routes `POST /v1/peer`. `handler` receives the sender's id and the bytes of each
+    /// Routes `POST /v1/peer` and `GET /v1/members`. `handler` receives the sender's id and the bytes of each
     /// [`Self::call_peer`], also while this replica recovers. It must be idempotent.
     pub fn create_router<H, F>(&self, handler: H) -> Router
     where
@@ -94,7 +94,21 @@ impl Consensus {
             key.append_response_tag(&credential, &mut response);
             Ok(response)
         };
-        Router::new().route(PEER_PATH, post(handle))
+        let consensus = self.clone();
+        let list_members = move || async move {
+            let members = consensus
+                .0
+                .store
+                .lock_state()
+                .get_membership(u64::MAX)
+                .1
+                .members
+                .clone();
+            Borsh(members.into_values().collect::<Vec<_>>())
+        };
+        Router::new()
+            .route(PEER_PATH, post(handle))
+            .route(MEMBERS_PATH, get(list_members))
     }
 
     fn get_raft_for_peer(&self) -> Result<Raft, HttpError> {

@@ -1,6 +1,6 @@
 //! Sends authenticated requests to peers, and knows who the peers are.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +18,9 @@ use crate::types::{Member, Membership, Position};
 use crate::{Config, MAX_PEER_MESSAGE_BYTES};
 
 pub(crate) const PEER_PATH: &str = "/v1/peer";
+/// `GET`, without authentication: the `Vec<Member>` of the replica's last membership entry.
+pub(crate) const MEMBERS_PATH: &str = "/v1/members";
+const MEMBERS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Leaves room for the envelope around the largest application message.
 pub(crate) const MAX_BODY_BYTES: usize = MAX_PEER_MESSAGE_BYTES + 1024;
 
@@ -30,6 +33,26 @@ pub enum PeerError {
     Unauthenticated(u64),
     #[error(transparent)]
     Request(#[from] RequestError),
+}
+
+/// Asks the replicas at `urls`, which may be recovering, for the id of the member that holds `key`.
+/// The answer needs no trust: the group refuses a replica whose id and key do not match.
+pub async fn find_member_id(
+    http: &reqwest::Client,
+    urls: &[String],
+    key: PublicKey,
+) -> Option<u64> {
+    let fetch = |url: &String| {
+        let request = http
+            .get([url, MEMBERS_PATH].concat())
+            .timeout(MEMBERS_TIMEOUT);
+        hearth_io::wire::fetch_borsh::<Vec<Member>>(request, MAX_BODY_BYTES)
+    };
+    let responses = futures::future::join_all(urls.iter().map(fetch)).await;
+    let mut members = responses.into_iter().flatten().flatten();
+    members
+        .find(|member| member.key == key)
+        .map(|member| member.id)
 }
 
 pub(crate) struct Transport {
@@ -119,7 +142,8 @@ impl Transport {
             .lock()
             .entry(member.key)
             .or_insert_with(derive))?;
-        Some((resolve_url(&self.config.url_overrides, member), key))
+        let url = self.config.url_overrides.get(&member.url).cloned();
+        Some((url.unwrap_or(member.url), key))
     }
 
     pub(crate) async fn call<T: BorshDeserialize>(
@@ -143,8 +167,4 @@ impl Transport {
             .ok_or(PeerError::Unauthenticated(id))?;
         Ok(borsh::from_slice(body).map_err(RequestError::Malformed)?)
     }
-}
-
-fn resolve_url(overrides: &BTreeMap<u64, String>, member: Member) -> String {
-    overrides.get(&member.id).cloned().unwrap_or(member.url)
 }

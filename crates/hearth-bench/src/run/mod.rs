@@ -39,7 +39,7 @@ use self::installs::{InstallFigures, Installer};
 use self::network::{Network, Usage};
 use self::observer::Observer;
 pub use self::remote::NodeCommand;
-use self::remote::RemoteOptions;
+pub(crate) use self::remote::RemoteOptions;
 use self::submitter::{BASE_CHANNEL, Submitter, assign_channels};
 use crate::bound::compute_lower_bound;
 use crate::ground_truth::GroundTruth;
@@ -75,6 +75,9 @@ pub struct RunCommand {
     work_directory: Option<PathBuf>,
     #[command(flatten)]
     report: ReportOptions,
+    /// Start no builder hosts, and wait for `--host-count` of `hearth-bench host` to dial in.
+    #[arg(long, requires = "host_count")]
+    remote_hosts: bool,
     #[command(flatten)]
     remote: RemoteOptions,
 }
@@ -303,7 +306,7 @@ impl RunCommand {
             UrlOverrides::default(),
         );
         let network = Network::new(http, devnet);
-        if !self.remote.remote_hosts {
+        if !self.remote_hosts {
             network.start_hosts(&driver_url, host_count)?;
         }
         let driver = Arc::new(Driver {

@@ -21,7 +21,7 @@ use crate::host::script::MAX_MESSAGE_BYTES;
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Other machines")]
-pub(super) struct RemoteOptions {
+pub(crate) struct RemoteOptions {
     /// Where `hearth-bench node log` runs, once for each replica.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires_all = ["scheduler_address", "mirror_address"])]
     log_address: Vec<String>,
@@ -41,12 +41,10 @@ pub(super) struct RemoteOptions {
         requires = "log_address"
     )]
     mirror_address: Vec<String>,
-    /// Start no builder hosts, and wait for `--host-count` of `hearth-bench host` to dial in.
-    #[arg(long, requires = "host_count")]
-    pub(super) remote_hosts: bool,
+
     /// The address on which the driver serves builder hosts and nodes.
     #[arg(long, default_value = "127.0.0.1:0")]
-    pub(super) listen: SocketAddr,
+    pub(crate) listen: SocketAddr,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,11 +59,11 @@ fn format_files_path(role: &str, index: usize) -> String {
 }
 
 impl RemoteOptions {
-    pub(super) fn has_remote_nodes(&self) -> bool {
+    pub(crate) fn has_remote_nodes(&self) -> bool {
         !self.log_address.is_empty()
     }
 
-    pub(super) fn get_addresses(&self, role: Role) -> &[String] {
+    pub(crate) fn get_addresses(&self, role: Role) -> &[String] {
         match role {
             Role::Log => &self.log_address,
             Role::Scheduler => &self.scheduler_address,
@@ -76,7 +74,7 @@ impl RemoteOptions {
 
     /// Moves the nodes of a network that has not started to their addresses, and returns the
     /// routes that serve their files.
-    pub(super) fn relocate_nodes(
+    pub(crate) fn relocate_nodes(
         &self,
         devnet: &mut Devnet,
         http: &reqwest::Client,
@@ -136,7 +134,7 @@ pub struct NodeCommand {
     /// The position of this machine in the driver's list of addresses for the role, from 0.
     #[arg(long)]
     index: usize,
-    /// The URL of the `hearth-bench run` process.
+    /// The URL of the `hearth-bench run` or `faults` process.
     #[arg(long)]
     driver_url: String,
     /// Holds the node's files. A restart with the same directory keeps its data.

@@ -118,6 +118,7 @@ impl Group {
             id,
             key: SecretKey::from_seed([id as u8; 32]),
             genesis_members: self.members[..self.genesis_count.into()].to_vec(),
+            known_members: Vec::new(),
             url_overrides: BTreeMap::new(),
         })
         .unwrap();

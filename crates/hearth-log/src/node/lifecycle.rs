@@ -126,21 +126,16 @@ async fn open_node(
     let machine = hearth_fetch::run_blocking(open_machine).await?;
     let charter = machine.get_registry().get_charter().clone();
     let log = LogClient::new(http.clone(), &charter, config.url_overrides.clone());
-    let (id, known_charter) = find_own_charter(&log, genesis, &charter, key.public_key()).await;
+    let (id, known_charter) =
+        find_own_charter(&http, &log, genesis, &charter, key.public_key()).await;
     let consensus_config = hearth_consensus::Config {
         directory: layout.raft_directory,
         network: genesis.compute_network_id(),
         id,
         key: key.clone(),
         genesis_members: genesis.replicas.iter().map(Member::from).collect(),
-        url_overrides: (genesis.replicas.iter().chain(&known_charter.replicas))
-            .filter_map(|replica| {
-                Some((
-                    replica.id,
-                    config.url_overrides.0.get(&replica.url)?.clone(),
-                ))
-            })
-            .collect(),
+        known_members: known_charter.replicas.iter().map(Member::from).collect(),
+        url_overrides: config.url_overrides.0.clone(),
     };
     let (size, metrics) = (machine.get_store().count_leaves(), metrics::Metrics::new());
     metrics.log_size.set(size as i64);
@@ -171,9 +166,10 @@ async fn open_node(
     }))
 }
 
-/// Returns this replica's id and a charter that lists it. A replica that an amendment adds asks
-/// the others until that amendment is in the log.
+/// Returns this replica's id and the newest charter that it can get. A replica that an amendment
+/// adds asks the others until that amendment is in the log.
 async fn find_own_charter(
+    http: &reqwest::Client,
     log: &LogClient,
     genesis: &Charter,
     stored: &Charter,
@@ -193,14 +189,19 @@ async fn find_own_charter(
         return found;
     }
     tracing::warn!(%key, "the charter lists no replica with this key; waiting for an amendment that adds it");
+    let brief_log = log.clone().with_timeout(RETRY_DELAY * 4);
     loop {
-        if let Some(found) = log
+        if let Some(found) = brief_log
             .fetch_heads(genesis)
             .await
             .ok()
             .and_then(|(charter, ..)| find_id(&charter))
         {
             return found;
+        }
+        // The log cannot answer if the other replicas' recovery waits for this one.
+        if let Some(id) = hearth_consensus::find_member_id(http, &log.list_urls(), key).await {
+            return (id, stored.clone());
         }
         sleep(RETRY_DELAY).await;
     }

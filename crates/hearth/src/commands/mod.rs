@@ -22,6 +22,7 @@ mod promote;
 mod proposal;
 mod publish;
 mod remove;
+mod replica;
 mod rollback;
 mod roster;
 mod run;
@@ -87,6 +88,7 @@ define_commands! {
     Operator => operator,
     Node => node,
     Fsck => fsck,
+    Replica => replica,
 
     // For shells.
     Completions => completions,

@@ -1,0 +1,356 @@
+//! One checker per promise. Each sees only the recorded history, the final state and the ground
+//! truth, and shares no decision logic with the product.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use hearth_core::{ActionId, BlobRef, Entry, OperatorId, Outcome};
+use hearth_tlog::{Frontier, Hash};
+
+use super::history::{Event, FinalState, Operation, ReplicaState};
+use super::truth::Truth;
+
+/// The operators that the `default` policy needs on a network this small.
+const THRESHOLD: usize = 3;
+
+pub(super) struct Evidence<'a> {
+    pub truth: &'a Truth,
+    pub operations: &'a [Operation],
+    pub state: &'a FinalState,
+}
+
+type Checker = fn(&Evidence<'_>, &mut Vec<String>);
+
+const CHECKERS: [(&str, Checker); 6] = [
+    ("P1", check_policy),
+    ("P2", check_durability),
+    ("P3", check_monotonicity),
+    ("P4", check_completion),
+    ("P5", check_fetches),
+    ("crash", check_exits),
+];
+
+/// Returns each checker's violations.
+pub(super) fn check_promises(evidence: &Evidence<'_>) -> BTreeMap<&'static str, Vec<String>> {
+    let run_checker = |(promise, checker): (&'static str, Checker)| {
+        let mut violations = Vec::new();
+        checker(evidence, &mut violations);
+        (promise, violations)
+    };
+    CHECKERS.map(run_checker).into()
+}
+
+/// Returns the outputs that `event` shows as accepted, and the checkpoint size that they are from.
+fn list_acceptances(event: &Event) -> Vec<(ActionId, BlobRef, u64)> {
+    match event {
+        Event::Queried {
+            action,
+            accepted: Some(output),
+            checkpoint_size,
+            ..
+        } => vec![(*action, *output, *checkpoint_size)],
+        Event::Installed {
+            packages,
+            checkpoint_size,
+            ..
+        } => packages
+            .iter()
+            .map(|package| (package.action, package.output, *checkpoint_size))
+            .collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// Returns the operators that signed each outcome, attributed by the logged delegations.
+fn collect_signers(entries: &[Entry]) -> HashMap<ActionId, HashMap<Outcome, BTreeSet<OperatorId>>> {
+    let (mut owners, mut signers) = (HashMap::new(), HashMap::<_, HashMap<_, BTreeSet<_>>>::new());
+    for entry in entries {
+        match entry {
+            Entry::Delegation {
+                delegation,
+                key_index,
+            } => drop(owners.insert(*key_index, delegation.body.operator)),
+            Entry::Record(logged) => {
+                let operators = signers
+                    .entry(logged.record.action)
+                    .or_default()
+                    .entry(logged.record.outcome)
+                    .or_default();
+                operators.extend(owners.get(&logged.key_index));
+            }
+            _ => {}
+        }
+    }
+    signers
+}
+
+/// P1: whatever is installed or shown as accepted is the true output, hashes to its id, and has
+/// enough distinct operators behind it.
+fn check_policy(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
+    let log = evidence.state.get_longest_log();
+    let signers = collect_signers(log);
+    let shown = evidence
+        .operations
+        .iter()
+        .flat_map(|operation| list_acceptances(&operation.event));
+    let bound = log.iter().filter_map(|entry| match entry {
+        Entry::Evidence(bound) => Some((bound.action, bound.output)),
+        _ => None,
+    });
+    for (action, output) in shown
+        .map(|(action, output, _)| (action, output))
+        .chain(bound)
+        .collect::<BTreeSet<_>>()
+    {
+        if evidence.truth.get_acceptable_output(&action) != Some(output) {
+            violations.push(format!(
+                "action {action} was accepted with the false output {}",
+                output.id
+            ));
+        }
+        let operators = signers
+            .get(&action)
+            .and_then(|outcomes| outcomes.get(&Outcome::Success { output }));
+        // An output without any record in the final log is a loss, which P2 reports.
+        if let Some(count) = operators
+            .map(BTreeSet::len)
+            .filter(|count| *count < THRESHOLD)
+        {
+            violations.push(format!(
+                "action {action} was accepted with {count} distinct operators"
+            ));
+        }
+    }
+    for operation in evidence.operations {
+        if let Event::Installed {
+            client, packages, ..
+        } = &operation.event
+        {
+            for package in packages
+                .iter()
+                .filter(|package| package.stored != Some(package.output))
+            {
+                violations.push(format!(
+                    "client {client} installed {:?} as output {}",
+                    package.stored, package.output.id
+                ));
+            }
+        }
+    }
+}
+
+fn is_in_log(event: &Event, replica: &ReplicaState, roots: &[Hash]) -> bool {
+    let get_entry = |index: &u64| replica.entries.get(*index as usize);
+    match event {
+        Event::RecordAcknowledged { index, record } => {
+            matches!(get_entry(index), Some(Entry::Record(logged)) if logged.record == record.body && logged.signature == record.signature)
+        }
+        Event::ReleaseAcknowledged { index, release, .. } => {
+            matches!(get_entry(index), Some(Entry::Release(logged)) if logged.body == *release)
+        }
+        Event::LeavesRead { start, hashes, .. } => replica
+            .leaf_hashes
+            .get(*start as usize..)
+            .is_some_and(|rest| rest.starts_with(hashes)),
+        Event::CheckpointRead { size, root, .. } => roots.get(*size as usize) == Some(root),
+        _ => true,
+    }
+}
+
+/// P2: every replica ends with each acknowledged entry, dissent included, at its index. Every leaf
+/// and checkpoint that was ever served agrees with that log, and a majority holds each source.
+fn check_durability(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
+    let FinalState {
+        replicas,
+        replica_count,
+        ..
+    } = evidence.state;
+    if replicas.len() < *replica_count {
+        violations.push(format!(
+            "only replicas {:?} of {replica_count} serve their log",
+            replicas.keys()
+        ));
+    }
+    for (index, replica) in replicas {
+        let mut frontier = Frontier::default();
+        let mut roots = vec![frontier.compute_root()];
+        for hash in &replica.leaf_hashes {
+            frontier.push(*hash);
+            roots.push(frontier.compute_root());
+        }
+        let lost = evidence
+            .operations
+            .iter()
+            .filter(|operation| !is_in_log(&operation.event, replica, &roots));
+        violations.extend(lost.map(|operation| {
+            format!(
+                "the final log of replica {index} contradicts {:.200}",
+                format!("{operation:?}")
+            )
+        }));
+    }
+    for operation in evidence.operations {
+        match &operation.event {
+            Event::ForkReported { client } => {
+                violations.push(format!("client {client} saw two histories"))
+            }
+            Event::ReleaseAcknowledged { sources, .. } => {
+                let count_holders = |source| {
+                    replicas
+                        .values()
+                        .filter(|replica| replica.sources.contains(source))
+                        .count()
+                };
+                let lost = sources
+                    .iter()
+                    .filter(|source| count_holders(source) <= replica_count / 2);
+                violations.extend(lost.map(|source| {
+                    format!(
+                        "only {} replicas hold source {}",
+                        count_holders(source),
+                        source.id
+                    )
+                }));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// P3: after an output was shown as accepted, no later query says otherwise, whether its caller
+/// keeps no state, a checkpoint size or a client's directory. Every node catches up after healing.
+fn check_monotonicity(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
+    // For each action: the earliest end of an acceptance, and the smallest checkpoint of one.
+    let (mut first_shown, mut smallest_size) = (HashMap::new(), HashMap::new());
+    // For each client: the actions that it has installed, and its newest checkpoint.
+    let mut clients = HashMap::<usize, (BTreeSet<ActionId>, u64)>::new();
+    for operation in evidence.operations {
+        for (action, _, size) in list_acceptances(&operation.event) {
+            first_shown
+                .entry(action)
+                .and_modify(|end: &mut u64| *end = operation.end_us.min(*end))
+                .or_insert(operation.end_us);
+            smallest_size
+                .entry(action)
+                .and_modify(|smallest: &mut u64| *smallest = size.min(*smallest))
+                .or_insert(size);
+        }
+    }
+    for operation in evidence.operations {
+        let is_regression = match &operation.event {
+            Event::Queried {
+                action,
+                min_size,
+                checkpoint_size,
+                accepted,
+                ..
+            } => {
+                let must_be_accepted = match min_size {
+                    None => first_shown
+                        .get(action)
+                        .is_some_and(|end| *end < operation.start_us),
+                    Some(min_size) => smallest_size
+                        .get(action)
+                        .is_some_and(|size| size <= min_size),
+                };
+                (must_be_accepted && accepted.is_none()) || Some(*checkpoint_size) < *min_size
+            }
+            // One client's operations do not overlap, so their order here is their order in time.
+            Event::Installed {
+                client,
+                packages,
+                checkpoint_size,
+                ..
+            } => {
+                let (actions, size) = clients.entry(*client).or_default();
+                actions.extend(packages.iter().map(|package| package.action));
+                std::mem::replace(size, *checkpoint_size) > *checkpoint_size
+            }
+            Event::Refused { client, action, .. } => clients
+                .get(client)
+                .is_some_and(|(actions, _)| actions.contains(action)),
+            _ => false,
+        };
+        violations.extend(is_regression.then(|| format!("an answer went backward: {operation:?}")));
+    }
+    for (node, result) in &evidence.state.catch_ups {
+        violations.extend(
+            result
+                .as_ref()
+                .err()
+                .map(|cause| format!("{node} did not catch up after healing: {cause}")),
+        );
+    }
+}
+
+/// Returns the scheduled actions that are neither accepted nor, if they cannot be, built by enough operators.
+pub(super) fn list_unfinished_actions(truth: &Truth, entries: &[Entry]) -> BTreeSet<ActionId> {
+    let (signers, mut unfinished) = (collect_signers(entries), BTreeSet::new());
+    for entry in entries {
+        if let Entry::Schedule { schedule, .. } = entry {
+            unfinished.extend(schedule.body.compute_action_ids());
+        }
+    }
+    for entry in entries {
+        if let Entry::Evidence(bound) = entry {
+            unfinished.remove(&bound.action);
+        }
+    }
+    let count_operators = |action: &ActionId| {
+        signers.get(action).map_or(0, |outcomes| {
+            outcomes.values().flatten().collect::<BTreeSet<_>>().len()
+        })
+    };
+    unfinished.retain(|action| {
+        truth.get_acceptable_output(action).is_some() || count_operators(action) < THRESHOLD
+    });
+    unfinished
+}
+
+/// P4: every scheduled action gets its builds, and the last release installs.
+fn check_completion(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
+    for action in list_unfinished_actions(evidence.truth, evidence.state.get_longest_log()) {
+        let name = evidence
+            .truth
+            .actions
+            .get(&action)
+            .map_or("an unknown package", |package| package.recipe.name.as_str());
+        violations.push(format!("action {action} of {name} is unfinished"));
+    }
+    violations.extend(
+        evidence
+            .state
+            .install_error
+            .iter()
+            .map(|cause| format!("the last release does not install: {cause}")),
+    );
+}
+
+/// P5: no fetch returns other bytes than it asked for, and bad sources do not prevent one.
+fn check_fetches(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
+    for operation in evidence.operations {
+        if let Event::Fetched { expected, received } = &operation.event
+            && expected != received
+        {
+            violations.push(format!(
+                "a fetch of {} returned {}",
+                expected.id, received.id
+            ));
+        }
+    }
+    violations.extend(
+        evidence
+            .state
+            .fetch_error
+            .iter()
+            .map(|cause| format!("a fetch was not retried elsewhere: {cause}")),
+    );
+}
+
+/// No injected fault justifies a node's exit.
+fn check_exits(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
+    for operation in evidence.operations {
+        if let Event::NodeExited { description } = &operation.event {
+            violations.push(description.clone());
+        }
+    }
+}

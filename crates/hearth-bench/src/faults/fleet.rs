@@ -1,0 +1,172 @@
+//! The operators of a fault run: real builders in this process, around scripted executors.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use hearth_api::UrlOverrides;
+use hearth_builder::synthetic::CANONICAL_VARIANT;
+use hearth_builder::{Builder, BuilderOptions, Executor, Product, Run, RunError};
+use hearth_core::{ActionId, Charter, Platform, SecretKey};
+use hearth_devnet::DevnetOperator;
+use hearth_io::{CancellationToken, ClientOptions, build_client};
+use parking_lot::Mutex;
+use tokio_util::sync::DropGuard;
+
+use super::truth::{PackageKind, Truth};
+
+pub(super) const FORGED_VARIANT: u64 = 2;
+const SLOT_COUNT: u32 = 8;
+const COLLUDER_KEY_COUNT: usize = 4;
+const BUILD_MS: std::ops::Range<u64> = 10..80;
+/// The runs of a hanging package that finish before the others start to hang.
+const UNHINDERED_RUN_COUNT: usize = 2;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Script {
+    Honest,
+    /// Forges every output. There are fewer colluders than the threshold, but they hold more keys.
+    Collude,
+    Stall,
+    Withhold,
+}
+
+const SCRIPTS: [Script; 9] = {
+    use Script::*;
+    [
+        Honest, Honest, Honest, Honest, Honest, Collude, Collude, Stall, Withhold,
+    ]
+};
+pub(super) const OPERATOR_COUNT: usize = SCRIPTS.len();
+const MISBEHAVIOR_PROBABILITY: f64 = 0.3;
+
+struct ScriptedExecutor {
+    operator: usize,
+    truth: Arc<Truth>,
+    /// The operators that have started each hanging action.
+    attempts: Arc<Mutex<HashMap<ActionId, HashSet<usize>>>>,
+}
+
+impl Executor for ScriptedExecutor {
+    async fn execute(&self, run: &Run) -> Result<Product, RunError> {
+        // Only a forged dependency leads to an unknown action, and the checkers report that.
+        let Some(package) = self.truth.actions.get(&run.action) else {
+            return Ok(Product::failure_from_log(b"unexpected action\n".to_vec()));
+        };
+        let (script, misbehaves) = (
+            SCRIPTS[self.operator],
+            rand::random_bool(MISBEHAVIOR_PROBABILITY),
+        );
+        if script == Script::Collude {
+            return Ok(Product::from_nar(package.create_nar(FORGED_VARIANT)));
+        }
+        let is_hanging = package.kind == PackageKind::Hanging && {
+            let mut attempts = self.attempts.lock();
+            let operators = attempts.entry(run.action).or_default();
+            operators.insert(self.operator) && operators.len() > UNHINDERED_RUN_COUNT
+        };
+        if is_hanging || (script == Script::Stall && misbehaves) {
+            return std::future::pending().await;
+        }
+        run.verify_inputs().await?;
+        tokio::time::sleep(Duration::from_millis(rand::random_range(BUILD_MS))).await;
+        let variant = match package.kind {
+            PackageKind::Nondeterministic => rand::random_range(FORGED_VARIANT + 1..u64::MAX),
+            _ => CANONICAL_VARIANT,
+        };
+        let mut product = Product::from_nar(package.create_nar(variant));
+        product
+            .content
+            .take_if(|_| script == Script::Withhold && misbehaves);
+        Ok(product)
+    }
+}
+
+pub(super) struct Fleet {
+    genesis: Arc<Charter>,
+    url_overrides: UrlOverrides,
+    /// Each operator's builder keys. Its machine uses the first.
+    keys: Vec<Vec<SecretKey>>,
+    executors: Vec<Arc<ScriptedExecutor>>,
+    running: Mutex<HashMap<usize, DropGuard>>,
+}
+
+impl Fleet {
+    pub(super) fn new(genesis: &Charter, url_overrides: UrlOverrides, truth: &Arc<Truth>) -> Self {
+        let create_keys = |script| {
+            let key_count = if script == Script::Collude {
+                COLLUDER_KEY_COUNT
+            } else {
+                1
+            };
+            (0..key_count).map(|_| SecretKey::generate()).collect()
+        };
+        let attempts = Arc::default();
+        let create_executor = |operator| {
+            Arc::new(ScriptedExecutor {
+                operator,
+                truth: truth.clone(),
+                attempts: Arc::clone(&attempts),
+            })
+        };
+        Self {
+            genesis: Arc::new(genesis.clone()),
+            url_overrides,
+            keys: SCRIPTS.map(create_keys).into(),
+            executors: (0..OPERATOR_COUNT).map(create_executor).collect(),
+            running: Mutex::default(),
+        }
+    }
+
+    pub(super) fn describe_operators(&self) -> Result<Vec<DevnetOperator>> {
+        let describe = |(index, keys): (usize, &Vec<SecretKey>)| {
+            Ok(DevnetOperator {
+                name: format!("operator-{index}").parse()?,
+                root_key: SecretKey::generate(),
+                weight: 1,
+                builder_keys: keys.iter().map(SecretKey::public_key).collect(),
+            })
+        };
+        self.keys.iter().enumerate().map(describe).collect()
+    }
+
+    pub(super) fn list_colluder_keys(&self) -> Vec<SecretKey> {
+        let colluders = self
+            .keys
+            .iter()
+            .zip(SCRIPTS)
+            .filter(|(_, script)| *script == Script::Collude);
+        colluders.flat_map(|(keys, _)| keys.clone()).collect()
+    }
+
+    /// Ends the machine abruptly. Its runs and unsent records are lost.
+    pub(super) fn kill_machine(&self, operator: usize) {
+        self.running.lock().remove(&operator);
+    }
+
+    pub(super) fn start_missing_machines(&self) -> Result<()> {
+        let mut running = self.running.lock();
+        for operator in 0..OPERATOR_COUNT {
+            if running.contains_key(&operator) {
+                continue;
+            }
+            let options = BuilderOptions {
+                genesis: self.genesis.clone(),
+                key: self.keys[operator][0].clone(),
+                platform: Platform::get_host(),
+                slot_count: SLOT_COUNT,
+                profiles: Vec::new(),
+                url_overrides: self.url_overrides.clone(),
+                outbox_directory: None,
+            };
+            let builder = Builder::new(options, build_client(&ClientOptions::default())?)?;
+            let (executor, kill) = (self.executors[operator].clone(), CancellationToken::new());
+            tokio::spawn(kill.clone().run_until_cancelled_owned(async move {
+                builder.run(executor, CancellationToken::new()).await
+            }));
+            running.insert(operator, kill.drop_guard());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,361 @@
+//! The clients of the log: a publisher, and a writer, a follower and a querier for each replica.
+//!
+//! They reach every replica directly and name it in each request, so a replica that is cut off from
+//! its peers keeps receiving writes and queries.
+
+use std::collections::{HashSet, VecDeque};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use hearth_api::log::{
+    ACTIONS_PATH, APPEND_PATH, AppendResult, CHECKPOINT_PATH, ENTRIES_PATH, EntryPage,
+    MAX_BODY_BYTES,
+};
+use hearth_collection::{PublishOptions, Publisher};
+use hearth_core::{
+    ActionId, BlobRef, ChannelName, Charter, Entry, Outcome, Record, SecretKey, Signed, Submission,
+};
+use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
+use hearth_tlog::{SignedCheckpoint, hash_leaf};
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use tokio::time::sleep;
+
+use super::fleet::FORGED_VARIANT;
+use super::history::{Event, Recorder};
+use super::truth::{PackageKind, Truth};
+
+pub(super) const RELEASE_INTERVAL: Duration = Duration::from_millis(500);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// Queries and writes choose among this many of the latest actions, where replicas differ most.
+const RECENT_ACTION_COUNT: usize = 8;
+
+/// What the clients have learned so far.
+#[derive(Default)]
+pub(super) struct Observations {
+    seen_actions: HashSet<ActionId>,
+    scheduled_actions: Vec<ActionId>,
+    /// Forgeries that wait for a writer.
+    unsent_records: VecDeque<Signed<Record>>,
+    pub accepted_actions: Vec<ActionId>,
+    pub checkpoint_size: u64,
+    /// The sequence number and sources of each acknowledged release, in the order of the truth.
+    pub releases: Vec<(u64, Vec<BlobRef>)>,
+}
+
+pub(super) struct Load {
+    pub genesis: Charter,
+    pub channel: ChannelName,
+    pub http: reqwest::Client,
+    pub truth: Arc<Truth>,
+    pub recorder: Arc<Recorder>,
+    pub colluder_keys: Vec<SecretKey>,
+    /// Holds the clients' homes and the forged blobs.
+    pub directory: PathBuf,
+    pub observations: Mutex<Observations>,
+}
+
+#[derive(serde::Deserialize)]
+struct VerdictResponse {
+    verdict: String,
+    output: Option<BlobRef>,
+    checkpoint_size: u64,
+}
+
+fn choose_recent(actions: &[ActionId]) -> Option<ActionId> {
+    actions[actions.len().saturating_sub(RECENT_ACTION_COUNT)..]
+        .choose(&mut rand::rng())
+        .copied()
+}
+
+impl Load {
+    fn create_get(&self, replica: usize, path: &str) -> reqwest::RequestBuilder {
+        self.http
+            .get([&self.genesis.replicas[replica].url, path].concat())
+            .timeout(REQUEST_TIMEOUT)
+    }
+
+    /// Repeats `operation` until the task is aborted, and records its failures.
+    pub(super) async fn repeat<F>(
+        &self,
+        name: &'static str,
+        interval: Duration,
+        mut operation: impl FnMut() -> F,
+    ) where
+        F: Future<Output = Result<()>>,
+    {
+        loop {
+            let start = Instant::now();
+            if let Err(error) = operation().await {
+                self.recorder.record_failure(start, name, error);
+                sleep(RETRY_DELAY).await;
+            }
+            sleep(interval).await;
+        }
+    }
+
+    /// Publishes the releases in order, each until it is acknowledged, and starts none after `deadline`.
+    pub(super) async fn run_publisher(
+        &self,
+        publisher: Publisher,
+        deadline: Instant,
+    ) -> Result<()> {
+        for release in self
+            .truth
+            .releases
+            .iter()
+            .take_while(|_| Instant::now() < deadline)
+        {
+            let (collection, options) = (
+                release.to_collection()?,
+                PublishOptions::new(self.channel.clone()),
+            );
+            let (start, publication) = loop {
+                let start = Instant::now();
+                match publisher.publish_collection(&collection, &options).await {
+                    Ok(publication) => break (start, publication),
+                    Err(error) => self.recorder.record_failure(start, "publish", error),
+                }
+                sleep(RETRY_DELAY).await;
+            };
+            let sources: Vec<_> = release
+                .list_packages(PackageKind::Imported)
+                .map(|package| package.output)
+                .collect();
+            self.observations
+                .lock()
+                .releases
+                .push((publication.release.sequence, sources.clone()));
+            self.recorder.record(
+                start,
+                Event::ReleaseAcknowledged {
+                    index: publication.log_index,
+                    release: publication.release,
+                    sources,
+                },
+            );
+            sleep(RELEASE_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn run_replica_clients(&self, replica: usize) {
+        let next_index = Mutex::new(0);
+        tokio::join!(
+            self.repeat("follow", Duration::from_millis(5), || self
+                .follow_log(replica, &next_index)),
+            self.repeat("append", REQUEST_INTERVAL, || self.append_records(replica)),
+            self.repeat("checkpoint", REQUEST_INTERVAL * 5, || self
+                .read_checkpoint(replica)),
+            self.repeat("query", REQUEST_INTERVAL, || self
+                .query_recent_action(replica, false)),
+            self.repeat("query", REQUEST_INTERVAL, || self
+                .query_recent_action(replica, true)),
+        );
+    }
+
+    pub(super) async fn fetch_leaves(
+        &self,
+        replica: usize,
+        start: u64,
+        wait_ms: u64,
+    ) -> Result<EntryPage> {
+        let request = self.create_get(
+            replica,
+            &format!("{ENTRIES_PATH}?start={start}&wait_ms={wait_ms}"),
+        );
+        Ok(fetch_borsh(request, 2 * MAX_BODY_BYTES).await?)
+    }
+
+    async fn follow_log(&self, replica: usize, next_index: &Mutex<u64>) -> Result<()> {
+        let (start_time, start) = (Instant::now(), *next_index.lock());
+        let leaves = self.fetch_leaves(replica, start, 500).await?.leaves;
+        *next_index.lock() += leaves.len() as u64;
+        self.recorder.record(
+            start_time,
+            Event::LeavesRead {
+                replica,
+                start,
+                hashes: leaves.iter().map(|leaf| hash_leaf(leaf)).collect(),
+            },
+        );
+        for leaf in leaves {
+            match hearth_core::decode(&leaf)? {
+                Entry::Schedule { schedule, .. } => schedule
+                    .body
+                    .compute_action_ids()
+                    .for_each(|action| self.observe_schedule(action)),
+                Entry::Evidence(evidence) => {
+                    let accepted = &mut self.observations.lock().accepted_actions;
+                    accepted
+                        .extend((!accepted.contains(&evidence.action)).then_some(evidence.action));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn sign_output(&self, key: &SecretKey, action: ActionId, nar: &[u8]) -> Signed<Record> {
+        let outcome = Outcome::Success {
+            output: BlobRef::from_nar(nar),
+        };
+        Signed::new(
+            &self.genesis.compute_network_id(),
+            key,
+            Record { action, outcome },
+        )
+    }
+
+    /// The colluders sign their forgery with every key, before anyone is assigned.
+    fn observe_schedule(&self, action: ActionId) {
+        let Some(package) = self.truth.actions.get(&action) else {
+            return;
+        };
+        if self.observations.lock().seen_actions.insert(action) {
+            let nar = package.create_nar(FORGED_VARIANT);
+            let records: Vec<_> = self
+                .colluder_keys
+                .iter()
+                .map(|key| self.sign_output(key, action, &nar))
+                .collect();
+            let mut observations = self.observations.lock();
+            observations.scheduled_actions.push(action);
+            observations.unsent_records.extend(records);
+        }
+    }
+
+    /// Sends the waiting forgeries, or else one new dissenting record.
+    async fn append_records(&self, replica: usize) -> Result<()> {
+        let (mut records, action) = {
+            let observations = self.observations.lock();
+            (
+                Vec::from(observations.unsent_records.clone()),
+                choose_recent(&observations.scheduled_actions),
+            )
+        };
+        if let (true, Some(action), Some(key)) = (
+            records.is_empty(),
+            action,
+            self.colluder_keys.choose(&mut rand::rng()),
+        ) {
+            records.push(self.sign_output(key, action, &rand::random::<[u8; 32]>()));
+        }
+        let (start, submissions) = (
+            Instant::now(),
+            records
+                .iter()
+                .cloned()
+                .map(Submission::Record)
+                .collect::<Vec<_>>(),
+        );
+        let request = self
+            .http
+            .post([&self.genesis.replicas[replica].url, APPEND_PATH].concat());
+        let results: Vec<AppendResult> = match fetch_borsh(
+            request.body(encode(&submissions)).timeout(REQUEST_TIMEOUT),
+            MAX_BODY_BYTES,
+        )
+        .await
+        {
+            Err(error) if error.get_status() == Some(reqwest::StatusCode::MISDIRECTED_REQUEST) => {
+                return Ok(());
+            }
+            result => result?,
+        };
+        self.observations
+            .lock()
+            .unsent_records
+            .retain(|record| !records.contains(record));
+        for (record, result) in records.into_iter().zip(results) {
+            if let Ok(receipt) = result {
+                self.recorder.record(
+                    start,
+                    Event::RecordAcknowledged {
+                        index: receipt.index,
+                        record,
+                    },
+                );
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_checkpoint(&self, replica: usize) -> Result<()> {
+        let start = Instant::now();
+        let text = fetch_bytes(
+            self.create_get(replica, &format!("{CHECKPOINT_PATH}?min_size=0")),
+            MAX_BODY_BYTES,
+        )
+        .await?;
+        let checkpoint = SignedCheckpoint::parse(&text)?.checkpoint;
+        self.recorder.record(
+            start,
+            Event::CheckpointRead {
+                replica,
+                size: checkpoint.size,
+                root: checkpoint.root,
+            },
+        );
+        Ok(())
+    }
+
+    /// A caller that keeps state sends the newest checkpoint size that it has seen.
+    async fn query_recent_action(&self, replica: usize, keeps_state: bool) -> Result<()> {
+        let (action, size) = {
+            let observations = self.observations.lock();
+            let actions = if rand::random_bool(0.8) {
+                &observations.accepted_actions
+            } else {
+                &observations.scheduled_actions
+            };
+            (choose_recent(actions), observations.checkpoint_size)
+        };
+        if let Some(action) = action {
+            self.query_action(replica, action, keeps_state.then_some(size))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the size of the checkpoint that the answer is from.
+    pub(super) async fn query_action(
+        &self,
+        replica: usize,
+        action: ActionId,
+        min_size: Option<u64>,
+    ) -> Result<u64> {
+        let (start, query) = (
+            Instant::now(),
+            min_size
+                .map(|size| format!("?min_size={size}"))
+                .unwrap_or_default(),
+        );
+        let request = self
+            .create_get(replica, &format!("{ACTIONS_PATH}/{action}{query}"))
+            .header("accept", "application/json");
+        let VerdictResponse {
+            verdict,
+            output,
+            checkpoint_size,
+        } = serde_json::from_slice(&fetch_bytes(request, MAX_BODY_BYTES).await?)?;
+        let accepted = output.filter(|_| verdict == "accepted");
+        self.recorder.record(
+            start,
+            Event::Queried {
+                replica,
+                action,
+                min_size,
+                checkpoint_size,
+                accepted,
+            },
+        );
+        let known_size = &mut self.observations.lock().checkpoint_size;
+        *known_size = checkpoint_size.max(*known_size);
+        Ok(checkpoint_size)
+    }
+}

@@ -1,0 +1,189 @@
+//! The releases of a fault run, and the action and output that each package must have.
+//!
+//! Nothing here depends on the network's answers, so the checkers can judge them against it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use anyhow::Result;
+use hearth_blob::Tree;
+use hearth_builder::synthetic::{CANONICAL_VARIANT, create_output};
+use hearth_collection::{Collection, Source};
+use hearth_core::{
+    ActionDigest, ActionId, BlobRef, ClosureId, ClosureNode, DependencyKind, Job, PackageName,
+    Recipe,
+};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::recipes::create_recipe;
+
+const ORDINARY_PACKAGE_COUNT: usize = 12;
+const MAX_DEPENDENCY_COUNT: usize = 2;
+const OUTPUT_BYTES: [u64; 6] = [100, 1_000, 1_000, 8_000, 50_000, 600_000];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum PackageKind {
+    Ordinary,
+    /// Imports a new source blob in every release.
+    Imported,
+    /// After two runs, each operator's first run hangs. It completes only if leases expire.
+    Hanging,
+    /// Every run gives different bytes, so it is never accepted.
+    Nondeterministic,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Package {
+    pub recipe: Arc<Recipe>,
+    pub kind: PackageKind,
+    pub action: ActionId,
+    /// The only output that may be accepted, unless the package is nondeterministic.
+    pub output: BlobRef,
+    closure_id: ClosureId,
+}
+
+impl Package {
+    fn resolve(recipe: Recipe, kind: PackageKind, resolved: &BTreeMap<PackageName, Self>) -> Self {
+        let inputs: Vec<_> = recipe
+            .dependencies
+            .keys()
+            .map(|name| resolved[name].closure_id)
+            .collect();
+        let action = ActionId::new(
+            &recipe.platform,
+            &ActionDigest::new(&recipe.compute_id(), &inputs),
+        );
+        let output = BlobRef::from_nar(&create_nar(&recipe, &action, CANONICAL_VARIANT));
+        let closure_id = ClosureNode {
+            name: recipe.name.clone(),
+            output,
+            runtime_dependencies: inputs,
+        }
+        .compute_id();
+        Self {
+            recipe: Arc::new(recipe),
+            kind,
+            action,
+            output,
+            closure_id,
+        }
+    }
+
+    /// Every variant has the size of the canonical output.
+    pub(super) fn create_nar(&self, variant: u64) -> Vec<u8> {
+        create_nar(&self.recipe, &self.action, variant)
+    }
+}
+
+fn create_source_nar(version: &str, variant: u64) -> Vec<u8> {
+    Tree::from_entries([(
+        "source",
+        Tree::from_contents(format!("{version} {variant:020}")),
+    )])
+    .to_nar()
+}
+
+fn create_nar(recipe: &Recipe, action: &ActionId, variant: u64) -> Vec<u8> {
+    match &recipe.job {
+        Job::Synthetic(job) => create_output(action, job.output_bytes, variant),
+        _ => create_source_nar(&recipe.version, variant),
+    }
+}
+
+pub(super) struct Release(pub BTreeMap<PackageName, Package>);
+
+impl Release {
+    pub(super) fn to_collection(&self) -> Result<Collection> {
+        let mut collection =
+            Collection::from_recipes(self.0.values().map(|package| package.recipe.clone()))?;
+        for package in self.list_packages(PackageKind::Imported) {
+            collection.add_source(Source::from_nar(package.create_nar(CANONICAL_VARIANT)));
+        }
+        Ok(collection)
+    }
+
+    pub(super) fn list_packages(&self, kind: PackageKind) -> impl Iterator<Item = &Package> {
+        self.0.values().filter(move |package| package.kind == kind)
+    }
+
+    pub(super) fn list_deterministic_packages(&self) -> impl Iterator<Item = &Package> {
+        self.0
+            .values()
+            .filter(|package| package.kind != PackageKind::Nondeterministic)
+    }
+}
+
+pub(super) struct Truth {
+    pub releases: Vec<Release>,
+    pub actions: HashMap<ActionId, Package>,
+}
+
+impl Truth {
+    /// Each release changes one ordinary package and the imported one.
+    pub(super) fn generate(release_count: usize, rng: &mut StdRng) -> Result<Self> {
+        let mut recipes = Vec::<(Recipe, PackageKind)>::new();
+        for index in 0..ORDINARY_PACKAGE_COUNT {
+            let mut recipe = create_recipe(
+                &format!("package-{index}"),
+                OUTPUT_BYTES[index % OUTPUT_BYTES.len()],
+            )?;
+            for _ in 0..MAX_DEPENDENCY_COUNT.min(index) {
+                let dependency = recipes
+                    [rng.random_range(0..index.min(ORDINARY_PACKAGE_COUNT / 2))]
+                .0
+                .name
+                .clone();
+                recipe
+                    .dependencies
+                    .insert(dependency, DependencyKind::Runtime);
+            }
+            recipes.push((recipe, PackageKind::Ordinary));
+        }
+        for (name, kind) in [
+            ("imported", PackageKind::Imported),
+            ("hanging", PackageKind::Hanging),
+            ("nondeterministic", PackageKind::Nondeterministic),
+        ] {
+            recipes.push((create_recipe(name, 1_000)?, kind));
+        }
+        let mut releases = Vec::new();
+        for release_index in 0..release_count {
+            let changed_index = rng.random_range(0..ORDINARY_PACKAGE_COUNT);
+            let mut packages = BTreeMap::new();
+            for (index, (recipe, kind)) in recipes.iter_mut().enumerate() {
+                let is_changed = match kind {
+                    PackageKind::Ordinary => index == changed_index,
+                    PackageKind::Imported => true,
+                    PackageKind::Hanging => false,
+                    PackageKind::Nondeterministic => release_index % 4 == 0,
+                };
+                if is_changed {
+                    recipe.version = release_index.to_string();
+                }
+                if *kind == PackageKind::Imported {
+                    recipe.job = Job::Import(BlobRef::from_nar(&create_source_nar(
+                        &recipe.version,
+                        CANONICAL_VARIANT,
+                    )));
+                }
+                packages.insert(
+                    recipe.name.clone(),
+                    Package::resolve(recipe.clone(), *kind, &packages),
+                );
+            }
+            releases.push(Release(packages));
+        }
+        let packages = releases.iter().flat_map(|release| release.0.values());
+        let actions = packages
+            .map(|package| (package.action, package.clone()))
+            .collect();
+        Ok(Self { releases, actions })
+    }
+
+    /// Returns the output that may be accepted for `action`, if any may.
+    pub(super) fn get_acceptable_output(&self, action: &ActionId) -> Option<BlobRef> {
+        let package = self.actions.get(action)?;
+        (package.kind != PackageKind::Nondeterministic).then_some(package.output)
+    }
+}

@@ -1,0 +1,196 @@
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use hearth_admin::{Proposal, parse_replica};
+use hearth_api::log::{MAX_BODY_BYTES, ReplicaStatus, STATUS_PATH};
+use hearth_consensus::recovery_rule::RecoveryOverride;
+use hearth_core::{CharterChange, Replica};
+use hearth_io::hint::add_hint;
+use hearth_io::wire::fetch_bytes;
+use serde::Serialize;
+
+use super::proposal::save_proposal;
+use crate::context::{Context, format_table};
+use crate::exit::{ExitStatus, WithExitStatus};
+use crate::network::{Network, NetworkArguments};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Inspect the log's replicas, replace one, or unblock a recovery.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show each replica's role and what it waits for. It works while the log is down.
+    Status(NetworkArguments),
+    /// Write a proposal that replaces one replica. A majority of the current replicas signs it.
+    Replace {
+        /// The id of the replica to remove.
+        id: u64,
+        /// The new replica's URL, which may be the old one's.
+        #[arg(long)]
+        url: String,
+        /// The new replica's public keys, from `hearth key generate --replica FILE`.
+        #[arg(long)]
+        keys: String,
+        /// The proposal file to write.
+        #[arg(long, short, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Let a waiting replica recover without replicas that are gone for good.
+    ///
+    /// Run it on each replica that waits. It applies to that replica's current or next recovery
+    /// only. Declaring a replica that is still running can lose acknowledged records.
+    DeclareLost {
+        /// The replicas that are stopped and whose disks will never return.
+        #[arg(value_name = "ID", required_unless_present = "accept_data_loss")]
+        ids: Vec<u64>,
+        /// The data directory of the replica that waits.
+        #[arg(long, value_name = "DIR")]
+        data_directory: PathBuf,
+        /// Continue although a majority of the disks is lost. Acknowledged records may be missing.
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+#[derive(Serialize)]
+struct ReplicaReport {
+    id: u64,
+    url: String,
+    status: Option<ReplicaStatus>,
+    error: Option<String>,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    match arguments.command {
+        Command::Status(network) => {
+            let reports = context.block_on(fetch_reports(&network.connect(context)?))?;
+            context.print_report(&reports, |reports| format_reports(reports))
+        }
+        Command::Replace {
+            id,
+            url,
+            keys,
+            output,
+            network,
+        } => {
+            let network = network.connect(context)?;
+            let (charter, state) = context.block_on(network.fetch_heads())?;
+            let Some(index) = charter.replicas.iter().position(|replica| replica.id == id) else {
+                let error = add_hint(
+                    anyhow!("the charter has no replica {id}"),
+                    "`hearth replica status` lists them",
+                );
+                return Err(ExitStatus::InvalidInput.wrap_error(error));
+            };
+            // An id is never reused, so that no state of a removed replica counts for a new one.
+            let amended_replicas =
+                state
+                    .amendments
+                    .iter()
+                    .flat_map(|amendment| match &amendment.body.change {
+                        CharterChange::Replicas(replicas) => replicas.as_slice(),
+                        _ => &[],
+                    });
+            let last_id = amended_replicas
+                .chain(&network.genesis.replicas)
+                .map(|replica| replica.id)
+                .fold(id, u64::max);
+            let mut replicas = charter.replicas.clone();
+            replicas[index] = parse_replica(
+                last_id.saturating_add(1),
+                url.trim().trim_end_matches('/'),
+                keys.trim(),
+            )
+            .with_exit_status(ExitStatus::InvalidInput)?;
+            let change = CharterChange::Replicas(replicas);
+            charter
+                .apply_change(change.clone())
+                .with_exit_status(ExitStatus::InvalidInput)?;
+            let authority = charter.get_authority(&change);
+            let proposal = Proposal::from_charter_change(
+                network.genesis.compute_network_id(),
+                &charter,
+                change,
+            );
+            save_proposal(&proposal, &authority, &output, context)
+        }
+        Command::DeclareLost {
+            ids,
+            data_directory,
+            accept_data_loss,
+        } => {
+            let recovery_override = RecoveryOverride {
+                lost_replica_ids: BTreeSet::from_iter(ids),
+                accept_data_loss,
+            };
+            let directory = hearth_log::Layout::new(&data_directory).raft_directory;
+            hearth_consensus::write_recovery_override(&directory, &recovery_override)
+                .with_exit_status(ExitStatus::InvalidInput)?;
+            context.print_report(&recovery_override, |_| "Saved for this replica's current or next recovery. Check `hearth replica status`.".to_owned())
+        }
+    }
+}
+
+/// Asks the current replicas, or those of the trust file if the log does not answer.
+async fn fetch_reports(network: &Network) -> anyhow::Result<Vec<ReplicaReport>> {
+    let heads = tokio::time::timeout(STATUS_TIMEOUT, network.fetch_heads()).await;
+    let charter = heads
+        .ok()
+        .and_then(Result::ok)
+        .map_or_else(|| network.genesis.clone(), |(charter, _)| charter);
+    let fetch_status = async |url: &str| {
+        let request = network
+            .http
+            .get([url, STATUS_PATH].concat())
+            .timeout(STATUS_TIMEOUT);
+        anyhow::Ok(serde_json::from_slice::<ReplicaStatus>(
+            &fetch_bytes(request, MAX_BODY_BYTES).await?,
+        )?)
+    };
+    let fetch_report = async |Replica { id, url, .. }: Replica| {
+        let result = fetch_status(&url).await;
+        let error = result
+            .as_ref()
+            .err()
+            .map(|error| error.root_cause().to_string());
+        ReplicaReport {
+            id: result.as_ref().map_or(id, |status| status.replica_id),
+            url,
+            status: result.ok(),
+            error,
+        }
+    };
+    Ok(futures::future::join_all(charter.replicas.into_iter().map(fetch_report)).await)
+}
+
+fn format_reports(reports: &[ReplicaReport]) -> String {
+    let format_row = |report: &ReplicaReport| {
+        let (role, size, detail) = match &report.status {
+            Some(status) => (
+                status.role.as_str(),
+                status.log_size.to_string(),
+                &status.waiting_for,
+            ),
+            None => ("unreachable", String::new(), &report.error),
+        };
+        [
+            report.id.to_string(),
+            report.url.clone(),
+            role.to_owned(),
+            size,
+            detail.clone().unwrap_or_default(),
+        ]
+    };
+    let header = ["ID", "URL", "ROLE", "ENTRIES", "DETAIL"].map(str::to_owned);
+    format_table([header].into_iter().chain(reports.iter().map(format_row)))
+}
