@@ -44,6 +44,8 @@ const INSTALLING_CLIENT_COUNT: usize = 2;
 const THREAD_COUNT: usize = 4;
 /// Load before the backups that a rollback returns to.
 const WARM_UP_DURATION: Duration = Duration::from_millis(700);
+/// Load after every node has caught up.
+const COOL_DOWN_DURATION: Duration = Duration::from_secs(1);
 /// Lets a hung run's lease expire within a short run.
 const MIN_LEASE_MS: i64 = 2_000;
 /// The descriptions that the report shows for each promise.
@@ -270,7 +272,7 @@ impl FaultsCommand {
         Ok((devnet, links, builder_overrides))
     }
 
-    /// Runs the clients while `faults` lasts and until the work is complete.
+    /// Runs the clients until every node has caught up after `faults`, then waits for the work.
     async fn drive_load(
         &self,
         load: &Load,
@@ -309,18 +311,21 @@ impl FaultsCommand {
                 result.unwrap_or(Ok(()))
             };
             let ((healed, catch_ups), ()) = tokio::try_join!(heal, publish)?;
-            let state = load
-                .wait_for_completion(&bad_sources, healed + completion_timeout)
-                .await;
-            anyhow::Ok((FinalState { catch_ups, ..state }, healed.elapsed()))
+            tokio::time::sleep(COOL_DOWN_DURATION).await;
+            anyhow::Ok((healed, catch_ups))
         };
-        let (state, completion) = tokio::select! {
+        let (healed, catch_ups) = tokio::select! {
             result = phases => result?,
             _ = clients => anyhow::bail!("the clients stopped"),
         };
+        let state = load
+            .wait_for_completion(&bad_sources, healed + completion_timeout)
+            .await;
+        let completion = healed.elapsed();
         Ok((
             FinalState {
                 replicas: load.read_replicas().await,
+                catch_ups,
                 ..state
             },
             completion,

@@ -70,6 +70,7 @@ struct Fault<'a> {
     /// All nodes of the role in random order. Mostly the log's leader is first.
     nodes: Vec<usize>,
     duration: Duration,
+    deadline: Instant,
     rng: &'a mut StdRng,
 }
 
@@ -157,10 +158,10 @@ impl Nemesis {
             .collect();
         pairs.shuffle(&mut rng);
         for (role, kind) in pairs.into_iter().cycle() {
-            sleep(Duration::from_millis(rng.random_range(GAP_MS))).await;
             if Instant::now() >= deadline {
                 break;
             }
+            sleep(Duration::from_millis(rng.random_range(GAP_MS))).await;
             let mut nodes = match role {
                 Role::Builder => vec![self.devnet.lock().nodes.len()],
                 _ => self.devnet.lock().list_indexes(role),
@@ -186,6 +187,7 @@ impl Nemesis {
                 role,
                 nodes,
                 duration,
+                deadline,
                 rng: &mut rng,
             }
             .run(kind)
@@ -202,6 +204,13 @@ impl Fault<'_> {
         self.nemesis
             .recorder
             .record(Instant::now(), Event::Fault { description });
+    }
+
+    /// Keeps the fault in force. The last one lasts until the deadline, where catch-up is measured.
+    async fn hold(&self, duration: Duration) {
+        let remaining = self.deadline.saturating_duration_since(Instant::now());
+        let is_last = remaining < duration + Duration::from_millis(GAP_MS.end);
+        sleep(if is_last { remaining } else { duration }).await;
     }
 
     fn get_minority_count(&self) -> usize {
@@ -234,7 +243,7 @@ impl Fault<'_> {
                 operators
                     .into_iter()
                     .for_each(|operator| nemesis.fleet.kill_machine(operator));
-                sleep(duration).await;
+                self.hold(duration).await;
                 nemesis.fleet.start_missing_machines()
             }
             FaultKind::Kill => {
@@ -243,20 +252,20 @@ impl Fault<'_> {
                 self.kill_nodes(&nodes)?;
                 nemesis
                     .change_nodes(&nodes[..1], |node| save_backup(&node.get_data_directory()))?;
-                sleep(duration).await;
+                self.hold(duration).await;
                 nemesis.change_nodes(&nodes, Node::start)
             }
             FaultKind::Pause => {
                 let nodes = self.choose_nodes(self.get_minority_count() + 1);
                 self.announce(format!("pause {nodes:?} for {duration:?}"));
                 nemesis.change_nodes(&nodes, |node| node.send_signal(Signal::STOP))?;
-                sleep(duration).await;
+                self.hold(duration).await;
                 nemesis.change_nodes(&nodes, |node| node.send_signal(Signal::CONT))
             }
             FaultKind::Partition | FaultKind::OneWayPartition => {
                 let nodes = self.choose_nodes(self.get_minority_count());
                 self.partition_nodes(&nodes, kind == FaultKind::OneWayPartition);
-                sleep(duration + Duration::from_secs(1)).await;
+                self.hold(duration + Duration::from_secs(1)).await;
                 self.heal_links();
                 Ok(())
             }
@@ -268,7 +277,7 @@ impl Fault<'_> {
                 });
                 self.kill_nodes(&nodes)?;
                 self.damage_disks(&nodes, &DAMAGES)?;
-                sleep(duration / 4).await;
+                self.hold(duration / 4).await;
                 nemesis.change_nodes(&nodes, Node::start)
             }
             FaultKind::Amnesia => self.run_amnesia().await,
@@ -354,7 +363,7 @@ impl Fault<'_> {
         self.damage_disks(damaged, &[Damage::Wipe, Damage::Rollback])?;
         self.heal_links();
         self.nemesis.change_nodes(damaged, Node::start)?;
-        sleep(ELECTION_DURATION).await;
+        self.hold(ELECTION_DURATION).await;
         self.nemesis.change_nodes(intact, Node::start)
     }
 

@@ -18,6 +18,7 @@ use super::load::Load;
 /// The limit that P3 states.
 pub(super) const CATCH_UP_LIMIT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The number of the first client that the load does not use.
 const FIRST_FRESH_CLIENT: usize = 100;
 /// Time for a last attempt to read data that exists by then.
@@ -134,10 +135,14 @@ impl Load {
             .releases
             .last()
             .map(|(sequence, _)| *sequence);
-        let install =
-            || self.install_packages(FIRST_FRESH_CLIENT, Vec::new(), names.clone(), sequence);
+        let install = || async {
+            tokio::time::sleep(COMPLETION_POLL_INTERVAL).await;
+            self.install_packages(FIRST_FRESH_CLIENT, Vec::new(), names.clone(), sequence)
+                .await
+        };
         let install_error = retry_until(deadline, install).await.err();
         let check_log = || async {
+            tokio::time::sleep(COMPLETION_POLL_INTERVAL).await;
             let state = self
                 .read_log(rand::random_range(0..self.genesis.replicas.len()), 0)
                 .await?;
@@ -145,7 +150,6 @@ impl Load {
                 list_unfinished_actions(&self.truth, &state.entries).is_empty(),
                 "actions are unfinished"
             );
-            tokio::time::sleep(RETRY_DELAY).await;
             Ok(())
         };
         // The checker names whatever is still unfinished in the final log.
