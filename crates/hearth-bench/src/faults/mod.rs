@@ -64,7 +64,7 @@ pub struct FaultsCommand {
     /// Inject only these kinds of fault [default: all].
     #[arg(long = "fault", value_name = "KIND", value_delimiter = ',')]
     fault_kinds: Vec<FaultKind>,
-    /// Where to create the run's directory. It is kept, with `history.jsonl`, after a violation.
+    /// Where to create the run's directory. It is kept, with the history and the log, after a violation.
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
     #[command(flatten)]
@@ -114,16 +114,10 @@ impl FaultsCommand {
         let result = runtime.block_on(self.run_network(&directory, &truth, &recorder, rng));
         runtime.shutdown_timeout(Duration::from_secs(5));
         let operations = recorder.take_operations();
-        let lines: Vec<_> = operations
-            .iter()
-            .map(serde_json::to_string)
-            .collect::<Result<_, _>>()?;
-        hearth_io::fs::write_atomic(
-            &directory.join("history.jsonl"),
-            lines.join("\n").as_bytes(),
-        )?;
+        write_json_lines(&directory.join("history.jsonl"), &operations)?;
         let (state, completion) = result
             .with_context(|| format!("the run failed; its files are in {}", directory.display()))?;
+        write_json_lines(&directory.join("log.jsonl"), state.get_longest_log())?;
         let mut report = create_report(
             self.seed,
             &Evidence {
@@ -331,6 +325,17 @@ impl FaultsCommand {
             completion,
         ))
     }
+}
+
+fn write_json_lines(path: &Path, values: &[impl Serialize]) -> Result<()> {
+    let lines: Vec<_> = values
+        .iter()
+        .map(serde_json::to_string)
+        .collect::<Result<_, _>>()?;
+    Ok(hearth_io::fs::write_atomic(
+        path,
+        (lines.join("\n") + "\n").as_bytes(),
+    )?)
 }
 
 fn create_report(seed: u64, evidence: &Evidence<'_>, completion: Duration) -> Result<Report> {
