@@ -33,3 +33,4 @@ done
 echo 'builder:x:1000:1000::/build:/bin/sh' > "$root/etc/passwd"
 echo 'builder:x:1000:' > "$root/etc/group"
 echo '127.0.0.1 localhost' > "$root/etc/hosts"
+chmod -R u+w,a+rX "$root"

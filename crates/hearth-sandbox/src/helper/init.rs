@@ -19,7 +19,8 @@ pub(super) const HOST_NAME: &str = "localhost";
 pub(super) const DOMAIN_NAME: &str = "(none)";
 
 pub(super) fn run_init(request: &Request, reports: &PipeWriter) {
-    let report = run_shell(request, reports).unwrap_or_else(|error| Report::Failed(error.to_string()));
+    let report =
+        run_shell(request, reports).unwrap_or_else(|error| Report::Failed(error.to_string()));
     if send_message(reports, &report).is_ok() {
         // The monitor takes a last sample of the remaining processes, and then kills init.
         loop {
@@ -56,7 +57,12 @@ fn run_shell(request: &Request, reports: &PipeWriter) -> io::Result<Report> {
             reap_until_exit(shell_pid)
         }
         SandboxProfile::Sealed(parameters) => {
-            let supervisor = seal::Supervisor::attach(shell_pid, parameters, &request.limits, supervisor_mounts)?;
+            let supervisor = seal::Supervisor::attach(
+                shell_pid,
+                parameters,
+                &request.limits,
+                supervisor_mounts,
+            )?;
             start_writer.write_all(&[0])?;
             supervisor.run()
         }
@@ -84,10 +90,21 @@ fn enable_loopback() -> io::Result<()> {
     let socket = rustix::net::socket(AddressFamily::INET, SocketType::DGRAM, None)?;
     let mut name = [0; libc::IFNAMSIZ];
     name[..2].copy_from_slice(&b"lo".map(|byte| byte as libc::c_char));
-    let flags = libc::__c_anonymous_ifr_ifru { ifru_flags: libc::IFF_UP as i16 };
-    let request = libc::ifreq { ifr_name: name, ifr_ifru: flags };
+    let flags = libc::__c_anonymous_ifr_ifru {
+        ifru_flags: libc::IFF_UP as i16,
+    };
+    let request = libc::ifreq {
+        ifr_name: name,
+        ifr_ifru: flags,
+    };
     // SAFETY: SIOCSIFFLAGS reads one `ifreq`.
-    check_errno(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS as _, &raw const request) })?;
+    check_errno(unsafe {
+        libc::ioctl(
+            socket.as_raw_fd(),
+            libc::SIOCSIFFLAGS as _,
+            &raw const request,
+        )
+    })?;
     Ok(())
 }
 
@@ -95,7 +112,9 @@ fn enable_loopback() -> io::Result<()> {
 fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<Infallible> {
     let is_sealed = matches!(request.profile, SandboxProfile::Sealed(_));
     let convert_strings = |strings: &[String]| -> io::Result<Vec<_>> {
-        let pointers = strings.iter().map(|text| Ok(CString::new(text.as_str())?.into_raw().cast_const()));
+        let pointers = strings
+            .iter()
+            .map(|text| Ok(CString::new(text.as_str())?.into_raw().cast_const()));
         pointers.chain([Ok(std::ptr::null())]).collect()
     };
     let arguments = convert_strings(&request.arguments)?;
@@ -112,7 +131,11 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
     std::env::set_current_dir("/build")?;
     set_resource_limits(request)?;
     reset_signals();
-    let persona = if is_sealed { libc::ADDR_NO_RANDOMIZE } else { 0 };
+    let persona = if is_sealed {
+        libc::ADDR_NO_RANDOMIZE
+    } else {
+        0
+    };
     // SAFETY: `personality` takes no pointer.
     check_errno(unsafe { libc::personality(persona as _) }).context("personality")?;
     rustix::thread::set_no_new_privs(true)?;
@@ -122,8 +145,18 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
     unsafe { libc::execve(arguments[0], arguments.as_ptr(), environment.as_ptr()) };
 
     let error = io::Error::last_os_error();
-    let recipe_errors = [libc::ENOENT, libc::ENOTDIR, libc::ENOEXEC, libc::EACCES, libc::ELOOP, libc::E2BIG];
-    if !error.raw_os_error().is_some_and(|code| recipe_errors.contains(&code)) {
+    let recipe_errors = [
+        libc::ENOENT,
+        libc::ENOTDIR,
+        libc::ENOEXEC,
+        libc::EACCES,
+        libc::ELOOP,
+        libc::E2BIG,
+    ];
+    if !error
+        .raw_os_error()
+        .is_some_and(|code| recipe_errors.contains(&code))
+    {
         return Err(error).context("execve");
     }
     eprintln!("hearth: cannot execute /bin/sh from the root dependency: {error}");
@@ -132,7 +165,11 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
 
 fn set_resource_limits(request: &Request) -> io::Result<()> {
     // The last two are backstops, above the limits at which the monitor ends the build.
-    let process_count = request.limits.process_count.saturating_mul(2).saturating_add(16);
+    let process_count = request
+        .limits
+        .process_count
+        .saturating_mul(2)
+        .saturating_add(16);
     let file_bytes = request.limits.disk_bytes.saturating_add(1);
     for (resource, soft_limit, hard_limit) in [
         (Resource::Core, 0, 0),
@@ -142,7 +179,10 @@ fn set_resource_limits(request: &Request) -> io::Result<()> {
         (Resource::Fsize, file_bytes, file_bytes),
     ] {
         let ceiling = process::getrlimit(resource).maximum.unwrap_or(u64::MAX);
-        let limit = Rlimit { current: Some(soft_limit.min(ceiling)), maximum: Some(hard_limit.min(ceiling)) };
+        let limit = Rlimit {
+            current: Some(soft_limit.min(ceiling)),
+            maximum: Some(hard_limit.min(ceiling)),
+        };
         process::setrlimit(resource, limit).context(format_args!("setrlimit {resource:?}"))?;
     }
     Ok(())
@@ -155,8 +195,24 @@ fn reset_signals() {
     let zeroed = [0u64; 4];
     for signal in 1..=64 {
         // SAFETY: `zeroed` is as large as the structure that the kernel reads.
-        unsafe { libc::syscall(libc::SYS_rt_sigaction, signal, zeroed.as_ptr(), 0usize, 8usize) };
+        unsafe {
+            libc::syscall(
+                libc::SYS_rt_sigaction,
+                signal,
+                zeroed.as_ptr(),
+                0usize,
+                8usize,
+            )
+        };
     }
     // SAFETY: as above.
-    unsafe { libc::syscall(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, zeroed.as_ptr(), 0usize, 8usize) };
+    unsafe {
+        libc::syscall(
+            libc::SYS_rt_sigprocmask,
+            libc::SIG_SETMASK,
+            zeroed.as_ptr(),
+            0usize,
+            8usize,
+        )
+    };
 }

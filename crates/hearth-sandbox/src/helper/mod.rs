@@ -8,18 +8,20 @@ pub(crate) mod host_view;
 mod namespaces;
 
 // The system call filter and the stubs are specific to x86-64.
-cfg_select! {
-    target_arch = "x86_64" => {
-        mod filter;
-        mod init;
-        mod monitor;
-        mod mounts;
-        mod procfs;
-        mod seal;
-        mod usage;
-    }
-    _ => {}
-}
+#[cfg(target_arch = "x86_64")]
+mod filter;
+#[cfg(target_arch = "x86_64")]
+mod init;
+#[cfg(target_arch = "x86_64")]
+mod monitor;
+#[cfg(target_arch = "x86_64")]
+mod mounts;
+#[cfg(target_arch = "x86_64")]
+mod procfs;
+#[cfg(target_arch = "x86_64")]
+mod seal;
+#[cfg(target_arch = "x86_64")]
+mod usage;
 
 use std::process::Command;
 
@@ -66,13 +68,13 @@ extern "C" fn run_role_if_requested() {
         exit_process(host_view::run_in_host_view());
     }
     if role == Role::Monitor.get_name() {
-        cfg_select! {
-            target_arch = "x86_64" => { monitor::run_monitor(); }
-            _ => {
-                let report = crate::protocol::Report::Failed("builds need an x86-64 processor".into());
-                let _ = crate::protocol::send_message(take_control_socket(), &report);
-            }
-        }
+        #[cfg(target_arch = "x86_64")]
+        monitor::run_monitor();
+        #[cfg(not(target_arch = "x86_64"))]
+        let _ = crate::protocol::send_message(
+            take_control_socket(),
+            &crate::protocol::Report::Failed("builds need an x86-64 processor".into()),
+        );
         exit_process(0);
     }
 }

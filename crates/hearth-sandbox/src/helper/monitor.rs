@@ -18,11 +18,15 @@ use crate::protocol::{Report, Request, receive_message, send_message};
 
 /// The user and group id inside the sandbox.
 const BUILDER_ID: u32 = 1000;
-const SAMPLE_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+const SAMPLE_INTERVAL: Timespec = Timespec {
+    tv_sec: 0,
+    tv_nsec: 100_000_000,
+};
 
 pub(super) fn run_monitor() {
     let control = take_control_socket();
-    let report = supervise_build(&control).unwrap_or_else(|error| Report::Failed(error.to_string()));
+    let report =
+        supervise_build(&control).unwrap_or_else(|error| Report::Failed(error.to_string()));
     // A caller that has stopped listening needs no report.
     let _ = send_message(&control, &report);
 }
@@ -51,9 +55,9 @@ fn supervise_build(control: &File) -> io::Result<Report> {
     // The kernel reports init's exit only after every other process of its namespace is gone.
     waitpid(Some(init_pid), WaitOptions::empty()).context("wait for init")?;
     Ok(match report? {
-        Report::Exited(exit_code) => {
-            meter.check_final_disk_usage().map_or(Report::Exited(exit_code), Report::LimitExceeded)
-        }
+        Report::Exited(exit_code) => meter
+            .check_final_disk_usage()
+            .map_or(Report::Exited(exit_code), Report::LimitExceeded),
         report => report,
     })
 }
@@ -77,23 +81,33 @@ pub(super) fn fork_process() -> io::Result<Option<Pid>> {
     Ok(Pid::from_raw(pid as i32))
 }
 
-fn wait_for_report(control: &File, reports: &PipeReader, meter: &mut UsageMeter<'_>) -> io::Result<Report> {
+fn wait_for_report(
+    control: &File,
+    reports: &PipeReader,
+    meter: &mut UsageMeter<'_>,
+) -> io::Result<Report> {
     // Until init has switched the root, `/proc` is the host's and must not be measured.
     let mut is_ready = false;
     loop {
-        let mut descriptors =
-            [control.as_fd(), reports.as_fd()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-        rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&SAMPLE_INTERVAL))).context("poll")?;
-        let [is_cancelled, has_report] = descriptors.map(|descriptor| !descriptor.revents().is_empty());
+        let mut descriptors = [control.as_fd(), reports.as_fd()]
+            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&SAMPLE_INTERVAL)))
+            .context("poll")?;
+        let [is_cancelled, has_report] =
+            descriptors.map(|descriptor| !descriptor.revents().is_empty());
         if is_cancelled {
-            return Ok(Report::Failed("the caller closed the control socket".into()));
+            return Ok(Report::Failed(
+                "the caller closed the control socket".into(),
+            ));
         }
         if has_report {
             match receive_message(reports).context("init ended without a report")? {
                 Report::Ready => is_ready = true,
                 // A limit that was reached since the last sample may be the cause of the failure.
                 Report::Exited(exit_code) if exit_code != 0 => {
-                    return Ok(meter.sample_usage().map_or(Report::Exited(exit_code), Report::LimitExceeded));
+                    return Ok(meter
+                        .sample_usage()
+                        .map_or(Report::Exited(exit_code), Report::LimitExceeded));
                 }
                 report => return Ok(report),
             }

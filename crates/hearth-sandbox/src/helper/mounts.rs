@@ -16,7 +16,9 @@ use crate::error::Context;
 use crate::protocol::{self, Request};
 
 /// The entries of the root dependency that also appear directly under `/`.
-const ROOT_ENTRIES: [&str; 9] = ["bin", "etc", "lib", "lib32", "lib64", "libx32", "opt", "sbin", "usr"];
+const ROOT_ENTRIES: [&str; 9] = [
+    "bin", "etc", "lib", "lib32", "lib64", "libx32", "opt", "sbin", "usr",
+];
 /// Holds the files that the supervisor substitutes for those that a build opens.
 const SUBSTITUTE_DIRECTORY: &str = "dev/.hearth";
 
@@ -33,7 +35,16 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     mount_tmpfs(&root)?;
     // Relative targets keep each of the thousands of path lookups below short.
     std::env::set_current_dir(&root)?;
-    for directory in ["build", "dev", "dev/shm", SUBSTITUTE_DIRECTORY, "pkg", "proc", "src", "tmp"] {
+    for directory in [
+        "build",
+        "dev",
+        "dev/shm",
+        SUBSTITUTE_DIRECTORY,
+        "pkg",
+        "proc",
+        "src",
+        "tmp",
+    ] {
         fs_err::create_dir(directory)?;
     }
     for (directory, mounts) in [("pkg", &request.inputs), ("src", &request.sources)] {
@@ -53,7 +64,10 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     mount_procfs(&request.profile)?;
     let clone_flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
     let clone_mount = |path| open_tree(CWD, path, clone_flags).context("open_tree");
-    let supervisor_mounts = SupervisorMounts { procfs: clone_mount("proc")?, substitute_directory: clone_mount(SUBSTITUTE_DIRECTORY)? };
+    let supervisor_mounts = SupervisorMounts {
+        procfs: clone_mount("proc")?,
+        substitute_directory: clone_mount(SUBSTITUTE_DIRECTORY)?,
+    };
     // Read-only devices and `/proc` matter when the builder is root, which owns them on the host.
     restrict_mounts(Path::new("."), MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID)?;
 

@@ -55,7 +55,10 @@ pub(super) fn mount_procfs(profile: &SandboxProfile) -> io::Result<()> {
 fn list_identity_files() -> Vec<(&'static str, String)> {
     let uuid = "00000000-0000-4000-8000-000000000000\n";
     vec![
-        ("version", format!("Linux version {KERNEL_RELEASE} {KERNEL_VERSION}\n")),
+        (
+            "version",
+            format!("Linux version {KERNEL_RELEASE} {KERNEL_VERSION}\n"),
+        ),
         ("sys/kernel/hostname", format!("{HOST_NAME}\n")),
         ("sys/kernel/ngroups_max", "65536\n".into()),
         ("sys/kernel/osrelease", format!("{KERNEL_RELEASE}\n")),
@@ -66,7 +69,8 @@ fn list_identity_files() -> Vec<(&'static str, String)> {
 }
 
 fn list_machine_files(cpu_count: u32, epoch: u64) -> Vec<(&'static str, String)> {
-    let describe_cpus = |describe: fn(u32) -> String| (0..cpu_count).map(describe).collect::<String>();
+    let describe_cpus =
+        |describe: fn(u32) -> String| (0..cpu_count).map(describe).collect::<String>();
     let processors = describe_cpus(|index| {
         format!(
             "processor\t: {index}\nvendor_id\t: unknown\nmodel name\t: x86-64\nphysical id\t: 0\n\
@@ -75,12 +79,19 @@ fn list_machine_files(cpu_count: u32, epoch: u64) -> Vec<(&'static str, String)>
     });
     let times = describe_cpus(|index| format!("cpu{index} 0 0 0 0 0 0 0 0 0 0\n"));
     let kibibytes = MEMORY_BYTES >> 10;
-    let memory = ["MemTotal", "MemFree", "MemAvailable"].map(|name| format!("{name}: {kibibytes} kB\n"));
+    let memory =
+        ["MemTotal", "MemFree", "MemAvailable"].map(|name| format!("{name}: {kibibytes} kB\n"));
     vec![
         ("cpuinfo", processors),
         ("loadavg", "0.00 0.00 0.00 1/1 1\n".into()),
-        ("meminfo", memory.concat() + "Buffers: 0 kB\nCached: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\n"),
-        ("stat", format!("cpu  0 0 0 0 0 0 0 0 0 0\n{times}btime {epoch}\n")),
+        (
+            "meminfo",
+            memory.concat() + "Buffers: 0 kB\nCached: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\n",
+        ),
+        (
+            "stat",
+            format!("cpu  0 0 0 0 0 0 0 0 0 0\n{times}btime {epoch}\n"),
+        ),
         ("uptime", "0.00 0.00\n".into()),
     ]
 }

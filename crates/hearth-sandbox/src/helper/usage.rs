@@ -32,14 +32,22 @@ impl<'a> UsageMeter<'a> {
         let output = format!("/pkg/{}", request.name);
         let paths = ["/build", "/tmp", "/dev/shm", &output];
         let writable_directories = paths.iter().flat_map(|path| CString::new(*path)).collect();
-        Self { limits: &request.limits, writable_directories, scan: DiskScan::default(), scanned_bytes: 0 }
+        Self {
+            limits: &request.limits,
+            writable_directories,
+            scan: DiskScan::default(),
+            scanned_bytes: 0,
+        }
     }
 
     /// Returns a resource whose limit the build exceeds, if this sample finds one.
     pub(super) fn sample_usage(&mut self) -> Option<Resource> {
         let processes = list_processes();
         let sum_fields = |file: &str, fields: &[&str]| -> u64 {
-            processes.iter().map(|process| read_field_sum(&process.join(file), fields)).sum()
+            processes
+                .iter()
+                .map(|process| read_field_sum(&process.join(file), fields))
+                .sum()
         };
         if sum_fields("status", &["Threads"]) > self.limits.process_count {
             return Some(Resource::Processes);
@@ -47,11 +55,17 @@ impl<'a> UsageMeter<'a> {
         let exceeds_memory = |kibibytes: u64| kibibytes * 1024 > self.limits.memory_bytes;
         // `status` is cheap, but counts a page once for each process that shares it.
         if exceeds_memory(sum_fields("status", &["RssAnon", "RssShmem", "VmSwap"]))
-            && exceeds_memory(sum_fields("smaps_rollup", &["Pss_Anon", "Pss_Shmem", "SwapPss"]))
+            && exceeds_memory(sum_fields(
+                "smaps_rollup",
+                &["Pss_Anon", "Pss_Shmem", "SwapPss"],
+            ))
         {
             return Some(Resource::Memory);
         }
-        self.check_disk_usage(DIRECTORY_ENTRIES_PER_SAMPLE, sum_deleted_file_bytes(&processes))
+        self.check_disk_usage(
+            DIRECTORY_ENTRIES_PER_SAMPLE,
+            sum_deleted_file_bytes(&processes),
+        )
     }
 
     pub(super) fn check_final_disk_usage(&mut self) -> Option<Resource> {
@@ -62,7 +76,10 @@ impl<'a> UsageMeter<'a> {
 
     fn check_disk_usage(&mut self, entry_budget: usize, deleted_bytes: u64) -> Option<Resource> {
         if self.scan.is_finished() {
-            self.scan = DiskScan { roots: self.writable_directories.clone(), ..DiskScan::default() };
+            self.scan = DiskScan {
+                roots: self.writable_directories.clone(),
+                ..DiskScan::default()
+            };
         }
         self.scan.advance(entry_budget);
         if self.scan.directories.len() > MAX_DIRECTORY_DEPTH {
@@ -96,7 +113,8 @@ impl DiskScan {
             }
             let Some(directory) = self.directories.last_mut() else {
                 let Some(root) = self.roots.pop() else { return };
-                self.directories.extend(open_directory(CWD, &root).and_then(Dir::new));
+                self.directories
+                    .extend(open_directory(CWD, &root).and_then(Dir::new));
                 continue;
             };
             let (Some(Ok(entry)), Ok(parent)) = (directory.next(), directory.fd()) else {
@@ -107,10 +125,14 @@ impl DiskScan {
             if matches!(name.to_bytes(), b"." | b"..") {
                 continue;
             }
-            let Ok(status) = statat(parent, name, AtFlags::SYMLINK_NOFOLLOW) else { continue };
+            let Ok(status) = statat(parent, name, AtFlags::SYMLINK_NOFOLLOW) else {
+                continue;
+            };
             // A sparse file is charged in full, because archiving it writes every byte.
             let bytes = (status.st_size as u64).max(status.st_blocks as u64 * 512);
-            self.bytes = self.bytes.saturating_add((bytes.div_ceil(status.st_nlink.max(1))).max(MIN_ENTRY_BYTES));
+            self.bytes = self
+                .bytes
+                .saturating_add((bytes.div_ceil(status.st_nlink.max(1))).max(MIN_ENTRY_BYTES));
             if is_directory(&status) {
                 let child = open_directory(parent, name).and_then(Dir::new);
                 self.directories.extend(child);
@@ -123,7 +145,13 @@ impl DiskScan {
 fn list_processes() -> Vec<PathBuf> {
     let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
     entries
-        .filter(|entry| entry.file_name().to_string_lossy().parse().is_ok_and(|pid: u32| pid != 1))
+        .filter(|entry| {
+            entry
+                .file_name()
+                .to_string_lossy()
+                .parse()
+                .is_ok_and(|pid: u32| pid != 1)
+        })
         .map(|entry| entry.path())
         .collect()
 }
@@ -132,7 +160,10 @@ fn list_processes() -> Vec<PathBuf> {
 fn read_field_sum(path: &Path, fields: &[&str]) -> u64 {
     let content = std::fs::read(path).unwrap_or_default();
     (String::from_utf8_lossy(&content).lines())
-        .filter_map(|line| line.split_once(':').filter(|(name, _)| fields.contains(name)))
+        .filter_map(|line| {
+            line.split_once(':')
+                .filter(|(name, _)| fields.contains(name))
+        })
         .filter_map(|(_, value)| value.split_whitespace().next()?.parse::<u64>().ok())
         .sum()
 }
@@ -140,7 +171,12 @@ fn read_field_sum(path: &Path, fields: &[&str]) -> u64 {
 /// Returns the space held by open files that have no name, including memfd files.
 fn sum_deleted_file_bytes(processes: &[PathBuf]) -> u64 {
     let files: BTreeMap<_, _> = (processes.iter())
-        .flat_map(|process| std::fs::read_dir(process.join("fd")).into_iter().flatten().flatten())
+        .flat_map(|process| {
+            std::fs::read_dir(process.join("fd"))
+                .into_iter()
+                .flatten()
+                .flatten()
+        })
         .filter_map(|entry| std::fs::metadata(entry.path()).ok())
         .filter(|metadata| metadata.is_file() && metadata.nlink() == 0)
         .map(|metadata| ((metadata.dev(), metadata.ino()), metadata.blocks() * 512))

@@ -16,7 +16,11 @@ fn run_sealed(script: &str) -> String {
 fn c_probes_repeat_when_sealed_and_differ_when_isolated() {
     for flags in [&[][..], &["-static"]] {
         let mut fixture = Fixture::new(SandboxProfile::default());
-        fixture.add_c_program("probe", include_str!("probe.c"), flags);
+        fixture.add_c_program(
+            "probe",
+            include_str!("../../../../examples/probes/sources/probe.c"),
+            flags,
+        );
         // The second process is patched from the cache of call sites.
         let script = "/src/probe; /src/probe";
         let log = fixture.read_log(script);

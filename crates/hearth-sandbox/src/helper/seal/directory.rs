@@ -41,7 +41,13 @@ pub(super) struct DirectorySnapshots {
 
 impl DirectorySnapshots {
     /// Returns the result of `getdents64`, or `None` if the kernel should report the caller's error.
-    pub(super) fn read_entries(&mut self, tracee: Tracee, process_id: i32, descriptor: i32, capacity: usize) -> io::Result<Option<Vec<u8>>> {
+    pub(super) fn read_entries(
+        &mut self,
+        tracee: Tracee,
+        process_id: i32,
+        descriptor: i32,
+        capacity: usize,
+    ) -> io::Result<Option<Vec<u8>>> {
         let directory = match duplicate_descriptor(tracee, process_id, descriptor) {
             Err(Errno::BADF) => return Ok(None),
             result => result.context("pidfd_getfd")?,
@@ -49,7 +55,9 @@ impl DirectorySnapshots {
         if !crate::tree::is_directory(&rustix::fs::fstat(&directory)?) {
             return Ok(None);
         }
-        let Ok(offset) = rustix::fs::tell(&directory) else { return Ok(None) };
+        let Ok(offset) = rustix::fs::tell(&directory) else {
+            return Ok(None);
+        };
         if offset == END_OFFSET {
             return Ok(Some(Vec::new()));
         }
@@ -57,7 +65,9 @@ impl DirectorySnapshots {
         let entries = match self.take_snapshot(id) {
             Some(entries) => entries,
             None => {
-                let Ok(entries) = list_sorted_entries(&directory) else { return Ok(None) };
+                let Ok(entries) = list_sorted_entries(&directory) else {
+                    return Ok(None);
+                };
                 self.last_id = self.last_id % (SNAPSHOT_ID_COUNT - 1) + 1;
                 id = self.last_id;
                 entries
@@ -80,7 +90,11 @@ impl DirectorySnapshots {
             records.resize(end, 0);
         }
         let is_complete = index >= entries.len();
-        let next_offset = if is_complete { END_OFFSET } else { id << INDEX_BITS | index as u64 };
+        let next_offset = if is_complete {
+            END_OFFSET
+        } else {
+            id << INDEX_BITS | index as u64
+        };
         seek(&directory, SeekFrom::Start(next_offset)).context("seek in a directory")?;
         if !is_complete {
             self.retain_snapshot(id, entries);
@@ -106,7 +120,11 @@ impl DirectorySnapshots {
     }
 }
 
-fn duplicate_descriptor(tracee: Tracee, process_id: i32, descriptor: i32) -> Result<OwnedFd, Errno> {
+fn duplicate_descriptor(
+    tracee: Tracee,
+    process_id: i32,
+    descriptor: i32,
+) -> Result<OwnedFd, Errno> {
     let open = |id: i32, flags| pidfd_open(Pid::from_raw(id).ok_or(Errno::SRCH)?, flags);
     // PIDFD_THREAD, from Linux 6.9, also works after the main thread has exited.
     let thread_flag = PidfdFlags::from_bits_retain(libc::O_EXCL as u32);
@@ -124,7 +142,11 @@ fn list_sorted_entries(directory: &OwnedFd) -> Result<Vec<Entry>, Errno> {
             rustix::fs::FileType::Unknown => libc::DT_UNKNOWN,
             file_type => (file_type.as_raw_mode() >> 12) as u8,
         };
-        entries.push(Entry { name: entry.file_name().to_bytes().to_vec(), inode: entry.ino(), entry_type });
+        entries.push(Entry {
+            name: entry.file_name().to_bytes().to_vec(),
+            inode: entry.ino(),
+            entry_type,
+        });
     }
     entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
     Ok(entries)

@@ -17,7 +17,11 @@ const MAX_STACK_BYTES: usize = 8 << 20;
 /// The code segment selector of a 64-bit process.
 const CODE_SEGMENT_64: u64 = 0x33;
 
-pub(super) fn handle_exec(shared: &mut Shared<'_>, tracee: Tracee, task: &mut Task) -> io::Result<()> {
+pub(super) fn handle_exec(
+    shared: &mut Shared<'_>,
+    tracee: Tracee,
+    task: &mut Task,
+) -> io::Result<()> {
     let registers = tracee.get_registers()?;
     task.saved_registers = None;
     task.address_space = Rc::default();
@@ -30,15 +34,26 @@ pub(super) fn handle_exec(shared: &mut Shared<'_>, tracee: Tracee, task: &mut Ta
     let arguments = stack.list_arguments().ok_or_else(malformed)?;
     let read_link = |name: &str| {
         // A path beyond PATH_MAX cannot be read, on any machine.
-        std::fs::read_link(format!("/proc/{}/{name}", tracee.0)).unwrap_or_default().into_os_string().into_vec()
+        std::fs::read_link(format!("/proc/{}/{name}", tracee.0))
+            .unwrap_or_default()
+            .into_os_string()
+            .into_vec()
     };
     task.random = match task.program.is_shell {
         true => task.random.derive_from_fork_order(),
-        false => task.random.derive_from_command(&arguments, &read_link("cwd")),
+        false => task
+            .random
+            .derive_from_command(&arguments, &read_link("cwd")),
     };
-    task.program = Rc::new(Program::classify(read_link("exe"), &arguments, shared.parameters));
+    task.program = Rc::new(Program::classify(
+        read_link("exe"),
+        &arguments,
+        shared.parameters,
+    ));
 
-    let (_, random_address) = stack.find_auxiliary_entry(libc::AT_RANDOM).ok_or_else(malformed)?;
+    let (_, random_address) = stack
+        .find_auxiliary_entry(libc::AT_RANDOM)
+        .ok_or_else(malformed)?;
     let (entry_address, vdso_address) = (stack.find_auxiliary_entry(libc::AT_SYSINFO_EHDR))
         .ok_or_else(|| io::Error::other("the kernel provides no vDSO"))?;
     // Without a vDSO, the C library and Go read the clock through system calls. Its page then holds
@@ -46,7 +61,9 @@ pub(super) fn handle_exec(shared: &mut Shared<'_>, tracee: Tracee, task: &mut Ta
     if !tracee.write_memory(entry_address, &encode_words(&[libc::AT_IGNORE, 0]))
         || !tracee.write_memory(random_address, &task.random.read_bytes(16))
     {
-        return Err(io::Error::other("cannot write the initial stack of a process"));
+        return Err(io::Error::other(
+            "cannot write the initial stack of a process",
+        ));
     }
     let address_space = AddressSpace::install_stub(shared, tracee, &task.program, vdso_address)?;
     task.address_space = Rc::new(RefCell::new(address_space));
@@ -68,14 +85,20 @@ impl InitialStack {
             length *= 2;
             bytes = tracee.read_memory(address, length);
         }
-        Self { address, words: decode_words(&bytes), bytes }
+        Self {
+            address,
+            words: decode_words(&bytes),
+            bytes,
+        }
     }
 
     fn list_arguments(&self) -> Option<Vec<&[u8]>> {
         let (count, pointers) = self.words.split_first()?;
         (pointers.get(..*count as usize)?.iter())
             .map(|pointer| {
-                let text = self.bytes.get(pointer.checked_sub(self.address)? as usize..)?;
+                let text = self
+                    .bytes
+                    .get(pointer.checked_sub(self.address)? as usize..)?;
                 text.split(|byte| *byte == 0).next()
             })
             .collect()
@@ -84,11 +107,18 @@ impl InitialStack {
     /// Returns the address and the value of the entry of type `entry_type`.
     fn find_auxiliary_entry(&self, entry_type: u64) -> Option<(u64, u64)> {
         let environment_index = *self.words.first()? as usize + 2;
-        let variable_count = self.words.get(environment_index..)?.iter().position(|word| *word == 0)?;
+        let variable_count = self
+            .words
+            .get(environment_index..)?
+            .iter()
+            .position(|word| *word == 0)?;
         let vector_index = environment_index + variable_count + 1;
         let entries = self.words[vector_index..].as_chunks::<2>().0;
         let index = (entries.iter().take_while(|entry| entry[0] != libc::AT_NULL))
             .position(|entry| entry[0] == entry_type)?;
-        Some((self.address + (vector_index + 2 * index) as u64 * 8, entries[index][1]))
+        Some((
+            self.address + (vector_index + 2 * index) as u64 * 8,
+            entries[index][1],
+        ))
     }
 }

@@ -70,7 +70,9 @@ impl<'a> Supervisor<'a> {
         mounts: SupervisorMounts,
     ) -> io::Result<Self> {
         let shell = Tracee(shell_pid.as_raw_pid());
-        shell.seize().context("ptrace (the sealed profile needs kernel.yama.ptrace_scope below 3)")?;
+        shell
+            .seize()
+            .context("ptrace (the sealed profile needs kernel.yama.ptrace_scope below 3)")?;
         let task = Task {
             process_id: shell.0,
             program: Rc::default(),
@@ -85,7 +87,13 @@ impl<'a> Supervisor<'a> {
             call_sites: CallSiteCache::default(),
             deferred_status: None,
         };
-        Ok(Self { shell, limits, shared, tasks: HashMap::from([(shell, task)]), unclaimed_tasks: HashSet::new() })
+        Ok(Self {
+            shell,
+            limits,
+            shared,
+            tasks: HashMap::from([(shell, task)]),
+            unclaimed_tasks: HashSet::new(),
+        })
     }
 
     /// Handles stops until the shell exits.
@@ -116,7 +124,10 @@ impl<'a> Supervisor<'a> {
         let (signal, event) = (libc::WSTOPSIG(status), status >> 16);
         if event == libc::PTRACE_EVENT_EXEC {
             // A thread that executes a program takes over the id of its process.
-            if let Some(task) = self.tasks.remove(&Tracee(tracee.get_event_message()? as i32)) {
+            if let Some(task) = self
+                .tasks
+                .remove(&Tracee(tracee.get_event_message()? as i32))
+            {
                 self.tasks.insert(tracee, task);
             }
         }
@@ -125,14 +136,19 @@ impl<'a> Supervisor<'a> {
             return Ok(());
         };
         match event {
-            libc::PTRACE_EVENT_SECCOMP => return emulate::handle_call(&mut self.shared, tracee, task),
+            libc::PTRACE_EVENT_SECCOMP => {
+                return emulate::handle_call(&mut self.shared, tracee, task);
+            }
             libc::PTRACE_EVENT_EXEC => exec::handle_exec(&mut self.shared, tracee, task)?,
             libc::PTRACE_EVENT_FORK | libc::PTRACE_EVENT_VFORK | libc::PTRACE_EVENT_CLONE => {
                 let child = Tracee(tracee.get_event_message()? as i32);
-                let child_task = task.create_child(child, get_clone_flags(&tracee.get_registers()?));
+                let child_task =
+                    task.create_child(child, get_clone_flags(&tracee.get_registers()?));
                 self.add_task(child, child_task);
             }
-            libc::PTRACE_EVENT_STOP if signal != libc::SIGTRAP => return tracee.stay_in_group_stop(),
+            libc::PTRACE_EVENT_STOP if signal != libc::SIGTRAP => {
+                return tracee.stay_in_group_stop();
+            }
             libc::PTRACE_EVENT_STOP => {}
             _ if signal == tracee::SYSCALL_STOP_SIGNAL => emulate::restore_arguments(tracee, task)?,
             _ => return tracee.resume(signal),
@@ -150,7 +166,9 @@ impl<'a> Supervisor<'a> {
 
     fn handle_exit(&mut self, tracee: Tracee, status: i32) {
         self.unclaimed_tasks.remove(&tracee);
-        let Some(mut task) = self.tasks.remove(&tracee) else { return };
+        let Some(mut task) = self.tasks.remove(&tracee) else {
+            return;
+        };
         // A parent that is killed inside `fork` never reports its child, which init then adopts.
         if libc::WIFSIGNALED(status) {
             for orphan in tracee::list_adopted_processes() {
@@ -178,7 +196,11 @@ impl Task {
             process_id: if is_thread { self.process_id } else { child.0 },
             program: Rc::clone(&self.program),
             address_space,
-            random: self.random.derive_child(is_thread),
+            // Go moves a goroutine between threads, so its threads need one stream.
+            random: match is_thread && self.program.is_go() {
+                true => self.random.share(),
+                false => self.random.derive_child(is_thread),
+            },
             saved_registers: None,
         }
     }

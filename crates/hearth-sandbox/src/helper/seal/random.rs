@@ -2,7 +2,7 @@
 //!
 //! The bytes are public, since anyone can compute them from the recipe.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 
@@ -12,7 +12,7 @@ type Key = [u8; 32];
 
 pub(super) struct RandomStream {
     key: Key,
-    position: u64,
+    position: Rc<Cell<u64>>,
     /// Processes and threads are counted apart, because runtimes start threads on demand.
     child_counts: [u64; 2],
     family: Rc<Family>,
@@ -31,15 +31,38 @@ impl RandomStream {
     }
 
     fn start_family(key: Key) -> Self {
-        let family = Rc::new(Family { key, execution_counts: RefCell::default() });
-        Self { key, position: 0, child_counts: [0; 2], family }
+        let family = Rc::new(Family {
+            key,
+            execution_counts: RefCell::default(),
+        });
+        Self {
+            key,
+            position: Rc::default(),
+            child_counts: [0; 2],
+            family,
+        }
     }
 
     pub(super) fn derive_child(&mut self, is_thread: bool) -> Self {
         let count = &mut self.child_counts[usize::from(is_thread)];
         *count += 1;
         let key = derive_key(&self.key, &("child", is_thread, *count));
-        Self { key, position: 0, child_counts: [0; 2], family: Rc::clone(&self.family) }
+        Self {
+            key,
+            position: Rc::default(),
+            child_counts: [0; 2],
+            family: Rc::clone(&self.family),
+        }
+    }
+
+    /// Returns a handle that reads from the same stream.
+    pub(super) fn share(&self) -> Self {
+        Self {
+            key: self.key,
+            position: Rc::clone(&self.position),
+            child_counts: [0; 2],
+            family: Rc::clone(&self.family),
+        }
     }
 
     /// Derives a new program's stream from the order of the forks that led to it. That suits a
@@ -50,11 +73,18 @@ impl RandomStream {
 
     /// Derives a new program's stream from its command. That suits a parent such as `make -j`, which
     /// forks in no fixed order. Equal commands get distinct streams, in the order of their start.
-    pub(super) fn derive_from_command(&self, arguments: &[&[u8]], working_directory: &[u8]) -> Self {
+    pub(super) fn derive_from_command(
+        &self,
+        arguments: &[&[u8]],
+        working_directory: &[u8],
+    ) -> Self {
         // Temporary file names are not repeatable.
         let is_stable = |argument: &&&[u8]| !argument.windows(5).any(|window| window == b"/tmp/");
         let stable_arguments: Vec<_> = arguments.iter().filter(is_stable).collect();
-        let command = derive_key(&self.family.key, &("command", stable_arguments, working_directory));
+        let command = derive_key(
+            &self.family.key,
+            &("command", stable_arguments, working_directory),
+        );
         let mut counts = self.family.execution_counts.borrow_mut();
         let count = counts.entry(command).or_default();
         *count += 1;
@@ -63,16 +93,18 @@ impl RandomStream {
 
     pub(super) fn read_bytes(&mut self, length: usize) -> Vec<u8> {
         let mut reader = blake3::Hasher::new_keyed(&self.key).finalize_xof();
-        reader.set_position(self.position);
+        reader.set_position(self.position.get());
         let mut bytes = vec![0; length];
         reader.fill(&mut bytes);
-        self.position += length as u64;
+        self.position.update(|position| position + length as u64);
         bytes
     }
 }
 
 fn derive_key(key: &Key, label: &impl BorshSerialize) -> Key {
     let mut hasher = blake3::Hasher::new_keyed(key);
-    label.serialize(&mut hasher).expect("a hasher accepts every write");
+    label
+        .serialize(&mut hasher)
+        .expect("a hasher accepts every write");
     hasher.finalize().into()
 }

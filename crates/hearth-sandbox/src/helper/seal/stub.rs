@@ -22,8 +22,16 @@ use super::tracee::{Registers, Tracee, encode_words};
 use crate::error::Context;
 
 pub(in crate::helper) const STUB_CALLS: &[c_long] = &[
-    libc::SYS_newfstatat, libc::SYS_openat, libc::SYS_statx, libc::SYS_clock_gettime, libc::SYS_gettimeofday,
-    libc::SYS_time, libc::SYS_open, libc::SYS_stat, libc::SYS_fstat, libc::SYS_lstat,
+    libc::SYS_newfstatat,
+    libc::SYS_openat,
+    libc::SYS_statx,
+    libc::SYS_clock_gettime,
+    libc::SYS_gettimeofday,
+    libc::SYS_time,
+    libc::SYS_open,
+    libc::SYS_stat,
+    libc::SYS_fstat,
+    libc::SYS_lstat,
 ];
 pub(in crate::helper) const REAL_TIME_CLOCKS: [u32; 4] = [
     libc::CLOCK_REALTIME as u32,
@@ -95,26 +103,54 @@ pub(super) struct AddressSpace {
 }
 
 impl AddressSpace {
-    pub(super) fn install_stub(shared: &Shared<'_>, tracee: Tracee, program: &Program, stub_address: u64) -> io::Result<Self> {
+    pub(super) fn install_stub(
+        shared: &Shared<'_>,
+        tracee: Tracee,
+        program: &Program,
+        stub_address: u64,
+    ) -> io::Result<Self> {
         let epoch = shared.parameters.epoch;
-        let file_time_limit = if program.sees_real_file_times { i64::MAX as u64 } else { epoch };
-        let mut page = encode_words(&[file_time_limit, if program.sees_real_clock { 0 } else { epoch }]);
+        let file_time_limit = if program.sees_real_file_times {
+            i64::MAX as u64
+        } else {
+            epoch
+        };
+        let mut page = encode_words(&[
+            file_time_limit,
+            if program.sees_real_clock { 0 } else { epoch },
+        ]);
         page.extend(&get_stub_code()[ENTRY_OFFSET as usize..]);
-        assert!(page.len() as u64 <= SUBSTITUTE_PATH_OFFSET, "the stub overlaps the substitute path");
+        assert!(
+            page.len() as u64 <= SUBSTITUTE_PATH_OFFSET,
+            "the stub overlaps the substitute path"
+        );
         page.resize(SUBSTITUTE_PATH_OFFSET as usize, 0);
         page.extend(SUBSTITUTE_PATH);
         // The rest of the page holds the host kernel's code until trampolines replace it.
         page.resize(PAGE_BYTES as usize, 0);
         let code = tracee.open_code(&shared.mounts.procfs)?;
-        code.write_all_at(&page, stub_address).context("write the stub through /proc/PID/mem")?;
-        let pending_sites = shared.call_sites.0.get(&program.path).cloned().unwrap_or_default();
-        let mut address_space = Self { stub_address, pending_sites, ..Self::default() };
+        code.write_all_at(&page, stub_address)
+            .context("write the stub through /proc/PID/mem")?;
+        let pending_sites = shared
+            .call_sites
+            .0
+            .get(&program.path)
+            .cloned()
+            .unwrap_or_default();
+        let mut address_space = Self {
+            stub_address,
+            pending_sites,
+            ..Self::default()
+        };
         address_space.patch_mapped_sites(tracee, &code);
         Ok(address_space)
     }
 
     pub(super) fn copy_for_fork(&self) -> Self {
-        Self { is_multithreaded: false, ..self.clone() }
+        Self {
+            is_multithreaded: false,
+            ..self.clone()
+        }
     }
 
     pub(super) fn mark_multithreaded(&mut self) {
@@ -141,19 +177,34 @@ impl AddressSpace {
     }
 
     /// Adds the site of a trapped call to the pending sites and to the cache, if it can be patched.
-    pub(super) fn add_call_site(&mut self, cache: &mut CallSiteCache, tracee: Tracee, program: &Program, registers: &Registers) {
+    pub(super) fn add_call_site(
+        &mut self,
+        cache: &mut CallSiteCache,
+        tracee: Tracee,
+        program: &Program,
+        registers: &Registers,
+    ) {
         let return_address = registers.rip;
-        if self.is_multithreaded || compute_displacement(return_address, self.stub_address).is_none() {
+        if self.is_multithreaded
+            || compute_displacement(return_address, self.stub_address).is_none()
+        {
             return;
         }
-        let Some(context) = read_context(tracee, return_address) else { return };
+        let Some(context) = read_context(tracee, return_address) else {
+            return;
+        };
         // The bytes must decode as `mov eax, NUMBER` or `mov edi, AT_FDCWD`, then `syscall`.
         let is_patchable = match context[CONTEXT_BYTES - 7..] {
-            [0xb8, low, high, 0, 0, 0x0f, 0x05] => u64::from(u16::from_le_bytes([low, high])) == registers.orig_rax,
+            [0xb8, low, high, 0, 0, 0x0f, 0x05] => {
+                u64::from(u16::from_le_bytes([low, high])) == registers.orig_rax
+            }
             [0xbf, 0x9c, 0xff, 0xff, 0xff, 0x0f, 0x05] => registers.rdi as i32 == libc::AT_FDCWD,
             _ => false,
         };
-        let site = CallSite { return_address, context };
+        let site = CallSite {
+            return_address,
+            context,
+        };
         if !is_patchable || self.pending_sites.contains(&site) {
             return;
         }
@@ -167,7 +218,11 @@ impl AddressSpace {
         self.pending_sites.push(site);
     }
 
-    pub(super) fn patch_pending_sites(&mut self, shared: &Shared<'_>, tracee: Tracee) -> io::Result<()> {
+    pub(super) fn patch_pending_sites(
+        &mut self,
+        shared: &Shared<'_>,
+        tracee: Tracee,
+    ) -> io::Result<()> {
         if !self.is_multithreaded && !self.pending_sites.is_empty() {
             self.patch_mapped_sites(tracee, &tracee.open_code(&shared.mounts.procfs)?);
         }
@@ -203,17 +258,29 @@ impl AddressSpace {
             &[0xe9], // jmp displacement
             &compute_displacement(address + TRAMPOLINE_BYTES, self.stub_address + ENTRY_OFFSET)?,
         ];
-        let jump: [&[u8]; 2] = [&[0xe9], &compute_displacement(site.return_address - 2, address)?];
+        let jump: [&[u8]; 2] = [
+            &[0xe9],
+            &compute_displacement(site.return_address - 2, address)?,
+        ];
         code.write_all_at(&trampoline.concat(), address).ok()?;
         self.trampoline_count += 1;
-        code.write_all_at(&jump.concat(), site.return_address - 7).ok()
+        code.write_all_at(&jump.concat(), site.return_address - 7)
+            .ok()
     }
 }
 
 fn read_context(tracee: Tracee, return_address: u64) -> Option<[u8; CONTEXT_BYTES]> {
-    tracee.read_memory(return_address.checked_sub(CONTEXT_BYTES as u64)?, CONTEXT_BYTES).try_into().ok()
+    tracee
+        .read_memory(
+            return_address.checked_sub(CONTEXT_BYTES as u64)?,
+            CONTEXT_BYTES,
+        )
+        .try_into()
+        .ok()
 }
 
 fn compute_displacement(origin: u64, target: u64) -> Option<[u8; 4]> {
-    i32::try_from(target.wrapping_sub(origin) as i64).ok().map(i32::to_le_bytes)
+    i32::try_from(target.wrapping_sub(origin) as i64)
+        .ok()
+        .map(i32::to_le_bytes)
 }

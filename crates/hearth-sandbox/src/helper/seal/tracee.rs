@@ -18,7 +18,13 @@ pub(super) struct Tracee(pub i32);
 pub(super) fn wait_for_task(tracee: Option<Tracee>) -> io::Result<(Tracee, i32)> {
     let mut status = 0;
     // SAFETY: `status` is a valid destination.
-    let id = unsafe { libc::waitpid(tracee.map_or(-1, |tracee| tracee.0), &raw mut status, libc::__WALL) };
+    let id = unsafe {
+        libc::waitpid(
+            tracee.map_or(-1, |tracee| tracee.0),
+            &raw mut status,
+            libc::__WALL,
+        )
+    };
     check_errno(id).context("waitpid")?;
     Ok((Tracee(id), status))
 }
@@ -26,7 +32,10 @@ pub(super) fn wait_for_task(tracee: Option<Tracee>) -> io::Result<(Tracee, i32)>
 /// Returns the processes whose parent is init.
 pub(super) fn list_adopted_processes() -> Vec<Tracee> {
     let children = std::fs::read_to_string("/proc/1/task/1/children").unwrap_or_default();
-    children.split_whitespace().filter_map(|id| id.parse().ok().map(Tracee)).collect()
+    children
+        .split_whitespace()
+        .filter_map(|id| id.parse().ok().map(Tracee))
+        .collect()
 }
 
 impl Tracee {
@@ -67,7 +76,9 @@ impl Tracee {
     pub(super) fn get_event_message(self) -> io::Result<u64> {
         let mut message = 0u64;
         // SAFETY: the request writes one unsigned long.
-        check_errno(unsafe { libc::ptrace(libc::PTRACE_GETEVENTMSG, self.0, 0usize, &raw mut message) })?;
+        check_errno(unsafe {
+            libc::ptrace(libc::PTRACE_GETEVENTMSG, self.0, 0usize, &raw mut message)
+        })?;
         Ok(message)
     }
 
@@ -75,7 +86,12 @@ impl Tracee {
         // SAFETY: the structure holds only integers, and the request writes one such structure.
         unsafe {
             let mut registers: Registers = std::mem::zeroed();
-            check_errno(libc::ptrace(libc::PTRACE_GETREGS, self.0, 0usize, &raw mut registers))?;
+            check_errno(libc::ptrace(
+                libc::PTRACE_GETREGS,
+                self.0,
+                0usize,
+                &raw mut registers,
+            ))?;
             Ok(registers)
         }
     }
@@ -83,30 +99,48 @@ impl Tracee {
     pub(super) fn set_registers(self, registers: &Registers) -> io::Result<()> {
         let pointer = std::ptr::from_ref(registers);
         // SAFETY: the request reads one such structure.
-        check_errno(unsafe { libc::ptrace(libc::PTRACE_SETREGS, self.0, 0usize, pointer) }).map(drop)
+        check_errno(unsafe { libc::ptrace(libc::PTRACE_SETREGS, self.0, 0usize, pointer) })
+            .map(drop)
     }
 
     /// Reads up to `length` bytes, and fewer where the mapping ends.
     pub(super) fn read_memory(self, address: u64, length: usize) -> Vec<u8> {
         let mut bytes = vec![0; length];
-        let local = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: length };
-        let remote = libc::iovec { iov_base: address as *mut _, iov_len: length };
+        let local = libc::iovec {
+            iov_base: bytes.as_mut_ptr().cast(),
+            iov_len: length,
+        };
+        let remote = libc::iovec {
+            iov_base: address as *mut _,
+            iov_len: length,
+        };
         // SAFETY: `local` describes `bytes`; the kernel checks `remote`.
-        let count = unsafe { libc::process_vm_readv(self.0, &raw const local, 1, &raw const remote, 1, 0) };
+        let count =
+            unsafe { libc::process_vm_readv(self.0, &raw const local, 1, &raw const remote, 1, 0) };
         bytes.truncate(count.max(0) as usize);
         bytes
     }
 
     pub(super) fn read_words<const COUNT: usize>(self, address: u64) -> Option<[u64; COUNT]> {
-        decode_words(&self.read_memory(address, COUNT * 8)).try_into().ok()
+        decode_words(&self.read_memory(address, COUNT * 8))
+            .try_into()
+            .ok()
     }
 
     /// Writes as the thread itself could. Returns whether all of `bytes` were written.
     pub(super) fn write_memory(self, address: u64, bytes: &[u8]) -> bool {
-        let local = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
-        let remote = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
+        let local = libc::iovec {
+            iov_base: bytes.as_ptr().cast_mut().cast(),
+            iov_len: bytes.len(),
+        };
+        let remote = libc::iovec {
+            iov_base: address as *mut _,
+            iov_len: bytes.len(),
+        };
         // SAFETY: `local` describes `bytes`, which the kernel only reads; it checks `remote`.
-        let count = unsafe { libc::process_vm_writev(self.0, &raw const local, 1, &raw const remote, 1, 0) };
+        let count = unsafe {
+            libc::process_vm_writev(self.0, &raw const local, 1, &raw const remote, 1, 0)
+        };
         count == bytes.len() as isize
     }
 
@@ -114,13 +148,23 @@ impl Tracee {
     /// `/proc` is mounted read-only for the build, so this goes through `procfs`, a writable mount.
     pub(super) fn open_code(self, procfs: impl std::os::fd::AsFd) -> io::Result<File> {
         let flags = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::CLOEXEC;
-        let memory = rustix::fs::openat(procfs, format!("{}/mem", self.0), flags, rustix::fs::Mode::empty());
+        let memory = rustix::fs::openat(
+            procfs,
+            format!("{}/mem", self.0),
+            flags,
+            rustix::fs::Mode::empty(),
+        );
         Ok(memory.context("open the memory of a process")?.into())
     }
 }
 
 pub(super) fn decode_words(bytes: &[u8]) -> Vec<u64> {
-    bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word)).collect()
+    bytes
+        .as_chunks()
+        .0
+        .iter()
+        .map(|word| u64::from_le_bytes(*word))
+        .collect()
 }
 
 pub(super) fn encode_words(words: &[u64]) -> Vec<u8> {

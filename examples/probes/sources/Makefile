@@ -1,0 +1,2 @@
+target: source
+	cat source > target

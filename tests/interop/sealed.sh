@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Checks that probes in five languages print the same values in the sealed profile, across runs,
+# users and directories, and different values in the isolated profile. Needs root.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+
+if ! command -v jq >/dev/null || ! command -v go >/dev/null; then
+  DEBIAN_FRONTEND=noninteractive flock /tmp/hearth-apt.lock \
+    apt-get install -y -qq --no-install-recommends jq golang-go >/dev/null
+fi
+work_directory=$(mktemp -d)
+memory_directory=$(mktemp -d -p /dev/shm)
+trap 'rm -rf "$work_directory" "$memory_directory"' EXIT
+chmod 755 "$work_directory"
+collection=$work_directory/collection
+examples/probes/prepare.sh "$collection"
+install "$HEARTH" "$work_directory/hearth"
+
+# Builds every probe twice under the home directory $1, through the command prefix that follows.
+list_sealed_outputs() {
+  "${@:2}" "$work_directory/hearth" --home "$1" build "$collection" --check --quiet --json |
+    tee "$work_directory/report.json" | jq -r '.[] | "\(.name) \(.output.id)"' ||
+    { cat "$work_directory/report.json" >&2; exit 1; }
+}
+
+list_sealed_outputs "$work_directory/root" env >"$work_directory/expected"
+# Another user, with other groups, limits and processors, and a home on tmpfs if that is executable.
+other_home=$memory_directory
+if findmnt --noheadings --output OPTIONS --target /dev/shm | grep -q noexec; then
+  other_home=$work_directory/other
+fi
+install -d -o 12345 "$other_home"
+(
+  umask 077
+  list_sealed_outputs "$other_home" taskset 1 prlimit --nproc=5000 --memlock=0 \
+    setpriv --reuid 12345 --regid 12345 --groups 5,6
+) | diff "$work_directory/expected" -
+
+status=0
+"$HEARTH" --home "$work_directory/root" build "$collection" --check --isolated --quiet --json \
+  >"$work_directory/isolated.json" || status=$?
+differing=$(jq -r '[.[] | select(.difference) | .name] | sort | join(" ")' "$work_directory/isolated.json")
+expected="probe-c-dynamic probe-c-static probe-go probe-python probe-rust probe-shell"
+if [ "$status $differing" != "3 $expected" ]; then
+  echo "isolated: expected status 3 and differences in $expected; got $status and $differing" >&2
+  exit 1
+fi
+echo "the probes repeat when sealed, and differ when isolated"
