@@ -7,7 +7,7 @@ use hearth_core::{
 };
 use hearth_tlog::{MultiProof, compute_root, hash_leaf, prove_consistency, verify_consistency};
 use hearth_verify::{
-    Bundle, BundleRequest, Consistency, Leaf, MAX_BUNDLE_BYTES, compute_action_id,
+    Bundle, BundleRequest, Consistency, Detail, Leaf, MAX_BUNDLE_BYTES, compute_action_id,
     compute_closure_id, compute_fingerprint,
 };
 
@@ -37,6 +37,7 @@ impl Snapshot {
             key_indexes: BTreeSet::new(),
             bound_actions: Vec::new(),
             unbound_actions: Vec::new(),
+            detailed_actions: Vec::new(),
         };
         let is_evidence_sufficient = selection.select_governance()?;
         selection.select_bindings(&layers)?;
@@ -107,6 +108,8 @@ struct Selection<'a> {
     /// Actions with and without an `Evidence` entry, except those that the client has verified.
     bound_actions: Vec<ActionId>,
     unbound_actions: Vec<ActionId>,
+    /// Actions that are shown in full. None of them is in `bound_actions`.
+    detailed_actions: Vec<ActionId>,
 }
 
 impl Selection<'_> {
@@ -129,7 +132,7 @@ impl Selection<'_> {
             }
             self.leaves.push(leaf);
         }
-        if self.request.is_detailed {
+        if self.request.detail != Detail::Minimal {
             let mut latest_subscriptions = BTreeMap::new();
             for (leaf, entry) in self.snapshot.find_leaves(&[Key::Subscriptions])? {
                 if let Entry::Subscription(subscription) = entry {
@@ -179,6 +182,12 @@ impl Selection<'_> {
                 };
             }
             for (action, recipe) in resolved {
+                let is_detailed = match self.request.detail {
+                    Detail::Minimal => false,
+                    Detail::Roots => self.request.packages.contains(&recipe.name),
+                    Detail::Graph => true,
+                };
+                self.detailed_actions.extend(is_detailed.then_some(action));
                 let Some((leaf, output, witnesses)) = bindings.remove(&action) else {
                     self.unbound_actions.push(action);
                     continue;
@@ -188,10 +197,11 @@ impl Selection<'_> {
                 {
                     closures.insert(&recipe.name, closure);
                 }
-                if self
-                    .request
-                    .accepted_fingerprints
-                    .contains(&compute_fingerprint(&action, &output))
+                if !is_detailed
+                    && self
+                        .request
+                        .accepted_fingerprints
+                        .contains(&compute_fingerprint(&action, &output))
                 {
                     continue;
                 }
@@ -199,6 +209,7 @@ impl Selection<'_> {
                 self.key_indexes
                     .extend(witnesses.iter().flatten().map(|witness| witness.key_index));
                 match witnesses {
+                    Some(_) if is_detailed => {}
                     Some(_) => self.bound_actions.push(action),
                     None => self.unbound_actions.push(action),
                 }
@@ -235,10 +246,10 @@ impl Selection<'_> {
     fn select_records(&mut self, is_evidence_sufficient: bool) -> Result<(), ReadError> {
         let list_keys =
             |actions: &[ActionId]| actions.iter().copied().map(Key::Votes).collect::<Vec<_>>();
-        let mut records = self
-            .snapshot
-            .find_leaves(&list_keys(&self.unbound_actions))?;
-        if self.request.is_detailed || !is_evidence_sufficient {
+        let mut records = self.snapshot.find_leaves(&list_keys(
+            &[&self.unbound_actions[..], &self.detailed_actions].concat(),
+        ))?;
+        if !is_evidence_sufficient {
             records.extend(self.snapshot.find_leaves(&list_keys(&self.bound_actions))?);
         } else if !self.request.root_keys.is_empty() {
             let votes = self.snapshot.find_leaves(&list_keys(&self.bound_actions))?;
@@ -259,13 +270,15 @@ impl Selection<'_> {
             };
             records.extend(votes.into_iter().filter(is_pinned));
         }
-        if self.request.is_detailed {
-            let actions = self.bound_actions.iter().chain(&self.unbound_actions);
-            let keys: Vec<_> = actions.copied().map(Key::OtherRecords).collect();
-            let locations = self.snapshot.find_locations(&keys)?.into_iter();
-            let locations = locations.flat_map(|all| all.into_iter().take(MAX_OTHER_RECORD_COUNT));
-            records.extend(self.snapshot.read_leaves(locations)?);
-        }
+        let keys: Vec<_> = self
+            .detailed_actions
+            .iter()
+            .copied()
+            .map(Key::OtherRecords)
+            .collect();
+        let locations = self.snapshot.find_locations(&keys)?.into_iter();
+        let locations = locations.flat_map(|all| all.into_iter().take(MAX_OTHER_RECORD_COUNT));
+        records.extend(self.snapshot.read_leaves(locations)?);
         self.key_indexes
             .extend(records.iter().filter_map(get_key_index));
         self.leaves

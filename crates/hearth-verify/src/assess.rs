@@ -109,10 +109,11 @@ impl<'a> Assessor<'a> {
         entries: &ActionEntries,
     ) -> Result<Vec<RecordReport>, EvidenceError> {
         let view = self.view;
-        let create_report = |key_index: KeyIndex, outcome, standing| {
+        let create_report = |key_index: KeyIndex, signature, outcome, standing| {
             view.get_key(key_index).map(|builder| RecordReport {
                 operator: builder.operator,
                 key: builder.key,
+                signature,
                 root_key: builder.root_key,
                 outcome,
                 standing,
@@ -125,19 +126,24 @@ impl<'a> Assessor<'a> {
             for witness in &evidence.witnesses {
                 reports.push(create_report(
                     witness.key_index,
+                    witness.signature,
                     record.outcome,
                     Standing::Vouches,
                 )?);
             }
-            let signatures = reports.iter().zip(&evidence.witnesses);
             self.signatures.push(
                 record.to_message(&view.network),
-                signatures.map(|(report, witness)| (report.key, witness.signature)),
+                reports.iter().map(|report| (report.key, report.signature)),
             );
         }
         let witness_count = reports.len();
         for logged in &entries.records {
-            let report = create_report(logged.key_index, logged.record.outcome, logged.standing)?;
+            let report = create_report(
+                logged.key_index,
+                logged.signature,
+                logged.record.outcome,
+                logged.standing,
+            )?;
             if !reports[..witness_count].contains(&report) {
                 self.signatures.push(
                     logged.record.to_message(&view.network),

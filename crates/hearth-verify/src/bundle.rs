@@ -29,10 +29,20 @@ pub struct BundleRequest {
     pub draw: Option<DrawPolicy>,
     /// The operators of the client's named rules, whose single records are included.
     pub root_keys: BTreeSet<PublicKey>,
-    /// Includes every record of every action, and the operators' subscriptions.
-    pub is_detailed: bool,
+    pub detail: Detail,
     /// [`compute_fingerprint`] of results for which the client needs no evidence.
     pub accepted_fingerprints: BTreeSet<u64>,
+}
+
+/// Which actions a bundle shows in full: with every record, and even if the client has verified
+/// them before. Any level but `Minimal` adds the operators' subscriptions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Detail {
+    Minimal,
+    /// Those of the requested packages.
+    Roots,
+    /// Those of the whole build graph.
+    Graph,
 }
 
 /// A short name for an accepted result. A collision only omits evidence that the client needed.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use hearth_core::{
     ActionDigest, ActionId, BlobRef, Charter, ClosureId, ClosureNode, ObjectId, OperatorId,
-    OperatorName, Outcome, PackageName, PublicKey, Recipe, Release, Roster, Seed, Standing,
-    Subscription,
+    OperatorName, Outcome, PackageName, PublicKey, Recipe, Release, Roster, Seed, Signature,
+    Standing, Subscription,
 };
 use hearth_tlog::SignedCheckpoint;
 use serde::Serialize;
@@ -128,6 +128,7 @@ impl fmt::Display for Status {
 pub struct RecordReport {
     pub operator: OperatorId,
     pub key: PublicKey,
+    pub signature: Signature,
     /// The root key that delegated to `key`.
     pub root_key: PublicKey,
     pub outcome: Outcome,

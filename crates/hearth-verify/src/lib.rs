@@ -20,7 +20,7 @@ mod verifier;
 pub mod weights;
 
 pub use bundle::{
-    Bundle, BundleRequest, Consistency, Leaf, MAX_BUNDLE_BYTES, MAX_FINGERPRINT_COUNT,
+    Bundle, BundleRequest, Consistency, Detail, Leaf, MAX_BUNDLE_BYTES, MAX_FINGERPRINT_COUNT,
     compute_fingerprint,
 };
 pub use checkpoint::{ForkProof, verify_checkpoint};

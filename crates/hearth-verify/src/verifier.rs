@@ -10,8 +10,8 @@ use crate::checkpoint::verify_extension;
 use crate::log_view::{LogView, replay_amendments};
 use crate::signatures::SignatureQueue;
 use crate::{
-    Bundle, BundleRequest, ClientState, ClosurePackage, EvidenceError, PackageReport, Policy,
-    Status, VerifiedGraph, compute_action_id, compute_closure_id, verify_checkpoint,
+    Bundle, BundleRequest, ClientState, ClosurePackage, Detail, EvidenceError, PackageReport,
+    Policy, Status, VerifiedGraph, compute_action_id, compute_closure_id, verify_checkpoint,
 };
 
 /// The packages that a client asks about.
@@ -22,8 +22,7 @@ pub struct Query {
     pub release_sequence: Option<u64>,
     /// With no package, the graph still has the charter, the roster and the release.
     pub packages: BTreeSet<PackageName>,
-    /// Asks for every record and subscription, also of actions that were verified before.
-    pub is_detailed: bool,
+    pub detail: Detail,
 }
 
 impl Query {
@@ -33,7 +32,7 @@ impl Query {
             channel,
             release_sequence: None,
             packages: packages.into_iter().collect(),
-            is_detailed: false,
+            detail: Detail::Minimal,
         }
     }
 }
@@ -64,7 +63,7 @@ impl Verifier {
             channel,
             release_sequence,
             packages,
-            is_detailed,
+            detail,
         } = self.query.clone();
         BundleRequest {
             channel,
@@ -79,8 +78,8 @@ impl Verifier {
                 .flat_map(|rule| &rule.root_keys)
                 .copied()
                 .collect(),
-            is_detailed,
-            accepted_fingerprints: if is_detailed {
+            detail,
+            accepted_fingerprints: if detail == Detail::Graph {
                 BTreeSet::new()
             } else {
                 self.state.list_fingerprints(&self.policy_hash)

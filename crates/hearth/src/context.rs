@@ -73,6 +73,11 @@ impl Context {
         Ok(())
     }
 
+    /// Prints a result that is JSON with or without `--json`.
+    pub(crate) fn print_json(&self, value: &serde_json::Value) -> anyhow::Result<()> {
+        self.print_report(value, |value| escape_json(&format!("{value:#}")))
+    }
+
     /// Prints a line on stderr, unless `--quiet` is set.
     pub(crate) fn print_progress(&self, message: impl Display) {
         if !self.global.quiet {

@@ -8,6 +8,7 @@ mod commands;
 mod context;
 mod exit;
 mod governance;
+mod inspection;
 mod local_build;
 mod network;
 mod progress;

@@ -2,7 +2,7 @@
 
 use hearth_core::{CharterChange, DrawPolicy, KeyIndex, OperatorId, Quorum};
 use hearth_evidence::fixture::{TestLog, create_recipe, create_replica, derive_key, get_channel};
-use hearth_verify::{ClientState, EvidenceError, Policy, Query};
+use hearth_verify::{ClientState, Detail, EvidenceError, Policy, Query};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -35,7 +35,7 @@ fn revocation_and_dissent_are_advisories() {
         .for_each(|&key| log.add_record(key, action, Some(6)));
 
     let query = Query {
-        is_detailed: true,
+        detail: Detail::Roots,
         ..create_query("lib")
     };
     let graph = verify_with_state(&log, &create_state(&log, "lib"), query).unwrap();
@@ -67,7 +67,7 @@ fn a_record_by_a_revoked_key_does_not_vouch() {
     log.revoke_key(KeyIndex(0));
     (0..3).for_each(|key| log.add_record(KeyIndex(key), action, Some(0)));
     let query = Query {
-        is_detailed: true,
+        detail: Detail::Roots,
         ..create_query("lib")
     };
     let graph = verify_with_state(&log, &ClientState::default(), query).unwrap();

@@ -7,7 +7,7 @@ use hearth_builder::{LocalAction, LocalStore, list_mounted_packages};
 use hearth_core::{ActionId, BlobRef, ChannelName, OperatorName, PackageName};
 use hearth_fetch::Fetcher;
 use hearth_io::WithHint;
-use hearth_verify::{PackageReport, Query, VerifiedGraph};
+use hearth_verify::{Detail, PackageReport, Query, VerifiedGraph};
 use serde::Serialize;
 
 use crate::client::{convert_client_error, open_client};
@@ -79,7 +79,7 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
         .unwrap_or_else(|| client.get_settings().channel.clone());
     let query = Query {
         release_sequence: arguments.release,
-        is_detailed: true,
+        detail: Detail::Roots,
         ..Query::new(channel, [arguments.package.clone()])
     };
     let graph = client

@@ -1,12 +1,16 @@
 //! One module per command. Each has a clap `Arguments` type, whose doc comment is the help text,
 //! and `fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>`.
 
+mod audit;
 mod build;
 mod challenge;
 mod completions;
 mod dashboard;
 mod demo;
 mod devnet;
+mod diff;
+mod disputes;
+mod export;
 mod fsck;
 mod gc;
 mod hash;
@@ -14,6 +18,7 @@ mod init;
 mod install;
 mod key;
 mod list;
+mod logs;
 mod network;
 mod node;
 mod operator;
@@ -29,6 +34,7 @@ mod run;
 mod search;
 pub(crate) mod status;
 mod upgrade;
+mod why;
 
 use crate::context::Context;
 
@@ -69,13 +75,19 @@ define_commands! {
     Hash => hash,
 
     // For auditors.
+    Why => why,
+    Audit => audit,
     Challenge => challenge,
+    Export => export,
 
     // For maintainers.
     Build => build,
     Publish => publish,
     Promote => promote,
     Status => status,
+    Disputes => disputes,
+    Diff => diff,
+    Logs => logs,
     Dashboard => dashboard,
 
     // For curators.

@@ -3,7 +3,7 @@ use std::path::Path;
 
 use hearth_client::{Settings, load_policy};
 use hearth_core::{MAX_OPERATOR_COUNT, OperatorName, Platform, PublicKey};
-use hearth_verify::{DrawRule, NamedRule, Policy, Query, VerifiedGraph};
+use hearth_verify::{Detail, DrawRule, NamedRule, Policy, Query, VerifiedGraph};
 use serde::Serialize;
 
 use crate::client::{convert_client_error, open_client};
@@ -80,7 +80,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         None => {
             let client = open_client(context, None)?;
             let query = Query {
-                is_detailed: true,
+                detail: Detail::Roots,
                 ..Query::new(client.get_settings().channel.clone(), [])
             };
             let graph = context.block_on(async {

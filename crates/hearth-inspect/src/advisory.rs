@@ -1,0 +1,148 @@
+//! What has been logged against outputs that are already installable. No advisory withdraws an
+//! acceptance.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use futures::{StreamExt, TryStreamExt};
+use hearth_api::{LogClient, LogError};
+use hearth_core::{
+    ActionId, BlobRef, Entry, OperatorId, OperatorName, Outcome, PackageName, PublicKey, Standing,
+};
+use hearth_verify::{PackageReport, VerifiedGraph};
+use serde::Serialize;
+
+const MAX_CONCURRENT_REQUESTS: usize = 32;
+
+/// The findings about one action of a build graph.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Advisory {
+    pub package: PackageName,
+    pub action: ActionId,
+    pub output: BlobRef,
+    pub voucher_count: usize,
+    /// Operators that vouch for another output, or that only reported a failure.
+    pub dissenters: Vec<OperatorName>,
+    /// Vouchers that later signed another output with a valid key.
+    pub equivocators: Vec<OperatorName>,
+    /// Vouchers whose key has been revoked since.
+    pub revoked_vouchers: Vec<OperatorName>,
+    /// Whether the dissenters pass the draw rule themselves, so that they are not just colluders.
+    pub is_contested: bool,
+    /// Whether the vouchers pass the draw rule with the revoked ones, but not without them.
+    pub depends_on_revoked_keys: bool,
+}
+
+type RecordSummary = (OperatorId, Outcome, Standing);
+
+/// What the log itself says, which a mirror cannot omit. It is one replica's word.
+#[derive(Debug, Default)]
+pub struct LogCheck {
+    records: HashMap<ActionId, Vec<RecordSummary>>,
+    revoked_keys: HashSet<PublicKey>,
+}
+
+impl LogCheck {
+    /// Reads every revocation, and the records of `actions`, as of the call or later.
+    pub async fn fetch(log: &LogClient, actions: BTreeSet<ActionId>) -> Result<Self, LogError> {
+        let (state, revoked_keys) =
+            futures::try_join!(log.fetch_state(), log.fetch_revoked_keys())?;
+        let fetch_records = async |action| {
+            let entries = log
+                .fetch_action(&action, Some(state.log_size))
+                .await?
+                .entries;
+            let records = entries.into_iter().filter_map(|(_, entry)| match entry {
+                Entry::Record(logged) => {
+                    Some((logged.operator, logged.record.outcome, logged.standing))
+                }
+                _ => None,
+            });
+            Ok::<_, LogError>((action, records.collect()))
+        };
+        let responses = futures::stream::iter(actions).map(fetch_records);
+        let records = responses
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
+            .try_collect()
+            .await?;
+        Ok(Self {
+            records,
+            revoked_keys: revoked_keys.into_iter().collect(),
+        })
+    }
+}
+
+/// Lists the actions of `graph`, which was queried in full detail, that have any finding.
+pub fn list_advisories(graph: &VerifiedGraph, log_check: &LogCheck) -> Vec<Advisory> {
+    graph
+        .packages
+        .iter()
+        .filter_map(|package| find_advisory(graph, package, log_check))
+        .collect()
+}
+
+fn find_advisory(
+    graph: &VerifiedGraph,
+    package: &PackageReport,
+    log_check: &LogCheck,
+) -> Option<Advisory> {
+    let (action, output) = (package.action?, package.status.get_output()?);
+    let records = (package.records.iter())
+        .map(|record| (record.operator, record.outcome, record.standing))
+        .chain(
+            log_check
+                .records
+                .get(&action)
+                .into_iter()
+                .flatten()
+                .copied(),
+        );
+    let (mut vouchers, mut dissenters, mut equivocators) =
+        (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    for (operator, outcome, standing) in records {
+        match (standing, outcome) {
+            (Standing::Vouches, Outcome::Success { output: built }) if built == output => {
+                vouchers.insert(operator)
+            }
+            (Standing::Vouches | Standing::FirstFailure, _) => dissenters.insert(operator),
+            (Standing::Repeated, Outcome::Success { output: built }) if built != output => {
+                equivocators.insert(operator)
+            }
+            _ => false,
+        };
+    }
+    let (dissenters, equivocators) = (&dissenters - &vouchers, &equivocators & &vouchers);
+    let revoked_vouchers: BTreeSet<_> = (package.records.iter())
+        .filter(|record| {
+            record.vouches_for(output)
+                && (record.is_revoked || log_check.revoked_keys.contains(&record.key))
+        })
+        .map(|record| record.operator)
+        .collect();
+    if dissenters.is_empty() && equivocators.is_empty() && revoked_vouchers.is_empty() {
+        return None;
+    }
+
+    let passes = |operators: &BTreeSet<OperatorId>| {
+        let judge = package
+            .draw
+            .as_ref()
+            .map(|draw| draw.rule.create_judge(draw.seed, action));
+        judge.is_some_and(|judge| judge.check_vouchers(operators.iter().copied()).is_some())
+    };
+    // The log may name an operator that joined after the graph's checkpoint.
+    let list_names = |operators: &BTreeSet<OperatorId>| {
+        let get_name = |id: &OperatorId| Some(graph.roster.get_operator(*id)?.name.clone());
+        operators.iter().filter_map(get_name).collect()
+    };
+    Some(Advisory {
+        package: package.recipe.name.clone(),
+        action,
+        output,
+        voucher_count: vouchers.len(),
+        is_contested: passes(&dissenters),
+        depends_on_revoked_keys: passes(&vouchers) && !passes(&(&vouchers - &revoked_vouchers)),
+        dissenters: list_names(&dissenters),
+        equivocators: list_names(&equivocators),
+        revoked_vouchers: list_names(&revoked_vouchers),
+    })
+}

@@ -1,0 +1,71 @@
+//! Fetches the blobs that records name. Any operator can sign any blob, so their content is
+//! hostile even though its hash is verified.
+
+use std::io;
+
+use hearth_blob::{Tree, TreeDifference, diff_trees, remove_tree};
+use hearth_core::BlobRef;
+use hearth_fetch::{FetchError, Fetcher};
+
+/// The largest build log that is fetched.
+pub const MAX_LOG_BYTES: u64 = 64 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArtifactError {
+    #[error(transparent)]
+    Fetch(#[from] FetchError),
+    #[error("blob {:.16} has {} bytes, which exceeds the limit of {max_bytes}", .blob.id, .blob.size)]
+    TooLarge { blob: BlobRef, max_bytes: u64 },
+    #[error("blob {:.16} is not an archive of one file", .0.id)]
+    NotAFile(BlobRef),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+fn check_size(blob: BlobRef, max_bytes: u64) -> Result<(), ArtifactError> {
+    (blob.size <= max_bytes)
+        .then_some(())
+        .ok_or(ArtifactError::TooLarge { blob, max_bytes })
+}
+
+/// Returns the text of a failure record's log. Escape it before display.
+pub async fn fetch_log(fetcher: &Fetcher, log: BlobRef) -> Result<String, ArtifactError> {
+    check_size(log, MAX_LOG_BYTES)?;
+    match Tree::from_nar(&fetcher.fetch_nar(log).await?) {
+        Ok(Tree::File { contents, .. }) => Ok(String::from_utf8_lossy(&contents).into_owned()),
+        _ => Err(ArtifactError::NotAFile(log)),
+    }
+}
+
+/// Removes unpacked trees, whose directories are read-only.
+struct ScratchDirectory(tempfile::TempDir);
+
+impl Drop for ScratchDirectory {
+    fn drop(&mut self) {
+        // A failure leaves files in the system's temporary directory, and nothing else.
+        let _ = remove_tree(self.0.path());
+    }
+}
+
+/// Unpacks two outputs of at most `max_bytes` each in a temporary directory, and compares them.
+pub async fn diff_outputs(
+    fetcher: &Fetcher,
+    left: BlobRef,
+    right: BlobRef,
+    max_bytes: u64,
+) -> Result<TreeDifference, ArtifactError> {
+    check_size(left, max_bytes)?;
+    check_size(right, max_bytes)?;
+    let directory = ScratchDirectory(tempfile::tempdir()?);
+    let [left_path, right_path] = ["left", "right"].map(|name| directory.0.path().join(name));
+    let (left_result, right_result) = futures::join!(
+        fetcher.fetch_to_path(left, &left_path),
+        fetcher.fetch_to_path(right, &right_path)
+    );
+    left_result.and(right_result)?;
+    let task = tokio::task::spawn_blocking(move || {
+        let _directory = directory;
+        diff_trees(&left_path, &right_path)
+    });
+    Ok(task.await.map_err(io::Error::other)??)
+}

@@ -1,0 +1,27 @@
+//! Reports on verified evidence: why a package has its status, how its outputs differ, what has
+//! been logged against it since, and its provenance. Nothing here decides an install.
+
+mod advisory;
+mod artifacts;
+mod explain;
+mod provenance;
+
+pub use advisory::{Advisory, LogCheck, list_advisories};
+pub use artifacts::{ArtifactError, MAX_LOG_BYTES, diff_outputs, fetch_log};
+pub use explain::{
+    Answer, DrawExplanation, DrawStep, Explanation, ResultGroup, explain_package, group_failures,
+    group_outputs,
+};
+pub use provenance::export_provenance;
+
+use hearth_core::{OperatorId, OperatorName};
+use hearth_verify::VerifiedGraph;
+
+/// The name of an operator that a verified delegation or draw refers to.
+fn get_operator_name(graph: &VerifiedGraph, operator: OperatorId) -> OperatorName {
+    let operator = graph.roster.get_operator(operator);
+    operator
+        .expect("the roster lists every verified operator")
+        .name
+        .clone()
+}

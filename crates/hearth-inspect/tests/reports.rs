@@ -1,0 +1,133 @@
+//! Explanations and advisories on a network where the draw decides.
+
+use hearth_core::{ActionId, DrawPolicy, KeyIndex, OperatorName};
+use hearth_evidence::Snapshot;
+use hearth_evidence::fixture::{TestLog, compute_output, create_recipe, get_channel, parse_name};
+use hearth_inspect::{Answer, LogCheck, explain_package, list_advisories};
+use hearth_verify::{ClientState, Detail, Passage, Policy, Query, VerifiedGraph, Verifier};
+
+/// A scheduled action of 400 operators, and the first 40 keys of its draw.
+fn schedule_action() -> (TestLog, ActionId, Vec<KeyIndex>) {
+    let mut log = TestLog::new(400, DrawPolicy::DEFAULT);
+    let recipe = create_recipe("lib", &[]);
+    log.publish_release(std::slice::from_ref(&recipe));
+    let action = log.schedule_recipe(&recipe);
+    let keys = log.list_drawn_keys(&action, 40);
+    (log, action, keys)
+}
+
+fn verify_graph(log: &TestLog) -> VerifiedGraph {
+    let directory = tempfile::tempdir().unwrap();
+    log.write_mirror(directory.path());
+    let query = Query {
+        detail: Detail::Graph,
+        ..Query::new(get_channel(), [parse_name("lib")])
+    };
+    let verifier = Verifier::new(
+        log.genesis.clone(),
+        Policy::default(),
+        ClientState::default(),
+        query,
+    );
+    let bundle = Snapshot::open(directory.path())
+        .unwrap()
+        .assemble_bundle(&verifier.create_request());
+    verifier.verify_bundle(&bundle.unwrap()).unwrap()
+}
+
+fn get_name(key: KeyIndex) -> OperatorName {
+    parse_name(&format!("operator-{}", key.0))
+}
+
+#[test]
+fn explanation_walks_the_draw_up_to_the_threshold() {
+    let (mut log, action, keys) = schedule_action();
+    log.add_record(keys[0], action, None);
+    log.add_record(keys[1], action, Some(6));
+    log.add_record(keys[3], action, None);
+    keys[3..20]
+        .iter()
+        .for_each(|&key| log.add_record(key, action, Some(0)));
+    log.add_record(keys[4], action, Some(6));
+
+    let graph = verify_graph(&log);
+    let explanation = explain_package(&graph, &graph.packages[0]);
+    let draw = explanation.draw.unwrap();
+    let steps: Vec<_> = draw
+        .steps
+        .iter()
+        .map(|step| (step.answer, step.score))
+        .collect();
+    let expected = [
+        (Answer::Failed, -0.5),
+        (Answer::Differs, -1.0),
+        (Answer::NoRecord, -1.5),
+        (Answer::Agrees, -0.5),
+    ];
+    assert_eq!(steps[..4], expected);
+    assert_eq!(
+        (draw.passage, steps.len(), draw.best_score),
+        (Some(Passage::Draw { prefix_length: 13 }), 13, 8.5)
+    );
+    assert_eq!(draw.steps[1].operator, get_name(keys[1]));
+    let outputs: Vec<_> = explanation
+        .outputs
+        .iter()
+        .map(|group| (group.blob, group.operators.len()))
+        .collect();
+    assert_eq!(
+        outputs,
+        [
+            (compute_output(&action, 0), 17),
+            (compute_output(&action, 6), 1)
+        ]
+    );
+    assert_eq!(
+        (
+            explanation.failures[0].operators.len(),
+            explanation.ignored_record_count
+        ),
+        (2, 1)
+    );
+}
+
+#[test]
+fn advisories_separate_noise_from_findings_that_change_the_verdict() {
+    let (mut log, action, keys) = schedule_action();
+    keys[..9]
+        .iter()
+        .for_each(|&key| log.add_record(key, action, Some(0)));
+    let list_findings = |log: &TestLog| list_advisories(&verify_graph(log), &LogCheck::default());
+    assert_eq!(list_findings(&log), []);
+
+    log.add_record(keys[9], action, Some(6));
+    log.add_record(keys[0], action, Some(6));
+    log.revoke_key(keys[8]);
+    let advisory = list_findings(&log).remove(0);
+    assert_eq!(
+        [
+            advisory.dissenters,
+            advisory.equivocators,
+            advisory.revoked_vouchers
+        ],
+        [9, 0, 8].map(|index| vec![get_name(keys[index])])
+    );
+    assert_eq!(
+        (advisory.is_contested, advisory.depends_on_revoked_keys),
+        (false, false)
+    );
+
+    log.revoke_key(keys[1]);
+    keys[10..]
+        .iter()
+        .for_each(|&key| log.add_record(key, action, Some(6)));
+    let advisory = list_findings(&log).remove(0);
+    assert_eq!(
+        (advisory.output, advisory.voucher_count),
+        (compute_output(&action, 0), 9)
+    );
+    assert_eq!(
+        (advisory.is_contested, advisory.depends_on_revoked_keys),
+        (true, true)
+    );
+}

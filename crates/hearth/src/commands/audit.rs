@@ -1,0 +1,218 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use hearth_api::{LogClient, UrlOverrides};
+use hearth_client::{Client, Manifest};
+use hearth_core::{ActionId, PackageName};
+use hearth_inspect::{Advisory, LogCheck, list_advisories};
+use hearth_io::hint::add_hint;
+use hearth_verify::{Detail, Query, VerifiedGraph};
+use serde::Serialize;
+
+use crate::client::{ProfileArguments, convert_client_error, open_client};
+use crate::context::{Context, format_count, format_table};
+use crate::exit::ExitStatus;
+use crate::inspection::format_operators;
+
+/// After this long without an answer from the log, the audit rests on the mirrors alone.
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+/// The number of advisories in the text report.
+const MAX_SHOWN_COUNT: usize = 30;
+
+/// Check installed packages and their build graphs against later dissent and revoked keys.
+///
+/// The exit status is 3 if an installed package no longer resolves to the same closure under the
+/// policy, or if the dissenters on an action pass the draw rule themselves. It is 4 if the log
+/// could not be asked, because a mirror can omit a finding.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    profile: ProfileArguments,
+    /// Use this policy instead of the configured one: `default`, `three` or a policy file.
+    #[arg(long)]
+    policy: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    action_count: usize,
+    /// Whether the log's replicas were asked too.
+    is_checked_against_log: bool,
+    /// Installed packages that the policy now refuses or resolves differently, with the cause.
+    changed_packages: BTreeMap<PackageName, String>,
+    /// The contested ones first, then those that depend on revoked keys.
+    advisories: Vec<Advisory>,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let client = open_client(context, arguments.policy.as_deref())?;
+    let generation = arguments
+        .profile
+        .open_profile(context)?
+        .read_current()
+        .map_err(convert_client_error)?;
+    let report = context.block_on(audit_manifest(&client, &generation.manifest))?;
+    context.print_report(&report, format_report)?;
+    let contested_count = report
+        .advisories
+        .iter()
+        .filter(|advisory| advisory.is_contested)
+        .count();
+    match contested_count + report.changed_packages.len() {
+        0 if report.is_checked_against_log => Ok(()),
+        0 => {
+            let error =
+                anyhow!("the log did not answer, so this report rests on the mirrors alone");
+            Err(ExitStatus::Unavailable
+                .wrap_error(add_hint(error, "a mirror can omit a finding; retry later")))
+        }
+        count => {
+            let error = anyhow!("found {}", format_count(count, "serious finding"));
+            Err(ExitStatus::Refused.wrap_error(add_hint(error, "`hearth why PACKAGE` shows the records, and `hearth challenge PACKAGE` rebuilds it")))
+        }
+    }
+}
+
+/// Fetches one graph for each release that an installed package came from.
+async fn fetch_graphs(client: &Client, manifest: &Manifest) -> anyhow::Result<Vec<VerifiedGraph>> {
+    let mut releases: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (name, root) in &manifest.roots {
+        releases
+            .entry((root.channel.clone(), root.release_sequence))
+            .or_default()
+            .push(name.clone());
+    }
+    let mut graphs = Vec::new();
+    for ((channel, sequence), names) in releases {
+        let query = Query {
+            release_sequence: Some(sequence),
+            detail: Detail::Graph,
+            ..Query::new(channel, names)
+        };
+        graphs.push(
+            client
+                .fetch_graph(query)
+                .await
+                .map_err(convert_client_error)?,
+        );
+    }
+    Ok(graphs)
+}
+
+async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<Report> {
+    let graphs = fetch_graphs(client, manifest).await?;
+    let actions: BTreeSet<ActionId> = graphs
+        .iter()
+        .flat_map(|graph| &graph.packages)
+        .filter_map(|package| package.action)
+        .collect();
+    let action_count = actions.len();
+    let log_check = match graphs.last() {
+        Some(graph) => {
+            let log = LogClient::new(
+                client.get_http().clone(),
+                &graph.charter,
+                UrlOverrides::default(),
+            );
+            LogCheck::fetch(&log.with_timeout(LOG_TIMEOUT), actions)
+                .await
+                .ok()
+        }
+        None => Some(LogCheck::default()),
+    };
+    let is_checked_against_log = log_check.is_some();
+    let log_check = log_check.unwrap_or_default();
+    let mut advisories: Vec<_> = graphs
+        .iter()
+        .flat_map(|graph| list_advisories(graph, &log_check))
+        .collect();
+    advisories.sort_by_key(|advisory| {
+        (
+            !advisory.is_contested,
+            !advisory.depends_on_revoked_keys,
+            advisory.package.clone(),
+            advisory.action,
+        )
+    });
+    advisories.dedup_by_key(|advisory| advisory.action);
+
+    let mut changed_packages = BTreeMap::new();
+    for graph in &graphs {
+        for package in graph
+            .roots
+            .iter()
+            .filter_map(|name| graph.get_package(name))
+        {
+            let name = &package.recipe.name;
+            let cause = match package.closure_id {
+                Some(id) if id == manifest.roots[name].closure_id => continue,
+                Some(_) => {
+                    "now resolves to another closure; `hearth upgrade` installs that one".to_owned()
+                }
+                None => format!("is {}", package.status),
+            };
+            changed_packages.insert(name.clone(), cause);
+        }
+    }
+    Ok(Report {
+        action_count,
+        is_checked_against_log,
+        changed_packages,
+        advisories,
+    })
+}
+
+fn format_advisory(advisory: &Advisory) -> Vec<[String; 2]> {
+    let findings = [
+        (
+            &advisory.dissenters,
+            if advisory.is_contested {
+                "contested by"
+            } else {
+                "dissent by"
+            },
+        ),
+        (&advisory.equivocators, "another output signed later by"),
+        (
+            &advisory.revoked_vouchers,
+            if advisory.depends_on_revoked_keys {
+                "passes only with the revoked keys of"
+            } else {
+                "revoked keys of"
+            },
+        ),
+    ];
+    (findings.into_iter())
+        .filter(|(operators, _)| !operators.is_empty())
+        .map(|(operators, label)| {
+            [
+                format!("  {}", advisory.package),
+                format!("{label} {}", format_operators(operators)),
+            ]
+        })
+        .collect()
+}
+
+fn format_report(report: &Report) -> String {
+    let actions = format_count(report.action_count, "action");
+    let mut text = match report.advisories.len() {
+        0 => format!("Audited {actions}: no dissent and no revoked key\n"),
+        count => format!("Audited {actions}: {count} with findings\n"),
+    };
+    text += &format_table(
+        report
+            .advisories
+            .iter()
+            .take(MAX_SHOWN_COUNT)
+            .flat_map(format_advisory),
+    );
+    if report.advisories.len() > MAX_SHOWN_COUNT {
+        text += "  (--json lists more)\n";
+    }
+    for (name, cause) in &report.changed_packages {
+        let _ = writeln!(text, "{name} {cause}");
+    }
+    text
+}

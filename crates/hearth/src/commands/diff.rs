@@ -1,0 +1,121 @@
+use anyhow::anyhow;
+use hearth_blob::TreeDifference;
+use hearth_core::PackageName;
+use hearth_inspect::{ResultGroup, diff_outputs, group_outputs};
+use hearth_io::hint::add_hint;
+use serde::Serialize;
+
+use crate::context::{Context, format_count};
+use crate::exit::ExitStatus;
+use crate::inspection::{PackageArguments, convert_artifact_error, format_operators};
+
+/// A shorter prefix of an output id could be a mistyped operator name.
+const MIN_PREFIX_LENGTH: usize = 6;
+
+/// Show the files and byte ranges in which two operators' outputs of a package differ.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    package: PackageArguments,
+    /// An operator's name, or a prefix of an output id [default: the accepted output, or else the
+    /// one with the most vouchers].
+    left: Option<String>,
+    /// Likewise [default: the first other output that `hearth why` lists].
+    right: Option<String>,
+    /// Refuse to unpack an output that is larger than this many bytes.
+    #[arg(long, value_name = "BYTES", default_value_t = 4 << 30)]
+    max_size: u64,
+}
+
+#[derive(Serialize)]
+struct Report {
+    package: PackageName,
+    left: ResultGroup,
+    /// Absent, like `difference`, if every operator built the same output.
+    right: Option<ResultGroup>,
+    difference: Option<TreeDifference>,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let report = context.block_on(async {
+        let inspection = arguments.package.inspect_package(context).await?;
+        let package = inspection.get_resolved_package()?;
+        let (name, groups) = (
+            &package.recipe.name,
+            group_outputs(&inspection.graph, package),
+        );
+        let left = select_output(&groups, arguments.left.as_deref(), name)?;
+        let right = match &arguments.right {
+            Some(selector) => Some(select_output(&groups, Some(selector), name)?),
+            None => groups.iter().find(|group| group.blob != left.blob).cloned(),
+        };
+        let mut report = Report {
+            package: name.clone(),
+            left,
+            right,
+            difference: None,
+        };
+        if let Some(right) = &report.right {
+            let fetcher = inspection.create_fetcher();
+            let result =
+                diff_outputs(&fetcher, report.left.blob, right.blob, arguments.max_size).await;
+            report.difference = Some(result.map_err(convert_artifact_error)?);
+        }
+        Ok(report)
+    })?;
+    context.print_report(&report, format_report)
+}
+
+fn select_output(
+    groups: &[ResultGroup],
+    selector: Option<&str>,
+    package: &PackageName,
+) -> anyhow::Result<ResultGroup> {
+    let hint = format!("`hearth why {package}` lists the operators and their outputs");
+    let Some(selector) = selector.map(str::trim) else {
+        let error = || {
+            ExitStatus::Refused
+                .wrap_error(add_hint(anyhow!("no operator has built {package}"), hint))
+        };
+        return groups.first().cloned().ok_or_else(error);
+    };
+    let prefix = selector.to_ascii_lowercase();
+    let has_operator =
+        |group: &&ResultGroup| group.operators.iter().any(|name| name.as_str() == selector);
+    let has_prefix = |group: &&ResultGroup| {
+        prefix.len() >= MIN_PREFIX_LENGTH && group.blob.id.to_string().starts_with(&prefix)
+    };
+    let matches: Vec<_> = groups.iter().filter(has_prefix).collect();
+    match (groups.iter().find(has_operator), &matches[..]) {
+        (Some(group), _) | (None, &[group]) => Ok(group.clone()),
+        (None, _) => {
+            let error = anyhow!(
+                "{selector:?} matches {} of {package}",
+                format_count(matches.len(), "output")
+            );
+            Err(ExitStatus::InvalidInput.wrap_error(add_hint(error, hint)))
+        }
+    }
+}
+
+fn format_report(report: &Report) -> String {
+    let format_group = |group: &ResultGroup| {
+        format!(
+            "{:.16} by {}",
+            group.blob.id,
+            format_operators(&group.operators)
+        )
+    };
+    match (&report.right, &report.difference) {
+        (Some(right), Some(difference)) => format!(
+            "--- {}\n+++ {}\n{difference}",
+            format_group(&report.left),
+            format_group(right)
+        ),
+        _ => format!(
+            "{} has one output: {}",
+            report.package,
+            format_group(&report.left)
+        ),
+    }
+}

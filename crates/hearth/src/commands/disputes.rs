@@ -1,0 +1,106 @@
+use std::cmp::Reverse;
+
+use hearth_api::status::{MAX_LISTED_PACKAGE_COUNT, PackageReport, ReleaseQuery};
+use hearth_collection::StatusClient;
+use hearth_core::ChannelName;
+use serde::Serialize;
+
+use super::status::{WaitArguments, fetch_status};
+use crate::context::{Context, format_count, format_table};
+use crate::network::NetworkArguments;
+
+/// List the disputed, inconclusive and failed packages of a release, those that block the most first.
+///
+/// The list comes from a scheduler and is advisory: `why` verifies one package.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The channel of the release [default: the channel that `init` set, or the only one].
+    #[arg(long)]
+    channel: Option<ChannelName>,
+    /// The sequence number of the release [default: the latest].
+    #[arg(long, value_name = "SEQUENCE")]
+    release: Option<u64>,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(Serialize)]
+struct Report {
+    channel: ChannelName,
+    release_sequence: u64,
+    /// It may exceed the length of `disputes`.
+    dispute_count: u32,
+    blocked_count: u32,
+    disputes: Vec<PackageReport>,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let mut status = context.block_on(async {
+        let network = arguments.network.connect(context)?;
+        let (charter, _) = network.fetch_heads().await?;
+        let channel = network.select_channel(arguments.channel, &charter, context)?;
+        let query = ReleaseQuery {
+            sequence: arguments.release,
+            package: None,
+        };
+        let wait = WaitArguments {
+            wait: false,
+            timeout: None,
+        };
+        fetch_status(
+            &StatusClient::new(network.http.clone(), &charter),
+            &channel,
+            &query,
+            &wait,
+            context,
+        )
+        .await
+    })?;
+    status
+        .blockers
+        .sort_by_key(|package| (Reverse(package.dependent_count), package.name.clone()));
+    let progress = status.progress;
+    let report = Report {
+        channel: status.channel,
+        release_sequence: status.sequence,
+        dispute_count: progress
+            .disputed_count
+            .saturating_add(progress.inconclusive_count)
+            .saturating_add(progress.failed_count),
+        blocked_count: progress.blocked_count,
+        disputes: status.blockers,
+    };
+    context.print_report(&report, format_report)
+}
+
+fn format_report(report: &Report) -> String {
+    let release = format!("{} release {}", report.channel, report.release_sequence);
+    if report.disputes.is_empty() {
+        return format!("No package of {release} is disputed, inconclusive or failed");
+    }
+    let header = ["PACKAGE", "STATUS", "BLOCKS", "OUTPUTS"].map(str::to_owned);
+    let format_row = |package: &PackageReport| {
+        let status = format!("{:?}", package.status).to_lowercase();
+        [
+            package.name.to_string(),
+            status,
+            package.dependent_count.to_string(),
+            package.outputs.len().to_string(),
+        ]
+    };
+    let mut text = format_table(
+        [header]
+            .into_iter()
+            .chain(report.disputes.iter().map(format_row)),
+    );
+    if report.dispute_count as usize > MAX_LISTED_PACKAGE_COUNT {
+        text += &format!(
+            "(the first {MAX_LISTED_PACKAGE_COUNT} of {})\n",
+            report.dispute_count
+        );
+    }
+    let blocked = format_count(report.blocked_count as usize, "other package");
+    text + &format!(
+        "They block {blocked} of {release}. `hearth diff PACKAGE` shows the bytes that differ."
+    )
+}

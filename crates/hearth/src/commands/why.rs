@@ -1,0 +1,204 @@
+use std::fmt::Write;
+
+use hearth_core::{ChannelName, PackageName};
+use hearth_inspect::{Answer, DrawExplanation, Explanation, explain_package};
+use hearth_verify::{Passage, Status};
+use serde::Serialize;
+
+use crate::context::{Context, format_count, format_table};
+use crate::inspection::{PackageArguments, format_operators};
+
+/// The number of outputs, and of failure logs, that the text lists.
+const MAX_SHOWN_GROUP_COUNT: usize = 8;
+
+/// Show why a package is accepted or not: the draw, each operator's answer, the score and the risk.
+///
+/// Everything shown is verified. If a dependency blocks the package, that one is explained too.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    package: PackageArguments,
+}
+
+#[derive(Serialize)]
+struct Report {
+    channel: ChannelName,
+    release_sequence: u64,
+    checkpoint_size: u64,
+    #[serde(flatten)]
+    explanation: Explanation,
+    /// The number of actions in the build graph, this package's included.
+    action_count: usize,
+    waived_packages: Vec<PackageName>,
+    /// The packages from this one down to `blocker`.
+    blocking_path: Vec<PackageName>,
+    blocker: Option<Explanation>,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let inspection = context.block_on(arguments.package.inspect_package(context))?;
+    let (graph, package) = (&inspection.graph, inspection.get_package());
+    let refusal = graph
+        .find_refusal()
+        .filter(|refusal| refusal.package != package.recipe.name);
+    let blocker = refusal
+        .as_ref()
+        .and_then(|refusal| graph.get_package(&refusal.package));
+    let report = Report {
+        channel: graph.release.channel.clone(),
+        release_sequence: graph.release.sequence,
+        checkpoint_size: graph.checkpoint.checkpoint.size,
+        explanation: explain_package(graph, package),
+        action_count: graph.packages.len(),
+        waived_packages: graph
+            .list_waived()
+            .map(|package| package.recipe.name.clone())
+            .collect(),
+        blocker: blocker.map(|blocker| explain_package(graph, blocker)),
+        blocking_path: refusal
+            .into_iter()
+            .flat_map(|refusal| refusal.required_by.into_iter().chain([refusal.package]))
+            .collect(),
+    };
+    context.print_report(&report, format_report)
+}
+
+fn join_names(names: &[PackageName], separator: &str) -> String {
+    names
+        .iter()
+        .map(PackageName::as_str)
+        .collect::<Vec<_>>()
+        .join(separator)
+}
+
+fn format_report(report: &Report) -> String {
+    let mut text = format!(
+        "In {} release {}, ",
+        report.channel, report.release_sequence
+    );
+    if let Some(blocker) = &report.blocker {
+        let path = join_names(&report.blocking_path, " -> ");
+        let _ = writeln!(
+            text,
+            "{} is blocked by a dependency: {path}\n",
+            report.explanation.package
+        );
+        return text + &format_explanation(blocker);
+    }
+    text += &format_explanation(&report.explanation);
+    let actions = format_count(report.action_count, "action");
+    if !report.waived_packages.is_empty() {
+        let _ = writeln!(
+            text,
+            "Its build graph of {actions} rests on waivers for {}.",
+            join_names(&report.waived_packages, ", ")
+        );
+    } else if report.action_count > 1 && report.explanation.status.get_output().is_some() {
+        let _ = writeln!(text, "All {actions} of its build graph are accepted.");
+    }
+    text
+}
+
+fn format_explanation(explanation: &Explanation) -> String {
+    let Explanation {
+        package, status, ..
+    } = explanation;
+    let mut text = format!("{package} is {status}\n");
+    let create_row = |label: &str, value: String| [format!("  {label}"), value];
+    let mut rows = vec![create_row("version", explanation.version.clone())];
+    rows.extend(
+        explanation
+            .action
+            .map(|action| create_row("action", action.to_string())),
+    );
+    for (label, groups) in [
+        ("output", &explanation.outputs),
+        ("failure", &explanation.failures),
+    ] {
+        for group in groups.iter().take(MAX_SHOWN_GROUP_COUNT) {
+            rows.push(create_row(
+                label,
+                format!(
+                    "{:.16} by {}",
+                    group.blob.id,
+                    format_operators(&group.operators)
+                ),
+            ));
+        }
+        if groups.len() > MAX_SHOWN_GROUP_COUNT {
+            rows.push(create_row(
+                label,
+                format!("and {} more", groups.len() - MAX_SHOWN_GROUP_COUNT),
+            ));
+        }
+    }
+    if !explanation.revoked_vouchers.is_empty() {
+        rows.push(create_row(
+            "revoked",
+            format!(
+                "the keys of {}, after they vouched",
+                format_operators(&explanation.revoked_vouchers)
+            ),
+        ));
+    }
+    if explanation.ignored_record_count > 0 {
+        let records = format_count(explanation.ignored_record_count, "record");
+        rows.push(create_row(
+            "ignored",
+            format!("{records}, repeated or by a revoked key"),
+        ));
+    }
+    text += &format_table(rows);
+    text += &explanation
+        .draw
+        .as_ref()
+        .map_or("The action is not scheduled yet.\n".to_owned(), format_draw);
+    if status.get_output().is_none() && explanation.outputs.len() > 1 {
+        let _ = writeln!(text, "`hearth diff {package}` shows the bytes that differ.");
+    }
+    if !matches!(status, Status::Accepted { .. }) && !explanation.failures.is_empty() {
+        let _ = writeln!(text, "`hearth logs {package}` shows the build log.");
+    }
+    text
+}
+
+fn format_draw(draw: &DrawExplanation) -> String {
+    let operators = format_count(draw.operator_count, "operator");
+    let mut text = format!("\nThe draw among {operators}, scored for the first output:\n");
+    text += &format_table((1..).zip(&draw.steps).map(|(rank, step)| {
+        let answer = match step.answer {
+            Answer::Agrees => "agrees",
+            Answer::Differs => "differs",
+            Answer::Failed => "failed",
+            Answer::NoRecord => "no record",
+        };
+        [
+            format!("{rank:4}"),
+            step.operator.to_string(),
+            answer.to_owned(),
+            format!("{:4.1}", step.score),
+        ]
+    }));
+    let DrawExplanation {
+        best_score,
+        threshold,
+        count_threshold,
+        ..
+    } = draw;
+    let _ = match draw.passage {
+        Some(Passage::Draw { .. }) => {
+            writeln!(text, "The score reaches the threshold of {threshold}.")
+        }
+        Some(_) => writeln!(
+            text,
+            "At least {count_threshold} operators agree, which is more than can collude."
+        ),
+        None => writeln!(
+            text,
+            "The best score is {best_score}; this roster requires {threshold}, or any {count_threshold} operators that agree."
+        ),
+    };
+    let risk = format!("{:.1e}", draw.forgery_risk).replace("0.0e0", "0");
+    let _ = writeln!(text, "The forgery risk of this rule is {risk} per action.");
+    text
+}
