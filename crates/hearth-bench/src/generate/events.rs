@@ -156,6 +156,7 @@ fn generate_background_jobs(
 ) -> Vec<Event> {
     let mean_interval_ms = (options.background_interval_ms).unwrap_or(match options.shape {
         super::Shape::Noop => MIN_BACKGROUND_INTERVAL_MS,
+        super::Shape::Chain => f64::INFINITY,
         _ => (BACKGROUND_INTERVAL_MS * options.time_factor).max(MIN_BACKGROUND_INTERVAL_MS),
     });
     let mut events = Vec::new();

@@ -69,7 +69,7 @@ pub(super) fn generate_fleet(options: &GenerateOptions, rng: &mut impl Rng) -> F
 
 /// The median is 3 machines, and a tenth of the operators have 45% of them.
 fn sample_machine_counts(shape: Shape, operator_count: usize, rng: &mut impl Rng) -> Vec<usize> {
-    let sigma = if shape == Shape::Noop { 0.0 } else { 1.35 };
+    let sigma = if shape.is_overhead_only() { 0.0 } else { 1.35 };
     // One share from each stratum of a larger sample keeps the heavy tail alike across seeds.
     let mut samples: Vec<_> = (0..operator_count * STRATUM_SIZE)
         .map(|_| sample_log_normal(1.0, sigma, rng))
@@ -105,7 +105,7 @@ fn sample_machine(
         key_count: 1,
         churn: None,
     };
-    if options.shape != Shape::Noop {
+    if !options.shape.is_overhead_only() {
         machine.slots = rng.random_range(1..=4);
         machine.speed = (40.0 * 5.0_f64.powf(rng.random())).round() / 100.0;
         machine.churn = rng.random_ratio(1, 3).then_some(Churn {
@@ -122,7 +122,7 @@ fn assign_behaviours(
     rng: &mut impl Rng,
 ) -> Vec<Behaviour> {
     let mut behaviours = Vec::new();
-    if options.shape != Shape::Noop {
+    if !options.shape.is_overhead_only() {
         let colluder = Behaviour::Collude {
             forge_probability: options.forge_probability,
             initially_on: options.collude_from_start,
@@ -150,7 +150,7 @@ fn generate_sources(shape: Shape, rng: &mut impl Rng) -> Vec<Source> {
                 3..6 => ("cache", 0.8, 5.0),
                 _ => ("peer", 0.3, 1.0),
             };
-            let is_bad = shape != Shape::Noop && matches!(index, 5 | 6);
+            let is_bad = !shape.is_overhead_only() && matches!(index, 5 | 6);
             Source {
                 name: format!("{role}-{index}"),
                 role: role.to_owned(),

@@ -16,14 +16,22 @@ const MAX_NONDETERMINISTIC_DEPENDENTS: usize = 60;
 const MAX_DIRECT_DEPENDENCIES: usize = 300;
 const MAX_BUILD_MS: f64 = 6.0 * 3_600_000.0;
 const MAX_OUTPUT_BYTES: f64 = 1.5e9;
+const CHAIN_LENGTH: usize = 300;
 const NOOP_OUTPUT_BYTES: u64 = 256;
 
 pub(super) fn generate_packages(options: &GenerateOptions, rng: &mut impl Rng) -> Vec<Package> {
-    let package_count = options.scale_count(60_000).max(12);
-    let level_sizes = compute_level_sizes(options.shape, package_count - 1);
-    let mut dependencies = generate_dependencies(&level_sizes, rng);
+    let mut dependencies = if options.shape == Shape::Chain {
+        (0..CHAIN_LENGTH)
+            .map(|index| index.checked_sub(1).into_iter().collect())
+            .collect()
+    } else {
+        let package_count = options.scale_count(60_000).max(12);
+        generate_dependencies(&compute_level_sizes(options.shape, package_count - 1), rng)
+    };
     let mut reachability = Reachability::new(&dependencies);
-    attach_core_package(&mut dependencies, &mut reachability);
+    if options.shape != Shape::Chain {
+        attach_core_package(&mut dependencies, &mut reachability);
+    }
 
     let name_package = |index: usize| match index {
         CORE_PACKAGE => "core".to_owned(),
@@ -42,7 +50,7 @@ pub(super) fn generate_packages(options: &GenerateOptions, rng: &mut impl Rng) -
             }
         })
         .collect();
-    if options.shape != Shape::Noop {
+    if !options.shape.is_overhead_only() {
         add_nondeterminism(options, &mut packages, &mut reachability, rng);
     }
     packages
@@ -53,7 +61,7 @@ pub(super) fn sample_costs(options: &GenerateOptions, rng: &mut impl Rng) -> (f6
     let build_ms = sample_log_normal(27_000.0, 1.465, rng).min(MAX_BUILD_MS);
     let size = sample_log_normal(60_000.0, 2.608, rng).min(MAX_OUTPUT_BYTES);
     match options.shape {
-        Shape::Noop => (0.0, NOOP_OUTPUT_BYTES),
+        Shape::Noop | Shape::Chain => (0.0, NOOP_OUTPUT_BYTES),
         Shape::Deep | Shape::Flat => (
             (build_ms * options.time_factor).round(),
             (size * options.size_factor).ceil() as u64,
@@ -66,7 +74,7 @@ pub(super) fn sample_costs(options: &GenerateOptions, rng: &mut impl Rng) -> (f6
 fn compute_level_sizes(shape: Shape, package_count: usize) -> Vec<usize> {
     let shares: Vec<f64> = match shape {
         Shape::Flat => vec![0.4, 0.6],
-        Shape::Deep | Shape::Noop => {
+        Shape::Deep | Shape::Noop | Shape::Chain => {
             let level_count = (package_count / 4).min(40) as u32;
             (1..=level_count)
                 .map(|level| f64::from(level) / f64::from(level_count))

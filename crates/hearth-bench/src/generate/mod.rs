@@ -28,6 +28,15 @@ pub enum Shape {
     Flat,
     /// `deep` with zero build time, equal operators and no misbehavior or nondeterminism.
     Noop,
+    /// The fleet of `noop` and one chain of 300 packages, for the latency of a dependency level.
+    Chain,
+}
+
+impl Shape {
+    /// Whether builds take no time, and the fleet is uniform and honest.
+    fn is_overhead_only(self) -> bool {
+        matches!(self, Self::Noop | Self::Chain)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, Serialize)]

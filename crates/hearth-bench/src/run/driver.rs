@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use hearth_core::{ActionId, ChannelName};
+use hearth_core::{ActionId, ChannelName, Recipe};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
@@ -15,6 +15,7 @@ use super::network::Network;
 use super::observer::Observer;
 use super::submitter::Submitter;
 use crate::ground_truth::GroundTruth;
+use crate::recipes::create_recipe;
 use crate::workload::{EventKind, Phase, Workload};
 
 pub(super) struct Driver {
@@ -29,10 +30,21 @@ pub(super) struct Driver {
     pub(super) channels: BTreeMap<usize, ChannelName>,
     /// Events that are still in progress.
     pub(super) event_tasks: Mutex<JoinSet<Result<()>>>,
-    /// The action and submission time of each background job.
-    pub(super) background_jobs: Mutex<Vec<(ActionId, Instant)>>,
+    pub(super) background_jobs: Mutex<Vec<SubmittedJob>>,
     /// How long each revision's first publication took.
     pub(super) publish_durations: Mutex<HashMap<usize, Duration>>,
+}
+
+#[derive(Clone)]
+pub(super) struct SubmittedJob {
+    pub(super) recipe: Recipe,
+    pub(super) channel: ChannelName,
+    pub(super) action: ActionId,
+    pub(super) submitted_at: Instant,
+}
+
+pub(super) fn measure_ms(from: Instant, to: Instant) -> f64 {
+    to.duration_since(from).as_secs_f64() * 1000.0
 }
 
 pub(super) fn convert_milliseconds(milliseconds: f64) -> Duration {
@@ -100,11 +112,10 @@ impl Driver {
             EventKind::BackgroundJob {
                 name, output_bytes, ..
             } => {
-                let action = self
-                    .submitter
-                    .publish_job(name, *output_bytes, get_channel())
+                let job = self
+                    .submit_job(create_recipe(name, *output_bytes)?, get_channel())
                     .await?;
-                self.background_jobs.lock().push((action, start));
+                self.background_jobs.lock().push(job);
             }
             EventKind::NodeFault {
                 role,
@@ -129,6 +140,24 @@ impl Driver {
             _ => unreachable!("start_event handles the events that take no time"),
         }
         Ok(())
+    }
+
+    pub(super) async fn submit_job(
+        &self,
+        recipe: Recipe,
+        channel: ChannelName,
+    ) -> Result<SubmittedJob> {
+        let submitted_at = Instant::now();
+        let action = self
+            .submitter
+            .publish_job(recipe.clone(), channel.clone())
+            .await?;
+        Ok(SubmittedJob {
+            recipe,
+            channel,
+            action,
+            submitted_at,
+        })
     }
 
     /// Returns whether every started event has ended. Fails if one failed or a process exited.

@@ -13,6 +13,7 @@ mod observer;
 mod phases;
 mod remote;
 mod submitter;
+mod timings;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -44,7 +45,7 @@ use self::submitter::{BASE_CHANNEL, Submitter, assign_channels};
 use crate::bound::compute_lower_bound;
 use crate::ground_truth::GroundTruth;
 use crate::recipes::create_base_recipes;
-use crate::report::{ReportOptions, RolloutReport};
+use crate::report::{ReportOptions, RolloutReport, select_quantile};
 use crate::roster::{FleetRoster, PolicyName};
 use crate::workload::Workload;
 
@@ -70,6 +71,9 @@ pub struct RunCommand {
     #[arg(long)]
     host_count: Option<usize>,
 
+    /// Afterwards, repeat background jobs on the idle network, and report how much slower they were.
+    #[arg(long)]
+    compare_idle_jobs: bool,
     /// Keep the nodes' data and logs in this new directory, instead of a temporary one.
     #[arg(long, value_name = "DIR")]
     work_directory: Option<PathBuf>,
@@ -94,6 +98,9 @@ struct RunReport {
     setup_ms: f64,
     /// The time until the log acknowledged the final revision's release.
     publish_ms: Option<f64>,
+    level_p50_ms: Option<f64>,
+    background_slowdown_p50: Option<f64>,
+    background_slowdown_p99: Option<f64>,
     replica_count: usize,
     scheduler_count: usize,
     mirror_count: usize,
@@ -174,7 +181,11 @@ impl RunCommand {
                 usage.cpu_seconds = (usage.cpu_seconds - setup_seconds).max(0.0);
             }
             driver.run_after_rebuild().await?;
-            anyhow::Ok((start - setup_start, start, usage))
+            let mut slowdowns = Vec::new();
+            if self.compare_idle_jobs {
+                slowdowns = driver.compute_job_slowdowns(&driver.repeat_jobs_when_idle().await?);
+            }
+            anyhow::Ok((start - setup_start, start, usage, slowdowns))
         };
         let result = tokio::select! {
             result = run_phases => result,
@@ -182,10 +193,11 @@ impl RunCommand {
         };
         watchers.shutdown().await;
         driver.network.stop_processes();
-        let (setup_duration, start, usage) = result?;
+        let (setup_duration, start, usage, mut slowdowns) = result?;
 
         let ground_truth = &driver.ground_truth;
         let mut measurements = driver.collect_measurements(start);
+        let level_p50_ms = driver.compute_level_p50_ms();
         let observations = &driver.observer.observations.lock();
         let policy = self.policy;
         Checker {
@@ -214,6 +226,9 @@ impl RunCommand {
                 measurements,
             ),
             installs,
+            level_p50_ms,
+            background_slowdown_p50: select_quantile(&mut slowdowns, 0.5),
+            background_slowdown_p99: select_quantile(&mut slowdowns, 0.99),
             build_mode: "sleep",
             setup_time_factor: self.setup_time_factor,
             setup_ms: setup_duration.as_secs_f64() * 1000.0,

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use hearth_api::status::NodeStatus;
+use hearth_core::Recipe;
 use hearth_ledger::Progress;
+use parking_lot::Mutex;
 
-use super::driver::{Driver, convert_milliseconds};
+use super::driver::{Driver, SubmittedJob, convert_milliseconds};
 use super::observer::Observations;
 use super::submitter::BASE_CHANNEL;
-use crate::report::RolloutMeasurements;
+
 use crate::workload::{EventKind, Phase};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -18,6 +21,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// longest open build on the slowest machine.
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 const STALL_BUILD_COUNT: f64 = 4.0;
+const MAX_REPEATED_JOB_COUNT: usize = 100;
 
 /// Tracks one advancing number, and logs the network's state at intervals.
 struct ProgressMonitor {
@@ -215,16 +219,56 @@ impl Driver {
     /// Returns when the last event has ended and every background job is accepted or has stalled.
     pub(super) async fn run_after_rebuild(self: &Arc<Self>) -> Result<()> {
         self.play_phase(Phase::AfterRebuild, Instant::now()).await?;
+        self.wait_until_jobs_accepted(&self.background_jobs).await?;
+        self.fleet.synchronize_hosts().await;
+        Ok(())
+    }
+
+    /// Repeats up to [`MAX_REPEATED_JOB_COUNT`] background jobs, as new actions, once the network is
+    /// idle. Returns each job with its repetition.
+    pub(super) async fn repeat_jobs_when_idle(&self) -> Result<Vec<(SubmittedJob, SubmittedJob)>> {
+        let mut jobs = self.background_jobs.lock().clone();
+        jobs = jobs
+            .iter()
+            .step_by(jobs.len().div_ceil(MAX_REPEATED_JOB_COUNT).max(1))
+            .cloned()
+            .collect();
+        let deadline = Instant::now() + STALL_TIMEOUT;
+        // The last few long builds occupy too few machines to matter.
+        let is_idle = |(_, status): (usize, NodeStatus)| {
+            (status.running_run_count + status.queued_run_count) * 20 < status.online_slot_count
+        };
+        while Instant::now() < deadline
+            && !self
+                .network
+                .fetch_planner_status()
+                .await
+                .is_some_and(is_idle)
+        {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+        let repetitions = Mutex::new(Vec::new());
+        for job in &jobs {
+            let recipe = Recipe {
+                retry: 1,
+                ..job.recipe.clone()
+            };
+            let repetition = self.submit_job(recipe, job.channel.clone()).await?;
+            repetitions.lock().push(repetition);
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+        self.wait_until_jobs_accepted(&repetitions).await?;
+        Ok(jobs.into_iter().zip(repetitions.into_inner()).collect())
+    }
+
+    async fn wait_until_jobs_accepted(&self, jobs: &Mutex<Vec<SubmittedJob>>) -> Result<()> {
         let mut monitor = ProgressMonitor::new();
         loop {
             let are_events_done = self.collect_event_tasks()?;
             let open_job_count = {
-                let (observations, jobs) = (
-                    self.observer.observations.lock(),
-                    self.background_jobs.lock(),
-                );
+                let (observations, jobs) = (self.observer.observations.lock(), jobs.lock());
                 jobs.iter()
-                    .filter(|job| !observations.acceptances.contains_key(&job.0))
+                    .filter(|job| !observations.acceptances.contains_key(&job.action))
                     .count()
             };
             if are_events_done && open_job_count == 0 {
@@ -237,69 +281,6 @@ impl Driver {
                 break;
             }
         }
-        self.fleet.synchronize_hosts().await;
         Ok(())
-    }
-
-    /// Derives the timings of a `rebuild` phase that began at `start`.
-    pub(super) fn collect_measurements(&self, start: Instant) -> RolloutMeasurements {
-        let observations = self.observer.observations.lock();
-        let revision = &observations.revisions[&self.ground_truth.final_revision];
-        let change_start = start + convert_milliseconds(self.ground_truth.get_change_start_ms());
-        let measure_ms =
-            |from: Instant, to: Instant| to.duration_since(from).as_secs_f64() * 1000.0;
-
-        let mut installable_times = Vec::<Option<Instant>>::new();
-        for (package, dependencies) in self.workload.dependencies.iter().enumerate() {
-            let own_time = revision
-                .get_action(package)
-                .and_then(|action| observations.get_fetchable_time(&action));
-            let mut input_times = dependencies
-                .iter()
-                .map(|&dependency| installable_times[dependency]);
-            let time = own_time
-                .and_then(|own| input_times.try_fold(own, |latest, time| Some(latest.max(time?))));
-            installable_times.push(time);
-        }
-        let scored_times = self
-            .ground_truth
-            .list_scored()
-            .filter_map(|package| installable_times[package]);
-        let end = scored_times.max().unwrap_or(start);
-        let mut measurements = RolloutMeasurements {
-            installable_ms: (installable_times.into_iter())
-                .map(|time| Some(measure_ms(change_start, time?)))
-                .collect(),
-            ..RolloutMeasurements::default()
-        };
-
-        let run_starts = self.fleet.take_run_starts();
-        let count_runs =
-            |starts: &Vec<Instant>| starts.iter().filter(|&&time| time <= end).count() as u64;
-        measurements.run_count = run_starts.values().map(count_runs).sum();
-        for (action, acceptance) in &observations.acceptances {
-            if (start..=end).contains(&acceptance.observed_at) {
-                measurements.accepted_count += 1;
-                measurements.accepted_action_run_count +=
-                    run_starts.get(action).map_or(0, count_runs);
-            }
-        }
-        for (action, submitted_at) in self.background_jobs.lock().iter() {
-            let first_start = run_starts
-                .get(action)
-                .and_then(|starts| starts.iter().min());
-            measurements
-                .background_start_ms
-                .extend(first_start.map(|time| measure_ms(*submitted_at, *time)));
-            match observations.acceptances.get(action) {
-                Some(acceptance) => measurements
-                    .background_accept_ms
-                    .push(measure_ms(*submitted_at, acceptance.observed_at)),
-                None => measurements
-                    .violations
-                    .add(format!("P4: background job {action} was never accepted")),
-            }
-        }
-        measurements
     }
 }

@@ -11,7 +11,7 @@ use hearth_fetch::run_blocking;
 use parking_lot::Mutex;
 
 use crate::ground_truth::GroundTruth;
-use crate::recipes::{apply_revision, create_recipe};
+use crate::recipes::apply_revision;
 use crate::workload::{EventKind, Workload};
 
 /// Keeps revision `base` installable after its submitter's channel has moved on.
@@ -124,11 +124,9 @@ impl Submitter {
     /// Publishes a release of one package that supersedes nothing, and returns its action.
     pub(super) async fn publish_job(
         &self,
-        name: &str,
-        output_bytes: u64,
+        recipe: Recipe,
         channel: ChannelName,
     ) -> Result<ActionId> {
-        let recipe = create_recipe(name, output_bytes)?;
         let action = ActionId::new(
             &recipe.platform,
             &ActionDigest::new(&recipe.compute_id(), &[]),

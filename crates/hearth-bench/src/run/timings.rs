@@ -1,0 +1,114 @@
+//! Turns what the driver observed into the report's timings.
+
+use std::time::Instant;
+
+use super::driver::{Driver, SubmittedJob, convert_milliseconds, measure_ms};
+use crate::report::{RolloutMeasurements, select_quantile};
+
+impl Driver {
+    /// Returns the median time from the acceptance of an action's last input to its own.
+    pub(super) fn compute_level_p50_ms(&self) -> Option<f64> {
+        let observations = self.observer.observations.lock();
+        let revision = &observations.revisions[&self.ground_truth.final_revision];
+        let get_time = |package: usize| {
+            Some(
+                observations
+                    .acceptances
+                    .get(&revision.get_action(package)?)?
+                    .observed_at,
+            )
+        };
+        let measure_level = |package: usize| {
+            let input_times = self.workload.dependencies[package]
+                .iter()
+                .map(|&input| get_time(input));
+            Some(measure_ms(input_times.max()??, get_time(package)?))
+        };
+        let mut levels: Vec<_> = self
+            .ground_truth
+            .list_scored()
+            .filter_map(measure_level)
+            .collect();
+        select_quantile(&mut levels, 0.5)
+    }
+
+    /// Returns, for each pair of a job and its repetition, the ratio of their times to acceptance.
+    pub(super) fn compute_job_slowdowns(&self, pairs: &[(SubmittedJob, SubmittedJob)]) -> Vec<f64> {
+        let observations = self.observer.observations.lock();
+        let measure_job = |job: &SubmittedJob| {
+            Some(measure_ms(
+                job.submitted_at,
+                observations.acceptances.get(&job.action)?.observed_at,
+            ))
+        };
+        pairs
+            .iter()
+            .filter_map(|(job, repetition)| Some(measure_job(job)? / measure_job(repetition)?))
+            .collect()
+    }
+
+    /// Derives the timings of a `rebuild` phase that began at `start`.
+    pub(super) fn collect_measurements(&self, start: Instant) -> RolloutMeasurements {
+        let observations = self.observer.observations.lock();
+        let revision = &observations.revisions[&self.ground_truth.final_revision];
+        let change_start = start + convert_milliseconds(self.ground_truth.get_change_start_ms());
+
+        let mut installable_times = Vec::<Option<Instant>>::new();
+        for (package, dependencies) in self.workload.dependencies.iter().enumerate() {
+            let own_time = revision
+                .get_action(package)
+                .and_then(|action| observations.get_fetchable_time(&action));
+            let mut input_times = dependencies
+                .iter()
+                .map(|&dependency| installable_times[dependency]);
+            let time = own_time
+                .and_then(|own| input_times.try_fold(own, |latest, time| Some(latest.max(time?))));
+            installable_times.push(time);
+        }
+        let scored_times = self
+            .ground_truth
+            .list_scored()
+            .filter_map(|package| installable_times[package]);
+        let end = scored_times.max().unwrap_or(start);
+        let mut measurements = RolloutMeasurements {
+            installable_ms: (installable_times.into_iter())
+                .map(|time| Some(measure_ms(change_start, time?)))
+                .collect(),
+            ..RolloutMeasurements::default()
+        };
+
+        let run_starts = self.fleet.take_run_starts();
+        let count_runs =
+            |starts: &Vec<Instant>| starts.iter().filter(|&&time| time <= end).count() as u64;
+        measurements.run_count = run_starts.values().map(count_runs).sum();
+        for (action, acceptance) in &observations.acceptances {
+            if (start..=end).contains(&acceptance.observed_at) {
+                measurements.accepted_count += 1;
+                measurements.accepted_action_run_count +=
+                    run_starts.get(action).map_or(0, count_runs);
+            }
+        }
+        for SubmittedJob {
+            action,
+            submitted_at,
+            ..
+        } in self.background_jobs.lock().iter()
+        {
+            let first_start = run_starts
+                .get(action)
+                .and_then(|starts| starts.iter().min());
+            measurements
+                .background_start_ms
+                .extend(first_start.map(|time| measure_ms(*submitted_at, *time)));
+            match observations.acceptances.get(action) {
+                Some(acceptance) => measurements
+                    .background_accept_ms
+                    .push(measure_ms(*submitted_at, acceptance.observed_at)),
+                None => measurements
+                    .violations
+                    .add(format!("P4: background job {action} was never accepted")),
+            }
+        }
+        measurements
+    }
+}
