@@ -2,6 +2,7 @@
 
 mod harness;
 mod history;
+mod inspect;
 mod install;
 mod offline;
 mod publish;

@@ -1,0 +1,192 @@
+//! `why`, `diff`, `disputes`, `logs`, `audit` and `export`.
+
+use hearth_blob::Tree;
+use hearth_core::{ActionId, BlobRef, Outcome, Record, SecretKey, Signed, Submission};
+use hearth_devnet::Role;
+use hearth_fetch::{Content, Uploader};
+use hearth_io::key_file::read_key_file;
+
+use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_recipes};
+
+/// Replaces what depends on the seed or on nondeterministic bytes.
+fn normalize_transcript(text: &str) -> String {
+    let normalize_line = |line: &str| match line.trim_start().split_once(' ') {
+        Some(("1" | "2" | "3", _)) if line.contains("operator-") => "[DRAW STEP]\n".to_owned(),
+        Some(("-" | "+" | "bytes", _)) => "[BYTE RANGE]\n".to_owned(),
+        _ if line.starts_with("The best score is") => "[BEST SCORE]\n".to_owned(),
+        _ => format!("{line}\n"),
+    };
+    text.lines().map(normalize_line).collect()
+}
+
+fn read_builder_key(network: &TestNetwork, index: usize) -> SecretKey {
+    let devnet = &network.devnet;
+    read_key_file(&devnet.nodes[devnet.list_indexes(Role::Builder)[index]].get_key_path()).unwrap()
+}
+
+fn get_action(network: &TestNetwork, package: &str) -> ActionId {
+    network.run_json(&format!("why {package}"))["action"]
+        .as_str()
+        .unwrap()
+        .parse()
+        .unwrap()
+}
+
+/// Uploads `nar` and appends a record of it, as builder `index`.
+fn append_record(
+    network: &TestNetwork,
+    index: usize,
+    action: ActionId,
+    nar: Vec<u8>,
+    create_outcome: fn(BlobRef) -> Outcome,
+) {
+    let genesis = &network.devnet.genesis;
+    let body = Record {
+        action,
+        outcome: create_outcome(BlobRef::from_nar(&nar)),
+    };
+    let record = Signed::new(
+        &genesis.compute_network_id(),
+        &read_builder_key(network, index),
+        body,
+    );
+    let uploader = Uploader::new(
+        hearth_io::build_client(&Default::default()).unwrap(),
+        genesis,
+        str::to_owned,
+    );
+    network.runtime.block_on(async {
+        uploader
+            .upload_output(&record, Content::Nar(nar.into()))
+            .await
+            .unwrap();
+        network
+            .devnet
+            .log
+            .append(Submission::Record(record))
+            .await
+            .unwrap();
+    });
+}
+
+#[test]
+fn dispute_is_ranked_explained_and_compared() {
+    let network = TestNetwork::start();
+    let unique = "nondeterminism_probability = 1.0\nnondeterminism_kind = \"unique\"";
+    network.publish(&[
+        format_recipe("libc", "1\n  action   forged", &[], ""),
+        format_recipe("stamp", "1", &["libc"], unique),
+        format_recipe("manual", "1", &[], unique),
+        format_recipe("clock", "1", &["stamp"], ""),
+        format_recipe("desktop", "1", &["clock"], ""),
+    ]);
+    assert_transcript!(normalize_transcript(&network.record(&[
+        "disputes",
+        "why libc",
+        "why desktop",
+        "why absent",
+        "diff stamp",
+        "diff stamp operator-2 operator-0",
+        "diff stamp nobody",
+        "diff stamp --max-size 10",
+        "diff libc",
+        "diff clock",
+        "export desktop",
+    ])));
+
+    let report = network.run_json("why desktop");
+    assert_eq!(
+        report["blocking_path"],
+        serde_json::json!(["desktop", "clock", "stamp"])
+    );
+    let output = &report["blocker"]["outputs"][2]["blob"];
+    let prefix = output["id"].as_str().unwrap()[..8].to_uppercase();
+    let difference = network.run_json(&format!("diff stamp {prefix}"));
+    assert_eq!(
+        (
+            &difference["left"]["blob"],
+            &difference["difference"]["file_count"]
+        ),
+        (output, &1.into())
+    );
+}
+
+#[test]
+fn audit_reports_what_a_mirror_omits() {
+    let mut network = TestNetwork::start();
+    network.publish(&list_sample_recipes("1"));
+    network.run("install lua");
+    let mut transcript = network.record(&["audit"]);
+    network.copy_mirror("copy");
+    network.run("init --trust-file network/trust.toml --no-mirrors --source copy");
+
+    let nar = Tree::from_contents("forged").to_nar();
+    append_record(&network, 1, get_action(&network, "libc"), nar, |output| {
+        Outcome::Success { output }
+    });
+    let key = read_builder_key(&network, 0).public_key();
+    network.run(&format!(
+        "operator revoke {key} --root-key network/keys/operator-0.key"
+    ));
+    network.write_file("strict.toml", "[draw]\nmin_operators = 4");
+    transcript += &network.record(&["audit", "audit --policy strict.toml"]);
+    network.stop_nodes();
+    assert_transcript!(transcript + &network.record(&["audit"]));
+}
+
+#[test]
+fn failure_log_is_shown_as_text() {
+    let mut network = TestNetwork::start();
+    for index in network.devnet.list_indexes(Role::Builder) {
+        network.devnet.nodes[index].kill();
+    }
+    network.write_file("recipes/all.toml", format_recipe("broken", "1", &[], ""));
+    network.run("publish recipes --channel stable");
+    network.wait_for_mirror();
+    let action = get_action(&network, "broken");
+    // Records need a draw, and a scheduler need not ask for one while no builder is online.
+    network.runtime.block_on(schedule_only_package(&network));
+    for (index, text) in ["cc: error\n", "cc: error\n", "\x1b[2Jcleared\n"]
+        .into_iter()
+        .enumerate()
+    {
+        append_record(
+            &network,
+            index,
+            action,
+            Tree::from_contents(text).to_nar(),
+            |log| Outcome::Failure { log },
+        );
+    }
+    network.wait_for_mirror();
+    let lines = [
+        "why broken",
+        "logs broken",
+        "logs broken --operator operator-2",
+        "logs broken --operator nobody",
+    ];
+    assert_transcript!(normalize_transcript(&network.record(&lines)));
+}
+
+async fn schedule_only_package(network: &TestNetwork) {
+    let devnet = &network.devnet;
+    let collection = hearth_collection::load_collection(
+        &network.get_path("recipes"),
+        &network.get_path("cache"),
+    )
+    .await
+    .unwrap();
+    let package = &collection.get_graph().get_packages()[0];
+    let schedule = hearth_core::Schedule {
+        platform: package.recipe.platform.clone(),
+        digests: vec![hearth_core::ActionDigest::new(&package.recipe_id, &[])],
+    };
+    let key = read_key_file(&devnet.nodes[devnet.list_indexes(Role::Scheduler)[0]].get_key_path())
+        .unwrap();
+    let signed = Signed::new(&devnet.genesis.compute_network_id(), &key, schedule);
+    devnet
+        .log
+        .append(Submission::Schedule(signed))
+        .await
+        .unwrap();
+}
