@@ -1,6 +1,5 @@
 //! The public fetch interface.
 
-use std::cmp::Reverse;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,13 +9,15 @@ use std::time::Duration;
 use hearth_blob::{BlobDirectory, BlobError, MAX_BLOB_BYTES, VerifiedFrame};
 use hearth_core::BlobRef;
 use parking_lot::{Mutex, RwLock};
-use tokio::task::JoinSet;
+use tokio::sync::Semaphore;
 
 use crate::frame_reader::BlobContext;
+use crate::planner::{Job, fetch_jobs};
 use crate::ranking::{SourceList, SourceState, Speed};
+use crate::segments::{MAX_BUFFERED_SEGMENT_COUNT, SegmentReader};
 use crate::sink::{DestinationSink, Sink, WriterSink};
 use crate::transfer::Transfer;
-use crate::{Destination, FetchError, Source, SourceReport, join_task, run_blocking};
+use crate::{Destination, FetchError, Source, SourceReport, run_blocking};
 
 /// A request is hedged when it runs this many times slower than is typical.
 const HEDGE_LATENCY_FACTOR: u32 = 4;
@@ -27,8 +28,10 @@ const SUFFICIENT_BYTES_PER_SECOND: f64 = 4e6;
 
 #[derive(Debug, Clone, Copy)]
 pub struct FetchOptions {
-    /// The most blobs that one [`Fetcher::fetch_many`] call transfers at once.
+    /// The most blobs or batches that one [`Fetcher::fetch_many`] call transfers at once.
     pub max_concurrency: usize,
+    /// Whether small blobs share requests, where the source supports that.
+    pub uses_batches: bool,
     /// The shortest wait before a slow request is repeated at another source.
     pub min_hedge_delay: Duration,
     /// The longest silence of a request. Below 2 KiB/s, silences accumulate.
@@ -40,7 +43,8 @@ pub struct FetchOptions {
 impl Default for FetchOptions {
     fn default() -> Self {
         Self {
-            max_concurrency: 64,
+            max_concurrency: 128,
+            uses_batches: true,
             min_hedge_delay: Duration::from_millis(250),
             stall_timeout: Duration::from_secs(6),
             retry_window: Duration::from_secs(8),
@@ -54,6 +58,7 @@ pub(crate) struct Engine {
     pub(crate) http: reqwest::Client,
     pub(crate) options: FetchOptions,
     pub(crate) received_bytes: AtomicU64,
+    pub(crate) segment_buffers: Arc<Semaphore>,
     verified_bytes: AtomicU64,
     sources: RwLock<Arc<SourceList>>,
     /// The speed over all sources.
@@ -61,6 +66,33 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
+    pub(crate) async fn fetch_to_sink<S: Sink>(
+        self: Arc<Self>,
+        context: Arc<BlobContext>,
+        mut sink: S,
+    ) -> Result<S::Output, FetchError> {
+        let (blob, frame_count) = (context.blob, context.get_frame_count());
+        let wrap_error = |source| FetchError::Destination { blob, source };
+        if !(1..=MAX_BLOB_BYTES).contains(&blob.size) {
+            return Err(wrap_error(BlobError::InvalidSize(blob.size)));
+        }
+        let is_blocking = sink.is_blocking();
+        let last_frame = if frame_count == 1 {
+            Transfer::new(self, context, 0..1).fetch_frame().await?
+        } else {
+            let mut reader = SegmentReader::new(self, context, sink.needs_stored());
+            for _ in 1..frame_count {
+                let frame = reader.read_frame().await?;
+                let write = move || sink.write_frame(&frame).map(|()| sink);
+                sink = run_step(is_blocking, write).await.map_err(wrap_error)?;
+            }
+            reader.read_frame().await?
+        };
+        run_step(is_blocking, move || sink.finish(&last_frame))
+            .await
+            .map_err(wrap_error)
+    }
+
     pub(crate) fn get_sources(&self) -> Arc<SourceList> {
         self.sources.read().clone()
     }
@@ -129,6 +161,7 @@ impl Fetcher {
             http,
             options,
             received_bytes: AtomicU64::new(0),
+            segment_buffers: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENT_COUNT)),
             verified_bytes: AtomicU64::new(0),
             sources: RwLock::new(Arc::new(SourceList::new(sources, &SourceList::default()))),
             typical_speed: Mutex::default(),
@@ -215,56 +248,28 @@ impl Fetcher {
     pub async fn fetch_many(
         &self,
         jobs: Vec<(BlobRef, Destination)>,
-        mut on_complete: impl FnMut(usize),
+        on_complete: impl FnMut(usize),
     ) -> Result<(), FetchError> {
-        let mut jobs: Vec<_> = jobs.into_iter().enumerate().collect();
-        jobs.sort_by_key(|(_, (blob, _))| Reverse(blob.size));
-        let (mut jobs, mut tasks) = (jobs.into_iter(), JoinSet::new());
-        loop {
-            let free_count = self.engine.options.max_concurrency.max(1) - tasks.len();
-            for (job_index, (blob, destination)) in jobs.by_ref().take(free_count) {
-                let fetcher = self.clone();
-                tasks.spawn(
-                    async move { fetcher.fetch(blob, destination).await.map(|()| job_index) },
-                );
-            }
-            let Some(result) = tasks.join_next().await else {
-                return Ok(());
-            };
-            match join_task(async { result }).await {
-                Ok(job_index) => on_complete(job_index),
-                Err(error) => {
-                    tasks.shutdown().await;
-                    return Err(error);
-                }
-            }
-        }
+        let create_job = |(index, (blob, destination))| Job {
+            index,
+            blob,
+            destination,
+        };
+        let jobs = jobs.into_iter().enumerate().map(create_job).collect();
+        fetch_jobs(self.engine.clone(), jobs, on_complete).await
     }
 
     async fn fetch_to_sink<S: Sink>(
         &self,
         blob: BlobRef,
-        mut sink: S,
+        sink: S,
     ) -> Result<S::Output, FetchError> {
-        let wrap_error = |source| FetchError::Destination { blob, source };
-        if !(1..=MAX_BLOB_BYTES).contains(&blob.size) {
-            return Err(wrap_error(BlobError::InvalidSize(blob.size)));
-        }
-        let context = BlobContext::new(blob, self.engine.get_sources());
-        let frames = 0..context.get_frame_count();
-        let mut transfer = Transfer::new(self.engine.clone(), context, frames);
-        let is_blocking = sink.is_blocking();
-        while let Some(frame) = transfer.fetch_frame().await? {
-            let write = move || sink.write_frame(&frame).map(|()| sink);
-            sink = run_step(is_blocking, write).await.map_err(wrap_error)?;
-        }
-        run_step(is_blocking, || sink.finish())
-            .await
-            .map_err(wrap_error)
+        let context = BlobContext::new(blob, self.engine.get_sources(), Vec::new());
+        self.engine.clone().fetch_to_sink(context, sink).await
     }
 }
 
-async fn run_step<T: Send + 'static>(
+pub(crate) async fn run_step<T: Send + 'static>(
     is_blocking: bool,
     step: impl FnOnce() -> T + Send + 'static,
 ) -> T {

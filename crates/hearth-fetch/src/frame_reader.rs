@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use hearth_blob::{FRAME_BYTES, FrameIndex, get_header_size};
@@ -21,16 +22,30 @@ pub(crate) struct BlobContext {
     /// Each source's header, by source index. Copies may be compressed differently, so one
     /// source's offsets say nothing about another's.
     indexes: Mutex<BTreeMap<usize, Arc<FrameIndex>>>,
+    /// Set when a source has answered a range request with the whole file.
+    has_ignored_range: AtomicBool,
+    /// The sources that did not deliver this blob in a batch, which are asked last.
+    pub(crate) deferred_indexes: Vec<usize>,
 }
 
 impl BlobContext {
-    pub(crate) fn new(blob: BlobRef, sources: Arc<SourceList>) -> Arc<Self> {
-        let indexes = Mutex::default();
+    pub(crate) fn new(
+        blob: BlobRef,
+        sources: Arc<SourceList>,
+        deferred_indexes: Vec<usize>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             blob,
             sources,
-            indexes,
+            indexes: Mutex::default(),
+            has_ignored_range: AtomicBool::new(false),
+            deferred_indexes,
         })
+    }
+
+    /// Returns false if the only sources that have answered so far ignore ranges.
+    pub(crate) fn allows_ranges(&self) -> bool {
+        !self.has_ignored_range.load(Relaxed) || !self.indexes.lock().is_empty()
     }
 
     pub(crate) fn get_frame_count(&self) -> usize {
@@ -70,6 +85,8 @@ impl FrameReader {
                         .indexes
                         .lock()
                         .insert(lease.index, index.clone());
+                } else if !is_whole {
+                    blob_context.has_ignored_range.store(true, Relaxed);
                 }
                 (index, (!stream.is_partial).then_some(stream))
             }

@@ -4,19 +4,24 @@
 //! destination before it is authenticated against them.
 
 mod authorization;
+mod batch;
 mod error;
 mod fetcher;
 mod frame_reader;
+mod planner;
 mod ranking;
+mod segments;
 mod sink;
 mod source;
 mod stream;
 mod transfer;
 mod upload;
 
+pub mod peers;
 pub mod server;
 
 pub use authorization::{SourceUpload, UploadAuthorization};
+pub use batch::{BATCH_PATH, MAX_BATCH_LENGTH, format_batch_query, parse_batch_query};
 pub use error::{Failure, FetchError, SourceFailure};
 pub use fetcher::{FetchOptions, Fetcher};
 pub use ranking::SourceReport;

@@ -1,10 +1,10 @@
 //! What a fetcher has measured about its sources, and the choice of the next one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use hearth_core::BlobRef;
+use hearth_core::{BlobId, BlobRef};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -111,6 +111,7 @@ pub(crate) struct Health {
 pub(crate) struct SourceState {
     pub(crate) source: Source,
     pub(crate) health: Mutex<Health>,
+    pub(crate) lacks_batches: AtomicBool,
     request_count: AtomicU32,
 }
 
@@ -222,6 +223,7 @@ impl SourceList {
                 let known = previous.states.iter().find(|state| state.source == source);
                 list.states.push(known.cloned().unwrap_or_else(|| {
                     Arc::new(SourceState {
+                        lacks_batches: matches!(source.location, Location::Directory(_)).into(),
                         source,
                         health: Mutex::default(),
                         request_count: AtomicU32::new(0),
@@ -232,6 +234,33 @@ impl SourceList {
         list
     }
 
+    /// Returns false for a mirror on which the blob is not placed.
+    pub(crate) fn is_holder(&self, index: usize, id: BlobId) -> bool {
+        self.is_ranked_holder(index, self.rank_holders(id).as_deref())
+    }
+
+    /// Returns whether `is_eligible` accepts a source that is neither demoted nor a fallback.
+    pub(crate) fn has_healthy_source(&self, is_eligible: impl Fn(usize) -> bool) -> bool {
+        let (typical, now) = (Speed::default(), Instant::now());
+        (self.states.iter().enumerate()).any(|(index, state)| {
+            is_eligible(index) && state.compute_rank(true, &typical, 0, now).0 < Tier::Demoted
+        })
+    }
+
+    /// Returns `None` if every mirror holds every blob.
+    fn rank_holders(&self, id: BlobId) -> Option<Vec<usize>> {
+        (self.mirror_urls.len() > COPY_COUNT).then(|| rank_mirrors(id, &self.mirror_urls))
+    }
+
+    fn is_ranked_holder(&self, index: usize, ranks: Option<&[usize]>) -> bool {
+        match (ranks, &self.states[index].source.role) {
+            (Some(ranks), SourceRole::Mirror { .. }) => {
+                (ranks[..COPY_COUNT].iter()).any(|&rank| self.mirror_indexes[rank] == index)
+            }
+            _ => true,
+        }
+    }
+
     /// Leases the best source for `blob` among those whose index `is_eligible` accepts.
     pub(crate) fn select_source(
         &self,
@@ -239,14 +268,8 @@ impl SourceList {
         typical: &Speed,
         is_eligible: impl Fn(usize) -> bool,
     ) -> Option<SourceLease> {
-        let holder_ranks =
-            (self.mirror_urls.len() > COPY_COUNT).then(|| rank_mirrors(blob.id, &self.mirror_urls));
-        let is_holder = |index: usize| match (&holder_ranks, &self.states[index].source.role) {
-            (Some(ranks), SourceRole::Mirror { .. }) => {
-                (ranks[..COPY_COUNT].iter()).any(|&rank| self.mirror_indexes[rank] == index)
-            }
-            _ => true,
-        };
+        let holder_ranks = self.rank_holders(blob.id);
+        let is_holder = |index| self.is_ranked_holder(index, holder_ranks.as_deref());
         let now = Instant::now();
         // Ties between mirrors start at an offset that depends on the blob, so that idle clients
         // spread out. Other sources keep the order in which they were listed.

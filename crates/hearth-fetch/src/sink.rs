@@ -29,7 +29,12 @@ pub(crate) trait Sink: Send + 'static {
     /// Returns whether the sink may wait for a disk.
     fn is_blocking(&self) -> bool;
     fn write_frame(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError>;
-    fn finish(self) -> Result<Self::Output, BlobError>;
+    fn finish(self, last_frame: &VerifiedFrame) -> Result<Self::Output, BlobError>;
+
+    /// Returns whether the sink reads the stored form of each frame instead of the NAR bytes.
+    fn needs_stored(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) struct WriterSink<W> {
@@ -48,7 +53,8 @@ impl<W: Write + Send + 'static> Sink for WriterSink<W> {
         Ok(self.writer.write_all(frame.get_nar())?)
     }
 
-    fn finish(self) -> Result<W, BlobError> {
+    fn finish(mut self, last_frame: &VerifiedFrame) -> Result<W, BlobError> {
+        self.write_frame(last_frame)?;
         Ok(self.writer)
     }
 }
@@ -83,7 +89,15 @@ impl Sink for DestinationSink {
         self.write_frame(frame)
     }
 
-    fn finish(self) -> Result<(), BlobError> {
+    fn needs_stored(&self) -> bool {
+        matches!(
+            self,
+            Self::Copying(_) | Self::Unopened(_, Destination::Directory(_))
+        )
+    }
+
+    fn finish(mut self, last_frame: &VerifiedFrame) -> Result<(), BlobError> {
+        self.write_frame(last_frame)?;
         match self {
             Self::Unopened(..) => Ok(()),
             Self::Unpacking(parser, tree) => parser.finish().and_then(|_| Ok(tree.commit()?)),

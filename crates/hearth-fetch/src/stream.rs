@@ -27,6 +27,34 @@ pub(crate) struct RequestContext {
     pub(crate) engine: Arc<Engine>,
     /// The bytes that all requests of the transfer have received, verified or not.
     pub(crate) received_bytes: Arc<AtomicU64>,
+    pub(crate) stall_timeout: Duration,
+}
+
+impl RequestContext {
+    pub(crate) fn new(engine: Arc<Engine>) -> Self {
+        Self {
+            stall_timeout: engine.options.stall_timeout,
+            engine,
+            received_bytes: Arc::default(),
+        }
+    }
+
+    /// Waits for the head of the response.
+    pub(crate) async fn send(
+        &self,
+        source: &SourceState,
+        request: RequestBuilder,
+    ) -> Result<Response, Failure> {
+        let started_at = Instant::now();
+        let response = tokio::time::timeout(self.stall_timeout, request.send())
+            .await
+            .map_err(|_| Failure::Slow)?
+            .map_err(Failure::from_error)?;
+        if response.status() != StatusCode::ACCEPTED && !response.status().is_server_error() {
+            self.engine.record_latency(source, started_at.elapsed());
+        }
+        Ok(response)
+    }
 }
 
 enum Body {
@@ -66,7 +94,8 @@ impl ByteStream {
                 if let Some(Range { start, end }) = range {
                     request = request.header(header::RANGE, format!("bytes={start}-{}", end - 1));
                 }
-                let mut stream = Self::send(context, source, request, max_size).await?;
+                let response = context.send(source, request).await?;
+                let mut stream = Self::from_response(context, response, max_size)?;
                 if stream.is_partial {
                     stream.offset = range.map_or(0, |range| range.start);
                 }
@@ -78,7 +107,7 @@ impl ByteStream {
                     let file = fs_err::File::open(path)?;
                     io::Result::Ok((file.metadata()?.len(), Arc::new(file.into_file())))
                 });
-                let opened = tokio::time::timeout(context.engine.options.stall_timeout, open_file);
+                let opened = tokio::time::timeout(context.stall_timeout, open_file);
                 let (size, file) = match opened.await.map_err(|_| Failure::Slow)? {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Failure::Missing),
                     result => result.map_err(Failure::from_error),
@@ -95,22 +124,13 @@ impl ByteStream {
         }
     }
 
-    /// Sends `request`, whose body may have up to `max_size` bytes.
-    pub(crate) async fn send(
+    /// Reads the body of `response`, which may have up to `max_size` bytes.
+    pub(crate) fn from_response(
         context: RequestContext,
-        source: &SourceState,
-        request: RequestBuilder,
+        response: Response,
         max_size: u64,
     ) -> Result<Self, Failure> {
-        let (engine, started_at) = (&context.engine, Instant::now());
-        let response = tokio::time::timeout(engine.options.stall_timeout, request.send())
-            .await
-            .map_err(|_| Failure::Slow)?
-            .map_err(Failure::from_error)?;
         let status = response.status();
-        if status.is_success() || status == StatusCode::NOT_FOUND {
-            engine.record_latency(source, started_at.elapsed());
-        }
         match status {
             StatusCode::OK | StatusCode::PARTIAL_CONTENT => {}
             StatusCode::NOT_FOUND | StatusCode::GONE => return Err(Failure::Missing),
@@ -125,7 +145,7 @@ impl ByteStream {
 
     fn new(context: RequestContext, body: Body, is_partial: bool) -> Self {
         Self {
-            stall_allowance: context.engine.options.stall_timeout,
+            stall_allowance: context.stall_timeout,
             context,
             body,
             pending: Bytes::new(),
@@ -154,11 +174,16 @@ impl ByteStream {
         }
     }
 
-    /// Discards the bytes before `offset`, which only a server that ignores ranges sends.
+    /// Discards the bytes before `offset`, which only a server that ignores ranges sends. They do
+    /// not count as progress, so a server that honors ranges can overtake this one.
     pub(crate) async fn skip_to(&mut self, offset: u64) -> Result<(), Failure> {
-        while self.offset < offset {
-            let size = (offset - self.offset).min(FRAME_BYTES as u64);
-            self.read_exact(size as usize).await?;
+        if self.offset < offset {
+            let progress = std::mem::take(&mut self.context.received_bytes);
+            while self.offset < offset {
+                let size = (offset - self.offset).min(FRAME_BYTES as u64);
+                self.read_exact(size as usize).await?;
+            }
+            self.context.received_bytes = progress;
         }
         Ok(())
     }
@@ -175,10 +200,11 @@ impl ByteStream {
         let RequestContext {
             engine,
             received_bytes,
+            stall_timeout,
         } = &self.context;
         let credit = Duration::from_secs_f64(size as f64 / MIN_BYTES_PER_SECOND);
         self.stall_allowance = (self.stall_allowance.saturating_sub(started_at.elapsed()) + credit)
-            .min(engine.options.stall_timeout);
+            .min(*stall_timeout);
         received_bytes.fetch_add(size, Relaxed);
         engine.received_bytes.fetch_add(size, Relaxed);
         Ok(())

@@ -79,12 +79,8 @@ impl Transfer {
         blob_context: Arc<BlobContext>,
         frames: Range<usize>,
     ) -> Self {
-        let received_bytes = Arc::default();
         Self {
-            context: RequestContext {
-                engine,
-                received_bytes,
-            },
+            context: RequestContext::new(engine),
             blob_context,
             frames,
             reader: None,
@@ -92,11 +88,8 @@ impl Transfer {
         }
     }
 
-    /// Returns the next frame, or `None` after the last.
-    pub(crate) async fn fetch_frame(&mut self) -> Result<Option<VerifiedFrame>, FetchError> {
-        if self.frames.is_empty() {
-            return Ok(None);
-        }
+    /// Call this once for each frame.
+    pub(crate) async fn fetch_frame(&mut self) -> Result<VerifiedFrame, FetchError> {
         let (started_at, mut retry_delay) = (Instant::now(), FIRST_RETRY_DELAY);
         loop {
             if let Some(frame) = self.run_race().await {
@@ -104,7 +97,7 @@ impl Transfer {
                 if self.frames.is_empty() {
                     self.reader = None;
                 }
-                return Ok(Some(frame));
+                return Ok(frame);
             }
             if started_at.elapsed() + retry_delay >= self.get_retry_window() {
                 return Err(self.create_error());
@@ -161,9 +154,17 @@ impl Transfer {
             !race.asked_indexes.contains(&index)
                 && !matches!(self.failures.get(&index), Some(Failure::Corrupt(_)))
         };
-        let BlobContext { blob, sources, .. } = &*self.blob_context;
+        let BlobContext {
+            blob,
+            sources,
+            deferred_indexes,
+            ..
+        } = &*self.blob_context;
         let typical = self.context.engine.get_typical_speed();
-        if let Some(lease) = sources.select_source(*blob, &typical, is_eligible) {
+        let is_preferred = |index| is_eligible(index) && !deferred_indexes.contains(&index);
+        if let Some(lease) = (sources.select_source(*blob, &typical, is_preferred))
+            .or_else(|| sources.select_source(*blob, &typical, is_eligible))
+        {
             let (context, blob_context) = (self.context.clone(), self.blob_context.clone());
             race.add_attempt(
                 lease.index,

@@ -2,11 +2,14 @@
 //!
 //! A mirror's data directory is static files, so any web server can serve a copy of it.
 
+pub mod cache;
+
 mod catalog;
 mod config;
 mod fsck;
 mod metrics;
 mod node;
+mod peers;
 mod quota;
 mod repair;
 mod upload;

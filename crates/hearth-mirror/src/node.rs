@@ -125,6 +125,7 @@ impl Mirror {
             .route(HAS_BLOBS_PATH, post(check_blobs))
             .with_state(self.clone())
             .merge(self.server.create_router())
+            .merge(crate::peers::create_router())
             .merge(self.evidence.create_router())
             .merge(create_monitoring_router(registry, move || {
                 mirror.check_health()

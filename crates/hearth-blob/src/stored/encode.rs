@@ -48,6 +48,10 @@ impl<W: Write + Seek> Encoder<W> {
 
     /// Appends a frame from another copy of the blob. Do not mix this with `write`.
     pub(crate) fn copy_frame(&mut self, frame: &VerifiedFrame) -> io::Result<()> {
+        assert!(
+            !frame.stored.is_empty(),
+            "the frame's stored bytes were freed"
+        );
         self.index
             .push_frame(frame.stored.len(), frame.checksum, frame.hash);
         self.output.write_all(&frame.stored)

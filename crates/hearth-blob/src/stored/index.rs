@@ -56,6 +56,24 @@ impl VerifiedFrame {
     pub fn get_stored_size(&self) -> usize {
         self.stored.len()
     }
+
+    /// Frees the NAR bytes, for a consumer that only copies the stored form.
+    #[must_use]
+    pub fn without_nar(self) -> Self {
+        Self {
+            nar: Vec::new(),
+            ..self
+        }
+    }
+
+    /// Frees the stored bytes, for a consumer that only reads the NAR.
+    #[must_use]
+    pub fn without_stored(self) -> Self {
+        Self {
+            stored: Bytes::new(),
+            ..self
+        }
+    }
 }
 
 /// Returns the size of the header of a blob whose NAR has `nar_size` bytes.
@@ -117,6 +135,10 @@ impl FrameIndex {
     /// Returns the byte range of a frame in the stored file.
     pub fn get_stored_range(&self, frame_index: usize) -> Range<u64> {
         self.frames[frame_index].stored_range.clone()
+    }
+
+    pub fn get_checksum(&self, frame_index: usize) -> u32 {
+        self.frames[frame_index].checksum
     }
 
     /// Returns the size of the stored file.

@@ -9,13 +9,16 @@ use bytes::Bytes;
 use hearth_blob::{BlobDirectory, BlobError, FrameIndex, get_header_size, parse_preamble};
 use hearth_core::BlobId;
 
+use super::CacheKey;
+
 /// The first read covers the header of a blob of up to 200 MiB, or all of a small one.
 const FIRST_READ_BYTES: u64 = 16 << 10;
 
-/// The header or one frame, and the stored range of it to send.
+/// A piece of the header or of one frame.
 pub(super) struct Part {
     frame_index: Option<usize>,
-    range: Range<u64>,
+    /// Relative to the start of the header or frame.
+    pub(super) range: Range<usize>,
 }
 
 /// An open file whose header is authentic and agrees with the file's size.
@@ -71,23 +74,37 @@ impl LocalCopy {
         (std::iter::once(None).chain(frame_indexes))
             .map(|frame_index| {
                 let whole = self.get_whole_range(frame_index);
-                let range = whole.start.max(range.start)..whole.end.min(range.end);
+                let clamp =
+                    |offset: u64| (offset.clamp(whole.start, whole.end) - whole.start) as usize;
+                let range = clamp(range.start)..clamp(range.end);
                 Part { frame_index, range }
             })
             .filter(|part| !part.range.is_empty())
             .collect()
     }
 
-    pub(super) fn read_part(&self, part: Part) -> Result<Bytes, BlobError> {
-        let whole = self.get_whole_range(part.frame_index);
-        let range =
-            (part.range.start - whole.start) as usize..(part.range.end - whole.start) as usize;
+    /// Returns the part's key in the memory cache, or `None` for the header.
+    pub(super) fn get_cache_key(&self, part: &Part) -> Option<CacheKey> {
+        let frame_index = part.frame_index?;
+        let (id, checksum) = (
+            self.index.get_blob().id,
+            self.index.get_checksum(frame_index),
+        );
+        Some(CacheKey::Frame {
+            id,
+            frame_index,
+            checksum,
+        })
+    }
+
+    /// Reads and checks the whole header or frame that `part` lies in.
+    pub(super) fn read_enclosing(&self, part: &Part) -> Result<Bytes, BlobError> {
         let Some(frame_index) = part.frame_index else {
-            return Ok(self.prefix.slice(range));
+            return Ok(self.prefix.clone());
         };
-        let stored = read_range(&self.file, whole)?;
+        let stored = read_range(&self.file, self.index.get_stored_range(frame_index))?;
         self.index.check_checksum(frame_index, &stored)?;
-        Ok(stored.slice(range))
+        Ok(stored)
     }
 
     fn get_whole_range(&self, frame_index: Option<usize>) -> Range<u64> {

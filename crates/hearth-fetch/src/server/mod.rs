@@ -2,20 +2,18 @@
 
 mod local_copy;
 mod receive;
+mod routes;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Body;
-use axum::extract::{FromRequestParts, State};
-use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::StatusCode;
 use axum::routing::get;
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
+use futures::future::{BoxFuture, join_all};
 use hearth_blob::{BlobDirectory, BlobError};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::{HttpError, Registry};
@@ -23,31 +21,19 @@ use prometheus_client::metrics::counter::Counter;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::run_blocking;
-use local_copy::LocalCopy;
+use crate::{BATCH_PATH, run_blocking};
+use local_copy::{LocalCopy, Part};
 pub use receive::receive_blob;
+pub use routes::BlobPath;
 
 /// The route of one blob. Merge a `PUT` handler with this path into [`BlobServer::create_router`].
 pub const BLOB_ROUTE: &str = "/blobs/{shard}/{id}";
 /// The NAR size that the client expects, which a cache needs to fetch the blob.
 pub(crate) const SIZE_HEADER: &str = "hearth-size";
-/// Stored blobs up to this size are read whole and kept in memory.
+/// Stored blobs up to this size are read and cached whole, and larger ones by the frame.
 const MAX_CACHED_BLOB_BYTES: u64 = 1 << 20;
 /// The memory that one cache entry takes besides its bytes.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
-
-/// Extracts the id from a path that matches [`BLOB_ROUTE`].
-#[derive(Debug, Clone, Copy)]
-pub struct BlobPath(pub BlobId);
-
-impl<S: Sync> FromRequestParts<S> for BlobPath {
-    type Rejection = HttpError;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
-        let name = parts.uri.path().rsplit('/').next().unwrap_or_default();
-        name.parse().map(Self).map_err(HttpError::not_found)
-    }
-}
 
 /// The result of [`ServerHooks::fill_blob`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -76,11 +62,23 @@ pub trait ServerHooks: Send + Sync + 'static {
 
 impl ServerHooks for () {}
 
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum CacheKey {
+    /// All of a small blob.
+    Blob(BlobId),
+    /// The checksum tells apart copies of a blob that are compressed differently.
+    Frame {
+        id: BlobId,
+        frame_index: usize,
+        checksum: u32,
+    },
+}
+
 #[derive(Clone)]
 struct StoredSizeWeighter;
 
-impl Weighter<BlobId, Bytes> for StoredSizeWeighter {
-    fn weight(&self, _: &BlobId, stored: &Bytes) -> u64 {
+impl Weighter<CacheKey, Bytes> for StoredSizeWeighter {
+    fn weight(&self, _: &CacheKey, stored: &Bytes) -> u64 {
         stored.len() as u64 + CACHE_ENTRY_OVERHEAD_BYTES
     }
 }
@@ -96,7 +94,7 @@ enum OpenBlob {
 pub struct BlobServer {
     directory: BlobDirectory,
     hooks: Arc<dyn ServerHooks>,
-    cache: Cache<BlobId, Bytes, StoredSizeWeighter>,
+    cache: Cache<CacheKey, Bytes, StoredSizeWeighter>,
     served_count: Counter,
     served_bytes: Counter,
     missing_count: Counter,
@@ -123,10 +121,11 @@ impl BlobServer {
         })
     }
 
-    /// Routes `GET`, with an optional single range, and `HEAD` of [`BLOB_ROUTE`].
+    /// Routes `GET`, with an optional single range, and `HEAD` of [`BLOB_ROUTE`], and batches.
     pub fn create_router(self: &Arc<Self>) -> Router {
         Router::new()
-            .route(BLOB_ROUTE, get(get_blob).head(probe_blob))
+            .route(BLOB_ROUTE, get(routes::get_blob).head(routes::probe_blob))
+            .route(BATCH_PATH, get(routes::get_batch))
             .with_state(self.clone())
     }
 
@@ -175,7 +174,7 @@ impl BlobServer {
         id: BlobId,
         size: Option<u64>,
     ) -> Result<OpenBlob, HttpError> {
-        let mut blob = match self.cache.get(&id) {
+        let mut blob = match self.cache.get(&CacheKey::Blob(id)) {
             Some(stored) => Some(OpenBlob::Memory(stored)),
             None => self.open_blob(id).await?,
         };
@@ -199,6 +198,52 @@ impl BlobServer {
         blob.ok_or_else(|| HttpError::not_found(""))
     }
 
+    /// [`Self::find_blob`] for a batch, in at most two trips to a blocking thread.
+    async fn find_small_blobs(self: &Arc<Self>, blobs: &[BlobRef]) -> Vec<Option<Bytes>> {
+        let mut entries: Vec<_> = blobs
+            .iter()
+            .map(|blob| self.cache.get(&CacheKey::Blob(blob.id)))
+            .collect();
+        let list_missing = |entries: &[Option<Bytes>]| -> Vec<(usize, BlobRef)> {
+            blobs
+                .iter()
+                .copied()
+                .enumerate()
+                .filter(|&(index, _)| entries[index].is_none())
+                .collect()
+        };
+        self.read_small_blobs(list_missing(&entries), &mut entries)
+            .await;
+        let fills = list_missing(&entries)
+            .into_iter()
+            .map(|(index, blob)| async move {
+                (self.hooks.fill_blob(blob.id, Some(blob.size)).await == Fill::Done)
+                    .then_some((index, blob))
+            });
+        let filled = join_all(fills).await.into_iter().flatten().collect();
+        self.read_small_blobs(filled, &mut entries).await;
+        entries
+    }
+
+    async fn read_small_blobs(
+        self: &Arc<Self>,
+        blobs: Vec<(usize, BlobRef)>,
+        entries: &mut [Option<Bytes>],
+    ) {
+        if blobs.is_empty() {
+            return;
+        }
+        let server = self.clone();
+        let read = move |(index, blob): (usize, BlobRef)| match server.read_blob(blob.id) {
+            Ok(Some(OpenBlob::Memory(stored))) => Some((index, stored)),
+            _ => None,
+        };
+        let found: Vec<_> = run_blocking(|| blobs.into_iter().filter_map(read).collect()).await;
+        for (index, stored) in found {
+            entries[index] = Some(stored);
+        }
+    }
+
     async fn open_blob(self: &Arc<Self>, id: BlobId) -> Result<Option<OpenBlob>, HttpError> {
         let server = self.clone();
         run_blocking(move || server.read_blob(id)).await
@@ -211,7 +256,7 @@ impl BlobServer {
                 return Ok(OpenBlob::Disk(Arc::new(copy)));
             }
             let stored = copy.read_all()?;
-            self.cache.insert(id, stored.clone());
+            self.cache.insert(CacheKey::Blob(id), stored.clone());
             Ok(OpenBlob::Memory(stored))
         });
         match result.inspect_err(|error| self.remove_if_corrupt(id, error)) {
@@ -234,87 +279,29 @@ impl BlobServer {
 
     /// A damaged frame ends the body early, and the client resumes elsewhere.
     fn stream_range(self: Arc<Self>, id: BlobId, copy: Arc<LocalCopy>, range: Range<u64>) -> Body {
-        let parts = futures::stream::iter(copy.list_parts(range)).then(move |part| {
-            let (server, copy) = (self.clone(), copy.clone());
-            run_blocking(move || {
-                copy.read_part(part)
-                    .inspect_err(|error| server.remove_if_corrupt(id, error))
-            })
-        });
-        Body::from_stream(parts.into_stream())
+        let parts = futures::stream::iter(copy.list_parts(range));
+        Body::from_stream(parts.then(move |part| self.clone().read_part(id, copy.clone(), part)))
     }
-}
 
-async fn get_blob(
-    State(server): State<Arc<BlobServer>>,
-    BlobPath(id): BlobPath,
-    headers: HeaderMap,
-) -> Result<Response, HttpError> {
-    let get_text = |name| headers.get(name).and_then(|value| value.to_str().ok());
-    let nar_size = get_text(SIZE_HEADER).and_then(|text| text.parse().ok());
-    let blob = server.find_blob(id, nar_size).await?;
-    let size = match &blob {
-        OpenBlob::Memory(stored) => stored.len() as u64,
-        OpenBlob::Disk(copy) => copy.get_size(),
-    };
-    let requested_range = get_text("range").and_then(|text| parse_range(text, size));
-    let range = requested_range.clone().unwrap_or(0..size);
-    if range.is_empty() {
-        let content_range = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
-        return Ok((StatusCode::RANGE_NOT_SATISFIABLE, content_range).into_response());
+    async fn read_part(
+        self: Arc<Self>,
+        id: BlobId,
+        copy: Arc<LocalCopy>,
+        part: Part,
+    ) -> Result<Bytes, BlobError> {
+        let Some(key) = copy.get_cache_key(&part) else {
+            return Ok(copy.read_enclosing(&part)?.slice(part.range));
+        };
+        if let Some(frame) = self.cache.get(&key) {
+            return Ok(frame.slice(part.range));
+        }
+        run_blocking(move || {
+            let frame = copy
+                .read_enclosing(&part)
+                .inspect_err(|error| self.remove_if_corrupt(id, error))?;
+            self.cache.insert(key, frame.clone());
+            Ok(frame.slice(part.range))
+        })
+        .await
     }
-    server.served_count.inc();
-    server.served_bytes.inc_by(range.end - range.start);
-    let mut response = create_response(
-        range.end - range.start,
-        match blob {
-            OpenBlob::Memory(stored) => stored
-                .slice(range.start as usize..range.end as usize)
-                .into(),
-            OpenBlob::Disk(copy) => server.stream_range(id, copy, range),
-        },
-    );
-    if let Some(Range { start, end }) = requested_range {
-        let content_range = [(
-            header::CONTENT_RANGE,
-            format!("bytes {start}-{}/{size}", end - 1),
-        )];
-        response = (StatusCode::PARTIAL_CONTENT, content_range, response).into_response();
-    }
-    Ok(response)
-}
-
-/// Answers from the disk and never from memory, because an uploader skips a blob that is present.
-async fn probe_blob(
-    State(server): State<Arc<BlobServer>>,
-    BlobPath(id): BlobPath,
-) -> Result<Response, HttpError> {
-    let size = match server.open_blob(id).await? {
-        Some(OpenBlob::Memory(stored)) => stored.len() as u64,
-        Some(OpenBlob::Disk(copy)) => copy.get_size(),
-        None => return Err(HttpError::not_found("")),
-    };
-    Ok(create_response(size, Body::empty()))
-}
-
-fn create_response(size: u64, body: Body) -> Response {
-    let mut response = Response::new(body);
-    let headers = response.headers_mut();
-    headers.insert(header::CONTENT_LENGTH, size.into());
-    // An explicit type keeps browsers from rendering a builder's bytes as a page.
-    headers.insert(
-        header::CONTENT_TYPE,
-        HeaderValue::from_static("application/zstd"),
-    );
-    response
-}
-
-/// Parses a `Range` header with one range. Other forms give `None` and are ignored, as RFC 9110
-/// allows. An empty result is unsatisfiable.
-fn parse_range(text: &str, size: u64) -> Option<Range<u64>> {
-    Some(match text.strip_prefix("bytes=")?.trim().split_once('-')? {
-        ("", length) => size.saturating_sub(length.parse().ok()?)..size,
-        (first, "") => first.parse().ok()?..size,
-        (first, last) => first.parse().ok()?..last.parse::<u64>().ok()?.saturating_add(1).min(size),
-    })
 }

@@ -1,0 +1,199 @@
+//! Many single-frame blobs in one request.
+//!
+//! `GET /v1/blobs?<id>.<NAR size>,...` answers, for each blob in order, with a little-endian `u32`
+//! length and that many stored bytes. A length of zero means that the blob is not included.
+
+use std::fmt::Write;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::{Buf, Bytes};
+use hearth_blob::{
+    BlobError, FRAME_BYTES, FrameIndex, VerifiedFrame, get_header_size, get_max_stored_size,
+};
+use hearth_core::BlobRef;
+
+use crate::fetcher::{Engine, run_step};
+use crate::planner::{Group, Job, Outcome};
+use crate::ranking::{SourceLease, SourceList};
+use crate::sink::{DestinationSink, Sink};
+use crate::stream::{ByteStream, RequestContext};
+use crate::transfer::MAX_INLINE_BYTES;
+use crate::{Destination, Failure, FetchError};
+
+pub const BATCH_PATH: &str = "/v1/blobs";
+pub(crate) const BATCH_CONTENT_TYPE: &str = "application/vnd.hearth.blobs";
+/// Keeps the URL within the 8 KiB that proxies allow by default.
+pub const MAX_BATCH_LENGTH: usize = 96;
+/// The most NAR bytes in a batch.
+pub(crate) const MAX_BATCH_BYTES: u64 = 2 << 20;
+pub(crate) const MAX_BATCHED_BLOB_BYTES: u64 = FRAME_BYTES as u64;
+
+pub fn format_batch_query(blobs: impl IntoIterator<Item = BlobRef>) -> String {
+    let mut query = String::new();
+    for blob in blobs {
+        let id = blake3::Hash::from_bytes(blob.id.0).to_hex();
+        let _ = write!(query, "{id}.{},", blob.size);
+    }
+    query.pop();
+    query
+}
+
+/// Returns `None` if `query` is malformed or exceeds a limit.
+pub fn parse_batch_query(query: &str) -> Option<Vec<BlobRef>> {
+    let parse_blob = |text: &str| {
+        let (id, size) = text.split_once('.')?;
+        let size = size
+            .parse()
+            .ok()
+            .filter(|&size| size <= MAX_BATCHED_BLOB_BYTES)?;
+        Some(BlobRef {
+            id: id.parse().ok()?,
+            size,
+        })
+    };
+    let blobs: Vec<_> = query
+        .split(',')
+        .take(MAX_BATCH_LENGTH + 1)
+        .map(parse_blob)
+        .collect::<Option<_>>()?;
+    let total_size: u64 = blobs.iter().map(|blob| blob.size).sum();
+    (blobs.len() <= MAX_BATCH_LENGTH && total_size <= MAX_BATCH_BYTES).then_some(blobs)
+}
+
+/// Asks one source for the jobs of `group`, and returns those that it did not deliver.
+pub(crate) async fn fetch_batch(
+    engine: Arc<Engine>,
+    sources: Arc<SourceList>,
+    lease: SourceLease,
+    mut group: Group,
+) -> Result<Outcome, FetchError> {
+    // The single requests that follow a stalled batch need their share of the time to a refusal.
+    let stall_timeout = engine.options.stall_timeout / 2;
+    let context = RequestContext {
+        stall_timeout,
+        ..RequestContext::new(engine.clone())
+    };
+    let mut entries = Vec::with_capacity(group.jobs.len());
+    let result = {
+        let mut receive = pin!(receive_entries(
+            context.clone(),
+            &lease,
+            &group.jobs,
+            &mut entries
+        ));
+        loop {
+            let (interval, min_byte_count) = engine.get_hedge_threshold();
+            let earlier_bytes = context.received_bytes.load(Relaxed);
+            if let Ok(result) = tokio::time::timeout(interval, &mut receive).await {
+                // No healthy source was left to move to. Single requests race all of them at once.
+                group.is_unbatched = result == Err(Failure::Slow);
+                break result;
+            }
+            // Complete entries are kept, so giving up on a slow source loses almost nothing.
+            let is_other = |index| index != lease.index && !group.asked_indexes.contains(&index);
+            if context.received_bytes.load(Relaxed) - earlier_bytes < min_byte_count
+                && sources.has_healthy_source(is_other)
+            {
+                break Err(Failure::Slow);
+            }
+        }
+    };
+    let source = lease.state.clone();
+    match result {
+        Ok(()) => group.asked_indexes.push(lease.index),
+        // An ordinary file server. The same source may still serve the blobs singly.
+        Err(Failure::Missing) => source.lacks_batches.store(true, Relaxed),
+        Err(failure) => {
+            source.record_failure(&failure);
+            group.asked_indexes.push(lease.index);
+        }
+    }
+    drop(lease);
+    let is_blocking = group
+        .jobs
+        .iter()
+        .any(|job| !matches!(job.destination, Destination::Discard))
+        || group.jobs.iter().map(|job| job.blob.size).sum::<u64>() > MAX_INLINE_BYTES;
+    run_step(is_blocking, move || {
+        let (mut entries, mut finished_indexes) = (entries.into_iter(), Vec::new());
+        for job in std::mem::take(&mut group.jobs) {
+            match entries.next().map(|stored| verify_entry(job.blob, stored)) {
+                Some(Ok(frame)) => {
+                    engine.record_delivery(&source, &frame);
+                    (DestinationSink::Unopened(job.blob, job.destination).finish(&frame)).map_err(
+                        |source| FetchError::Destination {
+                            blob: job.blob,
+                            source,
+                        },
+                    )?;
+                    finished_indexes.push(job.index);
+                }
+                result => {
+                    result
+                        .and_then(Result::err)
+                        .inspect(|failure| source.record_failure(failure));
+                    group.jobs.push(job);
+                }
+            }
+        }
+        Ok(Outcome {
+            finished_indexes,
+            remaining: group,
+        })
+    })
+    .await
+}
+
+/// Appends one entry for each job. `Missing` means that the source does not serve batches.
+async fn receive_entries(
+    context: RequestContext,
+    lease: &SourceLease,
+    jobs: &[Job],
+    entries: &mut Vec<Bytes>,
+) -> Result<(), Failure> {
+    let query = format_batch_query(jobs.iter().map(|job| job.blob));
+    let request = context.engine.http.get(format!(
+        "{}{BATCH_PATH}?{query}",
+        lease.state.get_location()
+    ));
+    let max_size = jobs
+        .iter()
+        .map(|job| 4 + get_max_stored_size(job.blob.size))
+        .sum();
+    let (engine, response) = (
+        context.engine.clone(),
+        context.send(&lease.state, request).await?,
+    );
+    let content_type = response.headers().get(reqwest::header::CONTENT_TYPE);
+    if !response.status().is_server_error()
+        && content_type.is_none_or(|value| value != BATCH_CONTENT_TYPE)
+    {
+        return Err(Failure::Missing);
+    }
+    let (mut stream, started_at) = (
+        ByteStream::from_response(context, response, max_size)?,
+        tokio::time::Instant::now(),
+    );
+    for job in jobs {
+        let size = stream.read_exact(4).await?.get_u32_le();
+        if u64::from(size) > get_max_stored_size(job.blob.size) {
+            return Err(Failure::Corrupt(format!("a batch entry has {size} bytes")));
+        }
+        entries.push(stream.read_exact(size as usize).await?);
+    }
+    engine.record_transfer(&lease.state, stream.offset as usize, started_at.elapsed());
+    Ok(())
+}
+
+fn verify_entry(blob: BlobRef, stored: Bytes) -> Result<VerifiedFrame, Failure> {
+    if stored.is_empty() {
+        return Err(Failure::Missing);
+    }
+    let verify = || -> Result<_, BlobError> {
+        FrameIndex::parse(blob, &stored)?
+            .verify_frame(0, stored.slice(get_header_size(blob.size)..))
+    };
+    Ok(verify()?)
+}

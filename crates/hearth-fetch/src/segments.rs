@@ -1,0 +1,134 @@
+//! Reads the frames of a large blob ahead of its sink, in ranges from several sources at once.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hearth_blob::VerifiedFrame;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::task::JoinSet;
+
+use crate::fetcher::Engine;
+use crate::frame_reader::BlobContext;
+use crate::transfer::Transfer;
+use crate::{FetchError, join_task};
+
+/// The frames in one range request.
+const SEGMENT_FRAME_COUNT: usize = 16;
+/// A blob with more frames is split. Splitting costs a round trip for the header.
+const MAX_UNSPLIT_FRAME_COUNT: usize = 32;
+const MAX_SEGMENTS_PER_BLOB: usize = 4;
+/// The segments that all blobs of a fetcher may buffer in full. Each takes 8 MiB.
+pub(crate) const MAX_BUFFERED_SEGMENT_COUNT: usize = 8;
+/// Below this rate per request the link is the limit, and more requests would only divide it.
+const MIN_PARALLEL_BYTES_PER_SECOND: f64 = 256e3;
+
+struct Segment {
+    frames: mpsc::Receiver<Result<VerifiedFrame, FetchError>>,
+    remaining_count: usize,
+    _buffer_permit: Option<OwnedSemaphorePermit>,
+}
+
+/// Yields a blob's frames in order. The first segment never waits for a permit, so every blob
+/// advances whatever the others buffer.
+pub(crate) struct SegmentReader {
+    engine: Arc<Engine>,
+    context: Arc<BlobContext>,
+    /// Whether the sink needs the stored form of each frame instead of the NAR bytes.
+    needs_stored: bool,
+    /// The first frame that belongs to no segment yet.
+    next_frame_index: usize,
+    segments: VecDeque<Segment>,
+    tasks: JoinSet<()>,
+}
+
+impl SegmentReader {
+    pub(crate) fn new(engine: Arc<Engine>, context: Arc<BlobContext>, needs_stored: bool) -> Self {
+        Self {
+            engine,
+            context,
+            needs_stored,
+            next_frame_index: 0,
+            segments: VecDeque::new(),
+            tasks: JoinSet::new(),
+        }
+    }
+
+    /// Call this once for each frame of the blob.
+    pub(crate) async fn read_frame(&mut self) -> Result<VerifiedFrame, FetchError> {
+        self.start_segments();
+        if let Some(segment) = self.segments.front_mut()
+            && let Some(result) = segment.frames.recv().await
+        {
+            segment.remaining_count -= 1;
+            if segment.remaining_count == 0 {
+                self.segments.pop_front();
+                self.start_segments();
+            }
+            return result;
+        }
+        // A segment ends early only if its task panicked or the runtime is shutting down.
+        while let Some(result) = self.tasks.try_join_next() {
+            join_task(async { result }).await;
+        }
+        Err(FetchError::Unavailable {
+            blob: self.context.blob,
+            failures: Vec::new(),
+        })
+    }
+
+    fn start_segments(&mut self) {
+        let frame_count = self.context.get_frame_count();
+        while self.next_frame_index < frame_count && self.segments.len() < MAX_SEGMENTS_PER_BLOB {
+            let is_split = frame_count > MAX_UNSPLIT_FRAME_COUNT && self.context.allows_ranges();
+            let rate = self.engine.get_typical_speed().get_bytes_per_second();
+            let permit = (is_split && rate >= MIN_PARALLEL_BYTES_PER_SECOND)
+                .then(|| self.engine.segment_buffers.clone().try_acquire_owned().ok())
+                .flatten();
+            if permit.is_none() && !self.segments.is_empty() {
+                return;
+            }
+            let start = self.next_frame_index;
+            let end = if is_split {
+                frame_count.min(start + SEGMENT_FRAME_COUNT)
+            } else {
+                frame_count
+            };
+            let (sender, frames) = mpsc::channel(if permit.is_some() {
+                SEGMENT_FRAME_COUNT
+            } else {
+                1
+            });
+            let transfer = Transfer::new(self.engine.clone(), self.context.clone(), start..end);
+            self.tasks.spawn(forward_frames(
+                transfer,
+                end - start,
+                self.needs_stored,
+                sender,
+            ));
+            self.segments.push_back(Segment {
+                frames,
+                remaining_count: end - start,
+                _buffer_permit: permit,
+            });
+            self.next_frame_index = end;
+        }
+    }
+}
+
+async fn forward_frames(
+    mut transfer: Transfer,
+    frame_count: usize,
+    needs_stored: bool,
+    sender: mpsc::Sender<Result<VerifiedFrame, FetchError>>,
+) {
+    for _ in 0..frame_count {
+        let Ok(slot) = sender.reserve().await else {
+            return;
+        };
+        match transfer.fetch_frame().await {
+            Ok(frame) if needs_stored => slot.send(Ok(frame.without_nar())),
+            Ok(frame) => slot.send(Ok(frame.without_stored())),
+            Err(error) => return slot.send(Err(error)),
+        }
+    }
+}

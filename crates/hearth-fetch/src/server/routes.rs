@@ -1,0 +1,141 @@
+//! The HTTP handlers of a [`BlobServer`].
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use hearth_blob::get_max_stored_size;
+use hearth_core::BlobId;
+use hearth_io::HttpError;
+
+use super::{BlobServer, OpenBlob, SIZE_HEADER};
+use crate::batch::{BATCH_CONTENT_TYPE, MAX_BATCH_BYTES, MAX_BATCH_LENGTH, parse_batch_query};
+
+/// Extracts the id from a path that matches [`super::BLOB_ROUTE`].
+#[derive(Debug, Clone, Copy)]
+pub struct BlobPath(pub BlobId);
+
+impl<S: Sync> FromRequestParts<S> for BlobPath {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
+        let name = parts.uri.path().rsplit('/').next().unwrap_or_default();
+        name.parse().map(Self).map_err(HttpError::not_found)
+    }
+}
+
+pub(super) async fn get_blob(
+    State(server): State<Arc<BlobServer>>,
+    BlobPath(id): BlobPath,
+    headers: HeaderMap,
+) -> Result<Response, HttpError> {
+    let get_text = |name| headers.get(name).and_then(|value| value.to_str().ok());
+    let nar_size = get_text(SIZE_HEADER).and_then(|text| text.parse().ok());
+    let blob = server.find_blob(id, nar_size).await?;
+    let size = match &blob {
+        OpenBlob::Memory(stored) => stored.len() as u64,
+        OpenBlob::Disk(copy) => copy.get_size(),
+    };
+    let requested_range = get_text("range").and_then(|text| parse_range(text, size));
+    let range = requested_range.clone().unwrap_or(0..size);
+    if range.is_empty() {
+        let content_range = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
+        return Ok((StatusCode::RANGE_NOT_SATISFIABLE, content_range).into_response());
+    }
+    server.served_count.inc();
+    server.served_bytes.inc_by(range.end - range.start);
+    let mut response = create_response(
+        range.end - range.start,
+        match blob {
+            OpenBlob::Memory(stored) => stored
+                .slice(range.start as usize..range.end as usize)
+                .into(),
+            OpenBlob::Disk(copy) => server.stream_range(id, copy, range),
+        },
+    );
+    if let Some(Range { start, end }) = requested_range {
+        let content_range = [(
+            header::CONTENT_RANGE,
+            format!("bytes {start}-{}/{size}", end - 1),
+        )];
+        response = (StatusCode::PARTIAL_CONTENT, content_range, response).into_response();
+    }
+    Ok(response)
+}
+
+/// Answers from the disk and never from memory, because an uploader skips a blob that is present.
+pub(super) async fn probe_blob(
+    State(server): State<Arc<BlobServer>>,
+    BlobPath(id): BlobPath,
+) -> Result<Response, HttpError> {
+    let size = match server.open_blob(id).await? {
+        Some(OpenBlob::Memory(stored)) => stored.len() as u64,
+        Some(OpenBlob::Disk(copy)) => copy.get_size(),
+        None => return Err(HttpError::not_found("")),
+    };
+    Ok(create_response(size, Body::empty()))
+}
+
+pub(super) async fn get_batch(
+    State(server): State<Arc<BlobServer>>,
+    uri: Uri,
+) -> Result<Response, HttpError> {
+    let blobs = (uri.query().and_then(parse_batch_query)).ok_or_else(|| {
+        HttpError::bad_request(format!(
+            "expected up to {MAX_BATCH_LENGTH} comma-separated <id>.<size> of {MAX_BATCH_BYTES} bytes in all"
+        ))
+    })?;
+    let entries = server.find_small_blobs(&blobs).await;
+    let mut parts = Vec::with_capacity(blobs.len());
+    for (blob, entry) in blobs.iter().zip(&entries) {
+        // The check keeps understated sizes from inflating the response.
+        match entry
+            .as_deref()
+            .filter(|stored| stored.len() as u64 <= get_max_stored_size(blob.size))
+        {
+            Some(stored) => {
+                server.hooks.record_use(blob.id);
+                parts.push(stored);
+            }
+            None => parts.push(&[]),
+        }
+    }
+    let mut body = Vec::with_capacity(parts.iter().map(|stored| 4 + stored.len()).sum());
+    for stored in &parts {
+        body.extend((stored.len() as u32).to_le_bytes());
+        body.extend_from_slice(stored);
+    }
+    let missing_count = parts.iter().filter(|stored| stored.is_empty()).count();
+    server.missing_count.inc_by(missing_count as u64);
+    server
+        .served_count
+        .inc_by((parts.len() - missing_count) as u64);
+    server.served_bytes.inc_by(body.len() as u64);
+    Ok(([(header::CONTENT_TYPE, BATCH_CONTENT_TYPE)], body).into_response())
+}
+
+fn create_response(size: u64, body: Body) -> Response {
+    let mut response = Response::new(body);
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_LENGTH, size.into());
+    // An explicit type keeps browsers from rendering a builder's bytes as a page.
+    headers.insert(
+        header::CONTENT_TYPE,
+        HeaderValue::from_static("application/zstd"),
+    );
+    response
+}
+
+/// Parses a `Range` header with one range. Other forms give `None` and are ignored, as RFC 9110
+/// allows. An empty result is unsatisfiable.
+fn parse_range(text: &str, size: u64) -> Option<Range<u64>> {
+    Some(match text.strip_prefix("bytes=")?.trim().split_once('-')? {
+        ("", length) => size.saturating_sub(length.parse().ok()?)..size,
+        (first, "") => first.parse().ok()?..size,
+        (first, last) => first.parse().ok()?..last.parse::<u64>().ok()?.saturating_add(1).min(size),
+    })
+}

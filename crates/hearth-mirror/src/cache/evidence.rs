@@ -1,0 +1,90 @@
+//! Passes evidence requests through unchanged, so that a cache can be a client's only source.
+//! Only the client can judge evidence, because the verdict depends on its policy.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, Method, Uri, header};
+use axum::response::Response;
+use axum::routing::{get, post};
+use bytes::Bytes;
+use hearth_evidence::{BUNDLE_PATH, EVIDENCE_DIRECTORY, SEARCH_PATH};
+use hearth_io::HttpError;
+
+/// How long one upstream server may take to begin its response.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The cache's upstream HTTP servers.
+#[derive(Clone)]
+pub(super) struct Upstream {
+    pub(super) http: reqwest::Client,
+    pub(super) urls: Arc<[String]>,
+    /// The server that answered last. A client reads the files of one snapshot from one server.
+    preferred_index: Arc<AtomicUsize>,
+}
+
+impl Upstream {
+    pub(super) fn new(http: reqwest::Client, urls: Arc<[String]>) -> Self {
+        Self {
+            http,
+            urls,
+            preferred_index: Arc::default(),
+        }
+    }
+
+    pub(super) fn create_router(self) -> Router {
+        Router::new()
+            .route(BUNDLE_PATH, post(forward_request))
+            .route(SEARCH_PATH, post(forward_request))
+            .route(
+                &format!("/{EVIDENCE_DIRECTORY}/{{*path}}"),
+                get(forward_request),
+            )
+            .with_state(self)
+    }
+}
+
+async fn forward_request(
+    State(upstream): State<Upstream>,
+    method: Method,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Response, HttpError> {
+    let path = uri.path();
+    if path.contains("..") || path.contains(['%', '\\']) {
+        return Err(HttpError::not_found("not an evidence file"));
+    }
+    let (first_index, url_count) = (upstream.preferred_index.load(Relaxed), upstream.urls.len());
+    for index in (first_index..url_count).chain(0..first_index) {
+        let url = [&upstream.urls[index], path].concat();
+        let mut request = upstream
+            .http
+            .request(method.clone(), url)
+            .body(body.clone());
+        if let Some(range) = headers.get(header::RANGE) {
+            request = request.header(header::RANGE, range);
+        }
+        if let Ok(Ok(answer)) = tokio::time::timeout(RESPONSE_TIMEOUT, request.send()).await
+            && !answer.status().is_server_error()
+        {
+            upstream.preferred_index.store(index, Relaxed);
+            let mut response = Response::builder()
+                .status(answer.status())
+                .header(header::CONTENT_TYPE, "application/octet-stream");
+            for name in [header::CONTENT_LENGTH, header::CONTENT_RANGE] {
+                if let Some(value) = answer.headers().get(&name) {
+                    response = response.header(name, value);
+                }
+            }
+            return response
+                .body(Body::from_stream(answer.bytes_stream()))
+                .map_err(HttpError::internal);
+        }
+    }
+    Err(HttpError::unavailable("no upstream server answered"))
+}

@@ -1,0 +1,109 @@
+//! A pull-through cache: it fetches a blob on the first request, verifies all of it, and keeps the
+//! most recently used ones within a size limit. It does not follow the log.
+
+mod evidence;
+mod store;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use hearth_api::{UrlOverrides, read_trust_file};
+use hearth_blob::{BlobDirectory, Durability};
+use hearth_fetch::server::BlobServer;
+use hearth_fetch::{Fetcher, Location, Source};
+use hearth_io::fs::DirectoryLock;
+use hearth_io::{
+    CancellationToken, ClientOptions, Listener, Registry, TlsConfig, WithHint, build_client,
+    create_monitoring_router,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::config::get_default_memory_cache_bytes;
+use store::{CacheHooks, CacheStore};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub listen: SocketAddr,
+    pub tls: Option<TlsConfig>,
+    pub data_directory: PathBuf,
+    /// URLs or directories to fetch from.
+    #[serde(default)]
+    pub upstream: Vec<String>,
+    /// Adds the mirrors that this trust file names to `upstream`.
+    pub trust_file: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "UrlOverrides::is_empty")]
+    pub url_overrides: UrlOverrides,
+    /// The disk space for blobs. A quarter is kept for downloads in progress, which is also the
+    /// limit for one blob.
+    #[serde(default = "get_default_max_bytes")]
+    pub max_bytes: u64,
+    /// The memory for recently served blobs.
+    #[serde(default = "get_default_memory_cache_bytes")]
+    pub memory_cache_bytes: u64,
+}
+
+fn get_default_max_bytes() -> u64 {
+    20 << 30
+}
+
+/// Runs a cache until `shutdown`.
+pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let listener = Listener::bind(config.listen, config.tls.as_ref())?;
+    serve(config, listener, shutdown).await
+}
+
+/// [`run`] on a listener that is already bound.
+pub async fn serve(
+    config: Config,
+    listener: Listener,
+    shutdown: CancellationToken,
+) -> anyhow::Result<()> {
+    let mut sources: Vec<_> = config
+        .upstream
+        .iter()
+        .map(|text| Source::parse(text))
+        .collect();
+    if let Some(trust_file) = &config.trust_file {
+        let resolve_url = |url: &str| config.url_overrides.resolve_url(url);
+        sources.extend(Source::list_mirrors(
+            &read_trust_file(trust_file)?,
+            resolve_url,
+        ));
+    }
+    if sources.is_empty() {
+        return Err(anyhow::anyhow!("the cache has nothing to fetch from"))
+            .with_hint("set `upstream` or `trust_file`");
+    }
+    let upstream_urls: Arc<[String]> = (sources.iter())
+        .filter(|source| matches!(source.location, Location::Http(_)))
+        .map(|source| source.location.to_string())
+        .collect();
+    fs_err::create_dir_all(&config.data_directory)?;
+    let _lock = DirectoryLock::acquire(&config.data_directory)?;
+    let directory = BlobDirectory::open(&config.data_directory, Durability::Unsynced)?;
+    let http = build_client(&ClientOptions::default())?;
+    let upstream = evidence::Upstream::new(http.clone(), upstream_urls);
+    let fetcher = Fetcher::new(http, sources);
+    let store = CacheStore::open(
+        directory.clone(),
+        fetcher,
+        upstream.clone(),
+        config.max_bytes,
+    )?;
+    let server = BlobServer::new(
+        directory,
+        config.memory_cache_bytes,
+        Arc::new(CacheHooks(store.clone())),
+    );
+    let mut registry = Registry::with_prefix("hearth_cache");
+    server.register_metrics(&mut registry);
+    store.register_metrics(&mut registry);
+    let router = (server.create_router())
+        .merge(upstream.create_router())
+        .merge(create_monitoring_router(registry, || Ok(())));
+    tracing::info!(url = listener.get_url(), "cache is listening");
+    listener.serve(router, shutdown).await;
+    Ok(())
+}

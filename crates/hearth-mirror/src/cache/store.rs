@@ -1,0 +1,249 @@
+//! Fills a cache's directory on demand, and evicts its least recently used blobs.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, select_ok};
+use hearth_blob::{
+    BlobDirectory, PREAMBLE_BYTES, get_blob_path, get_max_stored_size, parse_preamble,
+};
+use hearth_core::{BlobId, BlobRef};
+use hearth_fetch::server::{Fill, ServerHooks};
+use hearth_fetch::{Fetcher, run_blocking};
+use hearth_io::Registry;
+use hearth_io::wire::fetch_bytes;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::Semaphore;
+
+use super::evidence::Upstream;
+
+/// Sizes are rounded up to file system blocks.
+const BLOCK_BYTES: u64 = 4096;
+/// One part in this many of the space is for downloads. Reserving it apart means that a request
+/// for a blob that does not exist evicts nothing.
+const DOWNLOAD_SPACE_DIVISOR: u64 = 4;
+const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 128;
+const MAX_QUEUED_DOWNLOAD_COUNT: usize = 20_000;
+/// After this the client is told to ask again, well before its own stall timeout.
+const FILL_WAIT: Duration = Duration::from_secs(2);
+
+/// The stored blobs in order of use.
+#[derive(Default)]
+struct Usage {
+    /// Each blob's sequence number and size.
+    blobs: HashMap<BlobId, (u64, u64)>,
+    order: BTreeMap<u64, BlobId>,
+    next_sequence: u64,
+    total_size: u64,
+}
+
+impl Usage {
+    fn insert(&mut self, id: BlobId, size: u64) {
+        self.remove(id);
+        self.blobs.insert(id, (self.next_sequence, size));
+        self.order.insert(self.next_sequence, id);
+        self.next_sequence += 1;
+        self.total_size += size;
+    }
+
+    fn remove(&mut self, id: BlobId) -> Option<u64> {
+        let (sequence, size) = self.blobs.remove(&id)?;
+        self.order.remove(&sequence);
+        self.total_size -= size;
+        Some(size)
+    }
+
+    fn evict_oldest(&mut self, max_size: u64) -> Option<BlobId> {
+        let id = *self
+            .order
+            .first_key_value()
+            .filter(|_| self.total_size > max_size)?
+            .1;
+        self.remove(id).map(|_| id)
+    }
+}
+
+pub(super) struct CacheStore {
+    directory: BlobDirectory,
+    fetcher: Fetcher,
+    upstream: Upstream,
+    max_stored_bytes: u64,
+    usage: Mutex<Usage>,
+    /// Keyed by size too, so that a client with a wrong size fails only its own request.
+    downloads: Mutex<HashMap<BlobRef, Shared<BoxFuture<'static, Fill>>>>,
+    download_slots: Semaphore,
+    download_blocks: Semaphore,
+    max_download_block_count: u32,
+    download_count: Counter,
+    stored_bytes: Gauge,
+}
+
+impl CacheStore {
+    pub(super) fn open(
+        directory: BlobDirectory,
+        fetcher: Fetcher,
+        upstream: Upstream,
+        max_bytes: u64,
+    ) -> std::io::Result<Arc<Self>> {
+        let download_bytes = max_bytes / DOWNLOAD_SPACE_DIVISOR;
+        let max_download_block_count =
+            u32::try_from(download_bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
+        let store = Self {
+            directory,
+            fetcher,
+            upstream,
+            max_stored_bytes: max_bytes - download_bytes,
+            usage: Mutex::default(),
+            downloads: Mutex::default(),
+            download_slots: Semaphore::new(MAX_ACTIVE_DOWNLOAD_COUNT),
+            download_blocks: Semaphore::new(max_download_block_count as usize),
+            max_download_block_count,
+            download_count: Counter::default(),
+            stored_bytes: Gauge::default(),
+        };
+        let mut ids = store.directory.list_ids()?;
+        ids.sort_by_cached_key(|&id| {
+            store
+                .directory
+                .get_path(id)
+                .metadata()
+                .and_then(|file| file.modified())
+                .ok()
+        });
+        ids.into_iter().for_each(|id| store.admit_blob(id));
+        Ok(Arc::new(store))
+    }
+
+    pub(super) fn register_metrics(&self, registry: &mut Registry) {
+        registry.register(
+            "downloads",
+            "Blobs fetched from upstream",
+            self.download_count.clone(),
+        );
+        registry.register(
+            "stored_bytes",
+            "Disk space of the stored blobs",
+            self.stored_bytes.clone(),
+        );
+    }
+
+    /// Accounts for a new file and deletes others to make room. This blocks.
+    fn admit_blob(&self, id: BlobId) {
+        let Ok(metadata) = self.directory.get_path(id).metadata() else {
+            return;
+        };
+        let evicted_ids: Vec<_> = {
+            let mut usage = self.usage.lock();
+            usage.insert(id, metadata.len().next_multiple_of(BLOCK_BYTES));
+            let ids = std::iter::from_fn(|| usage.evict_oldest(self.max_stored_bytes)).collect();
+            self.stored_bytes.set(usage.total_size as i64);
+            ids
+        };
+        for id in evicted_ids {
+            if let Err(error) = self.directory.remove(id) {
+                tracing::warn!(%error, "cannot delete an evicted blob");
+            }
+        }
+    }
+
+    /// Joins the download of `blob`, or starts one that outlives the request.
+    async fn wait_for_download(self: &Arc<Self>, blob: BlobRef) -> Fill {
+        let download = {
+            let mut downloads = self.downloads.lock();
+            if downloads.len() >= MAX_QUEUED_DOWNLOAD_COUNT {
+                return Fill::Pending;
+            }
+            let start_download = || {
+                let store = self.clone();
+                let task = tokio::spawn(async move {
+                    let fill = store.download_blob(blob).await;
+                    store.downloads.lock().remove(&blob);
+                    fill
+                });
+                task.map(|result| result.unwrap_or(Fill::Missing))
+                    .boxed()
+                    .shared()
+            };
+            downloads.entry(blob).or_insert_with(start_download).clone()
+        };
+        tokio::time::timeout(FILL_WAIT, download)
+            .await
+            .unwrap_or(Fill::Pending)
+    }
+
+    async fn download_blob(self: &Arc<Self>, blob: BlobRef) -> Fill {
+        // The previous download may have ended just after the request looked.
+        if self.directory.contains(blob.id) {
+            return Fill::Done;
+        }
+        let block_count = get_max_stored_size(blob.size).div_ceil(BLOCK_BYTES);
+        if block_count > self.max_download_block_count.into() {
+            return Fill::Missing;
+        }
+        let _slot = self.download_slots.acquire().await;
+        let _blocks = self.download_blocks.acquire_many(block_count as u32).await;
+        if let Err(error) = self.fetcher.fetch_to_directory(blob, &self.directory).await {
+            tracing::debug!(%error, "cannot fill the cache");
+            return Fill::Missing;
+        }
+        self.download_count.inc();
+        let store = self.clone();
+        run_blocking(move || store.admit_blob(blob.id)).await;
+        Fill::Done
+    }
+
+    /// Reads the size from an upstream header, for a plain HTTP client that did not state it.
+    async fn find_blob_ref(&self, id: BlobId) -> Option<BlobRef> {
+        let requests = self.upstream.urls.iter().map(|url| {
+            let request = (self
+                .upstream
+                .http
+                .get(format!("{url}/{}", get_blob_path(id))))
+            .header("range", format!("bytes=0-{}", PREAMBLE_BYTES - 1))
+            .timeout(FILL_WAIT);
+            async move {
+                anyhow::Ok(parse_preamble(
+                    id,
+                    &fetch_bytes(request, PREAMBLE_BYTES).await?,
+                )?)
+            }
+            .boxed()
+        });
+        if self.upstream.urls.is_empty() {
+            return None;
+        }
+        select_ok(requests).await.ok().map(|(blob, _)| blob)
+    }
+}
+
+pub(super) struct CacheHooks(pub(super) Arc<CacheStore>);
+
+impl ServerHooks for CacheHooks {
+    fn fill_blob(&self, id: BlobId, size: Option<u64>) -> BoxFuture<'_, Fill> {
+        Box::pin(async move {
+            let blob = match size {
+                Some(size) => Some(BlobRef { id, size }),
+                None => self.0.find_blob_ref(id).await,
+            };
+            match blob {
+                Some(blob) => self.0.wait_for_download(blob).await,
+                None => Fill::Missing,
+            }
+        })
+    }
+
+    fn report_corruption(&self, id: BlobId) {
+        self.0.usage.lock().remove(id);
+    }
+
+    fn record_use(&self, id: BlobId) {
+        let mut usage = self.0.usage.lock();
+        if let Some(size) = usage.remove(id) {
+            usage.insert(id, size);
+        }
+    }
+}
