@@ -114,6 +114,7 @@ impl Network {
             let mirror = Mirror::open(Config {
                 url: Some(listener.get_url()),
                 max_unbound_bytes: Some(max_unbound_bytes),
+                memory_cache_bytes: 0,
                 ..Config::new(
                     listener.get_address(),
                     data_directory,

@@ -25,6 +25,7 @@ enum Role {
     Scheduler,
     Builder,
     Mirror,
+    Cache,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
@@ -40,6 +41,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     match arguments.role {
         Role::Log => context.block_on(run_node(path, shutdown, hearth_log::run)),
         Role::Scheduler => context.block_on(run_node(path, shutdown, hearth_scheduler::run)),
+        Role::Cache => context.block_on(run_node(path, shutdown, hearth_mirror::cache::run)),
         Role::Mirror => context.block_on(run_node(path, shutdown, hearth_mirror::run)),
         // Builds run on blocking threads, so one worker suffices and an idle builder stays small.
         Role::Builder => tokio::runtime::Builder::new_current_thread()
