@@ -26,6 +26,12 @@ pub enum Command {
     Install(crate::install::InstallCommand),
     /// Run load with random faults, and check the history against the five promises.
     Faults(crate::faults::FaultsCommand),
+    /// Fetch every blob of a mirror once, without evidence.
+    Fetch(crate::fetch::FetchCommand),
+    /// Compare one core of a mirror with one core of nginx.
+    Serve(crate::serve::ServeCommand),
+    /// Serve a finished mirror directory, without a log.
+    Mirror(crate::static_mirror::MirrorCommand),
     /// Run the `hearth` command line of the same build.
     #[command(disable_help_flag = true)]
     Hearth {
@@ -52,6 +58,9 @@ impl Command {
             Self::Log(command) => command.run(),
             Self::Install(command) => command.run(),
             Self::Faults(command) => command.run(),
+            Self::Fetch(command) => command.run(),
+            Self::Serve(command) => command.run(),
+            Self::Mirror(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Hearth { arguments } => {
                 Ok(hearth::run(["hearth".into()].into_iter().chain(arguments)))
             }

@@ -4,15 +4,15 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use hearth_blob::{BlobDirectory, hash_path};
 use hearth_fetch::{Destination, FetchOptions, Fetcher, Source, SourceReport};
 use hearth_io::{ClientOptions, build_client};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::process_usage::ProcessUsage;
 use crate::report::{ReportOptions, Violations};
+use crate::run::read_process_usage;
 
 #[derive(Debug, clap::Args)]
 pub struct FetchCommand {
@@ -36,8 +36,8 @@ struct FetchReport {
     blob_count: usize,
     nar_bytes: u64,
     wall_ms: f64,
-    #[serde(flatten)]
-    usage: ProcessUsage,
+    cpu_seconds: f64,
+    peak_memory_bytes: u64,
     sources: Vec<SourceReport>,
     error: Option<String>,
     #[serde(flatten)]
@@ -51,30 +51,49 @@ impl FetchCommand {
         let blobs = (directory.list_ids()?.into_iter())
             .map(|id| directory.read_blob_ref(id))
             .collect::<Result<Vec<_>, _>>()?;
-        let get_path = |id: hearth_core::BlobId| Some(self.output_directory.as_ref()?.join(id.to_string()));
+        let get_path =
+            |id: hearth_core::BlobId| Some(self.output_directory.as_ref()?.join(id.to_string()));
         let jobs = (blobs.iter())
-            .map(|&blob| (blob, get_path(blob.id).map_or(Destination::Discard, Destination::Path)))
+            .map(|&blob| {
+                (
+                    blob,
+                    get_path(blob.id).map_or(Destination::Discard, Destination::Path),
+                )
+            })
             .collect();
-        let options = FetchOptions { uses_batches: !self.without_batches, ..FetchOptions::default() };
+        let options = FetchOptions {
+            uses_batches: !self.without_batches,
+            ..FetchOptions::default()
+        };
         let sources = self.source.iter().map(|text| Source::parse(text)).collect();
-        let fetcher = Fetcher::with_options(build_client(&ClientOptions::default())?, sources, options);
+        let fetcher =
+            Fetcher::with_options(build_client(&ClientOptions::default())?, sources, options);
 
         let (started_at, mut finished_blobs) = (Instant::now(), Vec::new());
-        let result = fetcher.fetch_many(jobs, |index| finished_blobs.push(blobs[index])).await;
+        let result = fetcher
+            .fetch_many(jobs, |index| finished_blobs.push(blobs[index]))
+            .await;
+        let (cpu_seconds, peak_memory_bytes) =
+            read_process_usage(std::process::id()).context("cannot read /proc")?;
         let mut report = FetchReport {
             blob_count: finished_blobs.len(),
             nar_bytes: fetcher.get_verified_bytes(),
             wall_ms: started_at.elapsed().as_secs_f64() * 1000.0,
-            usage: ProcessUsage::read(std::process::id())?,
+            cpu_seconds,
+            peak_memory_bytes,
             sources: fetcher.get_source_reports(),
             error: result.err().map(|error| error.to_string()),
             violations: Violations::default(),
         };
         let wrong_blobs: Vec<_> = (finished_blobs.par_iter())
-            .filter(|&&blob| get_path(blob.id).is_some_and(|path| hash_path(&path).ok() != Some(blob)))
+            .filter(|&&blob| {
+                get_path(blob.id).is_some_and(|path| hash_path(&path).ok() != Some(blob))
+            })
             .collect();
         for blob in wrong_blobs {
-            report.violations.add(format!("P1: the tree of blob {} has another hash", blob.id));
+            report
+                .violations
+                .add(format!("P1: the tree of blob {} has another hash", blob.id));
         }
         let problem_count = report.violations.violation_count + usize::from(report.error.is_some());
         self.report.write_report(&report, problem_count)

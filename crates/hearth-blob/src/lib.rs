@@ -21,6 +21,7 @@ pub use nar::{
     Unpacker, hash_path, remove_tree, unpack_nar, write_file_nar, write_nar,
 };
 pub use stored::{
-    Decoder, Encoder, FRAME_BYTES, FrameIndex, MAX_BLOB_BYTES, PREAMBLE_BYTES, VerifiedFrame,
-    decode_nar, encode_nar, encode_path, get_header_size, get_max_stored_size, parse_preamble,
+    Decoder, Encoder, FRAME_BYTES, FrameBuffer, FrameIndex, MAX_BLOB_BYTES, PREAMBLE_BYTES,
+    VerifiedFrame, decode_nar, encode_nar, encode_path, get_header_size, get_max_stored_size,
+    parse_preamble,
 };

@@ -115,7 +115,7 @@ fn verifies_any_frame_with_only_the_header() {
     for (frame_index, expected) in nar.chunks(FRAME_BYTES).enumerate().rev() {
         let range = index.get_stored_range(frame_index);
         let frame = &stored[range.start as usize..range.end as usize];
-        assert!(index.decode_frame(frame_index, frame).unwrap() == expected);
+        assert!(*index.decode_frame(frame_index, frame).unwrap() == expected);
         assert!(index.decode_frame((frame_index + 1) % 4, frame).is_err());
     }
 }

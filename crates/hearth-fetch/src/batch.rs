@@ -14,12 +14,12 @@ use hearth_blob::{
 };
 use hearth_core::BlobRef;
 
-use crate::fetcher::{Engine, run_step};
+use crate::fetcher::Engine;
 use crate::planner::{Group, Job, Outcome};
 use crate::ranking::{SourceLease, SourceList};
 use crate::sink::{DestinationSink, Sink};
 use crate::stream::{ByteStream, RequestContext};
-use crate::transfer::MAX_INLINE_BYTES;
+use crate::tasks::Workload;
 use crate::{Destination, Failure, FetchError};
 
 pub const BATCH_PATH: &str = "/v1/blobs";
@@ -111,39 +111,43 @@ pub(crate) async fn fetch_batch(
         }
     }
     drop(lease);
-    let is_blocking = group
+    let workload = if group
         .jobs
         .iter()
-        .any(|job| !matches!(job.destination, Destination::Discard))
-        || group.jobs.iter().map(|job| job.blob.size).sum::<u64>() > MAX_INLINE_BYTES;
-    run_step(is_blocking, move || {
-        let (mut entries, mut finished_indexes) = (entries.into_iter(), Vec::new());
-        for job in std::mem::take(&mut group.jobs) {
-            match entries.next().map(|stored| verify_entry(job.blob, stored)) {
-                Some(Ok(frame)) => {
-                    engine.record_delivery(&source, &frame);
-                    (DestinationSink::Unopened(job.blob, job.destination).finish(&frame)).map_err(
-                        |source| FetchError::Destination {
-                            blob: job.blob,
-                            source,
-                        },
-                    )?;
-                    finished_indexes.push(job.index);
-                }
-                result => {
-                    result
-                        .and_then(Result::err)
-                        .inspect(|failure| source.record_failure(failure));
-                    group.jobs.push(job);
+        .all(|job| matches!(job.destination, Destination::Discard))
+    {
+        Workload::from_size(group.jobs.iter().map(|job| job.blob.size).sum())
+    } else {
+        Workload::Compute
+    };
+    workload
+        .run(move || {
+            let (mut entries, mut finished_indexes) = (entries.into_iter(), Vec::new());
+            for job in std::mem::take(&mut group.jobs) {
+                match entries.next().map(|stored| verify_entry(job.blob, stored)) {
+                    Some(Ok(frame)) => {
+                        engine.record_delivery(&source, &frame);
+                        (DestinationSink::Unopened(job.blob, job.destination).finish(&frame))
+                            .map_err(|source| FetchError::Destination {
+                                blob: job.blob,
+                                source,
+                            })?;
+                        finished_indexes.push(job.index);
+                    }
+                    result => {
+                        result
+                            .and_then(Result::err)
+                            .inspect(|failure| source.record_failure(failure));
+                        group.jobs.push(job);
+                    }
                 }
             }
-        }
-        Ok(Outcome {
-            finished_indexes,
-            remaining: group,
+            Ok(Outcome {
+                finished_indexes,
+                remaining: group,
+            })
         })
-    })
-    .await
+        .await
 }
 
 /// Appends one entry for each job. `Missing` means that the source does not serve batches.
@@ -181,7 +185,10 @@ async fn receive_entries(
         if u64::from(size) > get_max_stored_size(job.blob.size) {
             return Err(Failure::Corrupt(format!("a batch entry has {size} bytes")));
         }
-        entries.push(stream.read_exact(size as usize).await?);
+        // A copy of the exact size pins neither a frame buffer nor the connection's read buffer.
+        entries.push(Bytes::copy_from_slice(
+            &stream.read_exact(size as usize).await?,
+        ));
     }
     engine.record_transfer(&lease.state, stream.offset as usize, started_at.elapsed());
     Ok(())

@@ -16,8 +16,9 @@ use crate::planner::{Job, fetch_jobs};
 use crate::ranking::{SourceList, SourceState, Speed};
 use crate::segments::{MAX_BUFFERED_SEGMENT_COUNT, SegmentReader};
 use crate::sink::{DestinationSink, Sink, WriterSink};
+use crate::tasks::Workload;
 use crate::transfer::Transfer;
-use crate::{Destination, FetchError, Source, SourceReport, run_blocking};
+use crate::{Destination, FetchError, Source, SourceReport};
 
 /// A request is hedged when it runs this many times slower than is typical.
 const HEDGE_LATENCY_FACTOR: u32 = 4;
@@ -76,7 +77,7 @@ impl Engine {
         if !(1..=MAX_BLOB_BYTES).contains(&blob.size) {
             return Err(wrap_error(BlobError::InvalidSize(blob.size)));
         }
-        let is_blocking = sink.is_blocking();
+        let workload = sink.get_workload();
         let last_frame = if frame_count == 1 {
             Transfer::new(self, context, 0..1).fetch_frame().await?
         } else {
@@ -84,11 +85,12 @@ impl Engine {
             for _ in 1..frame_count {
                 let frame = reader.read_frame().await?;
                 let write = move || sink.write_frame(&frame).map(|()| sink);
-                sink = run_step(is_blocking, write).await.map_err(wrap_error)?;
+                sink = workload.run(write).await.map_err(wrap_error)?;
             }
             reader.read_frame().await?
         };
-        run_step(is_blocking, move || sink.finish(&last_frame))
+        workload
+            .run(move || sink.finish(&last_frame))
             .await
             .map_err(wrap_error)
     }
@@ -222,7 +224,7 @@ impl Fetcher {
     pub async fn fetch_nar(&self, blob: BlobRef) -> Result<Vec<u8>, FetchError> {
         let sink = WriterSink {
             writer: Vec::new(),
-            is_blocking: false,
+            workload: Workload::Brief,
         };
         self.fetch_to_sink(blob, sink).await
     }
@@ -237,7 +239,7 @@ impl Fetcher {
             blob,
             WriterSink {
                 writer,
-                is_blocking: true,
+                workload: Workload::Blocking,
             },
         )
         .await
@@ -266,16 +268,5 @@ impl Fetcher {
     ) -> Result<S::Output, FetchError> {
         let context = BlobContext::new(blob, self.engine.get_sources(), Vec::new());
         self.engine.clone().fetch_to_sink(context, sink).await
-    }
-}
-
-pub(crate) async fn run_step<T: Send + 'static>(
-    is_blocking: bool,
-    step: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    if is_blocking {
-        run_blocking(step).await
-    } else {
-        step()
     }
 }

@@ -14,6 +14,7 @@ mod segments;
 mod sink;
 mod source;
 mod stream;
+mod tasks;
 mod transfer;
 mod upload;
 
@@ -27,18 +28,5 @@ pub use fetcher::{FetchOptions, Fetcher};
 pub use ranking::SourceReport;
 pub use sink::Destination;
 pub use source::{COPY_COUNT, Location, Source, SourceRole, rank_mirrors};
+pub use tasks::run_blocking;
 pub use upload::{Content, UploadError, Uploader};
-
-/// Runs blocking `work` off the async threads.
-pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    join_task(tokio::task::spawn_blocking(work)).await
-}
-
-/// Awaits a task that only a runtime shutdown can cancel, and propagates its panic.
-async fn join_task<T>(task: impl Future<Output = Result<T, tokio::task::JoinError>>) -> T {
-    match task.await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        Err(_) => std::future::pending().await,
-    }
-}

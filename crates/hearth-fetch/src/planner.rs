@@ -16,7 +16,8 @@ use crate::fetcher::Engine;
 use crate::frame_reader::BlobContext;
 use crate::ranking::SourceList;
 use crate::sink::DestinationSink;
-use crate::{Destination, FetchError, join_task};
+use crate::tasks::join_task;
+use crate::{Destination, FetchError};
 
 /// Bounds the buffers of all requests in flight, apart from read-ahead segments.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;

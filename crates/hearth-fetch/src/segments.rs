@@ -7,10 +7,11 @@ use hearth_blob::VerifiedFrame;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 
+use crate::FetchError;
 use crate::fetcher::Engine;
 use crate::frame_reader::BlobContext;
+use crate::tasks::join_task;
 use crate::transfer::Transfer;
-use crate::{FetchError, join_task};
 
 /// The frames in one range request.
 const SEGMENT_FRAME_COUNT: usize = 16;

@@ -10,6 +10,8 @@ use hearth_core::BlobRef;
 use hearth_io::fs::TEMPORARY_PREFIX;
 use rustix::fs::{CWD, RenameFlags};
 
+use crate::tasks::Workload;
+
 /// What to do with a fetched blob. A failed or cancelled fetch leaves nothing behind.
 #[derive(Debug, Clone)]
 pub enum Destination {
@@ -26,8 +28,7 @@ pub enum Destination {
 pub(crate) trait Sink: Send + 'static {
     type Output: Send + 'static;
 
-    /// Returns whether the sink may wait for a disk.
-    fn is_blocking(&self) -> bool;
+    fn get_workload(&self) -> Workload;
     fn write_frame(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError>;
     fn finish(self, last_frame: &VerifiedFrame) -> Result<Self::Output, BlobError>;
 
@@ -39,14 +40,14 @@ pub(crate) trait Sink: Send + 'static {
 
 pub(crate) struct WriterSink<W> {
     pub(crate) writer: W,
-    pub(crate) is_blocking: bool,
+    pub(crate) workload: Workload,
 }
 
 impl<W: Write + Send + 'static> Sink for WriterSink<W> {
     type Output = W;
 
-    fn is_blocking(&self) -> bool {
-        self.is_blocking
+    fn get_workload(&self) -> Workload {
+        self.workload
     }
 
     fn write_frame(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError> {
@@ -69,8 +70,11 @@ pub(crate) enum DestinationSink {
 impl Sink for DestinationSink {
     type Output = ();
 
-    fn is_blocking(&self) -> bool {
-        !matches!(self, Self::Unopened(_, Destination::Discard))
+    fn get_workload(&self) -> Workload {
+        match self {
+            Self::Unopened(_, Destination::Discard) => Workload::Brief,
+            _ => Workload::Compute,
+        }
     }
 
     fn write_frame(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError> {

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use hearth_blob::{FRAME_BYTES, get_blob_path, get_max_stored_size};
+use hearth_blob::{FRAME_BYTES, FrameBuffer, get_blob_path, get_max_stored_size};
 use hearth_core::BlobRef;
 use reqwest::{RequestBuilder, Response, StatusCode, header};
 use tokio::time::Instant;
@@ -162,13 +162,17 @@ impl ByteStream {
         if self.pending.len() >= size {
             return Ok(self.pending.split_to(size));
         }
-        let mut buffer = Vec::with_capacity(size);
+        let mut buffer = FrameBuffer::with_capacity(size);
         loop {
             let part_size = self.pending.len().min(size - buffer.len());
             buffer.extend_from_slice(&self.pending[..part_size]);
             self.pending.advance(part_size);
+            if self.pending.is_empty() {
+                // The connection can reuse its read buffer only when no slice of it is left.
+                self.pending = Bytes::new();
+            }
             if buffer.len() == size {
-                return Ok(buffer.into());
+                return Ok(Bytes::from_owner(buffer));
             }
             self.receive_chunk(size - buffer.len()).await?;
         }
@@ -227,10 +231,11 @@ impl Body {
                     _ => missing_size,
                 };
                 let read = run_blocking(move || {
-                    let mut buffer = vec![0; size];
+                    let mut buffer = FrameBuffer::with_capacity(size);
+                    buffer.resize(size, 0);
                     let read_size = file.read_at(&mut buffer, offset)?;
                     buffer.truncate(read_size);
-                    io::Result::Ok(Bytes::from(buffer))
+                    io::Result::Ok(Bytes::from_owner(buffer))
                 });
                 let chunk = read.await.map_err(Failure::from_error)?;
                 range.start += chunk.len() as u64;

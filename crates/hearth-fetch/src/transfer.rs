@@ -14,16 +14,15 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use hearth_blob::{BlobError, FrameIndex, VerifiedFrame};
+use hearth_blob::VerifiedFrame;
 use tokio::time::Instant;
 
 use crate::fetcher::Engine;
 use crate::frame_reader::{BlobContext, FrameReader};
 use crate::stream::{MIN_BYTES_PER_SECOND, RequestContext};
-use crate::{Failure, FetchError, SourceFailure, run_blocking};
+use crate::tasks::Workload;
+use crate::{Failure, FetchError, SourceFailure};
 
-/// Up to this NAR size, decoding costs less than the handoff to a blocking thread.
-pub(crate) const MAX_INLINE_BYTES: u64 = 64 << 10;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// While requests make some progress, the client's own link may be the limit, and more hedges
@@ -178,7 +177,11 @@ impl Transfer {
         result: Result<(FrameReader, Bytes), Failure>,
     ) -> Result<VerifiedFrame, Failure> {
         let (reader, stored) = result?;
-        let frame = verify_frame(reader.index.clone(), self.frames.start, stored).await?;
+        let (index, frame_index) = (reader.index.clone(), self.frames.start);
+        let workload = Workload::from_size(index.get_blob().size);
+        let frame = workload
+            .run(move || index.verify_frame(frame_index, stored))
+            .await?;
         self.context
             .engine
             .record_delivery(&reader.lease.state, &frame);
@@ -223,15 +226,4 @@ impl Transfer {
             failures,
         }
     }
-}
-
-async fn verify_frame(
-    index: Arc<FrameIndex>,
-    frame_index: usize,
-    stored: Bytes,
-) -> Result<VerifiedFrame, BlobError> {
-    if index.get_blob().size <= MAX_INLINE_BYTES {
-        return index.verify_frame(frame_index, stored);
-    }
-    run_blocking(move || index.verify_frame(frame_index, stored)).await
 }

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 
 use crate::authorization::AUTHORIZATION_HEADER;
 use crate::error::format_failures;
-use crate::transfer::MAX_INLINE_BYTES;
+use crate::tasks::Workload;
 use crate::{COPY_COUNT, Failure, SourceFailure, UploadAuthorization, rank_mirrors, run_blocking};
 
 /// A larger tree is encoded into a temporary file instead of memory.
@@ -254,10 +254,11 @@ impl<'a> Upload<'a> {
 
     async fn encode_content(&self) -> Result<Encoded, BlobError> {
         let (blob, content) = (self.blob, self.content.clone());
-        if matches!(content, Content::Nar(_)) && blob.size <= MAX_INLINE_BYTES {
-            return encode_content(blob, &content);
-        }
-        run_blocking(move || encode_content(blob, &content)).await
+        let workload = match content {
+            Content::Nar(_) => Workload::from_size(blob.size),
+            _ => Workload::Blocking,
+        };
+        workload.run(move || encode_content(blob, &content)).await
     }
 }
 

@@ -37,6 +37,7 @@ use self::check::Checker;
 use self::driver::Driver;
 use self::fleet::FleetDriver;
 use self::installs::{InstallFigures, Installer};
+pub(crate) use self::network::read_process_usage;
 use self::network::{Network, Usage};
 use self::observer::Observer;
 pub use self::remote::NodeCommand;

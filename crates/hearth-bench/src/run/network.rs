@@ -207,7 +207,7 @@ impl Network {
 }
 
 /// Returns the user and system CPU seconds and the peak resident bytes, as proc(5) defines them.
-fn read_process_usage(pid: u32) -> Option<(f64, u64)> {
+pub(crate) fn read_process_usage(pid: u32) -> Option<(f64, u64)> {
     let stat = fs_err::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
     let tick_count: f64 = times

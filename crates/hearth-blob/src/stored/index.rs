@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hearth_core::{BlobId, BlobRef};
 use zstd::zstd_safe::{self, DCtx};
 
-use super::{FRAME_BYTES, MAX_BLOB_BYTES};
+use super::{FRAME_BYTES, FrameBuffer, MAX_BLOB_BYTES};
 use crate::BlobError;
 
 /// The size of the header's fixed part, which ends with the NAR size.
@@ -18,7 +18,7 @@ const SKIPPABLE_FRAME_MAGIC: u32 = 0x184D_2A58;
 const FORMAT_MAGIC: [u8; 4] = *b"HRTB";
 const FORMAT_VERSION: u32 = 1;
 /// The most that a zstd frame may exceed its contents by. Raw blocks add under 64 bytes.
-const MAX_FRAME_OVERHEAD_BYTES: usize = 256;
+pub(super) const MAX_FRAME_OVERHEAD_BYTES: usize = 256;
 
 thread_local! {
     static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
@@ -45,7 +45,7 @@ pub struct VerifiedFrame {
     pub(super) stored: Bytes,
     pub(super) checksum: u32,
     pub(super) hash: ChainingValue,
-    nar: Vec<u8>,
+    nar: FrameBuffer,
 }
 
 impl VerifiedFrame {
@@ -61,7 +61,7 @@ impl VerifiedFrame {
     #[must_use]
     pub fn without_nar(self) -> Self {
         Self {
-            nar: Vec::new(),
+            nar: FrameBuffer::default(),
             ..self
         }
     }
@@ -158,14 +158,18 @@ impl FrameIndex {
         Ok(())
     }
 
-    /// Decompresses and authenticates one frame. The output buffer has the frame's known size, so
+    /// Decompresses and authenticates one frame. The output buffer has a fixed size, so
     /// a decompression bomb fails instead of growing it.
-    pub fn decode_frame(&self, frame_index: usize, stored: &[u8]) -> Result<Vec<u8>, BlobError> {
+    pub fn decode_frame(
+        &self,
+        frame_index: usize,
+        stored: &[u8],
+    ) -> Result<FrameBuffer, BlobError> {
         self.check_checksum(frame_index, stored)?;
         let nar_size = self.get_nar_size(frame_index);
-        let mut nar = Vec::with_capacity(nar_size);
+        let mut nar = FrameBuffer::with_capacity(nar_size);
         DECOMPRESSOR
-            .with_borrow_mut(|decompressor| decompressor.decompress(&mut nar, stored))
+            .with_borrow_mut(|decompressor| decompressor.decompress(&mut *nar, stored))
             .map_err(|code| {
                 let cause = zstd_safe::get_error_name(code);
                 self.refuse(format!("frame {frame_index} does not decompress: {cause}"))

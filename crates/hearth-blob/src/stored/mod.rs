@@ -13,10 +13,12 @@
 //! then authenticate each frame by itself. Sizes and checksums are not authenticated: two valid
 //! copies of a blob may differ in them.
 
+mod buffer;
 mod decode;
 mod encode;
 mod index;
 
+pub use buffer::FrameBuffer;
 pub use decode::{Decoder, decode_nar};
 pub use encode::{Encoder, encode_nar, encode_path};
 pub use index::{
