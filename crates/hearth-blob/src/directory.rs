@@ -10,11 +10,12 @@ use tempfile::NamedTempFile;
 
 use crate::{
     BlobError, Decoder, Encoder, FRAME_BYTES, PREAMBLE_BYTES, VerifiedFrame, hash_path,
-    parse_preamble, remove_tree, write_nar,
+    parse_preamble, write_nar,
 };
 
 const BLOBS_DIRECTORY: &str = "blobs";
-const INCOMING_DIRECTORY: &str = "incoming";
+/// Starts the name of a file that is being inserted.
+const TEMPORARY_PREFIX: &str = ".tmp-";
 
 /// Returns `blobs/ab/<hex>`: a blob's path below a directory's root or a server's base URL.
 pub fn get_blob_path(id: BlobId) -> String {
@@ -43,9 +44,14 @@ impl BlobDirectory {
     pub fn open(root: impl AsRef<Path>, durability: Durability) -> io::Result<Self> {
         let root: Arc<Path> = root.as_ref().into();
         fs_err::create_dir_all(root.join(BLOBS_DIRECTORY))?;
-        remove_tree(&root.join(INCOMING_DIRECTORY))?;
-        fs_err::create_dir(root.join(INCOMING_DIRECTORY))?;
         let directory = Self { root, durability };
+        directory.visit_files(|name, path| {
+            if name.starts_with(TEMPORARY_PREFIX) {
+                fs_err::remove_file(path)
+            } else {
+                Ok(())
+            }
+        })?;
         for ancestor in fs_err::canonicalize(&directory.root)?.ancestors().take(2) {
             directory.sync_directory(ancestor)?;
         }
@@ -103,18 +109,24 @@ impl BlobDirectory {
     /// Lists every blob, in no particular order. Other files are ignored.
     pub fn list_ids(&self) -> io::Result<Vec<BlobId>> {
         let mut ids = Vec::new();
+        self.visit_files(|name, path| {
+            ids.extend(name.parse().ok().filter(|&id| self.get_path(id) == path));
+            Ok(())
+        })?;
+        Ok(ids)
+    }
+
+    fn visit_files(&self, mut visit: impl FnMut(&str, &Path) -> io::Result<()>) -> io::Result<()> {
         for shard in fs_err::read_dir(self.root.join(BLOBS_DIRECTORY))? {
             let shard = shard?;
-            if !shard.file_type()?.is_dir() {
-                continue;
-            }
-            for entry in fs_err::read_dir(shard.path())? {
-                let entry = entry?;
-                let id = entry.file_name().to_string_lossy().parse().ok();
-                ids.extend(id.filter(|&id| self.get_path(id) == entry.path()));
+            if shard.file_type()?.is_dir() {
+                for entry in fs_err::read_dir(shard.path())? {
+                    let entry = entry?;
+                    visit(&entry.file_name().to_string_lossy(), &entry.path())?;
+                }
             }
         }
-        Ok(ids)
+        Ok(())
     }
 
     /// Removes the blob if it exists.
@@ -128,7 +140,7 @@ impl BlobDirectory {
     /// Compresses and inserts an archive held in memory.
     pub fn insert_nar(&self, nar: &[u8]) -> Result<BlobRef, BlobError> {
         let blob = BlobRef::from_nar(nar);
-        let mut encoder = Encoder::new(blob, self.create_temporary_file()?)?;
+        let mut encoder = Encoder::new(blob, self.create_temporary_file(blob.id)?)?;
         encoder.write_all(nar)?;
         self.commit_file(blob.id, encoder.finish()?)?;
         Ok(blob)
@@ -137,7 +149,7 @@ impl BlobDirectory {
     /// Archives, compresses and inserts the tree at `path`.
     pub fn insert_path(&self, path: &Path) -> Result<BlobRef, BlobError> {
         let blob = hash_path(path)?;
-        let mut encoder = Encoder::new(blob, self.create_temporary_file()?)?;
+        let mut encoder = Encoder::new(blob, self.create_temporary_file(blob.id)?)?;
         write_nar(path, &mut encoder)?;
         self.commit_file(blob.id, encoder.finish()?)?;
         Ok(blob)
@@ -155,7 +167,7 @@ impl BlobDirectory {
         Ok(PendingBlob {
             directory: self.clone(),
             id: blob.id,
-            file: self.create_temporary_file()?,
+            file: self.create_temporary_file(blob.id)?,
             decoder: Decoder::new(blob, io::sink()),
         })
     }
@@ -165,14 +177,25 @@ impl BlobDirectory {
         Ok(PendingCopy {
             directory: self.clone(),
             id: blob.id,
-            encoder: Encoder::new(blob, self.create_temporary_file()?)?,
+            encoder: Encoder::new(blob, self.create_temporary_file(blob.id)?)?,
         })
     }
 
-    fn create_temporary_file(&self) -> io::Result<NamedTempFile> {
-        tempfile::Builder::new()
-            .permissions(std::fs::Permissions::from_mode(0o644))
-            .tempfile_in(self.root.join(INCOMING_DIRECTORY))
+    /// Creates the file in the blob's own shard. Linux takes one lock for the whole file system to
+    /// rename between directories.
+    fn create_temporary_file(&self, id: BlobId) -> io::Result<NamedTempFile> {
+        let shard = self.get_path(id).with_file_name("");
+        let mut builder = tempfile::Builder::new();
+        builder
+            .prefix(TEMPORARY_PREFIX)
+            .permissions(std::fs::Permissions::from_mode(0o644));
+        match builder.tempfile_in(&shard) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                fs_err::create_dir_all(&shard)?;
+                builder.tempfile_in(&shard)
+            }
+            result => result,
+        }
     }
 
     /// Renames a verified file into place. It replaces an existing copy, which may be damaged.
@@ -182,9 +205,7 @@ impl BlobDirectory {
         }
         let path = self.get_path(id);
         let shard = path.parent().unwrap_or(&self.root);
-        if !shard.is_dir() {
-            fs_err::create_dir_all(shard)?;
-        }
+
         file.persist(&path)?;
         self.sync_directory(shard)?;
         // Another thread may have created the shard and not yet synced its entry.

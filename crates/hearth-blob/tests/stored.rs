@@ -139,7 +139,13 @@ fn directory_names_only_verified_blobs() {
             .is_err()
     );
     assert_eq!(directory.list_ids().unwrap(), []);
-    assert_eq!(root.path().join("incoming").read_dir().unwrap().count(), 0);
+    let shard = directory.get_path(blob.id).with_file_name("");
+    assert_eq!(shard.read_dir().unwrap().count(), 0);
+    // A killed process runs no destructor, so the next one cleans up.
+    std::mem::forget(directory.begin_insert(blob).unwrap());
+    assert_eq!(directory.list_ids().unwrap(), []);
+    BlobDirectory::open(root.path(), Durability::Synced).unwrap();
+    assert_eq!(shard.read_dir().unwrap().count(), 0);
 
     directory.insert_stored(blob, &stored).unwrap();
     assert_eq!(directory.list_ids().unwrap(), [blob.id]);

@@ -20,7 +20,7 @@ use crate::tasks::join_task;
 use crate::{Destination, FetchError};
 
 /// Bounds the buffers of all requests in flight, apart from read-ahead segments.
-const MAX_BUFFERED_BYTES: u64 = 96 << 20;
+const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 /// A large blob holds a frame in its sink, one in verification and one in the connection.
 const MAX_BUFFERED_BYTES_PER_BLOB: u64 = 4 * FRAME_BYTES as u64;
 /// Concurrency starts here and grows with throughput, so that the requests on a slow link do not

@@ -19,7 +19,7 @@ const SEGMENT_FRAME_COUNT: usize = 16;
 const MAX_UNSPLIT_FRAME_COUNT: usize = 32;
 const MAX_SEGMENTS_PER_BLOB: usize = 4;
 /// The segments that all blobs of a fetcher may buffer in full. Each takes 8 MiB.
-pub(crate) const MAX_BUFFERED_SEGMENT_COUNT: usize = 8;
+pub(crate) const MAX_BUFFERED_SEGMENT_COUNT: usize = 6;
 /// Below this rate per request the link is the limit, and more requests would only divide it.
 const MIN_PARALLEL_BYTES_PER_SECOND: f64 = 256e3;
 

@@ -14,6 +14,9 @@ static COMPUTE_SLOTS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from) + EXTRA_SLOT_COUNT)
 });
 
+/// Enough to keep a disk's queue full.
+static DISK_SLOTS: Semaphore = Semaphore::const_new(32);
+
 /// Where a synchronous step runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Workload {
@@ -21,7 +24,9 @@ pub(crate) enum Workload {
     Brief,
     /// It keeps a core busy, with decompression or with file system calls.
     Compute,
-    /// It may wait for anything, so it takes no compute slot.
+    /// It mostly waits for a disk.
+    Disk,
+    /// It may wait for anything, so it takes no slot.
     Blocking,
 }
 
@@ -40,14 +45,13 @@ impl Workload {
         self,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        match self {
-            Self::Brief => step(),
-            Self::Blocking => run_blocking(step).await,
-            Self::Compute => {
-                let slot = COMPUTE_SLOTS.acquire().await;
-                run_blocking(move || (step(), slot).0).await
-            }
-        }
+        let slot = match self {
+            Self::Brief => return step(),
+            Self::Compute => COMPUTE_SLOTS.acquire().await.ok(),
+            Self::Disk => DISK_SLOTS.acquire().await.ok(),
+            Self::Blocking => None,
+        };
+        run_blocking(move || (step(), slot).0).await
     }
 }
 

@@ -27,6 +27,8 @@ use crate::{COPY_COUNT, Failure, SourceFailure, UploadAuthorization, rank_mirror
 
 /// A larger tree is encoded into a temporary file instead of memory.
 const MAX_IN_MEMORY_BYTES: u64 = 16 << 20;
+/// Sending a blob of this size costs less than first asking whether the server has it.
+const MAX_UNPROBED_BYTES: u64 = 16 << 10;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// An upload may take this long, plus the time that its size needs at the minimum rate.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
@@ -41,7 +43,7 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const REPLICA_RETRY_WINDOW: Duration = Duration::from_secs(20);
 
-/// A blob to upload. It is compressed only if a server lacks it.
+/// A blob to upload. A large one is compressed only if a server lacks it.
 #[derive(Debug, Clone)]
 pub enum Content {
     /// An archive in memory.
@@ -235,10 +237,12 @@ impl<'a> Upload<'a> {
     async fn send_to(&self, base_url: &str) -> Result<Result<(), RequestError>, UploadError> {
         let blob = self.blob;
         let url = format!("{base_url}/{}", get_blob_path(blob.id));
-        match self.http.head(&url).timeout(PROBE_TIMEOUT).send().await {
-            Ok(response) if response.status() == StatusCode::OK => return Ok(Ok(())),
-            Ok(_) => {}
-            Err(error) => return Ok(Err(error.into())),
+        if blob.size > MAX_UNPROBED_BYTES {
+            match self.http.head(&url).timeout(PROBE_TIMEOUT).send().await {
+                Ok(response) if response.status() == StatusCode::OK => return Ok(Ok(())),
+                Ok(_) => {}
+                Err(error) => return Ok(Err(error.into())),
+            }
         }
         let encoded = self.encoded.get_or_try_init(|| self.encode_content()).await;
         let (body, size) = match encoded.map_err(|source| UploadError::Encode { blob, source })? {

@@ -20,6 +20,7 @@ use crate::quota::{Item, Owner, Quota};
 
 /// How long an upload by an unknown key waits for its delegation to arrive from the log.
 const DELEGATION_WAIT: Duration = Duration::from_secs(2);
+const MAX_DISCARDED_BYTES: usize = 1 << 20;
 const MAX_UPLOADS_PER_OPERATOR: usize = 256;
 /// An operator's sustained rate of NAR bytes, which bounds the CPU time that it can take.
 const NAR_BYTES_PER_SECOND: f64 = 200e6;
@@ -105,6 +106,12 @@ pub(crate) async fn put_blob(
     headers: HeaderMap,
     body: Body,
 ) -> Result<(), HttpError> {
+    // Anyone may learn that a blob is present, so this needs no signature check.
+    if mirror.server.probe_blob(id).await {
+        // Reading a short body keeps the connection usable.
+        let _ = axum::body::to_bytes(body, MAX_DISCARDED_BYTES).await;
+        return Ok(());
+    }
     // A task of its own, so that a disconnect cannot separate storing from accounting.
     let task = tokio::spawn(async move {
         let result = mirror.accept_upload(id, &headers, body).await;
@@ -148,9 +155,7 @@ impl Mirror {
             .read()
             .find_bound_blob(id)
             .is_some_and(|bound| bound.blob == blob);
-        if is_bound && self.directory.contains(id) {
-            return Ok(());
-        }
+
         let eviction = {
             let mut uploads = self.uploads.lock();
             let eviction = uploads.begin_upload(operator, blob)?;

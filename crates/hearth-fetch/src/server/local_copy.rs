@@ -1,13 +1,14 @@
 //! Reads a stored blob from disk without letting damage through.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use hearth_blob::{BlobDirectory, BlobError, FrameIndex, get_header_size, parse_preamble};
 use hearth_core::BlobId;
+use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::CacheKey;
 
@@ -30,14 +31,18 @@ pub(super) struct LocalCopy {
 }
 
 impl LocalCopy {
-    pub(super) fn open(directory: &BlobDirectory, id: BlobId) -> Result<Self, BlobError> {
+    pub(super) fn open(
+        directory: &BlobDirectory,
+        id: BlobId,
+        mode: ReadMode,
+    ) -> Result<Self, BlobError> {
         let file = File::open(directory.get_path(id))?;
         let size = file.metadata()?.len();
-        let mut prefix = read_range(&file, 0..size.min(FIRST_READ_BYTES))?;
+        let mut prefix = mode.read_range(&file, 0..size.min(FIRST_READ_BYTES))?;
         let blob = parse_preamble(id, &prefix)?;
         let header_size = get_header_size(blob.size);
         if prefix.len() < header_size {
-            prefix = read_range(&file, 0..size.min(header_size as u64))?;
+            prefix = mode.read_range(&file, 0..size.min(header_size as u64))?;
         }
         let index = FrameIndex::parse(blob, &prefix)?;
         if index.get_stored_size() != size {
@@ -55,10 +60,10 @@ impl LocalCopy {
         self.index.get_stored_size()
     }
 
-    pub(super) fn read_all(&self) -> Result<Bytes, BlobError> {
+    pub(super) fn read_all(&self, mode: ReadMode) -> Result<Bytes, BlobError> {
         let stored = match self.get_size() {
             size if size == self.prefix.len() as u64 => self.prefix.clone(),
-            size => read_range(&self.file, 0..size)?,
+            size => mode.read_range(&self.file, 0..size)?,
         };
         for frame_index in 0..self.index.get_frame_count() {
             let Range { start, end } = self.index.get_stored_range(frame_index);
@@ -98,11 +103,11 @@ impl LocalCopy {
     }
 
     /// Reads and checks the whole header or frame that `part` lies in.
-    pub(super) fn read_enclosing(&self, part: &Part) -> Result<Bytes, BlobError> {
+    pub(super) fn read_enclosing(&self, part: &Part, mode: ReadMode) -> Result<Bytes, BlobError> {
         let Some(frame_index) = part.frame_index else {
             return Ok(self.prefix.clone());
         };
-        let stored = read_range(&self.file, self.index.get_stored_range(frame_index))?;
+        let stored = mode.read_range(&self.file, self.index.get_stored_range(frame_index))?;
         self.index.check_checksum(frame_index, &stored)?;
         Ok(stored)
     }
@@ -115,8 +120,28 @@ impl LocalCopy {
     }
 }
 
-fn read_range(file: &File, range: Range<u64>) -> io::Result<Bytes> {
-    let mut buffer = vec![0; (range.end - range.start) as usize];
-    file.read_exact_at(&mut buffer, range.start)?;
-    Ok(buffer.into())
+/// Most reads hit the page cache and cost less than a handoff to another thread. So a read is
+/// first tried on the async thread, and repeated on a blocking one after any error.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReadMode {
+    PageCacheOnly,
+    Blocking,
+}
+
+impl ReadMode {
+    fn read_range(self, file: &File, range: Range<u64>) -> io::Result<Bytes> {
+        let mut buffer = vec![0; (range.end - range.start) as usize];
+        if self == Self::Blocking {
+            file.read_exact_at(&mut buffer, range.start)?;
+        } else if preadv2(
+            file,
+            &mut [IoSliceMut::new(&mut buffer)],
+            range.start,
+            ReadWriteFlags::NOWAIT,
+        )? < buffer.len()
+        {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        Ok(buffer.into())
+    }
 }

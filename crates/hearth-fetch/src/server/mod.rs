@@ -21,8 +21,9 @@ use prometheus_client::metrics::counter::Counter;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::{BATCH_PATH, run_blocking};
-use local_copy::{LocalCopy, Part};
+use crate::BATCH_PATH;
+use crate::tasks::Workload;
+use local_copy::{LocalCopy, Part, ReadMode};
 pub use receive::receive_blob;
 pub use routes::BlobPath;
 
@@ -156,6 +157,11 @@ impl BlobServer {
         }
     }
 
+    /// Returns whether the copy on disk looks intact, as a `HEAD` request does.
+    pub async fn probe_blob(self: &Arc<Self>, id: BlobId) -> bool {
+        matches!(self.open_blob(id).await, Ok(Some(_)))
+    }
+
     /// Hashes the whole copy on disk, and removes and reports it if it is corrupt. This blocks.
     pub fn scrub_blob(&self, id: BlobId) -> Result<BlobRef, BlobError> {
         let result = self.directory.verify(id);
@@ -230,7 +236,15 @@ impl BlobServer {
         blobs: Vec<(usize, BlobRef)>,
         entries: &mut [Option<Bytes>],
     ) {
-        if blobs.is_empty() {
+        let mut slow_blobs = Vec::new();
+        for (index, blob) in blobs {
+            match self.load_blob(blob.id, ReadMode::PageCacheOnly) {
+                Ok(OpenBlob::Memory(stored)) => entries[index] = Some(stored),
+                Err(error) if !error.is_not_found() => slow_blobs.push((index, blob)),
+                _ => {}
+            }
+        }
+        if slow_blobs.is_empty() {
             return;
         }
         let server = self.clone();
@@ -238,27 +252,37 @@ impl BlobServer {
             Ok(Some(OpenBlob::Memory(stored))) => Some((index, stored)),
             _ => None,
         };
-        let found: Vec<_> = run_blocking(|| blobs.into_iter().filter_map(read).collect()).await;
-        for (index, stored) in found {
+        let read_all = || Vec::from_iter(slow_blobs.into_iter().filter_map(read));
+        for (index, stored) in Workload::Disk.run(read_all).await {
             entries[index] = Some(stored);
         }
     }
 
     async fn open_blob(self: &Arc<Self>, id: BlobId) -> Result<Option<OpenBlob>, HttpError> {
-        let server = self.clone();
-        run_blocking(move || server.read_blob(id)).await
+        match self.load_blob(id, ReadMode::PageCacheOnly) {
+            Ok(blob) => Ok(Some(blob)),
+            Err(error) if error.is_not_found() => Ok(None),
+            Err(_) => {
+                let server = self.clone();
+                Workload::Disk.run(move || server.read_blob(id)).await
+            }
+        }
     }
 
-    /// Reads the copy on disk. A small one is checked in full.
+    /// Opens the copy on disk. A small one is checked in full.
+    fn load_blob(&self, id: BlobId, mode: ReadMode) -> Result<OpenBlob, BlobError> {
+        let copy = LocalCopy::open(&self.directory, id, mode)?;
+        if copy.get_size() > MAX_CACHED_BLOB_BYTES {
+            return Ok(OpenBlob::Disk(Arc::new(copy)));
+        }
+        let stored = copy.read_all(mode)?;
+        self.cache.insert(CacheKey::Blob(id), stored.clone());
+        Ok(OpenBlob::Memory(stored))
+    }
+
+    /// [`Self::load_blob`], with a damaged copy removed and treated as missing. This blocks.
     fn read_blob(&self, id: BlobId) -> Result<Option<OpenBlob>, HttpError> {
-        let result = LocalCopy::open(&self.directory, id).and_then(|copy| {
-            if copy.get_size() > MAX_CACHED_BLOB_BYTES {
-                return Ok(OpenBlob::Disk(Arc::new(copy)));
-            }
-            let stored = copy.read_all()?;
-            self.cache.insert(CacheKey::Blob(id), stored.clone());
-            Ok(OpenBlob::Memory(stored))
-        });
+        let result = self.load_blob(id, ReadMode::Blocking);
         match result.inspect_err(|error| self.remove_if_corrupt(id, error)) {
             Ok(blob) => Ok(Some(blob)),
             Err(BlobError::Corrupt { .. }) => Ok(None),
@@ -289,19 +313,24 @@ impl BlobServer {
         copy: Arc<LocalCopy>,
         part: Part,
     ) -> Result<Bytes, BlobError> {
-        let Some(key) = copy.get_cache_key(&part) else {
-            return Ok(copy.read_enclosing(&part)?.slice(part.range));
-        };
-        if let Some(frame) = self.cache.get(&key) {
-            return Ok(frame.slice(part.range));
+        let (key, range) = (copy.get_cache_key(&part), part.range.clone());
+        if let Some(frame) = key.as_ref().and_then(|key| self.cache.get(key)) {
+            return Ok(frame.slice(range));
         }
-        run_blocking(move || {
-            let frame = copy
-                .read_enclosing(&part)
-                .inspect_err(|error| self.remove_if_corrupt(id, error))?;
-            self.cache.insert(key, frame.clone());
-            Ok(frame.slice(part.range))
-        })
-        .await
+        let enclosing = match copy.read_enclosing(&part, ReadMode::PageCacheOnly) {
+            Ok(enclosing) => enclosing,
+            Err(_) => {
+                let server = self.clone();
+                let read = move || {
+                    copy.read_enclosing(&part, ReadMode::Blocking)
+                        .inspect_err(|error| server.remove_if_corrupt(id, error))
+                };
+                Workload::Disk.run(read).await?
+            }
+        };
+        if let Some(key) = key {
+            self.cache.insert(key, enclosing.clone());
+        }
+        Ok(enclosing.slice(range))
     }
 }

@@ -10,7 +10,7 @@ use hearth_blob::{BlobDirectory, BlobError, FRAME_BYTES, PendingBlob};
 use hearth_core::BlobRef;
 use hearth_io::HttpError;
 
-use crate::run_blocking;
+use crate::tasks::Workload;
 
 /// Verifies `body` as the stored form of `blob` while it arrives, and inserts it. The caller has
 /// authorized the upload. The body's size is bounded by `blob.size`, and memory use by one frame.
@@ -40,7 +40,7 @@ pub async fn receive_blob(
                 Ok(Some(pending))
             }
         };
-        pending = run_blocking(write).await.map_err(convert_error)?;
+        pending = Workload::Disk.run(write).await.map_err(convert_error)?;
         if is_complete {
             return Ok(());
         }
