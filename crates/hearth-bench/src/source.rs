@@ -153,7 +153,8 @@ async fn handle_request(
         // A partial source serves blobs singly, so that it cannot leak the ones that it lacks.
         None => script.held_fraction >= 1.0,
     };
-    let fault_key = [path.as_bytes(), &body].concat();
+    let query = parts.uri.query().unwrap_or_default();
+    let fault_key = [path.as_bytes(), query.as_bytes(), &body].concat();
     let mut behaviour = SourceBehaviour::Honest;
     if !is_held {
         behaviour = SourceBehaviour::Missing;
