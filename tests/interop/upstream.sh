@@ -53,6 +53,7 @@ assert_equal "local and accepted outputs of zlib" \
 
 sed -i 's|^\./configure |echo "This line changes no output."\n&|' "$collection/base.toml"
 publish_collection same-output
+assert_equal "occurrences of the new line in zlib's build log" 1 "$("$HEARTH" logs zlib | grep -c -x 'This line changes no output.')"
 assert_equal "packages that an output-preserving change rebuilt" zlib \
   "$(list_rebuilt_packages original same-output)"
 

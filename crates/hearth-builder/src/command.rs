@@ -99,6 +99,7 @@ impl CommandRunner {
         let scratch_directory = self
             .scratch_directory
             .join(format!("build-{:016x}", rand::random::<u64>()));
+        let (action, publisher) = (run.action, run.publisher.clone());
         let build_and_clean_up = move || {
             let _pins = (input_pins, source_pins);
             self.cache.evict_inputs()?;
@@ -116,10 +117,13 @@ impl CommandRunner {
                 console: Console::Capture,
             })?;
             anyhow::Ok(match outcome {
-                CommandOutcome::Success { output, path } => Product {
-                    outcome: Outcome::Success { output },
-                    content: Some(Content::Path(path)),
-                },
+                CommandOutcome::Success { output, path, log } => {
+                    publisher.start_uploading_log(action, log);
+                    Product {
+                        outcome: Outcome::Success { output },
+                        content: Some(Content::Path(path)),
+                    }
+                }
                 CommandOutcome::Failure { log } => Product::failure_from_log(log),
             })
         };
@@ -132,6 +136,7 @@ pub(crate) enum CommandOutcome {
     Success {
         output: BlobRef,
         path: PathBuf,
+        log: Vec<u8>,
     },
     Failure {
         log: Vec<u8>,
@@ -163,7 +168,7 @@ fn collect_output(
                 anyhow::ensure!(!build.cancel.is_cancelled(), "the run was cancelled");
                 let path = build.scratch_directory.with_extension("output");
                 fs_err::rename(output_directory, &path)?;
-                return Ok(CommandOutcome::Success { output, path });
+                return Ok(CommandOutcome::Success { output, path, log });
             }
             Err(BlobError::Unarchivable { reason, .. }) => {
                 (log, format!("invalid output: {reason}"))

@@ -232,7 +232,7 @@ impl LocalStore {
             console,
         })?;
         Ok(match outcome {
-            CommandOutcome::Success { output, path } => {
+            CommandOutcome::Success { output, path, .. } => {
                 self.insert_tree(output, &path)?;
                 LocalOutcome::Success(output)
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hearth_api::LogError;
 use hearth_api::log::Rejection;
+use hearth_api::mirror::{MAX_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog, compute_run_log_id};
 use hearth_blob::Tree;
 use hearth_core::{ActionId, BlobRef, Outcome, Record, Signed, Submission};
 use hearth_fetch::UploadError;
@@ -92,6 +93,29 @@ impl Publisher {
         tokio::spawn(
             stop.run_until_cancelled_owned(async move { self.publish(action, product).await }),
         );
+    }
+
+    /// Uploads the end of a successful command's log once, in the background. Nothing waits for it.
+    pub(crate) fn start_uploading_log(&self, action: ActionId, mut text: Vec<u8>) {
+        text.drain(..text.len().saturating_sub(MAX_RUN_LOG_BYTES));
+        let signed = Signed::new(
+            &self.builder.network,
+            &self.builder.options.key,
+            RunLog { action, text },
+        );
+        let (id, body) = (
+            compute_run_log_id(&action, &signed.signer),
+            hearth_core::encode(&signed),
+        );
+        let (uploader, stop) = (
+            self.builder.get_uploader(),
+            self.builder.stop.lock().clone(),
+        );
+        tokio::spawn(stop.run_until_cancelled_owned(async move {
+            if let Err(error) = uploader.upload_file(RUN_LOGS_PATH, id, body.into()).await {
+                tracing::warn!(%action, %error, "cannot upload the build log");
+            }
+        }));
     }
 
     /// Delivers, in the background, the records that an earlier process left.

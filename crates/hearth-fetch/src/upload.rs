@@ -159,6 +159,27 @@ impl Uploader {
         })
     }
 
+    /// `PUT`s `body` at `<directory>/<id>` on the first mirror, in the order for `id`, that takes it.
+    pub async fn upload_file(
+        &self,
+        directory: &str,
+        id: hearth_core::BlobId,
+        body: Bytes,
+    ) -> Result<(), RequestError> {
+        let mut result = Ok(());
+        for index in rank_mirrors(id, &self.mirrors.charter_urls) {
+            let request = self
+                .http
+                .put(format!("{}{directory}/{id}", self.mirrors.urls[index]));
+            let request = request.body(body.clone()).timeout(UPLOAD_TIMEOUT);
+            result = async { check_status(request.send().await?).await.map(drop) }.await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
     /// Makes a majority of the log's replicas hold the blob that `authorization` names.
     pub async fn upload_source(
         &self,

@@ -2,13 +2,19 @@
 //! hostile even though its hash is verified.
 
 use std::io;
+use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hearth_api::mirror::{MAX_SIGNED_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog, compute_run_log_id};
 use hearth_blob::{Tree, TreeDifference, diff_trees, remove_tree};
-use hearth_core::BlobRef;
+use hearth_core::{ActionId, BlobRef, NetworkId, PublicKey, Signed, decode};
 use hearth_fetch::{FetchError, Fetcher};
+use hearth_io::wire::fetch_bytes;
 
 /// The largest build log that is fetched.
 pub const MAX_LOG_BYTES: u64 = 64 << 20;
+const RUN_LOG_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArtifactError {
@@ -35,6 +41,30 @@ pub async fn fetch_log(fetcher: &Fetcher, log: BlobRef) -> Result<String, Artifa
         Ok(Tree::File { contents, .. }) => Ok(String::from_utf8_lossy(&contents).into_owned()),
         _ => Err(ArtifactError::NotAFile(log)),
     }
+}
+
+/// Returns the log that the builder key `key` signed for its successful run of `action`, if any of
+/// the mirrors at `urls` has it. Escape it before display.
+pub async fn fetch_run_log(
+    http: &reqwest::Client,
+    urls: &[String],
+    network: &NetworkId,
+    action: ActionId,
+    key: PublicKey,
+) -> Option<String> {
+    let id = compute_run_log_id(&action, &key);
+    let fetch_from = async |url: &String| {
+        let request = http
+            .get(format!("{url}{RUN_LOGS_PATH}/{id}"))
+            .timeout(RUN_LOG_TIMEOUT);
+        let signed: Signed<RunLog> =
+            decode(&fetch_bytes(request, MAX_SIGNED_RUN_LOG_BYTES).await.ok()?).ok()?;
+        let is_authentic =
+            (signed.body.action, signed.signer) == (action, key) && signed.verify(network).is_ok();
+        is_authentic.then(|| String::from_utf8_lossy(&signed.body.text).into_owned())
+    };
+    let responses: FuturesUnordered<_> = urls.iter().map(fetch_from).collect();
+    responses.filter_map(std::future::ready).next().await
 }
 
 /// Removes unpacked trees, whose directories are read-only.

@@ -12,6 +12,7 @@ mod node;
 mod peers;
 mod quota;
 mod repair;
+mod run_logs;
 mod upload;
 
 pub use config::Config;

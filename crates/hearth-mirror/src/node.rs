@@ -28,6 +28,7 @@ use crate::catalog::Catalog;
 use crate::metrics::Metrics;
 use crate::quota::Item;
 use crate::repair::RepairQueue;
+use crate::run_logs::{self, RunLogStore};
 use crate::upload::{Uploads, put_blob};
 
 const LOG_POLL_WAIT: Duration = Duration::from_secs(1);
@@ -57,6 +58,7 @@ pub struct Mirror {
     pub(crate) server: Arc<BlobServer>,
     pub(crate) catalog: RwLock<Catalog>,
     pub(crate) uploads: Mutex<Uploads>,
+    pub(crate) run_logs: RunLogStore,
     pub(crate) repairs: Arc<RepairQueue>,
     /// Asks the other mirrors.
     pub(crate) output_fetcher: Fetcher,
@@ -96,6 +98,7 @@ impl Mirror {
                 repairs.clone(),
             ),
             directory,
+            run_logs: RunLogStore::open(&config.data_directory, max_unbound_bytes)?,
             uploads: Mutex::new(Uploads::new(max_unbound_bytes)),
             repairs,
             output_fetcher: Fetcher::with_options(http.clone(), Vec::new(), options),
@@ -123,6 +126,7 @@ impl Mirror {
             .route(BLOB_ROUTE, put(put_blob))
             .route(LOST_OUTPUTS_PATH, get(list_lost_outputs))
             .route(HAS_BLOBS_PATH, post(check_blobs))
+            .merge(run_logs::create_router())
             .with_state(self.clone())
             .merge(self.server.create_router())
             .merge(crate::peers::create_router())

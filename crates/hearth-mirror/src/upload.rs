@@ -184,7 +184,7 @@ impl Mirror {
         result.inspect(|()| self.repairs.clear_lost_output(id))
     }
 
-    async fn wait_for_operator(&self, key: PublicKey) -> Result<OperatorId, HttpError> {
+    pub(crate) async fn wait_for_operator(&self, key: PublicKey) -> Result<OperatorId, HttpError> {
         let (mut log_size, deadline) =
             (self.log_size.subscribe(), Instant::now() + DELEGATION_WAIT);
         loop {

@@ -1,21 +1,27 @@
 use anyhow::anyhow;
-use hearth_core::{ActionId, OperatorName, PackageName};
-use hearth_inspect::{fetch_log, group_failures};
+use hearth_core::{ActionId, OperatorName, Outcome, PackageName};
+use hearth_evidence::EvidenceSource;
+use hearth_inspect::{fetch_log, fetch_run_log};
 use hearth_io::hint::add_hint;
+use hearth_verify::RecordReport;
 use serde::Serialize;
 
+use crate::client::convert_client_error;
 use crate::context::Context;
 use crate::exit::ExitStatus;
-use crate::inspection::{PackageArguments, convert_artifact_error};
+use crate::inspection::{Inspection, PackageArguments, convert_artifact_error};
 
-/// Show the log of a failed build.
+/// The number of runs whose logs are tried.
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// Show the build log of a package.
 ///
-/// The log is what its operator signed. Control characters in it are escaped.
+/// The log is what its builder signed. Control characters in it are escaped.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     package: PackageArguments,
-    /// Show this operator's log [default: the one that the most operators reported].
+    /// Show this operator's log [default: a run that gave the accepted output, or else a failure].
     #[arg(long, value_name = "NAME")]
     operator: Option<OperatorName>,
 }
@@ -25,44 +31,106 @@ struct Report {
     package: PackageName,
     action: Option<ActionId>,
     operator: OperatorName,
+    is_success: bool,
     log: String,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let report = context.block_on(async {
         let inspection = arguments.package.inspect_package(context).await?;
-        let package = inspection.get_resolved_package()?;
-        let name = &package.recipe.name;
-        let groups = group_failures(&inspection.graph, package);
-        let mut failures = groups.iter().flat_map(|group| {
-            group
-                .operators
-                .iter()
-                .map(|operator| (operator, group.blob))
-        });
-        let Some((operator, log)) = failures.find(|(operator, _)| {
-            arguments
-                .operator
-                .as_ref()
-                .is_none_or(|selected| selected == *operator)
-        }) else {
-            let hint = format!("`hearth why {name}` lists what each operator reported");
-            return Err(ExitStatus::InvalidInput
-                .wrap_error(add_hint(anyhow!("{name} has no such failed build"), hint)));
-        };
-        let log = fetch_log(&inspection.create_fetcher(), log)
-            .await
-            .map_err(convert_artifact_error)?;
-        Ok(Report {
-            package: name.clone(),
-            action: package.action,
-            operator: operator.clone(),
-            log,
-        })
+        find_log(&inspection, arguments.operator).await
     })?;
+    let outcome = if report.is_success {
+        "successful"
+    } else {
+        "failed"
+    };
     context.print_progress(format_args!(
-        "The failed build of {} by {}:",
+        "The {outcome} build of {} by {}:",
         report.package, report.operator
     ));
     context.print_report(&report, |report| report.log.clone())
+}
+
+async fn find_log(
+    inspection: &Inspection,
+    selected_operator: Option<OperatorName>,
+) -> anyhow::Result<Report> {
+    let package = inspection.get_resolved_package()?;
+    let name = &package.recipe.name;
+    let mut runs: Vec<_> = (package.records.iter())
+        .filter(|record| record.to_vote().is_some())
+        .filter_map(|record| {
+            Some((
+                &inspection.graph.roster.get_operator(record.operator)?.name,
+                record,
+            ))
+        })
+        .filter(|(operator, _)| {
+            selected_operator
+                .as_ref()
+                .is_none_or(|selected| selected == *operator)
+        })
+        .collect();
+    let is_success = |record: &RecordReport| matches!(record.outcome, Outcome::Success { .. });
+    let is_accepted = |record: &RecordReport| {
+        package
+            .status
+            .get_output()
+            .is_some_and(|output| record.vouches_for(output))
+    };
+    runs.sort_by_key(|(_, record)| (!is_accepted(record), is_success(record), record.operator));
+
+    let hint = format!("`hearth why {name}` lists what each operator reported");
+    let mut error =
+        ExitStatus::InvalidInput.wrap_error(add_hint(anyhow!("{name} has no such run"), hint));
+    for (operator, record) in runs.into_iter().take(MAX_ATTEMPT_COUNT) {
+        match fetch_record_log(inspection, record).await {
+            Ok(log) => {
+                let (action, is_success) = (package.action, is_success(record));
+                return Ok(Report {
+                    package: name.clone(),
+                    action,
+                    operator: operator.clone(),
+                    is_success,
+                    log,
+                });
+            }
+            Err(cause) => error = cause,
+        }
+    }
+    Err(error)
+}
+
+async fn fetch_record_log(
+    inspection: &Inspection,
+    record: &RecordReport,
+) -> anyhow::Result<String> {
+    if let Outcome::Failure { log } = record.outcome {
+        return fetch_log(&inspection.create_fetcher(), log)
+            .await
+            .map_err(convert_artifact_error);
+    }
+    let (client, package) = (&inspection.client, inspection.get_package());
+    let sources = client
+        .list_evidence_sources()
+        .map_err(convert_client_error)?;
+    let urls: Vec<_> = sources
+        .iter()
+        .filter(|source| matches!(source, EvidenceSource::Url(_)))
+        .map(ToString::to_string)
+        .collect();
+    let network = client.get_genesis().compute_network_id();
+    if let Some(action) = package.action
+        && let Some(log) =
+            fetch_run_log(client.get_http(), &urls, &network, action, record.key).await
+    {
+        return Ok(log);
+    }
+    let error = anyhow!(
+        "no mirror has the log of a successful build of {}",
+        package.recipe.name
+    );
+    let hint = "only command recipes have one, and mirrors keep it while they have room";
+    Err(ExitStatus::Unavailable.wrap_error(add_hint(error, hint)))
 }

@@ -1,5 +1,6 @@
 //! `why`, `diff`, `disputes`, `logs`, `audit` and `export`.
 
+use hearth_api::mirror::{MAX_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog, compute_run_log_id};
 use hearth_blob::Tree;
 use hearth_core::{ActionId, BlobRef, Outcome, Record, SecretKey, Signed, Submission};
 use hearth_devnet::Role;
@@ -189,4 +190,55 @@ async fn schedule_only_package(network: &TestNetwork) {
         .append(Submission::Schedule(signed))
         .await
         .unwrap();
+}
+
+#[test]
+fn log_of_a_successful_run_needs_its_builders_signature() {
+    let network = TestNetwork::start();
+    network.publish(&[format_recipe("lib", "1", &[], "")]);
+    let (genesis, action) = (&network.devnet.genesis, get_action(&network, "lib"));
+    let uploader = Uploader::new(
+        hearth_io::build_client(&Default::default()).unwrap(),
+        genesis,
+        str::to_owned,
+    );
+    let upload_log = |owner: &SecretKey, signer: &SecretKey, text: Vec<u8>| {
+        let signed = Signed::new(
+            &genesis.compute_network_id(),
+            signer,
+            RunLog { action, text },
+        );
+        let id = compute_run_log_id(&action, &owner.public_key());
+        let result = network.runtime.block_on(uploader.upload_file(
+            RUN_LOGS_PATH,
+            id,
+            hearth_core::encode(&signed).into(),
+        ));
+        result.map_err(|error| error.get_status().map(|status| status.as_u16()))
+    };
+    let ([key, other_key], stranger) = (
+        [1, 2].map(|index| read_builder_key(&network, index)),
+        SecretKey::generate(),
+    );
+    assert_eq!(
+        upload_log(&other_key, &key, b"framed".into()),
+        Err(Some(403))
+    );
+    assert_eq!(
+        upload_log(&stranger, &stranger, b"unknown".into()),
+        Err(Some(403))
+    );
+    assert!(upload_log(&key, &key, vec![0; MAX_RUN_LOG_BYTES + 1]).is_err());
+    assert_eq!(upload_log(&key, &key, b"make: done\n".into()), Ok(()));
+    let mut transcript = network.record(&["logs lib", "logs lib --operator operator-2"]);
+
+    let id = compute_run_log_id(&action, &key.public_key());
+    let path = network
+        .get_data_directory(Role::Mirror)
+        .join(format!("run-logs/{id}"));
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[40] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    transcript += &network.record(&["logs lib"]);
+    assert_transcript!(transcript);
 }
