@@ -54,7 +54,7 @@ pub enum LogError {
     #[error("no log replica answered in time; the last one tried was {url}")]
     Unavailable { url: String, source: RequestError },
     #[error("the log refused the entry: {0}")]
-    Rejected(#[from] Rejection),
+    Rejected(Rejection),
     #[error("the log returned an invalid entry")]
     InvalidEntry(#[from] DecodeError),
     #[error("the log returned a response that does not match the request")]
@@ -63,6 +63,12 @@ pub enum LogError {
     InvalidCharter(#[from] CharterError),
     #[error("the log's roster is invalid")]
     InvalidRoster(#[from] RosterError),
+}
+
+impl From<Rejection> for LogError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
 }
 
 #[derive(Debug)]

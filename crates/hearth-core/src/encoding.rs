@@ -11,7 +11,7 @@ pub enum DecodeError {
     #[error("unsupported format version {0}: this program reads version {FORMAT_VERSION}")]
     UnsupportedVersion(u8),
     #[error("malformed encoding: {0}")]
-    Malformed(#[from] std::io::Error),
+    Malformed(std::io::Error),
 }
 
 /// Encodes `value` as one version byte followed by its borsh encoding.
@@ -24,8 +24,8 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Inverts [`encode`]. A value has exactly one accepted encoding.
 pub fn decode<T: BorshDeserialize>(mut bytes: &[u8]) -> Result<T, DecodeError> {
-    match u8::deserialize(&mut bytes)? {
-        FORMAT_VERSION => Ok(borsh::from_slice(bytes)?),
+    match u8::deserialize(&mut bytes).map_err(DecodeError::Malformed)? {
+        FORMAT_VERSION => borsh::from_slice(bytes).map_err(DecodeError::Malformed),
         version => Err(DecodeError::UnsupportedVersion(version)),
     }
 }
