@@ -36,6 +36,21 @@ pub struct LoggedVote {
     pub outcome: Outcome,
 }
 
+impl LoggedVote {
+    /// Returns `None` for a record that counts for nothing.
+    pub fn to_vote(&self) -> Option<Vote> {
+        let output = match self.standing {
+            Standing::Vouches => Some(self.outcome.get_blob()),
+            Standing::FirstFailure => None,
+            Standing::Repeated | Standing::RevokedKey => return None,
+        };
+        Some(Vote {
+            operator: self.operator,
+            output,
+        })
+    }
+}
+
 /// A [`LoggedVote`] in 16 bytes. Most records of an action share one outcome.
 #[derive(Debug, Clone, Copy)]
 struct PackedVote {
@@ -108,14 +123,6 @@ impl ActionState {
 
     /// Returns the votes that count, in log order.
     pub fn list_votes(&self) -> impl Iterator<Item = Vote> + Clone {
-        self.list_records().filter_map(|record| {
-            let output = match record.standing {
-                Standing::Vouches => Some(record.outcome.get_blob()),
-                Standing::FirstFailure => None,
-                Standing::Repeated | Standing::RevokedKey => return None,
-            };
-            let operator = record.operator;
-            Some(Vote { operator, output })
-        })
+        self.list_records().filter_map(|record| record.to_vote())
     }
 }

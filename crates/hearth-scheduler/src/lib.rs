@@ -14,7 +14,7 @@ pub mod protocol;
 
 pub use dispatcher::Dispatcher;
 pub use node::{Config, run};
-pub use planner::{Effect, Planner};
+pub use planner::{Effect, Estimates, Planner};
 pub use policy::Policy;
 
 /// Milliseconds on a monotonic clock that is local to one node.

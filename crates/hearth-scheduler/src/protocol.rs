@@ -44,18 +44,44 @@ pub struct Offer {
 
 impl Offer {
     pub(crate) fn can_run(&self, recipe: &Recipe) -> bool {
-        self.platform == recipe.platform
-            && get_profile(recipe).is_none_or(|profile| {
-                self.profiles
-                    .iter()
-                    .any(|offered| offered.supports(profile))
-            })
+        self.platform == recipe.platform && self.has_profile_for(recipe)
+    }
+
+    pub(crate) fn has_profile_for(&self, recipe: &Recipe) -> bool {
+        get_profile(recipe).is_none_or(|profile| {
+            self.profiles
+                .iter()
+                .any(|offered| offered.supports(profile))
+        })
     }
 }
+
+/// A speed that can be a sort key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SpeedKey(u32);
+
+impl SpeedKey {
+    pub(crate) fn new(speed: f32) -> Self {
+        // The bits of non-negative floats are ordered like their values.
+        Self(speed.max(0.0).to_bits())
+    }
+}
+
+/// Returns how much longer a run is expected to take. One that has overrun is expected to overrun
+/// by as much again, because build times have a heavy tail.
+pub(crate) fn estimate_remaining_ms(elapsed_ms: f32, expected_ms: f32) -> f32 {
+    (expected_ms - elapsed_ms).abs()
+}
+
+pub(crate) const CLASS_COUNT: usize = Class::Idle as usize + 1;
 
 /// A priority class. A dispatcher starts a run of an earlier class first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Class {
+    /// A small release within its channel's fair share.
+    Express,
+    /// A run that dependents wait for, or that has no slack left.
+    Lead,
     Bulk,
     /// Superseded work, dependents of disputes, further runs of disputes, and subscriptions.
     Idle,
@@ -68,6 +94,11 @@ pub struct Ticket {
     pub class: Class,
     /// Orders the runs of one class, the smallest first.
     pub rank: u64,
+    /// The expected duration on a machine of speed 1.
+    pub work_ms: Millis,
+    /// How soon after its arrival the run should end. `None` lets any machine take it.
+    pub deadline_ms: Option<Millis>,
+    pub uses_locality: bool,
     /// The builder stops the run after this long, even if it hears from no scheduler.
     pub timeout_ms: Millis,
 }
@@ -89,6 +120,8 @@ pub enum Order {
         action: ActionId,
         operator: OperatorId,
     },
+    /// The learned speed of a machine.
+    SetSpeed { machine: KeyIndex, speed: f32 },
     /// Removes every queued run.
     ClearQueues,
     /// The nodes among which operators are sharded.

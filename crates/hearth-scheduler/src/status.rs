@@ -42,6 +42,7 @@ impl StatusCache {
 
     pub(crate) fn report_release(
         &mut self,
+        now: crate::Millis,
         ledger: &Ledger,
         planner: Option<&Planner>,
         channel: &ChannelName,
@@ -60,7 +61,8 @@ impl StatusCache {
             package: None,
             blockers: Vec::new(),
             building: Vec::new(),
-            estimated_remaining_ms: None,
+            estimated_remaining_ms: planner
+                .and_then(|planner| planner.estimate_remaining_ms(now, index)),
         };
         let cached = self
             .0

@@ -206,9 +206,10 @@ impl World<'_> {
 
     /// Takes the planner's node down. It returns with empty state after `duration_ms`.
     pub(super) fn fail_planner(&mut self, kind: FaultKind, duration_ms: Millis) {
-        let Some((node, _planner)) = self.planner.take() else {
+        let Some((node, planner)) = self.planner.take() else {
             return;
         };
+        self.estimates = planner.get_estimates().clone();
         let replacement = Node::new(node, self.rng.random(), self.builders.len());
         let failed = std::mem::replace(&mut self.nodes[usize::from(node)], replacement);
         let state = &mut self.nodes[usize::from(node)];
@@ -241,7 +242,12 @@ impl World<'_> {
         if let Some(&first) = nodes.first().filter(|_| self.planner.is_none()) {
             self.planner = Some((
                 first,
-                Planner::new(self.now, &self.ledger, self.policy.clone()),
+                Planner::new(
+                    self.now,
+                    &self.ledger,
+                    self.policy.clone(),
+                    self.estimates.clone(),
+                ),
             ));
             nodes.into_iter().for_each(|node| self.attach_node(node));
         }

@@ -10,7 +10,7 @@ use hearth_core::{
 };
 use hearth_ledger::Ledger;
 use hearth_scheduler::protocol::{NodeIndex, Order, Report};
-use hearth_scheduler::{Millis, Planner, Policy, TICK_INTERVAL_MS};
+use hearth_scheduler::{Estimates, Millis, Planner, Policy, TICK_INTERVAL_MS};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -102,6 +102,8 @@ pub(super) struct World<'a> {
     first_colluder: Option<OperatorId>,
     pub nodes: Vec<Node>,
     pub planner: Option<(NodeIndex, Planner)>,
+    /// What the standby nodes have copied from the planner.
+    pub estimates: Estimates,
     pub observer: Observer,
 }
 
@@ -163,6 +165,7 @@ impl<'a> World<'a> {
             operator_keys,
             rng,
             planner: None,
+            estimates: Estimates::default(),
             observer: Observer::new(workload, options.policy),
         };
         world.elect_planner();

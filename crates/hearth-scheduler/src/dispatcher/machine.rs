@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use hearth_api::scheduler::{Assignment, LeaseId, POLL_WAIT_MS, PollResponse};
-use hearth_core::{ActionId, OperatorId};
+use hearth_core::{ActionId, KeyIndex, OperatorId};
 
+use super::placement::RecentBlobs;
 use crate::Millis;
-use crate::protocol::{Offer, Task};
+use crate::protocol::{Offer, SpeedKey, Task};
 
 /// How long a machine may have no poll in flight before it is offline.
 pub(super) const OFFLINE_TIMEOUT_MS: Millis = 2_500;
@@ -18,6 +19,7 @@ pub(super) struct Lease {
     /// The local time at which the run was `prior_elapsed_ms` old.
     pub granted_at: Millis,
     pub prior_elapsed_ms: Millis,
+    pub expected_ms: f32,
     /// The task and its timeout, until a poll lists the lease.
     pub undelivered: Option<(Arc<Task>, Millis)>,
     /// A cancelled lease holds its slot until the builder stops listing it.
@@ -34,6 +36,8 @@ impl Lease {
 pub(super) struct Machine {
     pub operator: OperatorId,
     pub offer: Offer,
+    pub speed: f32,
+    pub recent_blobs: RecentBlobs,
     pub sequence: u64,
     pub leases: Vec<Lease>,
     pub has_held_poll: bool,
@@ -44,6 +48,10 @@ pub(super) struct Machine {
 }
 
 impl Machine {
+    pub(super) fn get_sort_key(&self, key: KeyIndex) -> (SpeedKey, KeyIndex) {
+        (SpeedKey::new(self.speed), key)
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.leases.len() < self.offer.slot_count as usize
     }

@@ -2,6 +2,7 @@
 //! runs while it has no planner. No step's cost grows faster than the logarithm of a queue's length.
 
 mod machine;
+mod placement;
 mod queue;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -10,9 +11,10 @@ use hearth_api::scheduler::{LeaseId, Poll, PollResponse, RunResult};
 use hearth_core::{ActionId, KeyIndex, OperatorId};
 
 use self::machine::{Lease, Machine};
+use self::placement::{RecentBlobs, choose_machine};
 use self::queue::{Queue, QueuedRun};
 use crate::Millis;
-use crate::protocol::{NodeIndex, Offer, Order, Report, choose_node};
+use crate::protocol::{NodeIndex, Offer, Order, Report, SpeedKey, choose_node};
 
 /// The most slots that count for one machine, and the most runs of one poll that are read.
 const MAX_SLOT_COUNT: usize = 1024;
@@ -21,12 +23,18 @@ const MAX_PROFILE_COUNT: usize = 16;
 /// A machine that returns this soon after a redirect cannot reach that node, and is served here.
 const REDIRECT_INTERVAL_MS: Millis = 20_000;
 
+/// How far past runs that wait for a faster machine a dispatcher looks for one that can start.
+const LOOKAHEAD_COUNT: usize = 8;
+
+type Machines = BTreeMap<KeyIndex, Machine>;
+
 #[derive(Debug, Default)]
 struct Operator {
     queue: Queue,
     /// The machine that holds each lease that is not cancelled.
     seats: HashMap<ActionId, KeyIndex>,
-    idle_machines: BTreeSet<KeyIndex>,
+    machines: BTreeSet<(SpeedKey, KeyIndex)>,
+    idle_machines: BTreeSet<(SpeedKey, KeyIndex)>,
     /// The node that serves the operator, once computed for the current set of nodes.
     home_node: Option<NodeIndex>,
 }
@@ -36,7 +44,7 @@ pub struct Dispatcher {
     node: NodeIndex,
     nodes: Vec<NodeIndex>,
     next_lease_id: u64,
-    machines: BTreeMap<KeyIndex, Machine>,
+    machines: Machines,
     operators: BTreeMap<OperatorId, Operator>,
     redirect_times: BTreeMap<KeyIndex, Millis>,
     dirty_operators: BTreeSet<OperatorId>,
@@ -116,6 +124,8 @@ impl Dispatcher {
         let machine = self.machines.entry(key).or_insert_with(|| Machine {
             operator,
             offer: offer.clone(),
+            speed: 1.0,
+            recent_blobs: RecentBlobs::default(),
             sequence: 0,
             leases: Vec::new(),
             has_held_poll: false,
@@ -128,14 +138,15 @@ impl Dispatcher {
         let report_count = self.reports.len();
         reconcile_leases(now, key, machine, state, poll, &mut self.reports);
         if is_new {
+            state.machines.insert(machine.get_sort_key(key));
             self.reports
                 .insert(report_count, describe_machine(now, key, machine));
         }
         if machine.is_idle() {
-            state.idle_machines.insert(key);
+            state.idle_machines.insert(machine.get_sort_key(key));
             self.dirty_operators.insert(operator);
         } else {
-            state.idle_machines.remove(&key);
+            state.idle_machines.remove(&machine.get_sort_key(key));
         }
         self.dirty_machines.push(key);
         true
@@ -150,12 +161,12 @@ impl Dispatcher {
         {
             machine.release_poll(now);
             if let Some(state) = self.operators.get_mut(&machine.operator) {
-                state.idle_machines.remove(&key);
+                state.idle_machines.remove(&machine.get_sort_key(key));
             }
         }
     }
 
-    pub fn handle_order(&mut self, _now: Millis, order: Order) {
+    pub fn handle_order(&mut self, now: Millis, order: Order) {
         match order {
             Order::Enqueue { task, tickets } => {
                 for ticket in tickets {
@@ -164,6 +175,9 @@ impl Dispatcher {
                         state.queue.insert(QueuedRun {
                             task: task.clone(),
                             ticket,
+                            deadline: ticket
+                                .deadline_ms
+                                .map(|delay_ms| now.saturating_add(delay_ms)),
                         });
                         self.dirty_operators.insert(ticket.operator);
                     }
@@ -177,6 +191,7 @@ impl Dispatcher {
                     .remove(&action);
             }
             Order::Cancel { action, operator } => self.cancel_run(action, operator),
+            Order::SetSpeed { machine, speed } => self.set_speed(machine, speed),
             Order::ClearQueues => {
                 for state in self.operators.values_mut() {
                     state.queue = Queue::default();
@@ -188,6 +203,22 @@ impl Dispatcher {
                 }
                 self.redirect_times.clear();
                 self.nodes = nodes;
+            }
+        }
+    }
+
+    fn set_speed(&mut self, key: KeyIndex, speed: f32) {
+        let Some(machine) = self.machines.get_mut(&key) else {
+            return;
+        };
+        let (state, previous_key) = (
+            self.operators.entry(machine.operator).or_default(),
+            machine.get_sort_key(key),
+        );
+        machine.speed = speed;
+        for machines in [&mut state.machines, &mut state.idle_machines] {
+            if machines.remove(&previous_key) {
+                machines.insert(machine.get_sort_key(key));
             }
         }
     }
@@ -216,6 +247,15 @@ impl Dispatcher {
     pub fn handle_tick(&mut self, now: Millis) {
         self.redirect_times
             .retain(|_, time| now < *time + REDIRECT_INTERVAL_MS);
+        // A run that waits for a faster machine reconsiders as that machine overruns.
+        let is_waiting =
+            |state: &Operator| !state.queue.is_empty() && !state.idle_machines.is_empty();
+        self.dirty_operators.extend(
+            self.operators
+                .iter()
+                .filter(|(_, state)| is_waiting(state))
+                .map(|(id, _)| *id),
+        );
         let mut offline_keys = Vec::new();
         for (&key, machine) in self
             .machines
@@ -241,7 +281,8 @@ impl Dispatcher {
             return false;
         };
         let state = self.operators.entry(machine.operator).or_default();
-        state.idle_machines.remove(&key);
+        state.idle_machines.remove(&machine.get_sort_key(key));
+        state.machines.remove(&machine.get_sort_key(key));
         for lease in machine.leases.iter().filter(|lease| !lease.is_cancelled) {
             state.seats.remove(&lease.action);
         }
@@ -268,23 +309,27 @@ impl Dispatcher {
         if state.queue.is_empty() || state.idle_machines.is_empty() {
             return None;
         }
-        let (action, key) = state.queue.find_first(1, |run| {
-            (state.idle_machines.iter().copied())
-                .find(|key| self.machines[key].offer.can_run(&run.task.recipe))
+        let (action, key) = state.queue.find_first(LOOKAHEAD_COUNT, |run| {
+            choose_machine(now, &self.machines, state, run)
         })?;
         let (run, machine) = (state.queue.remove(&action)?, self.machines.get_mut(&key)?);
+        run.task
+            .closure
+            .iter()
+            .for_each(|node| machine.recent_blobs.insert(&node.output));
         self.next_lease_id = self.next_lease_id.wrapping_add(1);
         machine.leases.push(Lease {
             id: LeaseId(self.next_lease_id),
             action,
             granted_at: now,
             prior_elapsed_ms: 0,
+            expected_ms: run.ticket.work_ms as f32 / machine.speed,
             undelivered: Some((run.task, run.ticket.timeout_ms)),
             is_cancelled: false,
         });
         machine.has_news = true;
         if !machine.is_idle() {
-            state.idle_machines.remove(&key);
+            state.idle_machines.remove(&machine.get_sort_key(key));
         }
         state.seats.insert(action, key);
         self.dirty_machines.push(key);
@@ -348,6 +393,9 @@ fn reconcile_leases(
         }
         // A lease that is in neither list was lost in a restart of the builder.
         let result = finished_run.map_or(RunResult::Cancelled, |run| run.result.clone());
+        if let RunResult::Completed(outcome) = &result {
+            machine.recent_blobs.insert(&outcome.get_blob());
+        }
         operator.seats.remove(&lease.action);
         reports.push(Report::Ended {
             machine: key,
@@ -369,6 +417,7 @@ fn reconcile_leases(
             action: run.action,
             granted_at: now,
             prior_elapsed_ms: run.elapsed_ms,
+            expected_ms: 0.0,
             undelivered: None,
             is_cancelled: is_duplicate,
         });

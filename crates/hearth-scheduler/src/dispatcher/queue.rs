@@ -14,6 +14,8 @@ pub(super) type QueueKey = (Class, u64, u64);
 pub(super) struct QueuedRun {
     pub task: Arc<Task>,
     pub ticket: Ticket,
+    /// The ticket's deadline on the local clock.
+    pub deadline: Option<crate::Millis>,
 }
 
 /// Runs are grouped by platform and profile, so those that no idle machine can take hide no other.

@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{Signable, Signed};
-use hearth_io::HttpError;
-use hearth_io::wire::{encode, fetch_borsh};
+use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
+use hearth_io::{HttpError, RequestError};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Node;
@@ -18,6 +18,9 @@ use crate::protocol::{NodeIndex, Order, Report};
 
 /// `POST`: `Signed<LinkRequest>`, by a scheduler key, to `Vec<Order>`.
 pub(super) const LINK_PATH: &str = "/v1/link";
+/// `POST`: `Signed<EstimatesRequest>`, by a scheduler key, to the estimates file or to nothing.
+pub(super) const ESTIMATES_PATH: &str = "/v1/estimates";
+const ESTIMATES_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) const MAX_LINK_BODY_BYTES: usize = 128 << 20;
 /// How long the planner holds a request for orders.
 const ORDER_WAIT_MS: Millis = 400;
@@ -47,6 +50,16 @@ pub(super) struct LinkRequest {
 
 impl Signable for LinkRequest {
     const DOMAIN: &'static str = "scheduler-link";
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct EstimatesRequest {
+    /// The checksum of the file that the sender has.
+    pub known_checksum: [u8; 32],
+}
+
+impl Signable for EstimatesRequest {
+    const DOMAIN: &'static str = "scheduler-estimates";
 }
 
 #[derive(Debug)]
@@ -188,6 +201,25 @@ impl State {
     }
 }
 
+pub(super) async fn fetch_estimates(
+    node: &Node,
+    url: &str,
+    known_checksum: [u8; 32],
+) -> Result<Vec<u8>, RequestError> {
+    let body = encode(&Signed::new(
+        &node.network,
+        &node.key,
+        EstimatesRequest { known_checksum },
+    ));
+    let request = node
+        .http
+        .post([url, ESTIMATES_PATH].concat())
+        .timeout(ESTIMATES_TIMEOUT);
+    Ok(fetch_bytes(request.body(body), MAX_LINK_BODY_BYTES)
+        .await?
+        .into())
+}
+
 /// Attaches this node's dispatcher to the planner at `url`, and returns why the session ended.
 pub(super) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
     let session = SystemTime::UNIX_EPOCH
@@ -209,6 +241,7 @@ pub(super) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
     };
     send_message(Message::Attach).await?;
     tracing::info!("attached to the planner at {url}");
+    node.planner_url.send_replace(Some(url.to_owned()));
     let (sender, mut receiver) = mpsc::unbounded_channel();
     node.send_command(|state| {
         state.dispatcher.report_snapshot(state.now);
@@ -242,5 +275,7 @@ pub(super) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
         }
         anyhow::Ok(())
     };
-    tokio::try_join!(send_reports, fetch_orders).map(drop)
+    let result = tokio::try_join!(send_reports, fetch_orders);
+    node.planner_url.send_replace(None);
+    result.map(drop)
 }

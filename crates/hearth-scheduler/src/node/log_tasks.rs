@@ -17,6 +17,7 @@ use super::Node;
 use crate::Effect;
 
 const FOLLOW_WAIT: Duration = Duration::from_secs(1);
+const STANDBY_DELAY: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Further actions join one entry while this many are in flight.
 const MAX_CONCURRENT_SCHEDULES: usize = 4;
@@ -35,6 +36,18 @@ pub(super) async fn follow_log(node: &Node) -> anyhow::Result<()> {
     loop {
         let (entries, log_size) = page;
         start += entries.len() as u64;
+        // A standby needs no entry at once, and larger pages cost it and the log less.
+        let delay = if start >= log_size && node.planner_url.borrow().is_some() {
+            STANDBY_DELAY
+        } else {
+            Duration::ZERO
+        };
+        let fetch_next_page = async {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            fetch_entries(start).await
+        };
         let apply_entries = async {
             let charter = node.call(move |state| {
                 let has_amendment = entries
@@ -48,7 +61,7 @@ pub(super) async fn follow_log(node: &Node) -> anyhow::Result<()> {
                 .map(|charter| charter.inspect(|charter| node.log.update_replicas(charter)))
         };
         let result;
-        (result, page) = tokio::join!(apply_entries, fetch_entries(start));
+        (result, page) = tokio::join!(apply_entries, fetch_next_page);
         result.context("cannot apply the log")?;
     }
 }
@@ -100,6 +113,15 @@ pub(super) async fn append_effects(
                 for candidate in candidates {
                     match append_provisional(node, blobs, candidate).await {
                         Ok(()) => break,
+                        // The action is no longer disputed, or another planner was first.
+                        Err(error)
+                            if matches!(
+                                error.downcast_ref(),
+                                Some(LogError::Rejected(Rejection::Conflict(_)))
+                            ) =>
+                        {
+                            break;
+                        }
                         Err(error) => tracing::info!(
                             "no provisional output for action {action} yet: {error:#}"
                         ),

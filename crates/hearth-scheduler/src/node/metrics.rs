@@ -16,6 +16,7 @@ pub(super) struct Metrics {
     pub started_runs: Counter,
     pub scheduled_actions: Counter,
     pub takeovers: Counter,
+    pub restored_outputs: Counter,
     gauges: [Gauge; GAUGES.len()],
 }
 
@@ -75,6 +76,11 @@ impl Metrics {
             "takeovers",
             "Times that this node became the planner",
             self.takeovers.clone(),
+        );
+        registry.register(
+            "restored_outputs",
+            "Runs requested for lost outputs",
+            self.restored_outputs.clone(),
         );
         for ((name, help, _), gauge) in GAUGES.iter().zip(&self.gauges) {
             registry.register(*name, *help, gauge.clone());

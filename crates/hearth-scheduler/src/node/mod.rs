@@ -2,8 +2,10 @@
 //! log, the builders and the other nodes.
 
 mod election;
+mod estimates_file;
 mod link;
 mod log_tasks;
+mod lost_outputs;
 mod metrics;
 mod routes;
 mod state;
@@ -19,7 +21,7 @@ use hearth_api::{LogClient, UrlOverrides, read_trust_file};
 use hearth_core::{NetworkId, SecretKey};
 use hearth_io::{CancellationToken, ClientOptions, Listener, TlsConfig, build_client};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use self::metrics::Metrics;
 use self::state::State;
@@ -53,6 +55,10 @@ struct Node {
     http: reqwest::Client,
     log: LogClient,
     metrics: Arc<Metrics>,
+    /// The planner that this node's dispatcher is attached to, if it is another node.
+    planner_url: watch::Sender<Option<String>>,
+    /// The content of the estimates file, which the other nodes copy.
+    encoded_estimates: watch::Sender<bytes::Bytes>,
     /// Each sender awaits its reply, so the open connections bound the queue.
     commands: Sender<Command>,
 }
@@ -87,13 +93,14 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let http = build_client(&ClientOptions::default())?;
     let metrics = Arc::new(Metrics::default());
     let (effect_sender, effect_receiver) = mpsc::unbounded_channel();
-    let state = State::new(
+    let mut state = State::new(
         &genesis,
         key.public_key(),
         config.policy.clone(),
         metrics.clone(),
         effect_sender,
     );
+    state.estimates = estimates_file::load_estimates(&config.data_directory);
     let (commands, has_stopped) = spawn_state_thread(state)?;
     let node = Arc::new(Node {
         network: genesis.compute_network_id(),
@@ -102,6 +109,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         key,
         http,
         metrics,
+        planner_url: watch::Sender::default(),
+        encoded_estimates: watch::Sender::default(),
         commands,
     });
     tracing::info!("scheduler listens at {}", listener.get_url());
@@ -110,6 +119,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         result = log_tasks::follow_log(&node) => result,
         result = log_tasks::append_effects(&node, effect_receiver) => result,
         never = election::choose_role_forever(&node) => match never {},
+        never = estimates_file::save_estimates_forever(&node) => match never {},
+        never = lost_outputs::restore_outputs_forever(&node) => match never {},
         _ = has_stopped => bail!("the scheduler's state thread panicked"),
     }
 }

@@ -16,12 +16,14 @@ use hearth_io::{Borsh, HttpError, create_monitoring_router};
 use tokio::sync::{Mutex, oneshot};
 
 use super::Node;
-use super::link::{LINK_PATH, LinkRequest, MAX_LINK_BODY_BYTES};
+use super::link::{ESTIMATES_PATH, EstimatesRequest, LINK_PATH, LinkRequest};
 use crate::protocol::Order;
 
 pub(super) const NOT_READY_MESSAGE: &str =
     "this node is replaying the log, or its key is not a scheduler of the charter";
 const MAX_POLL_BYTES: usize = 1 << 20;
+/// A snapshot of 25,000 busy machines takes about 4 MB.
+const MAX_REPORT_BYTES: usize = 16 << 20;
 /// After a release report, the next waits this many times as long as it took. Anyone may ask for
 /// one, and this keeps them to a fifth of the state thread.
 const REPORT_PAUSE_FACTOR: u32 = 4;
@@ -43,8 +45,9 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         )
         .route(
             LINK_PATH,
-            post(handle_link_request).layer(DefaultBodyLimit::max(MAX_LINK_BODY_BYTES)),
+            post(handle_link_request).layer(DefaultBodyLimit::max(MAX_REPORT_BYTES)),
         )
+        .route(ESTIMATES_PATH, post(get_estimates))
         .route(NODE_STATUS_PATH, get(get_node_status))
         .route(
             &format!("{RELEASES_PATH}/{{channel}}"),
@@ -106,6 +109,31 @@ async fn handle_link_request(
     }
 }
 
+/// Only schedulers may read the estimates, which say whom the planner trusts.
+async fn get_estimates(
+    State(node): State<Arc<Node>>,
+    Borsh(request): Borsh<Signed<EstimatesRequest>>,
+) -> Result<bytes::Bytes, HttpError> {
+    request
+        .verify(&node.network)
+        .map_err(HttpError::forbidden)?;
+    if !node
+        .call(move |state| state.ledger.get_charter().is_scheduler(&request.signer))
+        .await
+    {
+        return Err(HttpError::forbidden(format!(
+            "key {} is not a scheduler",
+            request.signer
+        )));
+    }
+    let bytes = node.encoded_estimates.borrow().clone();
+    Ok(if bytes.starts_with(&request.body.known_checksum) {
+        bytes::Bytes::new()
+    } else {
+        bytes
+    })
+}
+
 async fn get_node_status(State(node): State<Arc<Node>>) -> Json<NodeStatus> {
     Json(node.call(|state| state.get_node_status()).await)
 }
@@ -122,6 +150,7 @@ async fn get_release_status(
         state.require_ready()?;
         let started_at = Instant::now();
         let report = state.status_cache.report_release(
+            state.now,
             &state.ledger,
             state.planner.as_ref(),
             &channel,

@@ -16,7 +16,7 @@ use super::link::Sessions;
 use super::metrics::Metrics;
 use crate::protocol::{NodeIndex, Report};
 use crate::status::StatusCache;
-use crate::{Dispatcher, Effect, Millis, Planner, Policy};
+use crate::{Dispatcher, Effect, Estimates, Millis, Planner, Policy};
 
 /// How long a computed [`NodeStatus`] is reused while the log does not grow.
 const STATUS_LIFETIME_MS: Millis = 50;
@@ -42,6 +42,8 @@ pub(super) struct State {
     /// Each machine's unanswered poll, with its sequence.
     held_polls: HashMap<KeyIndex, (u64, PollSender)>,
     pub planner: Option<Planner>,
+    /// What the next planner on this node starts from.
+    pub estimates: Estimates,
     /// The other nodes' sessions with this node's planner.
     pub sessions: Sessions,
     /// Carries reports to another node's planner.
@@ -72,6 +74,7 @@ impl State {
             dispatcher: Dispatcher::new(0, 0),
             held_polls: HashMap::new(),
             planner: None,
+            estimates: Estimates::default(),
             sessions: Sessions::default(),
             report_sender: None,
             effect_sender,
@@ -125,7 +128,12 @@ impl State {
         self.stop_planner();
         tracing::info!("this node is now the planner");
         self.metrics.takeovers.inc();
-        let mut planner = Planner::new(self.now, &self.ledger, self.policy.clone());
+        let mut planner = Planner::new(
+            self.now,
+            &self.ledger,
+            self.policy.clone(),
+            self.estimates.clone(),
+        );
         self.read_clock();
         planner.attach_node(self.now, node);
         self.dispatcher.report_snapshot(self.now);
@@ -133,7 +141,9 @@ impl State {
     }
 
     pub(super) fn stop_planner(&mut self) {
-        self.planner = None;
+        if let Some(planner) = self.planner.take() {
+            self.estimates = planner.get_estimates().clone();
+        }
         self.sessions = Sessions::default();
         self.report_sender = None;
         self.node_status = Default::default();

@@ -1,12 +1,22 @@
 //! The planner: resolves releases to actions, asks for their draws, and decides which operators run
 //! them. It is built from a [`Ledger`] alone, and learns of runs in progress from the dispatchers.
 
+mod admission;
+mod disputes;
+mod estimates;
+mod extras;
 mod fleet;
+mod forecast;
 mod job;
+mod learning;
 mod plan;
+mod pool;
+mod priority;
 mod releases;
 mod reports;
+mod seats;
 mod selection;
+mod speculation;
 mod tally;
 mod timeouts;
 
@@ -15,11 +25,16 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 
 use hearth_api::status::NodeStatus;
 use hearth_core::{
-    ActionDigest, ActionId, MAX_SCHEDULE_LENGTH, OperatorId, Platform, Provisional, Schedule,
+    ActionDigest, ActionId, BlobRef, ChannelName, MAX_SCHEDULE_LENGTH, OperatorId, Platform,
+    Provisional, Schedule,
 };
-use hearth_ledger::{ActionIndex, Change, Ledger};
+use hearth_ledger::{ActionIndex, ActionState, Basis, Change, Ledger};
 
+use self::admission::AdmissionQueue;
+pub use self::estimates::Estimates;
+use self::extras::Restoration;
 use self::fleet::Fleet;
+use self::forecast::Throughput;
 use self::job::{Job, RunState, Stage};
 use self::releases::ReleaseState;
 use crate::protocol::{NodeIndex, Order, Report};
@@ -27,6 +42,11 @@ use crate::{Millis, Policy};
 
 /// How often finished releases are unloaded.
 const EVICTION_INTERVAL_MS: Millis = 5_000;
+
+/// A forecast is a lower bound, and releases take about this much longer.
+const ESTIMATE_FACTOR: f32 = 1.25;
+/// How long the attempts to restore an output are remembered.
+const RESTORATION_MEMORY_MS: Millis = 600_000;
 
 /// Something that the planner's driver must do.
 #[derive(Debug, Clone, PartialEq)]
@@ -84,6 +104,22 @@ pub struct Planner {
     /// One for each unbound action of `releases`.
     jobs: HashMap<ActionId, Box<Job>>,
     opened_job_count: u64,
+    /// The size of the log when this planner started.
+    first_log_size: u64,
+    estimates: Estimates,
+    deliveries: Vec<(OperatorId, bool)>,
+    /// The outputs that dependents are built against on speculation.
+    guesses: HashMap<ActionId, (BlobRef, Basis)>,
+    /// Keyed by the index into the fleet's platforms.
+    admission_queues: BTreeMap<usize, AdmissionQueue>,
+    throughputs: BTreeMap<usize, (Millis, Throughput)>,
+    admitted_count: u64,
+    /// The account of every channel, without fair sharing.
+    shared_channel: Option<ChannelName>,
+    /// The share of the fleet that the live releases need until they finish.
+    live_load: f32,
+    lead_speed: f32,
+    restorations: HashMap<ActionId, Restoration>,
     dirty_jobs: DirtyJobs,
     timers: BinaryHeap<Reverse<(Millis, ActionId)>>,
     /// Actions whose output changed since the last flush.
@@ -96,7 +132,7 @@ pub struct Planner {
 
 impl Planner {
     /// Takes over from whatever planner came before. `ledger` should be caught up with the log.
-    pub fn new(now: Millis, ledger: &Ledger, policy: Policy) -> Self {
+    pub fn new(now: Millis, ledger: &Ledger, policy: Policy, estimates: Estimates) -> Self {
         let mut planner = Self {
             policy,
             warm_up: Some(WarmUp {
@@ -108,6 +144,17 @@ impl Planner {
             releases: BTreeMap::new(),
             jobs: HashMap::new(),
             opened_job_count: 0,
+            first_log_size: ledger.get_size(),
+            estimates,
+            deliveries: Vec::new(),
+            guesses: HashMap::new(),
+            admission_queues: BTreeMap::new(),
+            throughputs: BTreeMap::new(),
+            admitted_count: 0,
+            shared_channel: None,
+            live_load: 0.0,
+            lead_speed: 1.0,
+            restorations: HashMap::new(),
             dirty_jobs: DirtyJobs::default(),
             timers: BinaryHeap::new(),
             changed_outputs: Vec::new(),
@@ -115,8 +162,39 @@ impl Planner {
             next_eviction_at: now + EVICTION_INTERVAL_MS,
             effects: Vec::new(),
         };
-        planner.load_releases(ledger);
+        planner.add_platforms(ledger);
+        planner.load_releases(now, ledger);
         planner
+    }
+
+    fn add_platforms(&mut self, ledger: &Ledger) {
+        self.fleet.add_platforms(
+            ledger
+                .get_roster()
+                .operators
+                .iter()
+                .flat_map(|operator| operator.weights.keys()),
+        );
+    }
+
+    /// Returns what the planner has learned, for its successor.
+    pub fn get_estimates(&self) -> &Estimates {
+        &self.estimates
+    }
+
+    /// Returns the predicted time until the release has nothing left but deferred work.
+    pub fn estimate_remaining_ms(&self, now: Millis, release: usize) -> Option<Millis> {
+        let state = self
+            .releases
+            .get(&release)
+            .filter(|state| !state.is_superseded)?;
+        let finish_at =
+            state.forecast.computed_at + (ESTIMATE_FACTOR * state.forecast.remaining_ms) as Millis;
+        Some(if state.job_count == 0 {
+            0
+        } else {
+            finish_at.saturating_sub(now)
+        })
     }
 
     /// Call it with the result of each [`Ledger::apply_entry`].
@@ -129,8 +207,11 @@ impl Planner {
                     self.handle_report(now, ledger, node, report);
                 }
             }
-            Change::Charter | Change::Roster => self.reselect_jobs(|_| true),
-            Change::Release(index) => self.add_release(ledger, *index),
+            Change::Charter | Change::Roster => {
+                self.add_platforms(ledger);
+                self.reselect_jobs(|_| true);
+            }
+            Change::Release(index) => self.add_release(now, ledger, *index),
             Change::Scheduled(_) => {}
             Change::Seeded(actions) => {
                 for id in actions.clone().map(get_id) {
@@ -141,10 +222,7 @@ impl Planner {
                 }
             }
             Change::Record(index, operator) => {
-                let action = &ledger.get_actions()[*index as usize];
-                if action.list_votes().any(|vote| vote.operator == *operator) {
-                    self.record_run(now, action.id, *operator);
-                }
+                self.record_run(now, &ledger.get_actions()[*index as usize], *operator)
             }
             Change::Bound(index) | Change::Provisional(index) => {
                 if let Some(job) = self.jobs.get_mut(&get_id(*index)) {
@@ -156,20 +234,42 @@ impl Planner {
         }
     }
 
-    /// Notes that the log has a vote of `operator`.
-    fn record_run(&mut self, now: Millis, id: ActionId, operator: OperatorId) {
-        let Some(job) = self.jobs.get_mut(&id) else {
+    /// Ends the operator's run, if the log has its vote.
+    fn record_run(&mut self, now: Millis, action: &ActionState, operator: OperatorId) {
+        let Some(vote) = action.list_votes().find(|vote| vote.operator == operator) else {
             return;
         };
-        job.extra_operators.retain(|other| *other != operator);
-        if let Some(run) = job.runs.iter_mut().find(|run| run.operator == operator) {
+        let Some(job) = self.jobs.get_mut(&action.id) else {
+            return;
+        };
+        job.extra_operators
+            .retain(|other| *other != operator && !job.is_restoring);
+        let run = job
+            .runs
+            .iter_mut()
+            .find(|run| run.operator == operator && run.state != RunState::Recorded);
+        let was_pending = run.as_ref().is_some_and(|run| run.is_pending());
+        if let Some(run) = run {
             if run.is_started() {
-                run.duration_ms.get_or_insert(now - run.started_at);
+                if run.state != RunState::Uploading {
+                    run.duration_ms = Some(now - run.started_at);
+                }
+                run.is_trusted = self.estimates.is_trusted(operator);
             }
-            run.stop(id, &mut self.fleet, RunState::Recorded);
+            run.stop(action.id, &mut self.fleet, RunState::Recorded);
         }
-        job.needs_selection = true;
+        // A planned vote that agrees with every other planned vote changes no choice.
+        let is_unanimous = action
+            .list_votes()
+            .all(|other| other.output == vote.output || job.find_run(other.operator).is_none());
+        let is_unsolicited_noise = !was_pending
+            && self.estimates.is_suspected(operator)
+            && job.find_run(operator).is_none();
+        job.needs_selection |= job.is_disputed
+            || !(is_unsolicited_noise
+                || (was_pending && is_unanimous && job.stage == Stage::Building));
         self.dirty_jobs.mark(job);
+        self.update_guess(action.id, action);
     }
 
     pub fn handle_tick(&mut self, now: Millis, ledger: &Ledger) {
@@ -186,7 +286,7 @@ impl Planner {
             self.broadcast_nodes();
         }
         for key in self.fleet.list_expired_moves(now) {
-            self.remove_machine(key);
+            self.remove_machine(now, key);
         }
         while let Some(&Reverse((time, id))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
             self.timers.pop();
@@ -199,7 +299,14 @@ impl Planner {
                 self.dirty_jobs.mark(job);
             }
         }
+        self.refresh_forecasts(now, ledger);
+        if self.warm_up.is_none() {
+            self.feed_subscribers(now, ledger);
+        }
         if now >= self.next_eviction_at {
+            self.estimates.decay_failure_rates();
+            self.restorations
+                .retain(|_, restoration| now < restoration.next_attempt_at + RESTORATION_MEMORY_MS);
             self.next_eviction_at = now + EVICTION_INTERVAL_MS;
             for index in self.releases.keys().copied().collect::<Vec<_>>() {
                 self.evict_release(ledger, index);
@@ -209,17 +316,19 @@ impl Planner {
 
     /// Plans whatever the events since the last call affect, and returns the effects.
     pub fn flush(&mut self, now: Millis, ledger: &Ledger) -> Vec<Effect> {
-        let changed_outputs = std::mem::take(&mut self.changed_outputs);
-        self.propagate_outputs(ledger, changed_outputs);
+        self.propagate_outputs(ledger);
         if self.warm_up.is_none() {
             let changes = self.fleet.refresh_operators();
             self.reset_queues(&changes.reset_operators);
             if changes.has_new_offers {
                 self.reselect_jobs(|job| job.stage == Stage::Starved);
             }
-            for id in std::mem::take(&mut self.dirty_jobs.0) {
-                self.plan_job(now, ledger, id);
+            while !self.dirty_jobs.0.is_empty() {
+                for id in std::mem::take(&mut self.dirty_jobs.0) {
+                    self.plan_job(now, ledger, id);
+                }
             }
+            self.admit_jobs(now, ledger);
         }
         let mut effects = std::mem::take(&mut self.effects);
         for (platform, digests) in std::mem::take(&mut self.digests) {
@@ -284,11 +393,11 @@ impl Planner {
         for machine in self.fleet.list_machines() {
             status.online_machine_count += 1;
             status.online_slot_count += u64::from(machine.offer.slot_count);
-            status.running_run_count += machine.actions.len() as u64;
+            status.running_run_count += machine.occupants.len() as u64;
         }
         status.online_operator_count = self.fleet.count_operators() as u64;
         for job in self.jobs.values() {
-            let lacks_provisional = job.disputed_at.is_some()
+            let lacks_provisional = job.is_disputed
                 && job.index.is_some_and(|index| {
                     ledger.get_actions()[index as usize]
                         .get_provisional()
@@ -313,7 +422,8 @@ impl Planner {
         );
         let text = match job.stage {
             Stage::Unscheduled | Stage::Drawing => "waiting for the log to draw its operators".to_owned(),
-            Stage::Building => format!("{started_count} runs in progress, {queued_count} queued"),
+            Stage::Waiting => format!("waiting for capacity or for a second vote on an input; {started_count} runs in progress"),
+Stage::Building => format!("{started_count} runs in progress, {queued_count} queued"),
             Stage::Starved => format!("too few operators with a builder for {} are available", job.recipe.platform),
             Stage::Dormant => "no longer built: no two operators agree on an output, or the dispute budget is spent".to_owned(),
         };

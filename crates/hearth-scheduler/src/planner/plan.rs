@@ -1,30 +1,28 @@
 //! Brings one job's runs in line with its votes.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
-use std::sync::Arc;
 
-use hearth_core::{ActionId, OperatorId, Provisional};
-use hearth_ledger::{ActionState, Basis, Ledger};
+use hearth_core::{ActionId, KeyIndex, OperatorId};
+use hearth_ledger::{ActionState, Ledger};
 use hearth_verify::Verdict;
 
-use super::job::{Job, RunState, Stage};
-use super::selection::{Goal, Seat, Selection, select_in_draw_order};
+use super::Planner;
+use super::job::{Admission, Job, RunState, Stage};
+use super::priority::Priority;
+use super::seats::Request;
+use super::selection::Selection;
 use super::tally::Tally;
 use super::timeouts::review_runs;
-use super::{Effect, Planner};
 use crate::Millis;
-use crate::protocol::{Class, Ticket};
+use crate::protocol::Class;
 
-/// Votes have support within this multiple of the threshold from the start of the draw.
+/// Unassigned votes have support within this multiple of the threshold from the start of the draw.
 const SUPPORT_WINDOW_FACTOR: usize = 3;
-/// How long a provisional output waits for the record of an online reference operator.
-const REFERENCE_TIMEOUT_MS: Millis = 60_000;
-const PROVISIONAL_RETRY_MS: Millis = 15_000;
-/// The number of vouchers that are proposed, in case the bytes of the first cannot be fetched.
-const PROVISIONAL_CANDIDATE_COUNT: usize = 8;
+const MIN_RESELECT_INTERVAL_MS: Millis = 300;
 
 /// Returns the draw, followed by the operators that joined the roster after it.
-fn list_candidates<'a>(
+pub(super) fn list_candidates<'a>(
     ledger: &'a Ledger,
     action: &'a ActionState,
 ) -> impl Iterator<Item = OperatorId> + 'a {
@@ -49,6 +47,12 @@ impl Planner {
         job.is_dirty = false;
         job.index = job.index.or_else(|| ledger.find_action_index(&id));
         let action = job.index.map(|index| &ledger.get_actions()[index as usize]);
+        if let Some(action) =
+            action.filter(|action| action.binding.is_some() && job.admission != Admission::None)
+        {
+            self.learn_from_job(&job, action);
+            job.admission = Admission::None;
+        }
         let is_open = match action {
             _ if job.owners.is_empty() => false,
             None if job.stage == Stage::Unscheduled => self.request_draw(&mut job),
@@ -64,6 +68,7 @@ impl Planner {
             self.jobs.insert(id, job);
             return;
         }
+        self.guesses.remove(&id);
         for run in &mut job.runs {
             run.stop(id, &mut self.fleet, RunState::Retryable);
         }
@@ -105,18 +110,29 @@ impl Planner {
         if action.binding.is_some() && job.extra_operators.is_empty() {
             return false;
         }
-        let vote_count = action.list_records().len();
-        let mut review_at = review_runs(now, job, vote_count, &mut self.fleet, &self.policy);
+        let owner = job.owners[0];
+        job.is_inherited = ledger.get_draw(action).schedule_index < self.first_log_size;
+        let prior = self.releases[&owner.release].priors[owner.package as usize];
+        let prior_ms = prior
+            .unscaled_work
+            .map(|work| work * self.estimates.get_scale());
+        let mut review_at = review_runs(
+            now,
+            job,
+            action,
+            prior_ms,
+            &self.estimates,
+            &mut self.fleet,
+            &self.policy,
+        );
         if std::mem::take(&mut job.needs_selection) || !job.runs.iter().any(|run| run.is_pending())
         {
             self.select_runs(now, ledger, job, action);
+            review_at = review_at.into_iter().chain(job.reselect_at).min();
         }
-        if job.disputed_at.is_some()
-            && action.binding.is_none()
-            && action.get_provisional().is_none()
-        {
+        if job.is_disputed && action.binding.is_none() && action.get_provisional().is_none() {
             let retry_at = self.request_provisional(now, ledger, job, action);
-            review_at = Some(review_at.map_or(retry_at, |time| time.min(retry_at)));
+            review_at = review_at.into_iter().chain([retry_at]).min();
         }
         if let Some(time) = review_at
             && job.review_at.is_none_or(|other| time < other)
@@ -127,198 +143,178 @@ impl Planner {
         action.binding.is_none() || !job.extra_operators.is_empty()
     }
 
-    fn select_runs(&mut self, now: Millis, ledger: &Ledger, job: &mut Job, action: &ActionState) {
-        let rule = ledger.get_rule(action);
-        let window_length = SUPPORT_WINDOW_FACTOR * rule.threshold() as usize;
-        let window: Vec<_> = list_candidates(ledger, action)
-            .take(window_length)
-            .collect();
-        let mut tally = Tally::new(action, |operator| {
-            f32::from(window.contains(&operator) || job.find_run(operator).is_some())
+    fn count_votes(&self, ledger: &Ledger, job: &Job, action: &ActionState) -> Tally {
+        let window_length = SUPPORT_WINDOW_FACTOR * ledger.get_rule(action).threshold() as usize;
+        let window = LazyCell::new(|| {
+            list_candidates(ledger, action)
+                .take(window_length)
+                .collect::<Vec<_>>()
         });
+        let is_credible = |operator| match job.find_run(operator) {
+            _ if self.estimates.is_suspected(operator) => false,
+            Some(_) => true,
+            None => {
+                (job.is_inherited && self.estimates.is_trusted(operator))
+                    || window.contains(&operator)
+            }
+        };
+        Tally::new(action, |operator| f32::from(is_credible(operator)))
+    }
+
+    /// Chooses the job's runs anew.
+    fn select_runs(&mut self, now: Millis, ledger: &Ledger, job: &mut Job, action: &ActionState) {
+        let mut priority = self.assess_job(now, job);
+        let mut tally = self.count_votes(ledger, job, action);
         let verdict = action
             .binding
             .is_none()
             .then(|| ledger.judge_action(action));
-        if matches!(verdict, Some(Verdict::Disputed | Verdict::Inconclusive))
-            && tally.groups.iter().any(|group| group.output.is_some())
-        {
-            job.disputed_at.get_or_insert(now);
-        }
-        let is_promising = tally.is_promising(self.policy.dispute_budget);
+        job.is_disputed |= matches!(verdict, Some(Verdict::Disputed | Verdict::Inconclusive))
+            && tally.groups.iter().any(|group| group.output.is_some());
         tally.seeks_dispute = verdict == Some(Verdict::Pending) && tally.is_scattered();
-        let (selection, class) = match verdict {
-            Some(Verdict::Pending) => (
-                self.select_operators(ledger, job, action, &tally),
-                self.get_class(job),
-            ),
-            Some(Verdict::Disputed) if is_promising => (
-                self.select_operators(ledger, job, action, &tally),
-                Class::Idle,
-            ),
-            _ => (Selection::default(), Class::Idle),
+        job.is_contending = job.is_disputed && tally.is_contending();
+        let needs_votes = match verdict {
+            Some(Verdict::Pending) => true,
+            Some(Verdict::Disputed) => tally.is_promising(self.policy.dispute_budget),
+            _ => false,
+        };
+        if job.is_disputed && !job.is_contending {
+            priority.class = Class::Idle;
+        }
+        let is_admitted = needs_votes && self.request_admission(job, &priority);
+        if matches!(
+            job.admission,
+            Admission::Admitted {
+                is_express: true,
+                ..
+            }
+        ) && priority.class != Class::Idle
+        {
+            priority.class = Class::Express;
+        }
+        let is_complete = is_admitted
+            && matches!(
+                job.admission,
+                Admission::Admitted {
+                    is_leads_only: false,
+                    ..
+                }
+            );
+        let selection = match is_complete {
+            true => self.choose_operators(now, ledger, job, action, &tally, &priority),
+            false => Selection::default(),
         };
         job.stage = match verdict {
+            _ if needs_votes && !is_complete => Stage::Waiting,
             Some(Verdict::Pending) if !selection.is_sufficient => Stage::Starved,
             _ if selection.operators.is_empty() => Stage::Dormant,
             _ => Stage::Building,
         };
-        job.extra_operators
-            .retain(|operator| self.fleet.can_run(*operator, &job.recipe));
+        let leads = match is_admitted && !job.is_disputed {
+            true => self.choose_leads(now, ledger, job, action, &priority, &selection.operators),
+            false => Vec::new(),
+        };
+        job.expected_accept_at = now.saturating_add(selection.finish_ms as Millis);
+        let interval_ms = (selection.finish_ms as Millis / 2)
+            .max(job.work_ms as Millis / 4)
+            .max(MIN_RESELECT_INTERVAL_MS);
+        job.reselect_at = (job.stage == Stage::Building).then_some(now + interval_ms);
+        self.update_runs(now, job, &priority, &selection, &leads);
+        if job.stage == Stage::Dormant {
+            job.task.take_if(|_| job.extra_operators.is_empty());
+            if job.is_disputed
+                && action.binding.is_none()
+                && !std::mem::replace(&mut job.has_been_learned, true)
+            {
+                self.learn_from_job(job, action);
+            }
+        }
+    }
+
+    /// Stops the runs that are no longer needed, and queues the new ones.
+    fn update_runs(
+        &mut self,
+        now: Millis,
+        job: &mut Job,
+        priority: &Priority,
+        selection: &Selection,
+        leads: &[(OperatorId, Option<KeyIndex>)],
+    ) {
+        job.extra_operators.retain(|operator| {
+            self.fleet
+                .find_pool(*operator, job.platform, &job.recipe)
+                .is_some()
+        });
+        let needs_leads =
+            priority.output_due_ms.is_some() && job.stage != Stage::Dormant && !job.is_disputed;
         for run in &mut job.runs {
-            let is_needed = selection.operators.contains(&run.operator)
+            run.is_lead &= needs_leads;
+            let is_needed = run.is_lead
+                || selection.operators.contains(&run.operator)
                 || job.extra_operators.contains(&run.operator);
-            let is_useless = job.stage == Stage::Dormant && run.is_started();
-            if !is_needed && (run.is_queued() || is_useless) {
+            if !is_needed && (run.is_queued() || (job.stage == Stage::Dormant && run.is_started()))
+            {
                 run.stop(job.id, &mut self.fleet, RunState::Retryable);
             }
         }
-        let operators = [selection.operators, job.extra_operators.clone()].concat();
-        self.enqueue_runs(now, job, &operators, class);
-    }
-
-    fn select_operators(
-        &self,
-        ledger: &Ledger,
-        job: &Job,
-        action: &ActionState,
-        tally: &Tally,
-    ) -> Selection {
-        let get_seat = |operator| match (tally.classify_vote(operator), job.find_run(operator)) {
-            (Some(true), _) => Seat::Agreed,
-            (None, Some(run)) if run.is_pending() => Seat::Pending,
-            (None, Some(run)) if run.state != RunState::Retryable => Seat::Unusable,
-            (None, _) if self.fleet.can_run(operator, &job.recipe) => Seat::Available,
-            _ => Seat::Unusable,
+        let mut requests = Vec::new();
+        let rank = match job.admission {
+            Admission::Admitted { rank, .. } => rank,
+            _ => self.admitted_count,
         };
-        let seats =
-            || list_candidates(ledger, action).map(|operator| (operator, get_seat(operator)));
-        let rule = ledger.get_rule(action);
-        let goal = Goal {
-            threshold: rule.threshold(),
-            count_threshold: rule.count_threshold(),
+        // Lead runs are ordered by the latest start that keeps their release on time.
+        let latest_start = (now as f64 + f64::from(priority.due_ms - priority.height_ms)) as u64;
+        let create_request = |operator, class, deadline_ms| {
+            let rank = if class == Class::Lead {
+                latest_start
+            } else {
+                rank
+            };
+            Request {
+                operator,
+                class,
+                rank,
+                deadline_ms,
+                reserved_machine: None,
+            }
         };
-        let mut selection = select_in_draw_order(seats(), goal);
-        // The walk only approximates disputes and later rosters. While the judge disagrees with
-        // it, operators are added one at a time.
-        if selection.operators.is_empty() {
-            let next_seat =
-                seats().find(|(_, seat)| matches!(seat, Seat::Pending | Seat::Available));
+        for &(operator, reserved_machine) in leads {
+            let deadline_ms = priority.output_due_ms.unwrap_or_default();
+            requests.push(Request {
+                reserved_machine,
+                ..create_request(operator, priority.class.min(Class::Lead), deadline_ms)
+            });
+            let finish_ms = self
+                .estimate_run(now, job, operator, Class::Lead)
+                .map_or(deadline_ms, |timing| timing.finish_ms);
+            job.expected_output_at
+                .get_or_insert(now + finish_ms as Millis);
+            job.get_or_add_run(operator).is_lead = true;
+        }
+        let deadline_ms = priority.due_ms.max(0.0);
+        let is_ordinary = |operator: &&OperatorId| {
+            job.find_run(**operator)
+                .is_none_or(|run| !run.is_lead || run.is_retryable())
+        };
+        requests.extend(
             selection
                 .operators
-                .extend(next_seat.map(|(operator, _)| operator));
-            selection.is_sufficient = next_seat.is_some();
-        }
-        selection
-    }
-
-    fn get_class(&self, job: &Job) -> Class {
-        let is_live = job.owners.iter().any(|owner| {
-            let state = &self.releases[&owner.release];
-            !state.is_superseded
-                && state.resolution.get_input_basis(owner.package) != Some(Basis::Provisional)
-        });
-        if is_live { Class::Bulk } else { Class::Idle }
-    }
-
-    /// Queues a run for each of `operators` that has none, and moves queued runs to `class`.
-    fn enqueue_runs(&mut self, now: Millis, job: &mut Job, operators: &[OperatorId], class: Class) {
-        let (mut tickets, is_paused, rank) = (Vec::new(), job.paused_until > now, job.sequence);
-        for &operator in operators {
-            let Some(node) = self.fleet.get_node(operator) else {
-                continue;
-            };
-            let run = job.get_or_add_run(operator);
-            let state = RunState::Queued { node, class };
-            if (run.state == RunState::Retryable && !is_paused)
-                || (run.is_queued() && run.state != state)
-            {
-                run.state = state;
-                tickets.push((
-                    node,
-                    Ticket {
-                        operator,
-                        class,
-                        rank,
-                        timeout_ms: self.policy.max_lease_ms,
-                    },
-                ));
-            }
-        }
-        if !tickets.is_empty() && job.task.is_none() {
-            let owner = job.owners[0];
-            job.task = self.releases[&owner.release]
-                .create_task(owner.package)
-                .map(Arc::new);
-        }
-        if let Some(task) = &job.task {
-            self.fleet.send_tickets(task, tickets);
-        }
-        job.task.take_if(|_| job.stage == Stage::Dormant);
-    }
-
-    /// Proposes a provisional output once the reference operator has answered or is given up on.
-    /// Returns when to try again.
-    fn request_provisional(
-        &mut self,
-        now: Millis,
-        ledger: &Ledger,
-        job: &mut Job,
-        action: &ActionState,
-    ) -> Millis {
-        if let Some(retry_at) = job
-            .provisional_requested_at
-            .map(|time| time + PROVISIONAL_RETRY_MS)
-            && retry_at > now
-        {
-            return retry_at;
-        }
-        let release = job
-            .owners
-            .iter()
-            .map(|owner| owner.release)
-            .max()
-            .unwrap_or_default();
-        let release = &ledger.get_releases()[release];
-        let reference = release.release.reference_operator;
-        if let Some(operator) = reference
-            && !action.list_votes().any(|vote| vote.operator == operator)
-            && self.fleet.can_run(operator, &job.recipe)
-        {
-            let longest_run_ms = job
-                .runs
                 .iter()
-                .filter_map(|run| run.duration_ms)
-                .max()
-                .unwrap_or(0);
-            let deadline =
-                job.disputed_at.unwrap_or(now) + REFERENCE_TIMEOUT_MS + 4 * longest_run_ms;
-            if deadline > now {
-                if !job.extra_operators.contains(&operator) {
-                    job.extra_operators.push(operator);
-                }
-                self.enqueue_runs(now, job, &[operator], Class::Bulk);
-                return deadline;
-            }
-        }
-        let candidates = reference
-            .into_iter()
-            .chain(list_candidates(ledger, action))
-            .filter_map(|operator| {
-                let output = action
-                    .list_votes()
-                    .find_map(|vote| vote.output.filter(|_| vote.operator == operator))?;
-                Some(Provisional {
-                    action: job.id,
-                    output,
-                    operator,
-                    release_index: release.entry_index,
-                })
-            });
-        self.effects.push(Effect::Provisional(
-            candidates.take(PROVISIONAL_CANDIDATE_COUNT).collect(),
-        ));
-        job.provisional_requested_at = Some(now);
-        now + PROVISIONAL_RETRY_MS
+                .filter(is_ordinary)
+                .map(|&operator| create_request(operator, priority.class, deadline_ms)),
+        );
+        let extra_class = if job.is_restoring || job.reference_deadline.is_some() {
+            Class::Bulk
+        } else {
+            Class::Idle
+        };
+        let extras = job
+            .extra_operators
+            .iter()
+            .filter(|operator| !selection.operators.contains(operator));
+        requests.extend(
+            extras.map(|&operator| create_request(operator, extra_class, 2.0 * job.work_ms)),
+        );
+        self.enqueue_runs(now, job, &requests);
     }
 }

@@ -3,22 +3,45 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hearth_core::ActionId;
-use hearth_ledger::{Ledger, PackageIndex, Resolution};
+use hearth_core::{ActionId, ChannelName, OperatorId};
+use hearth_ledger::{Basis, Ledger, PackageIndex, Resolution};
 
 use super::Planner;
+use super::estimates::Prior;
+use super::extras::SubscriptionCursor;
+use super::forecast::Forecast;
 use super::job::{Job, Owner, Stage};
+use super::speculation::Outputs;
+use crate::Millis;
 use crate::protocol::{Task, get_profile};
 
 #[derive(Debug)]
 pub(super) struct ReleaseState {
     pub resolution: Resolution,
+    pub channel: ChannelName,
     pub is_superseded: bool,
+    pub loaded_at: Millis,
+    /// What was expected of each package when the release was loaded.
+    pub priors: Vec<Prior>,
+    pub forecast: Forecast,
+    /// The number of packages that were neither accepted nor deferred when it was loaded.
+    pub initial_pending_count: usize,
+    pub subscribers: BTreeMap<OperatorId, SubscriptionCursor>,
     /// The number of jobs that a package of the release owns.
     pub job_count: usize,
 }
 
+/// A release with this many pending packages can change every build time.
+const LARGE_REBUILD_PACKAGE_COUNT: usize = 100;
+
 impl ReleaseState {
+    /// Whether the package is built only on idle capacity.
+    pub(super) fn is_deferred(&self, package: PackageIndex) -> bool {
+        self.is_superseded
+            || self.forecast.packages[package as usize].is_deferred
+            || self.resolution.get_input_basis(package) == Some(Basis::Provisional)
+    }
+
     pub(super) fn create_task(&self, package: PackageIndex) -> Option<Task> {
         let (resolution, graph) = (&self.resolution, self.resolution.get_graph());
         let (recipe, dependencies) = (
@@ -43,7 +66,7 @@ impl ReleaseState {
 
 impl Planner {
     /// Loads the releases that can still have work, after the whole log is applied.
-    pub(super) fn load_releases(&mut self, ledger: &Ledger) {
+    pub(super) fn load_releases(&mut self, now: Millis, ledger: &Ledger) {
         let unbound_actions = ledger
             .get_actions()
             .iter()
@@ -63,14 +86,14 @@ impl Planner {
                     .next()
                     .is_some()
             {
-                self.load_release(ledger, index);
+                self.load_release(now, ledger, index);
                 self.evict_release(ledger, index);
             }
         }
     }
 
     /// Does nothing for a release that is loaded or whose graph is invalid.
-    pub(super) fn load_release(&mut self, ledger: &Ledger, index: usize) {
+    pub(super) fn load_release(&mut self, now: Millis, ledger: &Ledger, index: usize) {
         if self.releases.contains_key(&index) {
             return;
         }
@@ -82,10 +105,25 @@ impl Planner {
                 return tracing::warn!("release {sequence} of {channel} cannot be built: {error}");
             }
         };
-        let resolution = Resolution::new(graph.clone(), ledger);
+        let get_prior = |package: &hearth_ledger::Package| {
+            self.estimates
+                .get_prior(&package.recipe.name, &package.recipe_id)
+        };
         let state = ReleaseState {
-            resolution,
+            resolution: Resolution::new(
+                graph.clone(),
+                &Outputs {
+                    ledger,
+                    guesses: &self.guesses,
+                },
+            ),
+            channel: logged.release.channel.clone(),
             is_superseded: logged.is_superseded,
+            loaded_at: now,
+            priors: graph.get_packages().iter().map(get_prior).collect(),
+            forecast: Forecast::default(),
+            initial_pending_count: 0,
+            subscribers: BTreeMap::new(),
             job_count: 0,
         };
         self.releases.insert(index, state);
@@ -98,12 +136,19 @@ impl Planner {
                 },
             );
         }
+        self.propagate_outputs(ledger);
+        // The first forecast counts the pending packages, which set the size of the tail.
+        self.update_forecast(now, ledger, index);
+        if self.releases[&index].initial_pending_count >= LARGE_REBUILD_PACKAGE_COUNT {
+            self.update_forecast(now, ledger, index);
+            self.estimates.loosen_scale();
+        }
     }
 
     /// Loads a new release, and sets aside those that it supersedes. Jobs that both own keep
     /// their runs.
-    pub(super) fn add_release(&mut self, ledger: &Ledger, index: usize) {
-        self.load_release(ledger, index);
+    pub(super) fn add_release(&mut self, now: Millis, ledger: &Ledger, index: usize) {
+        self.load_release(now, ledger, index);
         if !ledger.get_releases()[index].release.supersedes_previous {
             return;
         }
@@ -135,6 +180,9 @@ impl Planner {
         };
         if is_needed {
             self.open_job(id, owner);
+            ledger
+                .find_action(&id)
+                .inspect(|action| self.update_guess(id, action));
         }
     }
 
@@ -152,7 +200,8 @@ impl Planner {
                 .get_package(owner.package)
                 .recipe
                 .clone();
-            Box::new(Job::new(id, recipe, self.opened_job_count))
+            let platform = self.fleet.get_platform_index(&recipe.platform);
+            Box::new(Job::new(id, recipe, platform, self.opened_job_count))
         });
         if !job.owners.contains(&owner) {
             job.owners.push(owner);
@@ -163,8 +212,15 @@ impl Planner {
         job
     }
 
-    /// Resolves the dependents of `actions`, whose outputs changed, in every release that owns them.
-    pub(super) fn propagate_outputs(&mut self, ledger: &Ledger, actions: Vec<ActionId>) {
+    /// Resolves the dependents of the actions whose outputs changed, in every release that owns them.
+    pub(super) fn propagate_outputs(&mut self, ledger: &Ledger) {
+        while !self.changed_outputs.is_empty() {
+            let actions = std::mem::take(&mut self.changed_outputs);
+            self.update_resolutions(ledger, actions);
+        }
+    }
+
+    fn update_resolutions(&mut self, ledger: &Ledger, actions: Vec<ActionId>) {
         let mut actions_by_release = BTreeMap::<usize, Vec<ActionId>>::new();
         for id in actions {
             for owner in self.jobs.get(&id).map_or(&[][..], |job| &job.owners) {
@@ -178,7 +234,14 @@ impl Planner {
             let Some(state) = self.releases.get_mut(&release) else {
                 continue;
             };
-            for transition in state.resolution.update_actions(actions, ledger) {
+            let transitions = state.resolution.update_actions(
+                actions,
+                &Outputs {
+                    ledger,
+                    guesses: &self.guesses,
+                },
+            );
+            for transition in transitions {
                 let owner = Owner {
                     release,
                     package: transition.package,
@@ -231,6 +294,16 @@ impl Planner {
             return;
         };
         if ledger.find_release(&ledger.get_releases()[index].release.channel, None) == Some(index) {
+            return;
+        }
+        let is_awaited = |(operator, subscription): (&OperatorId, &hearth_core::Subscription)| {
+            subscription.channels.contains(&state.channel)
+                && state
+                    .subscribers
+                    .get(operator)
+                    .is_none_or(|cursor| !cursor.is_finished)
+        };
+        if !state.is_superseded && ledger.get_subscriptions().iter().any(is_awaited) {
             return;
         }
         let resolution = &state.resolution;

@@ -1,12 +1,12 @@
 //! What the planner does with its dispatchers' reports.
 
 use hearth_api::scheduler::RunResult;
-use hearth_core::{ActionId, KeyIndex};
+use hearth_core::{ActionId, BlobId, KeyIndex};
 use hearth_ledger::Ledger;
 
 use super::Planner;
-use super::fleet::Machine;
-use super::job::{RunState, double_duration};
+use super::job::{Owner, RunState, double_duration};
+use super::pool::{Machine, Occupant};
 use crate::Millis;
 use crate::protocol::{NodeIndex, Offer, Order, Report};
 
@@ -15,6 +15,8 @@ use crate::protocol::{NodeIndex, Offer, Order, Report};
 const PAUSE_FAILURE_COUNT: u32 = 4;
 const FIRST_PAUSE_MS: Millis = 250;
 const MAX_PAUSE_MS: Millis = 30_000;
+/// After more failed attempts, a run that the builder reports unasked is not counted on.
+const MAX_ADOPTED_FAILURE_COUNT: u32 = 2;
 const MAX_ERROR_LENGTH: usize = 200;
 
 impl Planner {
@@ -34,7 +36,7 @@ impl Planner {
         if self.fleet.nodes.remove(&node) {
             self.fleet.orders.retain(|(other, _)| *other != node);
             let operators = self.fleet.reset_node(now, node);
-            self.reset_queues(&operators.into_iter().collect());
+            self.reset_queues(&operators);
             self.broadcast_nodes();
         }
     }
@@ -49,9 +51,9 @@ impl Planner {
     }
 
     pub fn handle_report(&mut self, now: Millis, ledger: &Ledger, node: NodeIndex, report: Report) {
-        let mut is_on_node = |key| {
+        let is_on_node = |key| {
             self.fleet
-                .get_machine_mut(key)
+                .get_machine(key)
                 .is_some_and(|machine| machine.node == node)
         };
         match report {
@@ -60,7 +62,7 @@ impl Planner {
                 offer,
                 runs,
             } => self.add_machine(now, ledger, node, machine, offer, &runs),
-            Report::Offline { machine } if is_on_node(machine) => self.remove_machine(machine),
+            Report::Offline { machine } if is_on_node(machine) => self.remove_machine(now, machine),
             Report::Moved { machine } if is_on_node(machine) => self.fleet.start_move(now, machine),
             Report::Started {
                 machine,
@@ -109,10 +111,16 @@ impl Planner {
             offer,
             node,
             move_deadline: None,
-            actions: Vec::new(),
+            occupants: Vec::new(),
+            speed: self.estimates.get_speed(key),
+            reserved_count: 0,
+            position: None,
         };
         let previous = self.fleet.insert_machine(key, machine);
-        for action in previous.map(|machine| machine.actions).unwrap_or_default() {
+        for Occupant { action, .. } in previous
+            .map(|machine| machine.occupants)
+            .unwrap_or_default()
+        {
             if !runs.iter().any(|run| run.0 == action) {
                 self.end_run(now, ledger, key, action, None);
             }
@@ -125,11 +133,11 @@ impl Planner {
         }
     }
 
-    pub(super) fn remove_machine(&mut self, key: KeyIndex) {
-        for action in self
+    pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) {
+        for Occupant { action, .. } in self
             .fleet
             .remove_machine(key)
-            .map(|machine| machine.actions)
+            .map(|machine| machine.occupants)
             .unwrap_or_default()
         {
             let Some(job) = self.jobs.get_mut(&action) else {
@@ -140,7 +148,8 @@ impl Planner {
                 .iter_mut()
                 .filter(|run| run.state == RunState::Running { machine: key })
             {
-                run.state = RunState::Retryable;
+                self.estimates.add_exposure(now - run.started_at, true);
+                (run.state, run.is_lost) = (run.count_failure(now), true);
                 job.needs_selection = true;
             }
             self.dirty_jobs.mark(job);
@@ -148,26 +157,44 @@ impl Planner {
     }
 
     fn start_run(&mut self, now: Millis, key: KeyIndex, action: ActionId, elapsed_ms: Millis) {
-        let Some(machine) = self.fleet.get_machine_mut(key) else {
+        let Some((operator, speed)) = self
+            .fleet
+            .get_machine(key)
+            .map(|machine| (machine.operator, machine.speed))
+        else {
             return;
         };
         let Some(job) = self.jobs.get_mut(&action) else {
             return self.fleet.cancel_run(key, action);
         };
-        let run = job.get_or_add_run(machine.operator);
+        let expected_ms = job.work_ms / speed;
+        let run = job.get_or_add_run(operator);
         let state = RunState::Running { machine: key };
         let was_planned = run.is_queued() || run.state == state;
         match run.state {
-            RunState::Queued { .. } | RunState::Retryable => {
-                (run.state, run.started_at) = (state, now.saturating_sub(elapsed_ms));
-                (run.duration_ms, run.overdue_age_ms) = (None, None);
-            }
+            RunState::Queued(entry) => self.fleet.remove_queue_entry(&entry),
+            RunState::Retryable => {}
+            RunState::Backoff { .. } if run.is_lost => {}
             _ if run.state == state => {}
             _ => return self.fleet.cancel_run(key, action),
         }
-        if !machine.actions.contains(&action) {
-            machine.actions.push(action);
+        if run.state != state {
+            (run.state, run.machine, run.started_at) =
+                (state, Some(key), now.saturating_sub(elapsed_ms));
+            // An operator must not restart its clock for ever by claiming runs that it was not given.
+            let is_distrusted = !was_planned && run.failure_count > MAX_ADOPTED_FAILURE_COUNT;
+            (run.duration_ms, run.overdue_age_ms, run.is_lost) =
+                (None, is_distrusted.then_some(elapsed_ms), false);
         }
+        let occupant = Occupant {
+            action,
+            started_at: run.started_at,
+            expected_ms,
+        };
+        self.fleet.update_machine(key, |machine| {
+            machine.occupants.retain(|other| other.action != action);
+            machine.occupants.push(occupant);
+        });
         job.needs_selection |= !was_planned;
         self.dirty_jobs.mark(job);
     }
@@ -181,11 +208,10 @@ impl Planner {
         action: ActionId,
         result: Option<RunResult>,
     ) {
-        let Some(machine) = self.fleet.get_machine_mut(key) else {
-            return;
-        };
-        machine.actions.retain(|each| *each != action);
-        let (operator, Some(job)) = (machine.operator, self.jobs.get_mut(&action)) else {
+        let (Some((_, operator)), Some(job)) = (
+            self.fleet.release_slot(key, action),
+            self.jobs.get_mut(&action),
+        ) else {
             return;
         };
         let Some(run) = job
@@ -195,6 +221,11 @@ impl Planner {
         else {
             return;
         };
+        let missing_input = match result {
+            Some(RunResult::InputUnavailable(blob)) => Some(blob),
+            _ => None,
+        };
+        let is_observed = result.is_some();
         let error = match result {
             None | Some(RunResult::Completed(_)) => None,
             Some(RunResult::InputUnavailable(blob)) => Some(format!("no source has input {blob}")),
@@ -204,12 +235,13 @@ impl Planner {
             Some(RunResult::Cancelled) => Some("the builder dropped the run".to_owned()),
         };
         if error.is_none() {
-            (run.state, run.duration_ms) = (RunState::Uploading, Some(now - run.started_at));
+            self.estimates.add_exposure(now - run.started_at, false);
+            (run.state, run.duration_ms) = (
+                RunState::Uploading,
+                is_observed.then_some(now - run.started_at),
+            );
             // The log appends nothing for a repeated record, as when a lost output is rebuilt.
-            let votes = ledger
-                .find_action(&action)
-                .map(|action| action.list_votes());
-            if votes.is_some_and(|mut votes| votes.any(|vote| vote.operator == operator)) {
+            if let Some(action) = ledger.find_action(&action) {
                 self.record_run(now, action, operator);
             }
             return;
@@ -225,5 +257,35 @@ impl Planner {
         }
         (job.last_error, job.needs_selection) = (error, true);
         self.dirty_jobs.mark(job);
+        if let (Some(blob), Some(&owner)) = (missing_input, job.owners.first())
+            && failure_count == 2
+        {
+            self.suspect_withholder(ledger, owner, blob);
+        }
+    }
+
+    /// Stops trusting the only voucher of an input that two builders could not fetch.
+    fn suspect_withholder(&mut self, ledger: &Ledger, owner: Owner, blob: BlobId) -> Option<()> {
+        let resolution = &self.releases.get(&owner.release)?.resolution;
+        let mut inputs = resolution
+            .get_graph()
+            .get_dependencies(owner.package)
+            .iter();
+        let input = inputs.find(|&&input| {
+            resolution
+                .get_output(input)
+                .is_some_and(|output| output.output.id == blob)
+        })?;
+        let votes = ledger
+            .find_action(&resolution.get_action(*input)?)?
+            .list_votes();
+        let mut vouchers = votes.filter(|vote| vote.output.is_some_and(|output| output.id == blob));
+        let operator = vouchers
+            .next()
+            .filter(|_| vouchers.next().is_none())?
+            .operator;
+        self.estimates
+            .is_trusted(operator)
+            .then(|| self.estimates.add_contradiction(operator))
     }
 }

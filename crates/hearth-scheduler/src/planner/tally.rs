@@ -86,6 +86,26 @@ impl Tally {
         })
     }
 
+    /// Whether the leader's share of the support makes its acceptance likely.
+    pub(super) fn is_contending(&self) -> bool {
+        self.get_leader().is_some_and(|leader| {
+            leader.support > 1.0 && leader.support >= 0.4 * self.sum_support()
+        })
+    }
+
+    /// Returns at least the number of votes for which [`Self::classify_vote`] is true.
+    pub(super) fn count_helpful_votes(&self) -> usize {
+        let group_count = if self.seeks_dispute {
+            self.groups.len()
+        } else {
+            self.get_leader().iter().count()
+        };
+        self.groups[..group_count]
+            .iter()
+            .map(|group| group.operators.len())
+            .sum()
+    }
+
     /// Returns the number of votes with support.
     fn sum_support(&self) -> f32 {
         self.groups.iter().map(|group| group.support).sum()

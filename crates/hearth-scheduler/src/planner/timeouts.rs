@@ -1,48 +1,72 @@
 //! When a run is overdue, and when its lease expires. Heartbeats play no part: the measure is how
 //! long the action's other runs took.
 //!
+//! While fewer than half have finished, only one run becomes overdue each time that the age doubles.
 //! An overdue run is replaced but keeps running. Every limit doubles when it is hit, so a long
 //! honest build finishes even if the first answers were instant forgeries.
 
+use hearth_ledger::ActionState;
+
+use super::estimates::Estimates;
 use super::fleet::Fleet;
 use super::job::{Job, RunState, double_duration};
 use crate::{Millis, Policy};
 
 /// A run is overdue at this multiple of the median duration, plus [`GRACE_MS`]. Machines differ in
 /// speed by a factor of about five.
-const OVERDUE_FACTOR: u64 = 4;
+const OVERDUE_FACTOR: f32 = 4.0;
 /// Covers fetching inputs, the upload and the append.
 const GRACE_MS: Millis = 2_000;
-/// While fewer than half of the runs have finished, one is replaced at this age, and one more each
-/// time that the age doubles.
-const FIRST_SPARE_AGE_MS: Millis = 15_000;
+/// The age at which a run is overdue if nothing says how long the action takes.
+const UNKNOWN_WORK_LIMIT_MS: Millis = 10_000;
 /// An overdue run is cancelled at this multiple of the age at which it became overdue.
-const EXPIRY_FACTOR: u64 = 3;
+const EXPIRY_FACTOR: u64 = 2;
 
-/// Returns the median duration of the recorded runs, if they are at least half of those started.
-fn get_median_duration(job: &Job, vote_count: usize) -> Option<Millis> {
+/// Returns the work that the recorded runs imply. The lower median resists runs that an outage
+/// prolonged.
+fn measure_work(job: &Job, estimates: &Estimates) -> Option<f32> {
     let recorded_runs = job
         .runs
         .iter()
-        .filter(|run| run.state == RunState::Recorded);
-    let mut durations: Vec<_> = recorded_runs.filter_map(|run| run.duration_ms).collect();
-    let started_count = job.runs.iter().filter(|run| run.is_started()).count();
-    durations.sort_unstable();
-    durations
-        .get(durations.len() / 2)
-        .copied()
-        .filter(|_| vote_count.min(durations.len()) >= started_count)
+        .filter(|run| run.state == RunState::Recorded && !estimates.is_suspected(run.operator));
+    let mut works: Vec<_> = recorded_runs
+        .filter_map(|run| Some(run.duration_ms? as f32 * estimates.get_speed(run.machine?)))
+        .collect();
+    works.sort_unstable_by(f32::total_cmp);
+    works.get(works.len().checked_sub(1)? / 2).copied()
 }
 
 /// Marks overdue runs, cancels expired ones and ends backoffs. Returns when to look again.
 pub(super) fn review_runs(
     now: Millis,
     job: &mut Job,
-    vote_count: usize,
+    action: &ActionState,
+    prior_ms: Option<f32>,
+    estimates: &Estimates,
     fleet: &mut Fleet,
     policy: &Policy,
 ) -> Option<Millis> {
-    let median_ms = get_median_duration(job, vote_count);
+    let is_credible = |operator| !estimates.is_suspected(operator);
+    let vote_count = action
+        .list_votes()
+        .filter(|vote| is_credible(vote.operator))
+        .count();
+    let recorded_count = job
+        .runs
+        .iter()
+        .filter(|run| run.state == RunState::Recorded && is_credible(run.operator))
+        .count();
+    // A planner that took over has seen none of the earlier runs.
+    let finished_count = if job.is_inherited {
+        vote_count
+    } else {
+        recorded_count
+    };
+    let is_half_finished = finished_count >= job.runs.iter().filter(|run| run.is_started()).count();
+    let work_ms = is_half_finished
+        .then(|| measure_work(job, estimates))
+        .flatten()
+        .or(prior_ms);
     let mut next_review: Option<Millis> = None;
     let mut is_due = |time: Millis| {
         if time > now {
@@ -52,20 +76,28 @@ pub(super) fn review_runs(
     };
     for run in &mut job.runs {
         if run.is_started() && run.overdue_age_ms.is_none() {
-            let limit_ms = match median_ms {
-                Some(median_ms) => {
-                    double_duration(OVERDUE_FACTOR * median_ms + GRACE_MS, run.failure_count)
-                }
-                None => double_duration(FIRST_SPARE_AGE_MS, job.spare_count),
-            };
+            let speed = run
+                .machine
+                .map_or(1.0, |machine| estimates.get_speed(machine).min(1.0));
+            let limit_ms = work_ms.map_or(UNKNOWN_WORK_LIMIT_MS, |work_ms| {
+                ((OVERDUE_FACTOR * work_ms / speed) as Millis).saturating_add(GRACE_MS)
+            });
+            let limit_ms = double_duration(
+                limit_ms,
+                if is_half_finished {
+                    run.failure_count
+                } else {
+                    job.spare_count
+                },
+            );
             if is_due(run.started_at.saturating_add(limit_ms)) {
-                run.overdue_age_ms = Some(limit_ms);
-                job.spare_count += u32::from(median_ms.is_none());
+                run.overdue_age_ms = Some(now - run.started_at);
+                job.spare_count += u32::from(!is_half_finished);
                 job.needs_selection = true;
             }
         }
         if let Some(age_ms) = run.overdue_age_ms.filter(|_| run.is_started()) {
-            let lease_ms = if vote_count == 0 && run.state != RunState::Uploading {
+            let lease_ms = if finished_count == 0 && run.state != RunState::Uploading {
                 policy.max_lease_ms
             } else {
                 double_duration(policy.min_lease_ms, run.failure_count)
@@ -82,6 +114,9 @@ pub(super) fn review_runs(
             run.state = RunState::Retryable;
             job.needs_selection = true;
         }
+    }
+    if job.reselect_at.take_if(|time| is_due(*time)).is_some() {
+        job.needs_selection = true;
     }
     if job.paused_until > 0 && is_due(job.paused_until) {
         job.paused_until = 0;

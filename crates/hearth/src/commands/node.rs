@@ -40,7 +40,12 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let path = &arguments.config;
     match arguments.role {
         Role::Log => context.block_on(run_node(path, shutdown, hearth_log::run)),
-        Role::Scheduler => context.block_on(run_node(path, shutdown, hearth_scheduler::run)),
+        // Workers only parse requests and check signatures. More of them would mostly wake each other.
+        Role::Scheduler => tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(std::thread::available_parallelism()?.get().min(4))
+            .enable_all()
+            .build()?
+            .block_on(run_node(path, shutdown, hearth_scheduler::run)),
         Role::Cache => context.block_on(run_node(path, shutdown, hearth_mirror::cache::run)),
         Role::Mirror => context.block_on(run_node(path, shutdown, hearth_mirror::run)),
         // Builds run on blocking threads, so one worker suffices and an idle builder stays small.

@@ -1,0 +1,455 @@
+//! What a job is worth: its deadlines from the forecasts of the releases that own it, and its
+//! passage through admission.
+
+use std::cmp::Reverse;
+
+use hearth_core::{ActionId, OperatorId};
+use hearth_ledger::{Basis, Ledger};
+
+use super::Planner;
+use super::admission::{Account, AdmissionKey};
+use super::estimates::{Agreement, Prior};
+use super::forecast::{Forecast, Remainder, Throughput};
+use super::job::{Admission, Job, Stage};
+use crate::Millis;
+use crate::protocol::Class;
+
+/// A release with at most this many pending packages goes ahead of larger ones, within its share.
+const MAX_EXPRESS_PACKAGE_COUNT: usize = 32;
+/// Deferred work waits while the live releases would keep the fleet busier than this.
+const MAX_LOAD_FOR_DEFERRED_WORK: f32 = 0.1;
+const MIN_FORECAST_INTERVAL_MS: Millis = 500;
+/// A large release's forecast is recomputed after one millisecond for this many packages.
+const PACKAGES_PER_FORECAST_MS: usize = 50;
+/// This share of the machines is faster than the speed that forecasts assume for a chain of builds.
+const LEAD_SPEED_SHARE: f32 = 0.03;
+
+/// Times are from now.
+#[derive(Debug, Clone)]
+pub(super) struct Priority {
+    pub account: Account,
+    pub class: Class,
+
+    /// Whether some input rests on a single vote. Only lead runs start then.
+    pub has_unconfirmed_input: bool,
+    pub height_ms: f32,
+    pub is_tail: bool,
+    pub is_small: bool,
+    /// When the action should be accepted.
+    pub due_ms: f32,
+    /// When dependents should start, if they are built on speculation.
+    pub output_due_ms: Option<f32>,
+    /// What one millisecond of lateness is worth, in builds.
+    pub lateness_price: f32,
+}
+
+impl Planner {
+    /// Returns the job's priority in the release that needs it first, and updates its work.
+    pub(super) fn assess_job(&self, now: Millis, job: &mut Job) -> Priority {
+        let owner = (job.owners.iter().copied())
+            .min_by_key(|owner| {
+                let state = &self.releases[&owner.release];
+                (
+                    state.is_deferred(owner.package),
+                    state.forecast.computed_at + state.forecast.main_due_ms as Millis,
+                )
+            })
+            .expect("a job without an owner is closed");
+        let state = &self.releases[&owner.release];
+        let (forecast, package) = (
+            &state.forecast,
+            state.forecast.packages[owner.package as usize],
+        );
+        let prior = state.priors[owner.package as usize];
+        job.update_work(now, self.get_prior_work(prior), &self.estimates);
+        let age_ms = now.saturating_sub(forecast.computed_at) as f32;
+        let due_ms = if package.is_tail {
+            forecast.tail_due_ms
+        } else {
+            forecast.main_due_ms
+        } - age_ms;
+        let due_ms = due_ms
+            * if package.has_live_dependents {
+                self.policy.lib_due
+            } else {
+                self.policy.leaf_due
+            };
+        let lead_ms = job.work_ms / forecast.lead_speed;
+        // While machines are idle, any delay of dependents wastes capacity, so no chain has slack.
+        let load = self.fleet.get_load(job.platform);
+        let fill = (load.queued_counts[..Class::Idle as usize]
+            .iter()
+            .sum::<u32>() as f32
+            / (self.policy.horizon * load.counted_slot_count.max(1) as f32))
+            .min(1.0);
+        let confirm_ms = lead_ms / self.policy.confirm_speed;
+        let due_ms =
+            due_ms.min(confirm_ms + (due_ms - confirm_ms) * (fill + self.policy.idle_due).min(1.0));
+        // Every build of a chain gets a part of the chain's slack, in proportion to its length.
+        let slack_ms = (package.output_due_ms - age_ms - lead_ms).max(0.0);
+        let output_due_ms = lead_ms
+            + slack_ms
+                * fill
+                * self.policy.slack_share
+                * (lead_ms / package.height_ms.max(1.0)).min(1.0);
+        let is_deferred = state.is_deferred(owner.package);
+        let is_small =
+            self.policy.fair_sharing && state.initial_pending_count <= MAX_EXPRESS_PACKAGE_COUNT;
+        let is_urgent = self.policy.critical_path
+            && due_ms < self.policy.urgency * lead_ms / self.policy.confirm_speed;
+        let total_ms = (now - state.loaded_at) as f32 + due_ms.max(lead_ms);
+        let mut priority = Priority {
+            account: (!is_deferred).then(|| state.channel.clone()),
+            class: match job.admission {
+                Admission::Admitted {
+                    is_express: true, ..
+                } if !is_deferred => Class::Express,
+                Admission::Admitted {
+                    is_in_turn: true, ..
+                } if is_deferred && !state.is_superseded => Class::Bulk,
+                _ if is_deferred => Class::Idle,
+                _ if is_urgent && !package.is_tail => Class::Lead,
+                _ => Class::Bulk,
+            },
+            has_unconfirmed_input: state.resolution.get_input_basis(owner.package)
+                == Some(Basis::Unconfirmed),
+            height_ms: package.height_ms,
+            is_tail: package.is_tail,
+            is_small,
+            due_ms,
+            output_due_ms: (package.has_live_dependents && !is_deferred).then_some(output_due_ms),
+            lateness_price: self.policy.lateness
+                * (10.0 + (state.initial_pending_count as f32).sqrt())
+                / (total_ms + 1_000.0),
+        };
+        if is_deferred {
+            (priority.due_ms, priority.lateness_price) =
+                (2.0 * job.work_ms, 1.0 / (4.0 * job.work_ms + 10_000.0));
+        } else if !self.policy.speculation || prior.agreement != Agreement::Unanimous {
+            // Dependents wait for acceptance.
+            let confirm_ms = priority
+                .output_due_ms
+                .take()
+                .map(|due_ms| due_ms / self.policy.confirm_speed);
+            priority.due_ms = confirm_ms.map_or(due_ms, |confirm_ms| confirm_ms.min(due_ms));
+        }
+        priority
+    }
+
+    fn get_prior_work(&self, prior: Prior) -> f32 {
+        prior.unscaled_work.map_or_else(
+            || self.estimates.get_mean_work(),
+            |work| work * self.estimates.get_scale(),
+        )
+    }
+
+    /// Returns whether the job may have runs now. If not, it waits for [`Self::admit_jobs`].
+    pub(super) fn request_admission(&mut self, job: &mut Job, priority: &Priority) -> bool {
+        if let Admission::Admitted { is_leads_only, .. } = job.admission
+            && (!is_leads_only || priority.has_unconfirmed_input)
+        {
+            return true;
+        }
+        if priority.has_unconfirmed_input && priority.output_due_ms.is_none() {
+            job.admission = Admission::None;
+            return false;
+        }
+        let credit_ms = self.estimates.get_mean_work()
+            * self.fleet.get_load(job.platform).counted_slot_count as f32
+            / 16.0;
+        let queue = self.admission_queues.entry(job.platform).or_default();
+        let account = priority
+            .account
+            .clone()
+            .map(|channel| match self.policy.fair_sharing {
+                true => channel,
+                false => self.shared_channel.get_or_insert(channel).clone(),
+            });
+        let is_overdue = priority.due_ms
+            < self.policy.urgency * job.work_ms / (self.policy.confirm_speed * self.lead_speed);
+        let can_pass =
+            account.is_some() && (priority.is_small || (is_overdue && self.policy.critical_path));
+        if can_pass && queue.is_within_share(&account, credit_ms.into()) {
+            queue.charge_account(&account, job.work_ms);
+            job.admit(
+                priority.has_unconfirmed_input,
+                priority.is_small,
+                true,
+                &mut self.admitted_count,
+            );
+            return true;
+        }
+        let key: AdmissionKey = match self.policy.critical_path {
+            true => AdmissionKey {
+                is_tail: priority.is_tail,
+                height_ms: Reverse(priority.height_ms as Millis),
+                sequence: job.sequence,
+            },
+            false => AdmissionKey {
+                is_tail: true,
+                height_ms: Reverse(0),
+                sequence: job.sequence,
+            },
+        };
+        let admission = Admission::Waiting {
+            account: account.clone(),
+            key,
+        };
+        if job.admission != admission {
+            job.admission = admission;
+            queue.push_job(&account, key, job.id);
+        }
+        false
+    }
+
+    /// Plans waiting jobs until each platform's queues are long enough.
+    pub(super) fn admit_jobs(&mut self, now: Millis, ledger: &Ledger) {
+        for platform in self.admission_queues.keys().copied().collect::<Vec<_>>() {
+            while let Some(id) = self.admit_next_job(now, platform) {
+                self.plan_job(now, ledger, id);
+            }
+        }
+    }
+
+    fn admit_next_job(&mut self, now: Millis, platform: usize) -> Option<ActionId> {
+        let load = self.fleet.get_load(platform);
+        let limit = (self.policy.horizon * load.counted_slot_count as f32).ceil() as u32;
+        let live_count: u32 = load.queued_counts[..Class::Idle as usize].iter().sum();
+        let has_idle_capacity = live_count + load.queued_counts[Class::Idle as usize] < limit
+            && self.live_load < MAX_LOAD_FOR_DEFERRED_WORK;
+        if live_count >= limit {
+            return None;
+        }
+        loop {
+            let (key, id, is_in_turn) = self
+                .admission_queues
+                .get_mut(&platform)?
+                .pop_job(has_idle_capacity, self.policy.short_share)?;
+            let Some(job) = self.jobs.get(&id) else {
+                continue;
+            };
+            let Admission::Waiting {
+                account,
+                key: current_key,
+            } = job.admission.clone()
+            else {
+                continue;
+            };
+            if key != current_key {
+                continue;
+            }
+            let mut job = self.jobs.remove(&id)?;
+            let priority = self.assess_job(now, &mut job);
+            if is_in_turn {
+                self.admission_queues
+                    .get_mut(&platform)?
+                    .charge_account(&account, job.work_ms);
+            }
+            job.admit(
+                priority.has_unconfirmed_input,
+                false,
+                is_in_turn,
+                &mut self.admitted_count,
+            );
+            self.jobs.insert(id, job);
+            return Some(id);
+        }
+    }
+
+    /// Recomputes the forecasts that are old enough.
+    pub(super) fn refresh_forecasts(&mut self, now: Millis, ledger: &Ledger) {
+        let is_outdated = |forecast: &Forecast| {
+            let interval_ms = MIN_FORECAST_INTERVAL_MS
+                .max((forecast.packages.len() / PACKAGES_PER_FORECAST_MS) as Millis);
+            forecast.computed_at + interval_ms <= now
+        };
+        let live_releases = || {
+            self.releases
+                .iter()
+                .filter(|(_, state)| state.job_count > 0 && !state.is_superseded)
+        };
+        let outdated: Vec<_> = live_releases()
+            .filter(|(_, state)| is_outdated(&state.forecast))
+            .map(|(index, _)| *index)
+            .collect();
+        self.live_load = live_releases().map(|(_, state)| state.forecast.load).sum();
+        for index in outdated {
+            self.update_forecast(now, ledger, index);
+        }
+    }
+
+    /// Recomputes the release's forecast, and reconsiders the waiting jobs that it affects.
+    pub(super) fn update_forecast(&mut self, now: Millis, ledger: &Ledger, index: usize) {
+        let state = &self.releases[&index];
+        let (resolution, graph) = (&state.resolution, state.resolution.get_graph());
+        let (scale, mean_work_ms) = (self.estimates.get_scale(), self.estimates.get_mean_work());
+        let (mut platform, mut waiting_jobs) = (None, Vec::new());
+        let get_remainder = |package| {
+            let output = resolution.get_output(package);
+            if resolution.is_installable(package) {
+                return Remainder::Accepted;
+            }
+            let prior = state.priors[package as usize];
+            let job = resolution.get_action(package).map(|id| self.jobs.get(&id));
+            if output.is_some_and(|output| output.basis == Basis::Provisional)
+                && !job
+                    .flatten()
+                    .is_some_and(|job| job.stage == Stage::Building && job.is_contending)
+            {
+                return Remainder::Deferred;
+            }
+            let mut work_ms = prior
+                .unscaled_work
+                .map_or(mean_work_ms, |work| work * scale);
+            match (job, prior.agreement) {
+                (Some(None), _) if output.is_some() => return Remainder::Accepted,
+                (Some(Some(job)), _) if job.stage == Stage::Dormant => return Remainder::Deferred,
+                (_, Agreement::Unreproducible) if self.policy.defer_unreproducible => {
+                    return Remainder::Deferred;
+                }
+                (_, Agreement::Contested) => work_ms *= self.policy.contested,
+                _ => {}
+            }
+            platform.get_or_insert_with(|| graph.get_package(package).recipe.platform.clone());
+            let job = job.flatten();
+            if let Some(job) = job.filter(|job| matches!(job.admission, Admission::Waiting { .. }))
+            {
+                waiting_jobs.push((package, job.id, work_ms));
+            }
+            let is_planned = job.is_some_and(|job| {
+                matches!(
+                    job.admission,
+                    Admission::Admitted {
+                        is_leads_only: false,
+                        ..
+                    }
+                )
+            });
+            let planned_ms = job.and_then(|job| {
+                job.forecast_remaining(
+                    now,
+                    output.is_some(),
+                    is_planned,
+                    self.policy.confirm_speed * self.lead_speed,
+                )
+            });
+            Remainder::Pending {
+                work_ms,
+                planned_ms,
+                unplanned_share: if is_planned { 0.3 } else { 1.0 },
+            }
+        };
+        let remainders: Vec<_> = graph.list_indexes().map(get_remainder).collect();
+        let tail_count = (self.policy.tail_share * state.initial_pending_count as f32) as usize;
+        let graph = graph.clone();
+        let throughput = self.estimate_throughput(now, ledger, platform);
+        let forecast = Forecast::new(
+            now,
+            self.releases[&index].loaded_at,
+            &graph,
+            &remainders,
+            tail_count,
+            throughput,
+            &self.policy,
+        );
+        let Some(state) = self.releases.get_mut(&index) else {
+            return;
+        };
+        if state.forecast.packages.is_empty() {
+            state.initial_pending_count = forecast.pending_count;
+        }
+        for (package, id, work_ms) in waiting_jobs {
+            let (previous, current) = (
+                state.forecast.packages.get(package as usize),
+                forecast.packages[package as usize],
+            );
+            let due_ms = if current.is_tail {
+                forecast.tail_due_ms
+            } else {
+                forecast.main_due_ms
+            };
+            let is_overdue = due_ms
+                < self.policy.urgency * work_ms
+                    / (self.policy.confirm_speed * throughput.lead_speed);
+            let has_moved = previous.is_none_or(|previous| {
+                (previous.is_tail, previous.is_deferred) != (current.is_tail, current.is_deferred)
+            });
+            if let Some(job) = self
+                .jobs
+                .get_mut(&id)
+                .filter(|_| has_moved || (is_overdue && !current.is_deferred))
+            {
+                job.needs_selection = true;
+                self.dirty_jobs.mark(job);
+            }
+        }
+        state.forecast = forecast;
+    }
+
+    /// Returns what one of the channels that wait can expect of the fleet.
+    fn estimate_throughput(
+        &mut self,
+        now: Millis,
+        ledger: &Ledger,
+        platform: Option<hearth_core::Platform>,
+    ) -> Throughput {
+        let unknown = Throughput {
+            lead_speed: self.lead_speed,
+            rate: 1.0,
+        };
+        let Some((platform, rule)) = platform.and_then(|platform| {
+            Some((
+                self.fleet.get_platform_index(&platform),
+                ledger.get_latest_rule(&platform)?,
+            ))
+        }) else {
+            return unknown;
+        };
+        if self
+            .throughputs
+            .get(&platform)
+            .is_none_or(|(computed_at, _)| computed_at + MIN_FORECAST_INTERVAL_MS <= now)
+        {
+            let (mut ratios, mut speeds, mut total_weight) = (Vec::new(), Vec::new(), 0.0);
+            for (operator, &weight) in (0..).map(OperatorId).zip(rule.table().weights()) {
+                if let Some((_, pool)) = self
+                    .fleet
+                    .get_pool(operator, platform)
+                    .filter(|_| weight > 0)
+                {
+                    ratios.push(pool.capacity / weight as f32);
+                    speeds.extend(pool.machines.iter().take(64).map(|machine| machine.speed));
+                    total_weight += weight as f32;
+                }
+            }
+            // Draws load operators by weight, so the typical operator's capacity sets the pace.
+            let Some(ratio) = super::estimates::select_median(&mut ratios) else {
+                return unknown;
+            };
+            let fast_index = (speeds.len() as f32 * LEAD_SPEED_SHARE) as usize;
+            self.lead_speed = *speeds
+                .select_nth_unstable_by(fast_index, |left, right| right.total_cmp(left))
+                .1;
+            let rate = self.policy.throughput * ratio * total_weight / rule.threshold() as f32;
+            self.throughputs.insert(
+                platform,
+                (
+                    now,
+                    Throughput {
+                        lead_speed: self.lead_speed,
+                        rate,
+                    },
+                ),
+            );
+        }
+        let channel_count = self
+            .admission_queues
+            .get(&platform)
+            .map_or(1, |queue| queue.count_waiting_channels().max(1));
+        let throughput = self.throughputs[&platform].1;
+        Throughput {
+            rate: throughput.rate / channel_count as f32,
+            ..throughput
+        }
+    }
+}
