@@ -112,11 +112,13 @@ impl Client {
 
     /// Returns the configured sources, followed by the mirrors of the newest known charter.
     pub fn list_evidence_sources(&self) -> Result<Vec<EvidenceSource>, ClientError> {
-        let state = read_state(&get_state_directory(
-            &self.directories,
-            &self.genesis.compute_network_id(),
-        ))?;
-        Ok(self.create_evidence_sources(&state.get_charter(&self.genesis)))
+        Ok(self.create_evidence_sources(&self.read_charter()?))
+    }
+
+    /// Returns the newest charter that this client has verified.
+    pub(crate) fn read_charter(&self) -> Result<Charter, ClientError> {
+        let directory = get_state_directory(&self.directories, &self.genesis.compute_network_id());
+        Ok(read_state(&directory)?.get_charter(&self.genesis))
     }
 
     fn create_evidence_sources(&self, charter: &Charter) -> Vec<EvidenceSource> {

@@ -5,17 +5,20 @@
 
 mod client;
 mod directories;
+mod discovery;
 mod download;
 mod error;
 mod install;
 mod maintenance;
 mod profile;
 mod settings;
+mod share;
 mod state;
 mod store;
 
 pub use client::Client;
 pub use directories::Directories;
+pub use discovery::Discovery;
 pub use error::ClientError;
 pub use install::{
     InstallOptions, InstallReport, PackageChange, ReleaseReport, Reporter, get_unix_seconds,
@@ -25,4 +28,5 @@ pub use maintenance::{
 };
 pub use profile::{Generation, InstalledPackage, InstalledRoot, Manifest, Profile, ProfileName};
 pub use settings::{Settings, load_policy};
+pub use share::{ShareOptions, ShareReport};
 pub use store::Store;

@@ -1,5 +1,6 @@
 //! `settings.toml`: the channel, the policy and the sources of a client.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use hearth_core::ChannelName;
@@ -8,7 +9,7 @@ use hearth_io::{Diagnostic, load_toml};
 use hearth_verify::Policy;
 use serde::{Deserialize, Serialize};
 
-use crate::Directories;
+use crate::{Directories, Discovery};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,6 +26,9 @@ pub struct Settings {
     /// Whether the mirrors that the charter lists follow `sources`.
     #[serde(default = "get_true")]
     pub use_mirrors: bool,
+    /// How to find peers, which are asked before the mirrors.
+    #[serde(default)]
+    pub peers: BTreeSet<Discovery>,
 }
 
 /// The only version of the file that this program reads.
@@ -65,7 +69,7 @@ impl Settings {
             channel,
             policy: get_default_policy(),
             sources: Vec::new(),
-            use_mirrors: true,
+            use_mirrors: true, peers: BTreeSet::new(),
         }
     }
 

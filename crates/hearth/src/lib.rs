@@ -55,6 +55,12 @@ struct GlobalArguments {
     home: Option<PathBuf>,
 }
 
+/// Returns the definition of every command and option, from which completions and the command
+/// reference are generated.
+pub fn describe_command_line() -> clap::Command {
+    <Cli as clap::CommandFactory>::command()
+}
+
 /// Runs the command line `arguments`, whose first element is the program name.
 pub fn run(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
     let Cli { global, command } = match Cli::try_parse_from(arguments) {

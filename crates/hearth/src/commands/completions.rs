@@ -1,5 +1,3 @@
-use clap::CommandFactory;
-
 use crate::context::Context;
 
 /// Print a completion script for a shell.
@@ -13,7 +11,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let mut script = Vec::new();
     clap_complete::generate(
         arguments.shell,
-        &mut crate::Cli::command(),
+        &mut crate::describe_command_line(),
         "hearth",
         &mut script,
     );

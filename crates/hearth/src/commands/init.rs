@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use hearth_api::read_trust_file;
-use hearth_client::{Client, Settings};
+use hearth_client::{Client, Discovery, Settings};
 use hearth_core::{ChannelName, NetworkId};
 use hearth_fetch::Location;
 use hearth_verify::Policy;
@@ -45,6 +45,19 @@ pub(crate) struct SourceArguments {
     /// Use only the sources that --source names.
     #[arg(long, requires = "sources")]
     no_mirrors: bool,
+    /// Look for peers that run `hearth share`. They learn which outputs this client fetches.
+    #[arg(long, value_delimiter = ',', value_name = "METHOD")]
+    peers: Vec<PeerMethod>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum PeerMethod {
+    /// Use no peers, which is the default.
+    None,
+    /// Browse the local network.
+    Mdns,
+    /// Ask the mirrors.
+    Hints,
 }
 
 impl SourceArguments {
@@ -71,6 +84,14 @@ impl SourceArguments {
                 .map(resolve_source)
                 .collect::<Result<_, _>>()?;
             settings.use_mirrors = !self.no_mirrors;
+        }
+        let convert_method = |method: &PeerMethod| match method {
+            PeerMethod::None => None,
+            PeerMethod::Mdns => Some(Discovery::Mdns),
+            PeerMethod::Hints => Some(Discovery::Hints),
+        };
+        if !self.peers.is_empty() {
+            settings.peers = self.peers.iter().filter_map(convert_method).collect();
         }
         Ok(())
     }

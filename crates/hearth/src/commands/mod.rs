@@ -32,7 +32,8 @@ mod rollback;
 mod roster;
 mod run;
 mod search;
-pub(crate) mod status;
+pub(crate) mod share;
+mod status;
 mod upgrade;
 mod why;
 
@@ -71,6 +72,7 @@ define_commands! {
     Remove => remove,
     Rollback => rollback,
     Gc => gc,
+    Share => share,
     Policy => policy,
     Hash => hash,
 

@@ -1,0 +1,136 @@
+//! Serves the outputs of the store to peers.
+//!
+//! Each tree is hashed again and packed into the cache directory before it is served, so a
+//! modified tree is never served, and no request can make this machine compress anything.
+
+use std::collections::HashSet;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use hearth_blob::{BlobDirectory, Durability};
+use hearth_core::BlobId;
+use hearth_fetch::peers::{ANNOUNCEMENT_LIFETIME, announce_peer};
+use hearth_fetch::run_blocking;
+use hearth_fetch::server::BlobServer;
+use hearth_io::fs::DirectoryLock;
+use hearth_io::{CancellationToken, Listener};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::discovery::Advertisement;
+use crate::{Client, Store};
+
+/// How often the store is checked for installed and collected trees.
+const SCAN_INTERVAL: Duration = Duration::from_secs(5);
+const MEMORY_CACHE_BYTES: u64 = 32 << 20;
+
+#[derive(Debug, Clone, Copy)]
+pub struct ShareOptions {
+    pub listen: SocketAddr,
+    pub uses_mdns: bool,
+    /// Whether the mirrors may give this machine's address to clients that ask for hints.
+    pub announces_to_mirrors: bool,
+}
+
+/// What a peer serves when it starts.
+#[derive(Debug, Clone, Serialize)]
+pub struct ShareReport {
+    pub address: SocketAddr,
+    pub blob_count: usize,
+}
+
+/// Keeps a directory of stored blobs equal to the store.
+struct Packer {
+    store: Store,
+    blobs: BlobDirectory,
+    /// Trees that could not be packed. They are tried again if they are installed again.
+    skipped_ids: HashSet<BlobId>,
+    shutdown: CancellationToken,
+}
+
+impl Packer {
+    /// Returns the number of blobs that are served.
+    fn update_blobs(&mut self) -> io::Result<usize> {
+        let mut missing_ids: HashSet<_> = self.store.list_ids()?.into_iter().collect();
+        let tree_count = missing_ids.len();
+        self.skipped_ids.retain(|id| missing_ids.remove(id));
+        for id in self.blobs.list_ids()? {
+            if !missing_ids.remove(&id) {
+                self.blobs.remove(id)?;
+            }
+        }
+        let is_skipped = |id: &BlobId| {
+            let result = if self.shutdown.is_cancelled() { Ok(()) } else { self.pack_tree(*id) };
+            result.inspect_err(|error| tracing::error!("output {id} is not shared: {error:#}")).is_err()
+        };
+        let skipped_ids: Vec<_> = missing_ids.into_par_iter().filter(is_skipped).collect();
+        self.skipped_ids.extend(skipped_ids);
+        Ok(tree_count - self.skipped_ids.len())
+    }
+
+    fn pack_tree(&self, id: BlobId) -> anyhow::Result<()> {
+        let path = self.store.get_path(id);
+        anyhow::ensure!(hearth_blob::hash_path(&path)?.id == id, "{} has been modified", path.display());
+        Ok(self.blobs.insert_path(&path).map(drop)?)
+    }
+}
+
+impl Client {
+    /// Serves the store until `shutdown`. Calls `on_ready` once peers can find and use it.
+    pub async fn share_store(
+        &self,
+        options: ShareOptions,
+        shutdown: CancellationToken,
+        on_ready: impl FnOnce(ShareReport) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let directory = self.directories.cache.join("share");
+        let _lock = DirectoryLock::acquire(&directory)?;
+        let listener = Listener::bind(options.listen, None)?;
+        let address = listener.get_address();
+        let blobs = BlobDirectory::open(&directory, Durability::Unsynced)?;
+        let router = BlobServer::new(blobs.clone(), MEMORY_CACHE_BYTES, Arc::new(())).create_router();
+        let packer = Packer { store: Store::new(&self.directories.data), blobs, skipped_ids: HashSet::new(), shutdown: shutdown.clone() };
+        let update_blobs = |mut packer: Packer| run_blocking(move || packer.update_blobs().map(|count| (packer, count)));
+        let (mut packer, blob_count) = update_blobs(packer).await?;
+        let network = self.genesis.compute_network_id();
+        let advertisement = (options.uses_mdns && !address.ip().is_loopback()).then(|| Advertisement::register(&network, address));
+        let advertisement = advertisement.transpose().context("cannot advertise by mDNS")?;
+        let mirror_urls = if options.announces_to_mirrors { self.read_charter()?.services.mirror_urls } else { Vec::new() };
+        self.announce_to_mirrors(&mirror_urls, address.port()).await;
+        on_ready(ShareReport { address, blob_count })?;
+
+        let follow_store = async {
+            loop {
+                tokio::time::sleep(SCAN_INTERVAL).await;
+                packer = update_blobs(packer).await?.0;
+            }
+        };
+        let repeat_announcements = async {
+            loop {
+                tokio::time::sleep(ANNOUNCEMENT_LIFETIME / 3).await;
+                self.announce_to_mirrors(&mirror_urls, address.port()).await;
+            }
+        };
+        let result = tokio::select! {
+            () = listener.serve(router, shutdown) => Ok(()),
+            result = follow_store => result,
+            never = repeat_announcements => never,
+        };
+        if let Some(advertisement) = advertisement {
+            advertisement.unregister().await;
+        }
+        result
+    }
+
+    async fn announce_to_mirrors(&self, urls: &[String], port: u16) {
+        let requests: Vec<_> = urls.iter().map(|url| announce_peer(&self.http, url, port)).collect();
+        for (url, result) in urls.iter().zip(futures::future::join_all(requests).await) {
+            if let Err(error) = result {
+                tracing::warn!(url, %error, "cannot announce this peer");
+            }
+        }
+    }
+}
