@@ -8,6 +8,7 @@ use hearth_core::Charter;
 use hearth_evidence::{EvidenceSource, FetchError};
 use hearth_io::{ClientOptions, build_client};
 use hearth_verify::{ClosurePackage, Policy, Query, VerifiedGraph, Verifier};
+use rand::seq::SliceRandom;
 
 use crate::error::run_blocking;
 use crate::state::{SavedState, StateDirectory, get_state_directory, read_state};
@@ -122,17 +123,12 @@ impl Client {
     }
 
     fn create_evidence_sources(&self, charter: &Charter) -> Vec<EvidenceSource> {
-        let mirror_urls = charter
-            .services
-            .mirror_urls
-            .iter()
-            .filter(|_| self.settings.use_mirrors);
         let mut locations = self.settings.list_locations(&self.directories);
-        for url in mirror_urls {
-            if !locations.contains(url) {
-                locations.push(url.clone());
-            }
-        }
+        let mut mirror_urls = charter.services.mirror_urls.clone();
+        mirror_urls.retain(|url| self.settings.use_mirrors && !locations.contains(url));
+        // Evidence comes from the first source that delivers, so a fixed order would load only one.
+        mirror_urls.shuffle(&mut rand::rng());
+        locations.extend(mirror_urls);
         locations
             .iter()
             .filter_map(|location| location.parse().ok())

@@ -17,8 +17,9 @@ use crate::Client;
 const SERVICE_TYPE: &str = "_hearth._tcp.local.";
 /// The TXT key whose value is the network id.
 const NETWORK_PROPERTY: &str = "network";
-/// How long to wait for a first answer. RFC 6762 lets a responder delay it by 120 ms.
-const BROWSE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long to wait for a first answer. A responder repeats a record at most once a second (RFC
+/// 6762, section 6), so a peer that has just answered another client answers only the second query.
+const BROWSE_TIMEOUT: Duration = Duration::from_millis(1300);
 /// How long to wait for more peers after the first.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(120);
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,11 +41,23 @@ impl Client {
                 return Vec::new();
             }
             let addresses = browse_peers(&self.genesis.compute_network_id()).await;
-            let addresses = addresses.inspect_err(|error| tracing::warn!(%error, "mDNS discovery failed")).unwrap_or_default();
-            addresses.iter().map(|address| Source::new(&format!("http://{address}"), SourceRole::Nearby)).collect()
+            let addresses = addresses
+                .inspect_err(|error| tracing::warn!(%error, "mDNS discovery failed"))
+                .unwrap_or_default();
+            addresses
+                .iter()
+                .map(|address| Source::new(&format!("http://{address}"), SourceRole::Nearby))
+                .collect()
         };
-        let urls = charter.services.mirror_urls.iter().filter(|_| is_enabled(Discovery::Hints));
-        let requests: Vec<_> = urls.take(MAX_HINT_COUNT).map(|url| fetch_peer_hints(&self.http, url)).collect();
+        let urls = charter
+            .services
+            .mirror_urls
+            .iter()
+            .filter(|_| is_enabled(Discovery::Hints));
+        let requests: Vec<_> = urls
+            .take(MAX_HINT_COUNT)
+            .map(|url| fetch_peer_hints(&self.http, url))
+            .collect();
         let (mut peers, hints) = tokio::join!(browse, futures::future::join_all(requests));
         for peer in hints.into_iter().flatten().flatten() {
             if peers.len() < 2 * MAX_HINT_COUNT && !peers.contains(&peer) {
@@ -76,8 +89,14 @@ async fn browse_peers(network: &NetworkId) -> mdns_sd::Result<BTreeSet<SocketAdd
         if let ServiceEvent::ServiceResolved(service) = event
             && service.get_property_val_str(NETWORK_PROPERTY) == Some(&network.to_string())
         {
-            let candidates = service.get_addresses_v4().into_iter().map(|ip| SocketAddr::from((ip, service.get_port())));
-            if let Some(address) = candidates.filter(|address| is_lan_peer_address(*address)).min() {
+            let candidates = service
+                .get_addresses_v4()
+                .into_iter()
+                .map(|ip| SocketAddr::from((ip, service.get_port())));
+            if let Some(address) = candidates
+                .filter(|address| is_lan_peer_address(*address))
+                .min()
+            {
                 addresses.insert(address);
                 deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
             }
@@ -96,13 +115,26 @@ impl Advertisement {
     /// An unspecified `address` stands for every address of this machine.
     pub(crate) fn register(network: &NetworkId, address: SocketAddr) -> mdns_sd::Result<Self> {
         let name = format!("hearth-{:016x}", rand::random::<u64>());
-        let ips: Vec<IpAddr> = [address.ip()].into_iter().filter(|ip| !ip.is_unspecified()).collect();
+        let ips: Vec<IpAddr> = [address.ip()]
+            .into_iter()
+            .filter(|ip| !ip.is_unspecified())
+            .collect();
         let properties = [(NETWORK_PROPERTY, network.to_string())];
-        let mut service = ServiceInfo::new(SERVICE_TYPE, &name, &format!("{name}.local."), &ips[..], address.port(), &properties[..])?;
+        let mut service = ServiceInfo::new(
+            SERVICE_TYPE,
+            &name,
+            &format!("{name}.local."),
+            &ips[..],
+            address.port(),
+            &properties[..],
+        )?;
         if ips.is_empty() {
             service = service.enable_addr_auto();
         }
-        let (daemon, full_name) = (Daemon(ServiceDaemon::new()?), service.get_fullname().to_owned());
+        let (daemon, full_name) = (
+            Daemon(ServiceDaemon::new()?),
+            service.get_fullname().to_owned(),
+        );
         daemon.0.register(service)?;
         Ok(Self { daemon, full_name })
     }

@@ -1,6 +1,6 @@
 //! Fills the staging directory with the trees that an install lacks.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ use crate::store::StoreWriter;
 use crate::{Client, ClientError, Reporter, Store};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// From this size on, the disk writes while the download runs.
+const MIN_WRITEBACK_BYTES: u64 = 64 << 20;
 
 /// The downloads of one install. Nothing that it stages is visible before the install commits.
 pub(crate) struct Downloader<'a> {
@@ -21,7 +23,10 @@ pub(crate) struct Downloader<'a> {
     fetcher: Fetcher,
     /// The trees that are complete in the staging directory.
     staged_ids: HashSet<BlobId>,
-    has_recovered: bool,
+    /// Whether `staged_ids` is known to be all that the staging directory holds.
+    is_staging_known: bool,
+    /// `None` until the first download.
+    peers: Option<Vec<Source>>,
 }
 
 impl Client {
@@ -62,7 +67,8 @@ impl<'a> Downloader<'a> {
             writer,
             fetcher,
             staged_ids: HashSet::new(),
-            has_recovered: false,
+            is_staging_known: false,
+            peers: None,
         }
     }
 
@@ -70,8 +76,13 @@ impl<'a> Downloader<'a> {
         self.fetcher.get_source_reports()
     }
 
+    /// Returns whether the staging directory holds only the trees `blobs`.
+    pub(crate) fn has_only(&self, blobs: &BTreeSet<BlobRef>) -> bool {
+        self.is_staging_known && self.staged_ids.len() == blobs.len()
+    }
+
     /// Stages each output of `closure` that the store lacks, and returns those outputs. It may be
-    /// called again with another closure.
+    /// called again with another closure, also after an error.
     pub(crate) async fn stage_closure(
         &mut self,
         closure: &[ClosurePackage],
@@ -83,25 +94,46 @@ impl<'a> Downloader<'a> {
         let missing_blobs: Vec<_> = (closure.iter().map(|package| package.output))
             .filter(|blob| seen_ids.insert(blob.id) && !store.contains(blob.id))
             .collect();
-        if !missing_blobs.is_empty() && !std::mem::replace(&mut self.has_recovered, true) {
-            let (writer, blobs) = (self.writer.clone(), missing_blobs.clone());
-            self.staged_ids = run_blocking(move || writer.recover_staged(&blobs)).await?;
+        if !missing_blobs.is_empty() && !self.is_staging_known {
+            let (writer, ids) = (self.writer.clone(), &seen_ids | &self.staged_ids);
+            self.staged_ids = run_blocking(move || writer.recover_staged(&ids)).await?;
+            self.is_staging_known = true;
         }
         let mut blobs = missing_blobs.clone();
         blobs.retain(|blob| !self.staged_ids.contains(&blob.id));
-        if !blobs.is_empty() {
-            self.fetcher
-                .set_sources(self.client.list_blob_sources(charter));
-            self.fetch_blobs(&blobs, reporter).await.map_err(|source| {
-                let package = closure
-                    .iter()
-                    .find(|package| package.output == source.get_blob());
-                ClientError::Download {
-                    package: package.unwrap_or(&closure[0]).name.clone(),
-                    source,
-                }
-            })?;
+        if blobs.is_empty() {
+            return Ok(missing_blobs);
         }
+        if self.peers.is_none() {
+            self.peers = Some(self.client.discover_peers(charter).await);
+        }
+        let mut sources = self.client.list_blob_sources(charter);
+        let is_new = |peer: &&Source| {
+            sources
+                .iter()
+                .all(|source| source.location != peer.location)
+        };
+        let peers: Vec<_> = self
+            .peers
+            .iter()
+            .flatten()
+            .filter(is_new)
+            .cloned()
+            .collect();
+        sources.extend(peers);
+        self.fetcher.set_sources(sources);
+        let result = self.fetch_blobs(&blobs, reporter).await;
+        // A failed fetch may have completed trees that it did not report.
+        self.is_staging_known = result.is_ok();
+        result.map_err(|source| {
+            let package = closure
+                .iter()
+                .find(|package| package.output == source.get_blob());
+            ClientError::Download {
+                package: package.unwrap_or(&closure[0]).name.clone(),
+                source,
+            }
+        })?;
         Ok(missing_blobs)
     }
 
@@ -130,6 +162,8 @@ impl<'a> Downloader<'a> {
                 tokio::time::sleep(PROGRESS_INTERVAL).await;
             }
         };
+        let _writeback =
+            (total_bytes >= MIN_WRITEBACK_BYTES).then(|| self.writer.start_writeback());
         let record_blob = |index: usize| {
             self.staged_ids.insert(blobs[index].id);
         };

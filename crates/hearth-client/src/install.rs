@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use hearth_core::{BlobRef, ChannelName, ClosureId, OperatorName, PackageName};
+use hearth_core::{BlobRef, ChannelName, Charter, ClosureId, OperatorName, PackageName};
 use hearth_fetch::SourceReport;
 use hearth_verify::{ClosurePackage, Query, Status, VerifiedGraph};
 use serde::Serialize;
@@ -198,12 +198,16 @@ impl Client {
             .filter_map(|(_, name)| describe_change(name, &current.manifest, &manifest))
             .collect();
         manifest.remove_unreachable();
+        let has_leftovers = !downloader.has_only(&staged_blobs);
         run_blocking(move || {
             let ids: Vec<_> = staged_blobs.iter().map(|blob| blob.id).collect();
             let sync_start = Instant::now();
             writer.sync_staged(&ids)?;
             report.sync_ms = sync_start.elapsed().as_secs_f64() * 1e3;
             writer.commit_staged(&ids)?;
+            if has_leftovers && !ids.is_empty() {
+                writer.clear_staging()?;
+            }
             report.generation = profile.commit_manifest(&writer, &current, manifest)?;
             Ok::<_, ClientError>(report)
         })
@@ -217,11 +221,32 @@ impl Client {
         downloader: &mut Downloader<'_>,
         reporter: &dyn Reporter,
     ) -> Result<(VerifiedGraph, Vec<ClosurePackage>, Vec<BlobRef>), ClientError> {
-        let graph = self.fetch_graph(query).await?;
-        let closure = graph.to_closure()?;
-        let blobs = downloader
-            .stage_closure(&closure, &graph.charter, reporter)
-            .await?;
+        let (sender, mut previews) = tokio::sync::mpsc::channel(1);
+        // Only the first preview starts downloads.
+        let on_preview =
+            move |closure, charter: &Charter| drop(sender.try_send((closure, charter.clone())));
+        let verify = async {
+            let graph = self.fetch_graph_with_preview(query, on_preview).await?;
+            Ok::<_, ClientError>((graph.to_closure()?, graph))
+        };
+        let prefetch = async {
+            let Some((closure, charter)) = previews.recv().await else {
+                return Ok(None);
+            };
+            let result = downloader.stage_closure(&closure, &charter, reporter).await;
+            Ok(Some((closure, charter, result)))
+        };
+        let ((closure, graph), prefetched) = tokio::try_join!(verify, prefetch)?;
+        let blobs = match prefetched {
+            Some((preview, charter, result)) if preview == closure && charter == graph.charter => {
+                result?
+            }
+            _ => {
+                downloader
+                    .stage_closure(&closure, &graph.charter, reporter)
+                    .await?
+            }
+        };
         Ok((graph, closure, blobs))
     }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use hearth_core::ChannelName;
 use hearth_fetch::Location;
-use hearth_io::{Diagnostic, load_toml};
+use hearth_io::{Diagnostic, TomlFile, load_toml};
 use hearth_verify::Policy;
 use serde::{Deserialize, Serialize};
 
@@ -69,7 +69,8 @@ impl Settings {
             channel,
             policy: get_default_policy(),
             sources: Vec::new(),
-            use_mirrors: true, peers: BTreeSet::new(),
+            use_mirrors: true,
+            peers: BTreeSet::new(),
         }
     }
 
@@ -101,8 +102,14 @@ pub fn load_policy(name: &str, directory: &Path) -> Result<Policy, Diagnostic> {
     if let Some(policy) = Policy::get_builtin(name.trim()) {
         return Ok(policy);
     }
-    load_toml(&directory.join(name)).map_err(|error| match error.hint {
+    let file = TomlFile::read(&directory.join(name)).map_err(|error| match error.hint {
         Some(_) => error,
         None => error.with_hint("a policy is `default`, `three` or the path of a policy file"),
-    })
+    })?;
+    // A truncated file must not stand for the default policy, which may be weaker.
+    if file.text.trim().is_empty() {
+        return Err(Diagnostic::new(&file.path, "the policy file is empty")
+            .with_hint("write `base = \"default\"` for the default policy"));
+    }
+    file.parse()
 }

@@ -63,8 +63,14 @@ impl Packer {
             }
         }
         let is_skipped = |id: &BlobId| {
-            let result = if self.shutdown.is_cancelled() { Ok(()) } else { self.pack_tree(*id) };
-            result.inspect_err(|error| tracing::error!("output {id} is not shared: {error:#}")).is_err()
+            let result = if self.shutdown.is_cancelled() {
+                Ok(())
+            } else {
+                self.pack_tree(*id)
+            };
+            result
+                .inspect_err(|error| tracing::error!("output {id} is not shared: {error:#}"))
+                .is_err()
         };
         let skipped_ids: Vec<_> = missing_ids.into_par_iter().filter(is_skipped).collect();
         self.skipped_ids.extend(skipped_ids);
@@ -73,7 +79,11 @@ impl Packer {
 
     fn pack_tree(&self, id: BlobId) -> anyhow::Result<()> {
         let path = self.store.get_path(id);
-        anyhow::ensure!(hearth_blob::hash_path(&path)?.id == id, "{} has been modified", path.display());
+        anyhow::ensure!(
+            hearth_blob::hash_path(&path)?.id == id,
+            "{} has been modified",
+            path.display()
+        );
         Ok(self.blobs.insert_path(&path).map(drop)?)
     }
 }
@@ -91,16 +101,34 @@ impl Client {
         let listener = Listener::bind(options.listen, None)?;
         let address = listener.get_address();
         let blobs = BlobDirectory::open(&directory, Durability::Unsynced)?;
-        let router = BlobServer::new(blobs.clone(), MEMORY_CACHE_BYTES, Arc::new(())).create_router();
-        let packer = Packer { store: Store::new(&self.directories.data), blobs, skipped_ids: HashSet::new(), shutdown: shutdown.clone() };
-        let update_blobs = |mut packer: Packer| run_blocking(move || packer.update_blobs().map(|count| (packer, count)));
+        let router =
+            BlobServer::new(blobs.clone(), MEMORY_CACHE_BYTES, Arc::new(())).create_router();
+        let packer = Packer {
+            store: Store::new(&self.directories.data),
+            blobs,
+            skipped_ids: HashSet::new(),
+            shutdown: shutdown.clone(),
+        };
+        let update_blobs = |mut packer: Packer| {
+            run_blocking(move || packer.update_blobs().map(|count| (packer, count)))
+        };
         let (mut packer, blob_count) = update_blobs(packer).await?;
         let network = self.genesis.compute_network_id();
-        let advertisement = (options.uses_mdns && !address.ip().is_loopback()).then(|| Advertisement::register(&network, address));
-        let advertisement = advertisement.transpose().context("cannot advertise by mDNS")?;
-        let mirror_urls = if options.announces_to_mirrors { self.read_charter()?.services.mirror_urls } else { Vec::new() };
+        let advertisement = (options.uses_mdns && !address.ip().is_loopback())
+            .then(|| Advertisement::register(&network, address));
+        let advertisement = advertisement
+            .transpose()
+            .context("cannot advertise by mDNS")?;
+        let mirror_urls = if options.announces_to_mirrors {
+            self.read_charter()?.services.mirror_urls
+        } else {
+            Vec::new()
+        };
         self.announce_to_mirrors(&mirror_urls, address.port()).await;
-        on_ready(ShareReport { address, blob_count })?;
+        on_ready(ShareReport {
+            address,
+            blob_count,
+        })?;
 
         let follow_store = async {
             loop {
@@ -126,7 +154,10 @@ impl Client {
     }
 
     async fn announce_to_mirrors(&self, urls: &[String], port: u16) {
-        let requests: Vec<_> = urls.iter().map(|url| announce_peer(&self.http, url, port)).collect();
+        let requests: Vec<_> = urls
+            .iter()
+            .map(|url| announce_peer(&self.http, url, port))
+            .collect();
         for (url, result) in urls.iter().zip(futures::future::join_all(requests).await) {
             if let Err(error) = result {
                 tracing::warn!(url, %error, "cannot announce this peer");

@@ -7,15 +7,19 @@
 use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use hearth_blob::{hash_path, remove_tree};
-use hearth_core::{BlobId, BlobRef};
+use hearth_core::BlobId;
 use hearth_io::fs::{DirectoryLock, create_directory, sync_directory, sync_file_system};
 use rayon::prelude::*;
 
 /// Up to this many files and directories are flushed one by one. `syncfs` is cheaper for more, but
 /// also waits for the writes of every other program.
 const MAX_INDIVIDUAL_SYNC_COUNT: usize = 128;
+const WRITEBACK_INTERVAL: Duration = Duration::from_millis(50);
+const STAGING_DIRECTORY_NAME: &str = "staging";
 
 /// Read access to a store. It needs no lock, because a named tree never changes.
 #[derive(Debug, Clone)]
@@ -56,13 +60,14 @@ impl Store {
             }
             result => result,
         }?;
-        let writer = StoreWriter {
-            store: self.clone(),
-            _lock: lock,
-        };
+        let staging_path = self.data_directory.join(STAGING_DIRECTORY_NAME);
         create_directory(&self.get_directory())?;
-        fs_err::create_dir_all(writer.get_staging_directory())?;
-        Ok(writer)
+        fs_err::create_dir_all(&staging_path)?;
+        Ok(StoreWriter {
+            store: self.clone(),
+            staging: fs_err::File::open(staging_path)?,
+            _lock: lock,
+        })
     }
 }
 
@@ -70,27 +75,29 @@ impl Store {
 #[derive(Debug)]
 pub(crate) struct StoreWriter {
     store: Store,
+    /// Opened before any write. `syncfs` reports each writeback error since a descriptor was
+    /// opened, but tells a later descriptor only of errors that nobody else has seen.
+    staging: fs_err::File,
     _lock: DirectoryLock,
 }
 
 impl StoreWriter {
     pub(crate) fn get_staging_directory(&self) -> PathBuf {
-        self.store.data_directory.join("staging")
+        self.store.data_directory.join(STAGING_DIRECTORY_NAME)
     }
 
     pub(crate) fn get_staging_path(&self, id: BlobId) -> PathBuf {
         self.get_staging_directory().join(id.to_string())
     }
 
-    /// Returns the blobs among `blobs` that an interrupted install left complete in `staging/`, and
+    /// Returns the trees among `ids` that an interrupted install left complete in `staging/`, and
     /// deletes everything else there.
-    pub(crate) fn recover_staged(&self, blobs: &[BlobRef]) -> io::Result<HashSet<BlobId>> {
+    pub(crate) fn recover_staged(&self, ids: &HashSet<BlobId>) -> io::Result<HashSet<BlobId>> {
         let entries =
             fs_err::read_dir(self.get_staging_directory())?.collect::<io::Result<Vec<_>>>()?;
         if entries.is_empty() {
             return Ok(HashSet::new());
         }
-        let ids: HashSet<_> = blobs.iter().map(|blob| blob.id).collect();
         let recover_entry = |entry: &fs_err::DirEntry| {
             let id = entry
                 .file_name()
@@ -108,7 +115,20 @@ impl StoreWriter {
     }
 
     pub(crate) fn clear_staging(&self) -> io::Result<()> {
-        self.recover_staged(&[]).map(drop)
+        self.recover_staged(&HashSet::new()).map(drop)
+    }
+
+    /// Flushes the file system over and over until the result is dropped, so that little is left
+    /// for [`Self::sync_staged`]. Nothing relies on these flushes.
+    pub(crate) fn start_writeback(&self) -> mpsc::Sender<()> {
+        let ((sender, receiver), directory) = (mpsc::channel(), self.get_staging_directory());
+        std::thread::spawn(move || {
+            while receiver.recv_timeout(WRITEBACK_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout)
+            {
+                let _ = sync_file_system(&directory);
+            }
+        });
+        sender
     }
 
     /// Flushes the staged trees `ids` to stable storage.
@@ -125,7 +145,12 @@ impl StoreWriter {
         if entries.len() > MAX_INDIVIDUAL_SYNC_COUNT
             || entries.iter().any(|entry| entry.path_is_symlink())
         {
-            return sync_file_system(&self.get_staging_directory());
+            return rustix::fs::syncfs(&self.staging).map_err(|errno| {
+                io::Error::new(
+                    errno.kind(),
+                    format!("cannot flush {}: {errno}", self.staging.path().display()),
+                )
+            });
         }
         entries
             .par_iter()

@@ -66,6 +66,11 @@ enum Scope {
     Public,
 }
 
+/// Returns whether an untrusted machine on the local network may name `address` as a peer.
+pub fn is_lan_peer_address(address: SocketAddr) -> bool {
+    is_allowed(address, Scope::Private)
+}
+
 fn is_allowed(address: SocketAddr, mirror_scope: Scope) -> bool {
     address.port() >= MIN_PEER_PORT
         && classify_address(address.ip()).is_some_and(|scope| scope >= mirror_scope)

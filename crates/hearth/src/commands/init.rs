@@ -32,7 +32,7 @@ pub(crate) struct Arguments {
     policy: Option<String>,
     #[command(flatten)]
     sources: SourceArguments,
-    /// Replace the trust file of another network.
+    /// Start from the default settings, and replace the trust file even if it is another network's.
     #[arg(long)]
     force: bool,
 }
@@ -107,11 +107,8 @@ struct Report {
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let directories = context.get_directories()?;
     let genesis = read_trust_file(&arguments.trust_file)?;
-    let is_same_network =
-        read_trust_file(&directories.get_trust_path()).is_ok_and(|stored| stored == genesis);
-    // Dropping a stored policy because of a typo in the file would silently weaken it.
-    let has_settings =
-        is_same_network && !arguments.force && Settings::get_path(&directories).exists();
+    // Existing settings are kept, and invalid ones are an error: a fresh start could weaken the policy.
+    let has_settings = !arguments.force && Settings::get_path(&directories).exists();
     let mut settings = match (has_settings, arguments.channel.clone()) {
         (true, _) => Settings::read(&directories)?,
         // An amendment may have added the channel, so the genesis charter cannot rule it out.

@@ -45,6 +45,9 @@ impl SelectionArguments {
         packages: Vec<PackageName>,
         context: &Context,
     ) -> anyhow::Result<(Client, InstallOptions)> {
+        // Huge pages double the resident memory of a short, many-threaded run and do not speed it
+        // up (journal/install-pipeline.md). A kernel that refuses this only costs memory.
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
         let mut client = open_client(context, self.policy.as_deref())?;
         self.sources.apply_to(client.get_settings_mut())?;
         let options = InstallOptions {

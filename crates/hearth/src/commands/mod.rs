@@ -32,8 +32,8 @@ mod rollback;
 mod roster;
 mod run;
 mod search;
-pub(crate) mod share;
-mod status;
+mod share;
+pub(crate) mod status;
 mod upgrade;
 mod why;
 

@@ -25,13 +25,21 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let client = open_client(context, None)?;
-    let options = ShareOptions { listen: arguments.listen, uses_mdns: !arguments.no_mdns, announces_to_mirrors: arguments.announce };
+    let options = ShareOptions {
+        listen: arguments.listen,
+        uses_mdns: !arguments.no_mdns,
+        announces_to_mirrors: arguments.announce,
+    };
     context.block_on(async {
         let shutdown = CancellationToken::new();
         super::node::cancel_on_signal(&shutdown)?;
         let print_report = |report| {
             context.print_report(&report, |report: &hearth_client::ShareReport| {
-                format!("Sharing {} at http://{}", format_count(report.blob_count, "output"), report.address)
+                format!(
+                    "Sharing {} at http://{}",
+                    format_count(report.blob_count, "output"),
+                    report.address
+                )
             })
         };
         client.share_store(options, shutdown, print_report).await

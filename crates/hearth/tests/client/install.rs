@@ -153,3 +153,48 @@ fn corrupt_source_is_bypassed_and_a_directory_serves_with_every_node_down() {
     ]));
     network.assert_valid_store();
 }
+
+#[test]
+fn peer_that_a_mirror_names_serves_the_outputs() {
+    let network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.run("install lua");
+    let mut command = network.create_command("share --listen 127.0.0.1:0 --no-mdns --announce");
+    let mut peer = command
+        .stdout(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut line = String::new();
+    let result = std::io::BufRead::read_line(
+        &mut std::io::BufReader::new(peer.stdout.take().unwrap()),
+        &mut line,
+    );
+    let outputs = ["", "--peers hints"].map(|option| {
+        let home = format!("--json --home home{}", option.len());
+        network
+            .create_command(&format!(
+                "{home} init --trust-file network/trust.toml {option}"
+            ))
+            .output()
+            .unwrap();
+        network
+            .create_command(&format!("{home} install lua data"))
+            .output()
+            .unwrap()
+    });
+    peer.kill().unwrap();
+    peer.wait().unwrap();
+    result.unwrap();
+    let peer_url = line.trim().strip_prefix("Sharing 2 outputs at ").unwrap();
+    let peer_bytes = outputs.map(|output| {
+        assert!(output.status.success());
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let source = report["sources"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|source| source["source"] == peer_url);
+        source.map(|source| source["byte_count"].as_u64().unwrap())
+    });
+    assert!(matches!(peer_bytes, [None, Some(2000..)]), "{peer_bytes:?}");
+}

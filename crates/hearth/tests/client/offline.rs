@@ -1,5 +1,7 @@
 //! Commands that need no network, and the conventions that all commands share.
 
+use hearth_devnet::{Devnet, DevnetOptions};
+
 use crate::harness::{Workspace, assert_transcript};
 
 #[test]
@@ -56,6 +58,7 @@ fn policy_explain_gives_the_threshold_and_the_risk() {
         "windows.toml",
         "\u{feff}[draw]\r\nmax_forgery_risk = 1e-4\r\n",
     );
+    workspace.write_file("empty.toml", "\n");
     workspace.write_file("typo.toml", "[draw]\nmin_operator = 4\n");
     assert_transcript!(workspace.record(&[
         "policy explain --operator-count 20",
@@ -63,6 +66,7 @@ fn policy_explain_gives_the_threshold_and_the_risk() {
         "policy explain --policy three --operator-count 400",
         "policy explain --policy windows.toml --operator-count 400",
         "policy explain --policy typo.toml --operator-count 400",
+        "policy explain --policy empty.toml --operator-count 400",
         "policy explain --policy strict --operator-count 400",
     ]));
 }
@@ -102,4 +106,29 @@ fn completion_script_is_valid_bash() {
         .arg(workspace.get_path("script"))
         .status();
     assert!(status.unwrap().success());
+}
+
+#[test]
+fn init_keeps_existing_settings_and_refuses_another_network() {
+    let workspace = Workspace::new();
+    for name in ["first", "second"] {
+        Devnet::create(DevnetOptions::new(workspace.get_path(name), "hearth")).unwrap();
+    }
+    workspace.write_file(
+        "home/config/settings.toml",
+        "\u{feff}channel = 'staging'\r\npolicy = 'three'\r\n",
+    );
+    let mut transcript = workspace.record(&[
+        "init --trust-file first/trust.toml",
+        "init --trust-file first/trust.toml --channel stable",
+        "init --trust-file first/trust.toml --source ftp://example.org",
+        "init --trust-file second/trust.toml",
+        "init --trust-file second/trust.toml --force",
+    ]);
+    workspace.write_file(
+        "home/config/settings.toml",
+        "channel = 'stable'\npolcy = 'strict.toml'\n",
+    );
+    transcript += &workspace.record(&["init --trust-file second/trust.toml", "install lua"]);
+    assert_transcript!(transcript);
 }
