@@ -27,6 +27,10 @@ pub const HAS_OBJECTS_PATH: &str = "/v1/has-objects";
 /// `GET <path>/<action id>` with [`ReadQuery`]: an [`ActionHistory`], or its JSON form with the
 /// verdict for `Accept: application/json`.
 pub const ACTIONS_PATH: &str = "/v1/actions";
+/// `POST`: at most [`MAX_RECORD_QUERY_LENGTH`] `ActionId`s to each one's `Vec<LoggedRecord>`,
+/// linearizably. A response ends early, after at least one action, once it is 4 MiB long.
+pub const RECORDS_PATH: &str = "/v1/records";
+pub const MAX_RECORD_QUERY_LENGTH: usize = 4096;
 /// `GET`: every revoked builder key in log order, as a linearizable `Vec<PublicKey>`.
 pub const REVOKED_KEYS_PATH: &str = "/v1/revoked-keys";
 /// `GET`: a [`ReplicaStatus`] as JSON, also during recovery.

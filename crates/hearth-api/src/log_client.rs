@@ -8,8 +8,8 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use hearth_core::{
-    ActionId, Charter, CharterError, DecodeError, Entry, ObjectId, PublicKey, Roster, RosterError,
-    Submission,
+    ActionId, Charter, CharterError, DecodeError, Entry, LoggedRecord, ObjectId, PublicKey, Roster,
+    RosterError, Submission,
 };
 use hearth_io::RequestError;
 use hearth_io::wire::{check_status, encode, read_body};
@@ -20,8 +20,8 @@ use tokio::time::Instant;
 
 use crate::log::{
     ACTIONS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH, ENTRIES_PATH,
-    EntryPage, HAS_OBJECTS_PATH, LEADER_HEADER, LogState, MAX_BODY_BYTES, REVOKED_KEYS_PATH,
-    Receipt, Rejection, STATE_PATH,
+    EntryPage, HAS_OBJECTS_PATH, LEADER_HEADER, LogState, MAX_BODY_BYTES, MAX_RECORD_QUERY_LENGTH,
+    RECORDS_PATH, REVOKED_KEYS_PATH, Receipt, Rejection, STATE_PATH,
 };
 
 /// How long one call retries across replicas by default.
@@ -202,6 +202,36 @@ impl LogClient {
         decode_body(&self.get(STATE_PATH, Duration::ZERO).await?)
     }
 
+    /// Returns every record of each of `actions`, as of the call or later.
+    pub async fn fetch_records(
+        &self,
+        actions: &[ActionId],
+    ) -> Result<Vec<Vec<LoggedRecord>>, LogError> {
+        let mut records = Vec::with_capacity(actions.len());
+        while let Some(query) = actions[records.len()..]
+            .chunks(MAX_RECORD_QUERY_LENGTH)
+            .next()
+        {
+            let page: Vec<_> = decode_body(&self.post_query(RECORDS_PATH, &query).await?)?;
+            if !(1..=query.len()).contains(&page.len()) {
+                return Err(LogError::InvalidResponse);
+            }
+            records.extend(page);
+        }
+        Ok(records)
+    }
+
+    async fn post_query(
+        &self,
+        path: &str,
+        query: &impl borsh::BorshSerialize,
+    ) -> Result<Bytes, LogError> {
+        let body = Bytes::from(encode(query));
+        let create_request = |url: &str| self.http.post([url, path].concat()).body(body.clone());
+        self.send(&self.replicas.reader_index, Duration::ZERO, create_request)
+            .await
+    }
+
     pub async fn fetch_revoked_keys(&self) -> Result<Vec<PublicKey>, LogError> {
         decode_body(&self.get(REVOKED_KEYS_PATH, Duration::ZERO).await?)
     }
@@ -227,15 +257,7 @@ impl LogClient {
 
     /// Returns whether the log holds each of `ids`.
     pub async fn check_objects(&self, ids: &[ObjectId]) -> Result<Vec<bool>, LogError> {
-        let body = Bytes::from(encode(&ids));
-        let create_request = |url: &str| {
-            self.http
-                .post([url, HAS_OBJECTS_PATH].concat())
-                .body(body.clone())
-        };
-        let response = self
-            .send(&self.replicas.reader_index, Duration::ZERO, create_request)
-            .await?;
+        let response = self.post_query(HAS_OBJECTS_PATH, &ids).await?;
         let flags: Vec<bool> = decode_body(&response)?;
         (flags.len() == ids.len())
             .then_some(flags)

@@ -79,6 +79,17 @@ async fn every_replica_serves_the_cosigned_tree() {
             .len(),
         6
     );
+    let records = cluster
+        .log
+        .fetch_records(&(0..5_000).map(get_action).collect::<Vec<_>>())
+        .await
+        .unwrap();
+    assert!(
+        records
+            .iter()
+            .map(Vec::len)
+            .eq((0..5_000).map(|action| if action < 100 { 3 } else { 0 }))
+    );
     assert_eq!(cluster.fetch_verdict(1, 100).await.unwrap(), "unscheduled");
     cluster.stop().await;
 }

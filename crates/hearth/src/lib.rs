@@ -10,6 +10,7 @@ mod exit;
 mod governance;
 mod inspection;
 mod local_build;
+mod log_audit;
 mod network;
 mod progress;
 mod sample;

@@ -74,6 +74,8 @@ struct LogReport {
     /// CPU time of each local replica in the throughput phase.
     cpu_us_per_record: Vec<f64>,
     offered_rate: u32,
+    /// The cores that the local replicas use together in the latency phase.
+    cores_at_offered_rate: f64,
     /// From the time at which a request was due.
     ack_p50_ms: Option<f64>,
     ack_p99_ms: Option<f64>,
@@ -170,7 +172,13 @@ impl LogCommand {
         let records = fleet
             .create_records(self.rate as usize * self.latency_seconds as usize)
             .await?;
+        let (cpu_before, start_time) = (
+            cluster.read_cpu_seconds()?.iter().sum::<f64>(),
+            Instant::now(),
+        );
         let latencies = load::append_at_rate(&cluster, records, batch_length, self.rate).await?;
+        let cpu_seconds = cluster.read_cpu_seconds()?.iter().sum::<f64>() - cpu_before;
+        report.cores_at_offered_rate = cpu_seconds / start_time.elapsed().as_secs_f64();
         tally.add(latencies.tally);
         (report.ack_p50_ms, report.ack_p99_ms) = select_median_and_p99(latencies.ack_ms);
         (report.visible_p50_ms, report.visible_p99_ms) =

@@ -11,8 +11,9 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use hearth_api::log::{
     ACTIONS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH, EntriesQuery,
-    EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES, MAX_WAIT_MS, REVOKED_KEYS_PATH,
-    ReadQuery, ReplicaStatus, STATE_PATH, STATUS_PATH,
+    EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES, MAX_RECORD_QUERY_LENGTH,
+    MAX_WAIT_MS, RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery, ReplicaStatus, STATE_PATH,
+    STATUS_PATH,
 };
 use hearth_consensus::Role;
 use hearth_core::{ActionId, ObjectId};
@@ -41,6 +42,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route("/tile/{*path}", get(get_tile))
         .route(STATE_PATH, get(get_state))
         .route(REVOKED_KEYS_PATH, get(get_revoked_keys))
+        .route(RECORDS_PATH, post(list_records))
         .route(STATUS_PATH, get(get_status))
         .route(HAS_OBJECTS_PATH, post(check_objects))
         .route(&format!("{ACTIONS_PATH}/{{action}}"), get(get_action))
@@ -241,6 +243,36 @@ async fn check_objects(
         Ok(flags)
     };
     Ok(Borsh(node.run_blocking(check).await?).into_response())
+}
+
+async fn list_records(
+    State(node): NodeState,
+    Borsh(actions): Borsh<Vec<ActionId>>,
+) -> Result<Response, NodeError> {
+    if actions.len() > MAX_RECORD_QUERY_LENGTH {
+        return Err(HttpError::bad_request(format!(
+            "a query names at most {MAX_RECORD_QUERY_LENGTH} actions"
+        ))
+        .into());
+    }
+    let size = node
+        .wait_for_checkpoint(None, CHECKPOINT_TIMEOUT)
+        .await?
+        .checkpoint
+        .size;
+    let read_page = move |node: &Node| {
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        for action in actions {
+            let records = node.machine.read().read_records(action, size)?;
+            bytes += borsh::object_length(&records)? as u64;
+            page.push(records);
+            if bytes >= MAX_PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(Borsh(page).into_response())
+    };
+    node.run_blocking(read_page).await
 }
 
 async fn get_action(

@@ -57,6 +57,30 @@ impl<S: Store> LogMachine<S> {
         ScheduleKey::new(row.schedule_index).require_row(&self.store)
     }
 
+    fn read_record(&self, summary: &RecordSummary) -> Result<LoggedRecord, StoreError> {
+        match self.read_entry(summary.leaf_index)? {
+            Entry::Record(logged) => Ok(logged),
+            _ => Err(StoreError::Corrupt(format!(
+                "leaf {} is not a record",
+                summary.leaf_index
+            ))),
+        }
+    }
+
+    /// Returns the records of `action` among the first `log_size` leaves.
+    pub fn read_records(
+        &self,
+        action: ActionId,
+        log_size: u64,
+    ) -> Result<Vec<LoggedRecord>, StoreError> {
+        let records = action.read_row(&self.store)?.unwrap_or_default().records;
+        records
+            .iter()
+            .take_while(|summary| summary.leaf_index < log_size)
+            .map(|summary| self.read_record(summary))
+            .collect()
+    }
+
     pub(super) fn admit_record(&self, signed: &Signed<Record>) -> Result<Entry, NoAppend> {
         let Signed {
             body: record,
@@ -198,19 +222,16 @@ impl<S: Store> LogMachine<S> {
                 .collect();
             vouchers.retain(|record| prefix.contains(&record.operator));
         }
-        let read_witness = |record: &RecordSummary| match self.read_entry(record.leaf_index)? {
-            Entry::Record(LoggedRecord {
+        let read_witness = |summary| {
+            let LoggedRecord {
                 key_index,
                 signature,
                 ..
-            }) => Ok(Witness {
+            } = self.read_record(summary)?;
+            Ok::<_, StoreError>(Witness {
                 key_index,
                 signature,
-            }),
-            _ => Err(StoreError::Corrupt(format!(
-                "leaf {} is not a record",
-                record.leaf_index
-            ))),
+            })
         };
         let witnesses = vouchers
             .into_iter()

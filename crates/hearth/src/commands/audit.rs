@@ -15,6 +15,7 @@ use crate::client::{ProfileArguments, convert_client_error, open_client};
 use crate::context::{Context, format_count, format_table};
 use crate::exit::ExitStatus;
 use crate::inspection::format_operators;
+use crate::network::NetworkArguments;
 
 /// After this long without an answer from the log, the audit rests on the mirrors alone.
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,6 +34,16 @@ pub(crate) struct Arguments {
     /// Use this policy instead of the configured one: `default`, `three` or a policy file.
     #[arg(long)]
     policy: Option<String>,
+    /// Instead, replay the whole log: recheck every signature, seed and admission rule, and list
+    /// the operators who contradict accepted results.
+    #[arg(long, conflicts_with = "policy")]
+    log: bool,
+    /// With --log, also report scheduled actions that no release explains. It keeps every action in
+    /// memory.
+    #[arg(long, requires = "log")]
+    explain_actions: bool,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 #[derive(Serialize)]
@@ -47,6 +58,9 @@ struct Report {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    if arguments.log {
+        return crate::log_audit::run(&arguments.network, arguments.explain_actions, context);
+    }
     let client = open_client(context, arguments.policy.as_deref())?;
     let generation = arguments
         .profile
