@@ -13,6 +13,8 @@ use super::select_median_and_p99;
 use crate::report::Violations;
 
 const LEVEL_COUNT: usize = 200;
+/// Keeps the log idle between levels.
+const LEVEL_INTERVAL: Duration = Duration::from_millis(15);
 const LOOKUP_COUNT: usize = 2_000;
 
 #[derive(Debug, Default, Serialize)]
@@ -45,6 +47,7 @@ pub(super) async fn run_probes(
     let (mut report, mut seed_ms, mut evidence_ms, mut lookup_ms) =
         (ProbeReport::default(), Vec::new(), Vec::new(), Vec::new());
     for _ in 0..LEVEL_COUNT {
+        tokio::time::sleep(LEVEL_INTERVAL).await;
         let (action, schedule) = (
             fleet.get_action(fleet.action_count),
             fleet.create_schedule(1),

@@ -11,6 +11,7 @@ use hearth_api::log::{AppendResult, MAX_APPEND_LENGTH, Rejection};
 use hearth_core::Submission;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
+use super::pacer::Pacer;
 use super::quota::find_charge;
 use super::{Node, NodeError};
 use crate::{Operation, StoreError, verify_operations};
@@ -23,6 +24,8 @@ pub(super) const MAX_QUEUED_BYTES: usize = 256 << 20;
 const MAX_CONCURRENT_GROUP_COUNT: usize = 8;
 /// A group closes at this size, and a command takes no submission past it.
 const MAX_GROUP_BYTES: usize = 2 << 20;
+/// A group of this many submissions is worth a commit, and waits for no more.
+const UNPACED_GROUP_LENGTH: usize = 256;
 
 pub(super) type Reply = Result<Vec<AppendResult>, NodeError>;
 
@@ -101,20 +104,29 @@ impl Round {
 
 pub(super) async fn run_ingress(node: Arc<Node>, mut queue: mpsc::Receiver<Request>) {
     let group_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_GROUP_COUNT));
+    let mut pacer = Pacer::new(tokio::time::Instant::now());
     while let Ok(permit) = group_permits.clone().acquire_owned().await {
         let Some(first) = queue.recv().await else {
             return;
         };
+        let delay = pacer.get_delay(tokio::time::Instant::now());
+        let mut deadline = std::pin::pin!(tokio::time::sleep(delay));
         let (mut length, mut bytes) = (first.slots.len(), first.queued_bytes.num_permits());
         let mut requests = vec![first];
-        while length < MAX_APPEND_LENGTH
-            && bytes < MAX_GROUP_BYTES
-            && let Ok(request) = queue.try_recv()
-        {
+        while length < MAX_APPEND_LENGTH && bytes < MAX_GROUP_BYTES {
+            let request = match queue.try_recv() {
+                Ok(request) => request,
+                Err(_) if delay.is_zero() || length >= UNPACED_GROUP_LENGTH => break,
+                Err(_) => tokio::select! {
+                    Some(request) = queue.recv() => request,
+                    () = &mut deadline => break,
+                },
+            };
             length += request.slots.len();
             bytes += request.queued_bytes.num_permits();
             requests.push(request);
         }
+        pacer.count_command(tokio::time::Instant::now());
         requests.retain(|request| !request.reply.is_closed());
         node.spawn(process_group(node.clone(), requests, permit));
     }

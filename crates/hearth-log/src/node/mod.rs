@@ -8,6 +8,7 @@ mod error;
 mod ingress;
 mod lifecycle;
 mod metrics;
+mod pacer;
 mod peer;
 mod quota;
 mod routes;

@@ -46,6 +46,27 @@ fn devnet_serves_the_sample_and_leaves_nothing_behind() {
             .contains("timestamped")
     );
 
+    let audit: Value =
+        serde_json::from_str(&workspace.run("audit --log --explain-actions --json")).unwrap();
+    assert!(audit["evidence_count"].as_u64().unwrap() >= 10, "{audit}");
+    assert!(audit["unexplained_actions"].is_array(), "{audit}");
+    assert!(workspace.run("audit --log").contains("follows every rule"));
+
+    assert!(workspace.run("fsck").starts_with("Checked"));
+    let mirror_config = "--config network/nodes/mirror-0/config.toml";
+    assert!(
+        workspace
+            .run(&format!("fsck mirror {mirror_config}"))
+            .contains("evidence of size")
+    );
+    assert!(
+        workspace
+            .run_expecting(2, &format!("fsck client {mirror_config}"))
+            .contains("--config")
+    );
+    let refusal = workspace.run_expecting(1, "fsck log --config network/nodes/log-0/config.toml");
+    assert!(refusal.contains("stop the replica first"), "{refusal}");
+
     workspace.run("devnet down --directory network");
     assert!(!directory.exists());
     assert!(manifest.nodes.iter().all(|node| !node.is_running()));
