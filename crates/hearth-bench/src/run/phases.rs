@@ -103,6 +103,18 @@ impl Driver {
             .observe_revision(revision, &recipes)
     }
 
+    /// Whether the planner has nothing left to run, and each package of `revision` has a verdict.
+    async fn is_settled(&self, revision: usize) -> bool {
+        let planner = self.network.fetch_planner_status().await;
+        planner.is_some_and(|(_, status)| status.open_action_count == 0) && {
+            let observations = self.observer.observations.lock();
+            let statuses = observations.revisions[&revision]
+                .resolution
+                .list_statuses(&observations.ledger);
+            Progress::count_statuses(&statuses).is_settled()
+        }
+    }
+
     /// Returns when revision `base` has nothing left to run.
     pub(super) async fn run_setup(self: &Arc<Self>) -> Result<()> {
         self.observe_revision(0)?;
@@ -110,21 +122,10 @@ impl Driver {
         self.play_phase(Phase::Setup, Instant::now()).await?;
         let mut monitor = ProgressMonitor::new();
         loop {
-            let is_idle = self.collect_event_tasks()?
-                && (self.network.fetch_planner_status().await)
-                    .is_some_and(|(_, status)| status.open_action_count == 0);
-            let log_size = {
-                let observations = self.observer.observations.lock();
-                let list_statuses = || {
-                    observations.revisions[&0]
-                        .resolution
-                        .list_statuses(&observations.ledger)
-                };
-                if is_idle && Progress::count_statuses(&list_statuses()).is_settled() {
-                    break;
-                }
-                observations.ledger.get_size()
-            };
+            if self.collect_event_tasks()? && self.is_settled(0).await {
+                break;
+            }
+            let log_size = self.observer.observations.lock().ledger.get_size();
             ensure!(
                 monitor.wait_for_check(self, 0, log_size as usize).await,
                 "setup stalled: the log does not grow, and revision base still has actions to run"
@@ -196,6 +197,7 @@ impl Driver {
         monitor.advanced_at = start + convert_milliseconds(last_disruption_ms);
         loop {
             self.collect_event_tasks()?;
+            let is_settled = self.is_settled(final_revision).await;
             let installable_count = {
                 let observations = self.observer.observations.lock();
                 let revision = &observations.revisions[&final_revision];
@@ -203,6 +205,10 @@ impl Driver {
                     (revision.get_action(*package))
                         .is_some_and(|action| observations.get_fetchable_time(&action).is_some())
                 };
+                if is_settled {
+                    // What a final dispute blocks will never be installable.
+                    pending.retain(|&package| revision.is_installable(package));
+                }
                 while pending.pop_if(is_fetchable).is_some() {}
                 revision.resolution.get_installable_count()
             };
