@@ -3,6 +3,7 @@
 pub mod behaviour;
 pub mod bound;
 pub mod cli;
+pub mod crowd;
 pub mod faults;
 pub mod fetch;
 pub mod generate;

@@ -45,11 +45,7 @@ pub async fn fetch_peer_hints(
         .get([mirror_url, PEERS_PATH].concat())
         .timeout(HINT_TIMEOUT);
     let response = check_status(request.send().await?).await?;
-    // Through a proxy the connection's address is not the mirror's, so the URL must agree.
-    let host = response.url().host_str().unwrap_or_default();
-    let mirror_scope = (host.trim_matches(['[', ']']).parse().ok())
-        .and_then(classify_address)
-        .unwrap_or(Scope::Public);
+    let mirror_scope = find_scope(&response).await.unwrap_or(Scope::Public);
     let body = read_body(response, MAX_RESPONSE_BYTES).await?;
     let addresses: Vec<SocketAddr> = borsh::from_slice(&body).map_err(RequestError::Malformed)?;
     Ok((addresses.into_iter())
@@ -69,6 +65,15 @@ enum Scope {
 /// Returns whether an untrusted machine on the local network may name `address` as a peer.
 pub fn is_lan_peer_address(address: SocketAddr) -> bool {
     is_allowed(address, Scope::Private)
+}
+
+/// Returns the scope of the server's address, unless the connection went to a proxy instead.
+async fn find_scope(response: &reqwest::Response) -> Option<Scope> {
+    let (url, address) = (response.url(), response.remote_addr()?);
+    let authority = format!("{}:{}", url.host_str()?, url.port_or_known_default()?);
+    let lookup = tokio::time::timeout(HINT_TIMEOUT, tokio::net::lookup_host(authority));
+    let is_direct = lookup.await.ok()?.ok()?.any(|resolved| resolved == address);
+    classify_address(address.ip()).filter(|_| is_direct)
 }
 
 fn is_allowed(address: SocketAddr, mirror_scope: Scope) -> bool {

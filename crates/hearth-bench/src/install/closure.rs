@@ -22,7 +22,7 @@ pub(super) const SMALL_PACKAGE: &str = "small";
 pub(super) const GRAPH_ROOT: &str = "graph";
 /// Needs the closure and [`DISPUTED_PACKAGE`].
 pub(super) const WAIVED_ROOT: &str = "waived";
-pub(super) const DISPUTED_PACKAGE: &str = "disputed";
+pub(crate) const DISPUTED_PACKAGE: &str = "disputed";
 /// One file of a configurable size.
 pub(super) const LARGE_PACKAGE: &str = "large";
 pub(super) const GRAPH_ACTION_COUNT: usize = 5000;
@@ -36,20 +36,20 @@ struct ManifestEntry {
 }
 
 #[derive(Clone)]
-pub(super) enum Output {
+pub(crate) enum Output {
     CompressedNar(PathBuf),
     Ready(Content),
 }
 
 #[derive(Clone)]
-pub(super) struct Package {
-    pub(super) recipe: Recipe,
-    pub(super) blob: BlobRef,
+pub(crate) struct Package {
+    pub(crate) recipe: Recipe,
+    pub(crate) blob: BlobRef,
     pub(super) output: Output,
 }
 
 impl Package {
-    fn new(
+    pub(crate) fn new(
         name: &str,
         dependencies: BTreeMap<PackageName, DependencyKind>,
         blob: BlobRef,

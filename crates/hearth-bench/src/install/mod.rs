@@ -1,8 +1,8 @@
 //! `hearth-bench install`: cold installs by one client, from honest, distant and faulty sources.
 
-mod closure;
+pub(crate) mod closure;
 mod measure;
-mod network;
+pub(crate) mod network;
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;

@@ -25,7 +25,7 @@ use rayon::prelude::*;
 use super::closure::{DISPUTED_PACKAGE, Package};
 use crate::behaviour::hash_to_fraction;
 
-pub(super) const CHANNEL: &str = "stable";
+pub(crate) const CHANNEL: &str = "stable";
 /// The share of drawn operators that answer.
 const ANSWER_PROBABILITY: f64 = 0.9;
 /// Builder keys for each operator: 2,400 machines with 400 operators.
@@ -34,8 +34,8 @@ const MAX_CONCURRENT_UPLOADS: usize = 12;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-pub(super) struct Network {
-    pub(super) devnet: Devnet,
+pub(crate) struct Network {
+    pub(crate) devnet: Devnet,
     /// The root key of the operator whose output stands in for the disputed package.
     pub(super) waiver_key: PublicKey,
 }
@@ -50,7 +50,7 @@ struct Witnesses {
 }
 
 /// Starts the network, and returns once every mirror serves all of `packages`.
-pub(super) async fn start_network(
+pub(crate) async fn start_network(
     directory: &Path,
     packages: &[Package],
     operator_count: usize,

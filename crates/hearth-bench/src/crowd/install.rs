@@ -1,0 +1,140 @@
+//! One member of the crowd: a cold client with its own connections and state.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use hearth_blob::BlobDirectory;
+use hearth_core::{BlobRef, Charter};
+use hearth_evidence::{EvidenceSource, fetch_graph};
+use hearth_fetch::peers::{ANNOUNCEMENT_LIFETIME, announce_peer, fetch_peer_hints};
+use hearth_fetch::server::BlobServer;
+use hearth_fetch::{Destination, Fetcher, Source, SourceRole};
+use hearth_io::{CancellationToken, ClientOptions, Listener, build_client};
+use hearth_verify::{ClientState, Policy, Query, Verifier};
+use rand::seq::IteratorRandom;
+
+use super::collection::Profile;
+use crate::install::network::CHANNEL;
+
+/// The memory cache of each sharing client.
+const PEER_CACHE_BYTES: u64 = 16 << 20;
+
+pub(super) struct InstallPlan<'a> {
+    pub(super) genesis: &'a Charter,
+    pub(super) profile: &'a Profile,
+    /// In the order in which the client lists them.
+    pub(super) source_urls: Vec<String>,
+    pub(super) uses_hints: bool,
+    /// Where a client that will share keeps its blobs. The others verify and discard them.
+    pub(super) directory: Option<BlobDirectory>,
+}
+
+pub(super) struct InstallResult {
+    pub(super) is_correct: bool,
+    pub(super) stored_bytes: u64,
+    pub(super) peer_bytes: u64,
+}
+
+/// Verifies the evidence under `default`, and then fetches and verifies the closure.
+pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResult> {
+    let http = build_client(&ClientOptions::default())?;
+    let policy = Policy::get_builtin("default").context("there is no default policy")?;
+    let query = Query::new(CHANNEL.parse()?, [plan.profile.root.clone()]);
+    let verifier = Arc::new(Verifier::new(
+        plan.genesis.clone(),
+        policy,
+        ClientState::default(),
+        query,
+    ));
+    let evidence_sources: Vec<_> = plan
+        .source_urls
+        .iter()
+        .cloned()
+        .map(EvidenceSource::Url)
+        .collect();
+    let fetch_hints = async {
+        for url in plan.source_urls.iter().filter(|_| plan.uses_hints) {
+            if let Ok(peers) = fetch_peer_hints(&http, url).await {
+                return peers;
+            }
+        }
+        Vec::new()
+    };
+    let (graph, mut sources) = tokio::join!(
+        fetch_graph(&http, &evidence_sources, verifier, drop),
+        fetch_hints
+    );
+    let outputs: BTreeSet<_> = graph?
+        .to_closure()?
+        .iter()
+        .map(|package| package.output)
+        .collect();
+
+    let peer_count = sources.len();
+    sources.extend(
+        plan.source_urls
+            .iter()
+            .map(|url| Source::new(url, SourceRole::General)),
+    );
+    let fetcher = Fetcher::new(http, sources);
+    let destination = plan
+        .directory
+        .map_or(Destination::Discard, Destination::Directory);
+    let jobs: Vec<_> = outputs
+        .iter()
+        .map(|&blob| (blob, destination.clone()))
+        .collect();
+    let mut finished_indexes = BTreeSet::new();
+    fetcher
+        .fetch_many(jobs, |index| finished_indexes.extend([index]))
+        .await?;
+    let byte_counts: Vec<_> = fetcher
+        .get_source_reports()
+        .iter()
+        .map(|report| report.byte_count)
+        .collect();
+
+    // One blob is also hashed here, as a check on the fetcher's own verification.
+    let sample = *outputs
+        .iter()
+        .choose(&mut rand::rng())
+        .context("the closure is empty")?;
+    let is_sample_correct = BlobRef::from_nar(&fetcher.fetch_nar(sample).await?) == sample;
+    Ok(InstallResult {
+        is_correct: is_sample_correct
+            && outputs == plan.profile.outputs
+            && finished_indexes.len() == outputs.len(),
+        stored_bytes: byte_counts.iter().sum(),
+        peer_bytes: byte_counts[..peer_count].iter().sum(),
+    })
+}
+
+/// Serves `directory` and announces it to every mirror, until `shutdown`.
+pub(super) fn start_sharing(
+    directory: BlobDirectory,
+    address: SocketAddr,
+    mirror_urls: Vec<String>,
+    shutdown: CancellationToken,
+) -> Result<()> {
+    let (listener, http) = (
+        Listener::bind(address, None)?,
+        build_client(&ClientOptions::default())?,
+    );
+    let port = listener.get_address().port();
+    let router = BlobServer::new(directory, PEER_CACHE_BYTES, Arc::new(())).create_router();
+    tokio::spawn(listener.serve(router, shutdown.clone()));
+    tokio::spawn(shutdown.run_until_cancelled_owned(async move {
+        loop {
+            futures::future::join_all(
+                mirror_urls
+                    .iter()
+                    .map(|url| announce_peer(&http, url, port)),
+            )
+            .await;
+            tokio::time::sleep(ANNOUNCEMENT_LIFETIME / 3).await;
+        }
+    }));
+    Ok(())
+}

@@ -1,0 +1,350 @@
+//! `hearth-bench crowd`: many cold installs a second, from honest sources, bad ones and peers.
+//!
+//! Arrivals are a Poisson process that does not slow down with the system, and an install's time
+//! counts from its scheduled arrival.
+
+mod collection;
+mod install;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use hearth_blob::{BlobDirectory, Durability};
+use hearth_core::Charter;
+use hearth_io::CancellationToken;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand_distr::{Exp, Zipf};
+use serde::Serialize;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use self::collection::{CollectionShape, MANIFEST_FILE_NAME, Manifest, prepare_directory};
+use self::install::{InstallPlan, InstallResult, install_profile, start_sharing};
+use crate::report::{ReportOptions, Violations, select_quantile};
+use crate::run::read_process_usage;
+use crate::source::ScriptedSource;
+use crate::static_mirror::{ServerProcess, TRUST_FILE_NAME};
+use crate::workload::{Source, SourceBehaviour};
+
+/// A client lists one bad source first for this many mirrors, which makes 20% of its sources bad.
+const MIRRORS_PER_BAD_SOURCE: usize = 4;
+const BAD_BEHAVIOURS: [SourceBehaviour; 7] = [
+    SourceBehaviour::Corrupt,
+    SourceBehaviour::CorruptLastByte,
+    SourceBehaviour::Stale,
+    SourceBehaviour::Oversize,
+    SourceBehaviour::Stall,
+    SourceBehaviour::StallMidstream,
+    SourceBehaviour::Slow,
+];
+/// In the sharing scenario one client in this many shares, until there are `peer_count`.
+const CLIENTS_PER_PEER: u64 = 4;
+/// Arrivals beyond this backlog count as failed, which bounds memory when the machine is too small.
+const MAX_ACTIVE_INSTALL_COUNT: usize = 1000;
+
+#[derive(Debug, clap::Args)]
+pub struct CrowdCommand {
+    /// Holds the collection. If it has none, one of the given shape is prepared first.
+    directory: PathBuf,
+    #[command(flatten)]
+    shape: CollectionShape,
+    /// Only prepare the directory, to copy it to other machines.
+    #[arg(long)]
+    prepare_only: bool,
+    /// The scenarios, which run in this order.
+    #[arg(
+        long = "scenario",
+        value_delimiter = ',',
+        default_value = "honest,faulty,sharing"
+    )]
+    scenarios: Vec<Scenario>,
+    /// The URL of a `hearth-bench mirror` that serves the directory. Without any, four start on
+    /// this machine, and the `faulty` scenario kills one halfway.
+    #[arg(long = "mirror", value_delimiter = ',', value_name = "URL")]
+    mirror_urls: Vec<String>,
+    #[arg(long, default_value_t = 56.0)]
+    installs_per_second: f64,
+    /// The length of each scenario.
+    #[arg(long, default_value_t = 60)]
+    duration_seconds: u64,
+    /// How many of this process's clients share.
+    #[arg(long, default_value_t = 32)]
+    peer_count: u16,
+    /// Where they listen. Unless the port is 0, each takes the next port.
+    #[arg(long, default_value = "127.0.0.1:0")]
+    peer_listen: SocketAddr,
+    #[command(flatten)]
+    report: ReportOptions,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+enum Scenario {
+    Honest,
+    /// A fifth of each client's sources lie or stall, and are listed first.
+    Faulty,
+    /// Clients ask for peer hints, and some share what they installed.
+    Sharing,
+}
+
+#[derive(Default, Serialize)]
+struct ScenarioReport {
+    install_count: usize,
+    failed_count: usize,
+    p50_ms: Option<f64>,
+    p99_ms: Option<f64>,
+    p100_ms: Option<f64>,
+    stored_bytes: u64,
+    peer_bytes: u64,
+    peer_byte_share: f64,
+    /// Requests that a bad source answered badly.
+    fault_count: u64,
+    /// Of this process, which also holds the bad sources and the peers.
+    cpu_seconds: f64,
+    mirror_cpu_seconds: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct CrowdReport {
+    shape: CollectionShape,
+    installs_per_second: f64,
+    duration_seconds: u64,
+    scenarios: BTreeMap<Scenario, ScenarioReport>,
+    #[serde(flatten)]
+    violations: Violations,
+}
+
+/// What the clients of one scenario share.
+struct Crowd {
+    genesis: Charter,
+    manifest: Arc<Manifest>,
+    scenario: Scenario,
+    mirror_urls: Vec<String>,
+    bad_sources: Vec<ScriptedSource>,
+    shutdown: CancellationToken,
+}
+
+impl Crowd {
+    /// A client with a `peer` directory and address shares after its install.
+    async fn run_client(&self, peer: Option<(BlobDirectory, SocketAddr)>) -> Result<InstallResult> {
+        let plan = {
+            let (mut random, profiles) = (rand::rng(), &self.manifest.profiles);
+            let rank = random.sample(Zipf::new(profiles.len() as f64, 1.0)?) as usize;
+            let bad_count = self.mirror_urls.len().div_ceil(MIRRORS_PER_BAD_SOURCE);
+            let bad_urls = self
+                .bad_sources
+                .sample(&mut random, bad_count)
+                .map(|source| source.url.clone());
+            let mut mirror_urls = self.mirror_urls.clone();
+            mirror_urls.shuffle(&mut rand::rng());
+            InstallPlan {
+                genesis: &self.genesis,
+                profile: &profiles[rank - 1],
+                source_urls: bad_urls.chain(mirror_urls).collect(),
+                uses_hints: self.scenario == Scenario::Sharing,
+                directory: peer.as_ref().map(|(directory, _)| directory.clone()),
+            }
+        };
+        let result = install_profile(plan).await?;
+        if let Some((directory, address)) = peer {
+            start_sharing(
+                directory,
+                address,
+                self.mirror_urls.clone(),
+                self.shutdown.clone(),
+            )?;
+        }
+        Ok(result)
+    }
+}
+
+impl CrowdCommand {
+    #[tokio::main]
+    pub async fn run(self) -> Result<ExitCode> {
+        let manifest_path = self.directory.join(MANIFEST_FILE_NAME);
+        if !manifest_path.exists() {
+            tracing::info!("publishing the collection");
+            prepare_directory(&self.directory, &self.shape).await?;
+        }
+        if self.prepare_only {
+            return Ok(ExitCode::SUCCESS);
+        }
+        let manifest: Arc<Manifest> = serde_json::from_slice(&fs_err::read(manifest_path)?)?;
+        let mut report = CrowdReport {
+            shape: manifest.shape.clone(),
+            installs_per_second: self.installs_per_second,
+            duration_seconds: self.duration_seconds,
+            scenarios: BTreeMap::new(),
+            violations: Violations::default(),
+        };
+        for &scenario in &self.scenarios {
+            tracing::info!(?scenario, "starting");
+            let figures = self
+                .run_scenario(scenario, manifest.clone(), &mut report.violations)
+                .await?;
+            report.scenarios.insert(scenario, figures);
+        }
+        self.report
+            .write_report(&report, report.violations.violation_count)
+    }
+
+    async fn run_scenario(
+        &self,
+        scenario: Scenario,
+        manifest: Arc<Manifest>,
+        violations: &mut Violations,
+    ) -> Result<ScenarioReport> {
+        let local_count = if self.mirror_urls.is_empty() {
+            MIRRORS_PER_BAD_SOURCE
+        } else {
+            0
+        };
+        let mut local_mirrors = (0..local_count)
+            .map(|_| ServerProcess::start_mirror(&[], &self.directory, &[]))
+            .collect::<Result<Vec<_>>>()?;
+        let mut mirror_urls = self.mirror_urls.clone();
+        mirror_urls.extend(local_mirrors.iter().map(|mirror| mirror.url.clone()));
+        let crowd = Arc::new(Crowd {
+            genesis: hearth_api::read_trust_file(&self.directory.join(TRUST_FILE_NAME))?,
+            manifest,
+            scenario,
+            bad_sources: start_bad_sources(scenario, &mirror_urls)?,
+            mirror_urls,
+            shutdown: CancellationToken::new(),
+        });
+        let _guard = crowd.shutdown.clone().drop_guard();
+        let read_cpu_seconds = |pid| read_process_usage(pid).map_or(0.0, |usage| usage.0);
+        let (start_cpu_seconds, peers_directory) =
+            (read_cpu_seconds(std::process::id()), tempfile::tempdir()?);
+        let kill_mirror = async {
+            tokio::time::sleep(Duration::from_secs(self.duration_seconds) / 2).await;
+            match local_mirrors.last_mut() {
+                Some(mirror) if scenario == Scenario::Faulty => mirror.child.kill(),
+                _ => Ok(()),
+            }
+        };
+        let (results, killed) = tokio::join!(
+            self.run_clients(&crowd, peers_directory.path()),
+            kill_mirror
+        );
+        killed?;
+        Ok(ScenarioReport {
+            fault_count: crowd
+                .bad_sources
+                .iter()
+                .map(ScriptedSource::get_fault_count)
+                .sum(),
+            cpu_seconds: read_cpu_seconds(std::process::id()) - start_cpu_seconds,
+            mirror_cpu_seconds: (local_count > 0).then(|| {
+                local_mirrors
+                    .iter()
+                    .map(|mirror| read_cpu_seconds(mirror.child.id()))
+                    .sum()
+            }),
+            ..summarize_results(results?, violations)
+        })
+    }
+
+    /// Returns each install's result with its duration.
+    async fn run_clients(
+        &self,
+        crowd: &Arc<Crowd>,
+        peers_directory: &std::path::Path,
+    ) -> Result<Vec<(Result<InstallResult>, Duration)>> {
+        let (mut clients, mut results) = (JoinSet::new(), Vec::new());
+        let (gaps, mut arrival) = (Exp::new(self.installs_per_second)?, Instant::now());
+        let end = arrival + Duration::from_secs(self.duration_seconds);
+        for client_index in 0u64.. {
+            arrival += Duration::from_secs_f64(rand::rng().sample(gaps));
+            if arrival >= end {
+                break;
+            }
+            tokio::time::sleep_until(arrival).await;
+            while let Some(result) = clients.try_join_next() {
+                results.push(result?);
+            }
+            if clients.len() >= MAX_ACTIVE_INSTALL_COUNT {
+                let error =
+                    anyhow::anyhow!("{MAX_ACTIVE_INSTALL_COUNT} earlier installs are unfinished");
+                results.push((Err(error), Duration::ZERO));
+                continue;
+            }
+            let (peer_index, mut peer) = (client_index / CLIENTS_PER_PEER, None);
+            if crowd.scenario == Scenario::Sharing
+                && client_index % CLIENTS_PER_PEER == 0
+                && peer_index < self.peer_count.into()
+            {
+                let mut address = self.peer_listen;
+                if address.port() != 0 {
+                    address.set_port(address.port().saturating_add(peer_index as u16));
+                }
+                let root = peers_directory.join(peer_index.to_string());
+                peer = Some((BlobDirectory::open(root, Durability::Unsynced)?, address));
+            }
+            let crowd = crowd.clone();
+            clients.spawn(async move { (crowd.run_client(peer).await, arrival.elapsed()) });
+        }
+        results.extend(clients.join_all().await);
+        Ok(results)
+    }
+}
+
+/// The bad sources are proxies for the first mirror, which is never the one that is killed.
+fn start_bad_sources(scenario: Scenario, mirror_urls: &[String]) -> Result<Vec<ScriptedSource>> {
+    let start_source = |behaviour| {
+        let (name, role) = (format!("{behaviour:?}"), "mirror".to_owned());
+        let script = Source {
+            name,
+            role,
+            held_fraction: 1.0,
+            latency_ms: 0.0,
+            behaviour,
+            fault_probability: 1.0,
+        };
+        ScriptedSource::start(script, &mirror_urls[0])
+    };
+    BAD_BEHAVIOURS
+        .into_iter()
+        .filter(|_| scenario == Scenario::Faulty)
+        .map(start_source)
+        .collect()
+}
+
+fn summarize_results(
+    results: Vec<(Result<InstallResult>, Duration)>,
+    violations: &mut Violations,
+) -> ScenarioReport {
+    let mut report = ScenarioReport {
+        install_count: results.len(),
+        ..ScenarioReport::default()
+    };
+    let mut times_ms = Vec::new();
+    for (result, duration) in results {
+        match result {
+            Ok(install) => {
+                if !install.is_correct {
+                    violations.add("P1: an install has other outputs than its profile");
+                }
+                report.stored_bytes += install.stored_bytes;
+                report.peer_bytes += install.peer_bytes;
+                times_ms.push(duration.as_secs_f64() * 1000.0);
+            }
+            Err(error) => {
+                report.failed_count += 1;
+                violations.add(format!(
+                    "P5: an install failed despite honest sources: {error:#}"
+                ));
+            }
+        }
+    }
+    [report.p50_ms, report.p99_ms, report.p100_ms] =
+        [0.5, 0.99, 1.0].map(|quantile| select_quantile(&mut times_ms, quantile));
+    report.peer_byte_share = report.peer_bytes as f64 / report.stored_bytes.max(1) as f64;
+    report
+}
