@@ -41,7 +41,11 @@ pub(super) struct InstallResult {
 pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResult> {
     let http = build_client(&ClientOptions::default())?;
     let policy = Policy::get_builtin("default").context("there is no default policy")?;
-    let query = Query::new(CHANNEL.parse()?, [plan.profile.root.clone()]);
+    // The profiles belong to the first release. Later ones are the rebuilds.
+    let query = Query {
+        release_sequence: Some(1),
+        ..Query::new(CHANNEL.parse()?, [plan.profile.root.clone()])
+    };
     let verifier = Arc::new(Verifier::new(
         plan.genesis.clone(),
         policy,

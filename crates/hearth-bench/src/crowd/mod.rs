@@ -8,7 +8,8 @@ mod install;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +25,9 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use self::collection::{CollectionShape, MANIFEST_FILE_NAME, Manifest, prepare_directory};
+use self::collection::{
+    CollectionShape, MANIFEST_FILE_NAME, Manifest, prepare_directory, run_rebuilds,
+};
 use self::install::{InstallPlan, InstallResult, install_profile, start_sharing};
 use crate::report::{ReportOptions, Violations, select_quantile};
 use crate::run::read_process_usage;
@@ -57,6 +60,10 @@ pub struct CrowdCommand {
     /// Only prepare the directory, to copy it to other machines.
     #[arg(long)]
     prepare_only: bool,
+    /// Run no clients. Keep the network up for `duration_seconds`, rebuilding all the while, for
+    /// mirrors that reach this machine as HOST.
+    #[arg(long, value_name = "HOST")]
+    rebuild_host: Option<String>,
     /// The scenarios, which run in this order.
     #[arg(
         long = "scenario",
@@ -70,6 +77,9 @@ pub struct CrowdCommand {
     mirror_urls: Vec<String>,
     #[arg(long, default_value_t = 56.0)]
     installs_per_second: f64,
+    /// Keep this many installs running instead, to find the highest throughput.
+    #[arg(long, conflicts_with = "installs_per_second")]
+    concurrency: Option<NonZeroUsize>,
     /// The length of each scenario.
     #[arg(long, default_value_t = 60)]
     duration_seconds: u64,
@@ -97,9 +107,12 @@ enum Scenario {
 struct ScenarioReport {
     install_count: usize,
     failed_count: usize,
+    installs_per_second: f64,
     p50_ms: Option<f64>,
     p99_ms: Option<f64>,
     p100_ms: Option<f64>,
+    /// By the minute in which the install finished.
+    p99_ms_by_minute: Vec<u64>,
     stored_bytes: u64,
     peer_bytes: u64,
     peer_byte_share: f64,
@@ -113,11 +126,16 @@ struct ScenarioReport {
 #[derive(Serialize)]
 struct CrowdReport {
     shape: CollectionShape,
-    installs_per_second: f64,
     duration_seconds: u64,
     scenarios: BTreeMap<Scenario, ScenarioReport>,
     #[serde(flatten)]
     violations: Violations,
+}
+
+struct Sample {
+    result: Result<InstallResult>,
+    arrival: Instant,
+    end: Instant,
 }
 
 /// What the clients of one scenario share.
@@ -167,6 +185,16 @@ impl Crowd {
 impl CrowdCommand {
     #[tokio::main]
     pub async fn run(self) -> Result<ExitCode> {
+        if let Some(host) = &self.rebuild_host {
+            run_rebuilds(
+                &self.directory,
+                &self.shape,
+                host,
+                Duration::from_secs(self.duration_seconds),
+            )
+            .await?;
+            return Ok(ExitCode::SUCCESS);
+        }
         let manifest_path = self.directory.join(MANIFEST_FILE_NAME);
         if !manifest_path.exists() {
             tracing::info!("publishing the collection");
@@ -178,7 +206,7 @@ impl CrowdCommand {
         let manifest: Arc<Manifest> = serde_json::from_slice(&fs_err::read(manifest_path)?)?;
         let mut report = CrowdReport {
             shape: manifest.shape.clone(),
-            installs_per_second: self.installs_per_second,
+
             duration_seconds: self.duration_seconds,
             scenarios: BTreeMap::new(),
             violations: Violations::default(),
@@ -222,6 +250,7 @@ impl CrowdCommand {
         let read_cpu_seconds = |pid| read_process_usage(pid).map_or(0.0, |usage| usage.0);
         let (start_cpu_seconds, peers_directory) =
             (read_cpu_seconds(std::process::id()), tempfile::tempdir()?);
+        let started_at = Instant::now();
         let kill_mirror = async {
             tokio::time::sleep(Duration::from_secs(self.duration_seconds) / 2).await;
             match local_mirrors.last_mut() {
@@ -247,21 +276,23 @@ impl CrowdCommand {
                     .map(|mirror| read_cpu_seconds(mirror.child.id()))
                     .sum()
             }),
-            ..summarize_results(results?, violations)
+            ..summarize_results(results?, started_at, violations)
         })
     }
 
-    /// Returns each install's result with its duration.
-    async fn run_clients(
-        &self,
-        crowd: &Arc<Crowd>,
-        peers_directory: &std::path::Path,
-    ) -> Result<Vec<(Result<InstallResult>, Duration)>> {
+    async fn run_clients(&self, crowd: &Arc<Crowd>, peers_directory: &Path) -> Result<Vec<Sample>> {
         let (mut clients, mut results) = (JoinSet::new(), Vec::new());
         let (gaps, mut arrival) = (Exp::new(self.installs_per_second)?, Instant::now());
         let end = arrival + Duration::from_secs(self.duration_seconds);
         for client_index in 0u64.. {
-            arrival += Duration::from_secs_f64(rand::rng().sample(gaps));
+            match self.concurrency {
+                None => arrival += Duration::from_secs_f64(rand::rng().sample(gaps)),
+                Some(limit) if clients.len() < limit.get() => {}
+                Some(_) => {
+                    results.extend(clients.join_next().await.transpose()?);
+                    arrival = Instant::now();
+                }
+            }
             if arrival >= end {
                 break;
             }
@@ -272,7 +303,11 @@ impl CrowdCommand {
             if clients.len() >= MAX_ACTIVE_INSTALL_COUNT {
                 let error =
                     anyhow::anyhow!("{MAX_ACTIVE_INSTALL_COUNT} earlier installs are unfinished");
-                results.push((Err(error), Duration::ZERO));
+                results.push(Sample {
+                    result: Err(error),
+                    arrival,
+                    end: arrival,
+                });
                 continue;
             }
             let (peer_index, mut peer) = (client_index / CLIENTS_PER_PEER, None);
@@ -288,7 +323,14 @@ impl CrowdCommand {
                 peer = Some((BlobDirectory::open(root, Durability::Unsynced)?, address));
             }
             let crowd = crowd.clone();
-            clients.spawn(async move { (crowd.run_client(peer).await, arrival.elapsed()) });
+            clients.spawn(async move {
+                let result = crowd.run_client(peer).await;
+                Sample {
+                    result,
+                    arrival,
+                    end: Instant::now(),
+                }
+            });
         }
         results.extend(clients.join_all().await);
         Ok(results)
@@ -317,15 +359,21 @@ fn start_bad_sources(scenario: Scenario, mirror_urls: &[String]) -> Result<Vec<S
 }
 
 fn summarize_results(
-    results: Vec<(Result<InstallResult>, Duration)>,
+    results: Vec<Sample>,
+    started_at: Instant,
     violations: &mut Violations,
 ) -> ScenarioReport {
     let mut report = ScenarioReport {
         install_count: results.len(),
         ..ScenarioReport::default()
     };
-    let mut times_ms = Vec::new();
-    for (result, duration) in results {
+    let mut minutes = BTreeMap::<_, Vec<_>>::new();
+    for Sample {
+        result,
+        arrival,
+        end,
+    } in results
+    {
         match result {
             Ok(install) => {
                 if !install.is_correct {
@@ -333,7 +381,10 @@ fn summarize_results(
                 }
                 report.stored_bytes += install.stored_bytes;
                 report.peer_bytes += install.peer_bytes;
-                times_ms.push(duration.as_secs_f64() * 1000.0);
+                let minute = minutes
+                    .entry((end - started_at).as_secs() / 60)
+                    .or_default();
+                minute.push((end - arrival).as_secs_f64() * 1000.0);
             }
             Err(error) => {
                 report.failed_count += 1;
@@ -343,6 +394,10 @@ fn summarize_results(
             }
         }
     }
+    let mut times_ms: Vec<_> = minutes.values().flatten().copied().collect();
+    report.installs_per_second = times_ms.len() as f64 / started_at.elapsed().as_secs_f64();
+    let compute_p99 = |times_ms: &mut Vec<f64>| Some(select_quantile(times_ms, 0.99)? as u64);
+    report.p99_ms_by_minute = minutes.values_mut().filter_map(compute_p99).collect();
     [report.p50_ms, report.p99_ms, report.p100_ms] =
         [0.5, 0.99, 1.0].map(|quantile| select_quantile(&mut times_ms, quantile));
     report.peer_byte_share = report.peer_bytes as f64 / report.stored_bytes.max(1) as f64;

@@ -34,80 +34,101 @@ const MAX_CONCURRENT_UPLOADS: usize = 12;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-pub(crate) struct Network {
-    pub(crate) devnet: Devnet,
+pub(super) struct Network {
+    pub(super) devnet: Devnet,
     /// The root key of the operator whose output stands in for the disputed package.
     pub(super) waiver_key: PublicKey,
 }
 
-struct Witnesses {
-    devnet: Devnet,
+pub(crate) struct Witnesses {
+    pub(crate) devnet: Devnet,
     http: reqwest::Client,
     scheduler_key: SecretKey,
-    /// Indexed by operator id.
+    /// Both are indexed by operator id.
+    root_keys: Vec<PublicKey>,
     builder_keys: Vec<Vec<SecretKey>>,
     rule: DrawRule,
 }
 
 /// Starts the network, and returns once every mirror serves all of `packages`.
-pub(crate) async fn start_network(
+pub(super) async fn start_network(
     directory: &Path,
     packages: &[Package],
     operator_count: usize,
     mirror_count: usize,
 ) -> Result<Network> {
-    let mut devnet = Devnet::create(DevnetOptions {
-        program: crate::cli::get_hearth_program()?,
-        operator_count: 0,
-        mirror_count,
-        ..DevnetOptions::new(directory, "")
-    })?;
-    let scheduler = devnet.nodes.remove(devnet.list_indexes(Role::Scheduler)[0]);
-    let scheduler_key = hearth_io::key_file::read_key_file(&scheduler.get_key_path())?;
-    devnet.start().await?;
-    let generate_keys = |_| {
-        (0..KEYS_PER_OPERATOR)
-            .map(|_| SecretKey::generate())
-            .collect()
-    };
-    let builder_keys: Vec<Vec<_>> = (0..operator_count).map(generate_keys).collect();
-    let mut operators = Vec::new();
-    for (index, keys) in builder_keys.iter().enumerate() {
-        let (name, builder_keys) = (
-            format!("operator-{index}").parse()?,
-            keys.iter().map(SecretKey::public_key).collect(),
-        );
-        operators.push(DevnetOperator {
-            name,
-            root_key: SecretKey::generate(),
-            weight: 1,
-            builder_keys,
-        });
-    }
-    let roster = devnet.admit_operators(&operators).await?;
-    let rule = DrawRule::new(
-        roster.get_weights(&Platform::get_host()),
-        &DrawPolicy::DEFAULT,
-    );
-    let http = hearth_io::build_client(&Default::default())?;
-    let witnesses = Witnesses {
-        devnet,
-        http,
-        scheduler_key,
-        builder_keys,
-        rule,
-    };
+    let witnesses = Witnesses::start(directory, operator_count, mirror_count, false).await?;
     let waiver_operator = witnesses.publish_packages(packages).await?;
     witnesses.wait_for_mirrors(packages).await?;
     Ok(Network {
+        waiver_key: witnesses.root_keys[waiver_operator.0 as usize],
         devnet: witnesses.devnet,
-        waiver_key: operators[waiver_operator.0 as usize].root_key.public_key(),
     })
 }
 
 impl Witnesses {
+    /// Starts an empty network. With `is_public`, its nodes accept other machines' connections.
+    pub(crate) async fn start(
+        directory: &Path,
+        operator_count: usize,
+        mirror_count: usize,
+        is_public: bool,
+    ) -> Result<Self> {
+        let mut devnet = Devnet::create(DevnetOptions {
+            program: crate::cli::get_hearth_program()?,
+            operator_count: 0,
+            mirror_count,
+            ..DevnetOptions::new(directory, "")
+        })?;
+        let scheduler = devnet.nodes.remove(devnet.list_indexes(Role::Scheduler)[0]);
+        let scheduler_key = hearth_io::key_file::read_key_file(&scheduler.get_key_path())?;
+        for node in devnet.nodes.iter_mut().filter(|_| is_public) {
+            if let Some(toml::Value::String(address)) = node.config.get_mut("listen") {
+                *address = address.replace("127.0.0.1", "0.0.0.0");
+            }
+        }
+        devnet.start().await?;
+        let generate_keys = |_| {
+            (0..KEYS_PER_OPERATOR)
+                .map(|_| SecretKey::generate())
+                .collect()
+        };
+        let builder_keys: Vec<Vec<_>> = (0..operator_count).map(generate_keys).collect();
+        let mut operators = Vec::new();
+        for (index, keys) in builder_keys.iter().enumerate() {
+            let (name, builder_keys) = (
+                format!("operator-{index}").parse()?,
+                keys.iter().map(SecretKey::public_key).collect(),
+            );
+            operators.push(DevnetOperator {
+                name,
+                root_key: SecretKey::generate(),
+                weight: 1,
+                builder_keys,
+            });
+        }
+        let roster = devnet.admit_operators(&operators).await?;
+        let rule = DrawRule::new(
+            roster.get_weights(&Platform::get_host()),
+            &DrawPolicy::DEFAULT,
+        );
+        let http = hearth_io::build_client(&Default::default())?;
+        let root_keys = operators
+            .iter()
+            .map(|operator| operator.root_key.public_key())
+            .collect();
+        Ok(Self {
+            devnet,
+            http,
+            scheduler_key,
+            root_keys,
+            builder_keys,
+            rule,
+        })
+    }
+
     /// Returns the operator of the provisional output.
-    async fn publish_packages(&self, packages: &[Package]) -> Result<OperatorId> {
+    pub(crate) async fn publish_packages(&self, packages: &[Package]) -> Result<OperatorId> {
         let Devnet {
             genesis,
             network,
@@ -309,7 +330,7 @@ impl Witnesses {
     }
 
     /// Waits until replication has ended, so that it does not run during a measurement.
-    async fn wait_for_mirrors(&self, packages: &[Package]) -> Result<()> {
+    pub(crate) async fn wait_for_mirrors(&self, packages: &[Package]) -> Result<()> {
         let (deadline, log_size) = (
             Instant::now() + SETUP_TIMEOUT,
             self.devnet.log.fetch_state().await?.log_size,
