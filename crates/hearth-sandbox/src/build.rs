@@ -25,8 +25,8 @@ const CANCELLATION_POLL_INTERVAL: Timespec = Timespec {
     tv_sec: 0,
     tv_nsec: 50_000_000,
 };
-/// A failure with less free space than this is attributed to the machine.
-const MIN_FREE_DISK_BYTES: u64 = 64 << 20;
+/// A build that ends with less free space than this has no outcome.
+const MIN_FREE_DISK_BYTES: u64 = 16 << 20;
 /// The exit code of a shell that cannot execute its command.
 const CANNOT_EXECUTE: i32 = 126;
 
@@ -106,15 +106,16 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
         Report::Failed(cause) => return Err(HostError::Internal(cause)),
         Report::Ready => return Err(HostError::Internal("the build did not finish".into())),
     };
+    // A build may also survive a killed process or a failed write, with a wrong output.
+    let space = rustix::fs::statvfs(build.scratch_directory).context("statvfs")?;
+    let has_inodes = space.f_files == 0 || space.f_favail > 0;
+    if space.f_bavail.saturating_mul(space.f_frsize) < MIN_FREE_DISK_BYTES || !has_inodes {
+        return Err(HostError::Exhausted("disk space"));
+    }
+    if read_oom_kill_count() != oom_kill_count {
+        return Err(HostError::Exhausted("memory"));
+    }
     if exit_code != 0 {
-        let space = rustix::fs::statvfs(build.scratch_directory).context("statvfs")?;
-        let has_inodes = space.f_files == 0 || space.f_favail > 0;
-        if space.f_bavail.saturating_mul(space.f_frsize) < MIN_FREE_DISK_BYTES || !has_inodes {
-            return Err(HostError::Exhausted("disk space"));
-        }
-        if read_oom_kill_count() != oom_kill_count {
-            return Err(HostError::Exhausted("memory"));
-        }
         return Ok(Outcome::Failure { exit_code, log });
     }
     let output_directory = build.scratch_directory.join(protocol::OUTPUT_DIRECTORY);

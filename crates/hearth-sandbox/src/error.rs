@@ -11,7 +11,7 @@ pub enum HostError {
     Cancelled,
     #[error("the build exceeded this machine's limit `{resource}` = {limit}")]
     LimitExceeded { resource: Resource, limit: u64 },
-    #[error("the build failed while this machine was out of {0}")]
+    #[error("this machine ran out of {0} during the build")]
     Exhausted(&'static str),
     #[error("this machine cannot run the sandbox profile: {0}")]
     Unsupported(String),

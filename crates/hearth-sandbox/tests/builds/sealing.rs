@@ -149,3 +149,48 @@ fn signals_and_job_control_do_not_disturb_calls() {
         kill -CONT $job; wait $job",
     );
 }
+
+#[test]
+fn process_may_exit_while_a_thread_opens_a_substituted_file() {
+    let code = r#"
+        #include <fcntl.h>
+        #include <pthread.h>
+        #include <unistd.h>
+        static void *exit_soon(void *unused) { usleep(2000); _exit(0); }
+        int main(void) {
+            pthread_t thread;
+            pthread_create(&thread, 0, exit_soon, 0);
+            for (;;) close(open("/proc/self/mounts", O_RDONLY));
+        }"#;
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    fixture.add_c_program("race", code, &[]);
+    fixture.read_log("for index in $(seq 300); do /src/race; done");
+}
+
+#[test]
+fn abandoned_directory_reads_do_not_disturb_later_ones() {
+    // Each call returns one entry, so every read leaves a snapshot behind.
+    let code = r#"
+        #include <fcntl.h>
+        #include <stdio.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int main(void) {
+            char record[32];
+            int directory = open("d", O_RDONLY);
+            while (syscall(SYS_getdents64, directory, record, sizeof record) > 0) {
+                puts(record + 19);
+                for (int index = 0; index < 600; index++) {
+                    int other = open("/proc/self/fd", O_RDONLY);
+                    syscall(SYS_getdents64, other, record, sizeof record);
+                    close(other);
+                }
+            }
+        }"#;
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    fixture.add_c_program("list", code, &[]);
+    assert_eq!(
+        fixture.read_log("mkdir d; touch d/b d/a; /src/list"),
+        ".\n..\na\nb\n"
+    );
+}

@@ -1,5 +1,6 @@
 //! The developers' and maintainers' commands, run as the real binary against real nodes.
 
+mod build;
 mod harness;
 mod history;
 mod inspect;

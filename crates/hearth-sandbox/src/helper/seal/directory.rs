@@ -4,7 +4,7 @@
 //! and keeps its cursor in that file's offset, so `dup`, `fork`, `rewinddir` and `close` need no
 //! tracking. An offset is `snapshot id << INDEX_BITS | entry index`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
@@ -16,9 +16,9 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use super::tracee::Tracee;
 use crate::error::Context;
 
-const INDEX_BITS: u32 = 24;
-/// Offsets stay below 2^40, which every supported file system accepts for a directory.
-const SNAPSHOT_ID_COUNT: u64 = 1 << 16;
+const INDEX_BITS: u32 = 22;
+/// Offsets stay below 2^31, the most that procfs accepts.
+const MAX_SNAPSHOT_ID: u64 = (1 << (31 - INDEX_BITS)) - 1;
 /// The offset after the last entry. No snapshot has id 0.
 const END_OFFSET: u64 = (1 << INDEX_BITS) - 1;
 /// Bounds the memory of snapshots that their readers abandoned. An evicted one is taken again.
@@ -32,11 +32,18 @@ struct Entry {
     entry_type: u8,
 }
 
+struct Snapshot {
+    /// The device and the inode. An evicted snapshot's id may since have gone to another directory.
+    directory_id: (u64, u64),
+    entries: Vec<Entry>,
+}
+
 #[derive(Default)]
 pub(super) struct DirectorySnapshots {
-    snapshots: BTreeMap<u64, Vec<Entry>>,
+    snapshots: BTreeMap<u64, Snapshot>,
+    /// Ids, least recently read first.
+    retention_order: VecDeque<u64>,
     retained_entry_count: usize,
-    last_id: u64,
 }
 
 impl DirectorySnapshots {
@@ -52,7 +59,8 @@ impl DirectorySnapshots {
             Err(Errno::BADF) => return Ok(None),
             result => result.context("pidfd_getfd")?,
         };
-        if !crate::tree::is_directory(&rustix::fs::fstat(&directory)?) {
+        let status = rustix::fs::fstat(&directory)?;
+        if !crate::tree::is_directory(&status) {
             return Ok(None);
         }
         let Ok(offset) = rustix::fs::tell(&directory) else {
@@ -61,18 +69,20 @@ impl DirectorySnapshots {
         if offset == END_OFFSET {
             return Ok(Some(Vec::new()));
         }
-        let (mut id, mut index) = (offset >> INDEX_BITS, (offset & END_OFFSET) as usize);
-        let entries = match self.take_snapshot(id) {
+        let (id, mut index) = (offset >> INDEX_BITS, (offset & END_OFFSET) as usize);
+        let directory_id = (status.st_dev, status.st_ino);
+        let entries = match self.take_entries(id, directory_id) {
             Some(entries) => entries,
-            None => {
-                let Ok(entries) = list_sorted_entries(&directory) else {
-                    return Ok(None);
-                };
-                self.last_id = self.last_id % (SNAPSHOT_ID_COUNT - 1) + 1;
-                id = self.last_id;
-                entries
-            }
+            None => match list_sorted_entries(&directory) {
+                Ok(entries) => entries,
+                Err(_) => return Ok(None),
+            },
         };
+        if entries.len() as u64 >= END_OFFSET {
+            return Err(io::Error::other(format!(
+                "a directory has {END_OFFSET} entries or more"
+            )));
+        }
         let mut records = Vec::new();
         while let Some(entry) = entries.get(index) {
             let length = (NAME_OFFSET + entry.name.len() + 1).next_multiple_of(8);
@@ -89,34 +99,46 @@ impl DirectorySnapshots {
             records.extend(&entry.name);
             records.resize(end, 0);
         }
-        let is_complete = index >= entries.len();
-        let next_offset = if is_complete {
-            END_OFFSET
-        } else {
-            id << INDEX_BITS | index as u64
+        let next_offset = match index >= entries.len() {
+            true => END_OFFSET,
+            false => {
+                self.retain_snapshot(Snapshot {
+                    directory_id,
+                    entries,
+                }) << INDEX_BITS
+                    | index as u64
+            }
         };
         seek(&directory, SeekFrom::Start(next_offset)).context("seek in a directory")?;
-        if !is_complete {
-            self.retain_snapshot(id, entries);
-        }
         Ok(Some(records))
     }
 
-    fn take_snapshot(&mut self, id: u64) -> Option<Vec<Entry>> {
-        let entries = self.snapshots.remove(&id)?;
+    fn take_entries(&mut self, id: u64, directory_id: (u64, u64)) -> Option<Vec<Entry>> {
+        self.snapshots
+            .get(&id)
+            .filter(|snapshot| snapshot.directory_id == directory_id)?;
+        let entries = self.snapshots.remove(&id)?.entries;
         self.retained_entry_count -= entries.len();
         Some(entries)
     }
 
-    fn retain_snapshot(&mut self, id: u64, entries: Vec<Entry>) {
-        self.take_snapshot(id);
-        while self.retained_entry_count + entries.len() > MAX_RETAINED_ENTRIES
-            && let Some((_, evicted)) = self.snapshots.pop_first()
+    /// Returns the id under which `snapshot` is kept.
+    fn retain_snapshot(&mut self, snapshot: Snapshot) -> u64 {
+        self.retained_entry_count += snapshot.entries.len();
+        while (self.retained_entry_count > MAX_RETAINED_ENTRIES
+            || self.snapshots.len() as u64 == MAX_SNAPSHOT_ID)
+            && let Some(id) = self.retention_order.pop_front()
         {
-            self.retained_entry_count -= evicted.len();
+            let evicted = self.snapshots.remove(&id);
+            self.retained_entry_count -= evicted.map_or(0, |evicted| evicted.entries.len());
         }
-        self.retained_entry_count += entries.len();
-        self.snapshots.insert(id, entries);
+        let id = (1..MAX_SNAPSHOT_ID)
+            .find(|id| !self.snapshots.contains_key(id))
+            .unwrap_or(MAX_SNAPSHOT_ID);
+        self.snapshots.insert(id, snapshot);
+        self.retention_order.retain(|retained| *retained != id);
+        self.retention_order.push_back(id);
+        id
     }
 }
 

@@ -307,12 +307,19 @@ fn open_substitute(
         },
     };
     // All threads share the name, so no other stop is handled until this open, which cannot block,
-    // has returned.
-    let result = run_with_registers(tracee, task, registers, &replacement)
-        .and_then(|()| tracee::wait_for_task(Some(tracee)));
+    // has returned. Other statuses are still collected: if the process dies, the exit of its main
+    // thread is reported only after those of the others.
+    let result = run_with_registers(tracee, task, registers, &replacement).and_then(|()| {
+        loop {
+            let (stopped, status) = tracee::wait_for_task()?;
+            shared.deferred_statuses.push_back((stopped, status));
+            if stopped == tracee {
+                return Ok(());
+            }
+        }
+    });
     rustix::fs::unlinkat(directory, SUBSTITUTE_NAME, AtFlags::empty())?;
-    shared.deferred_status = Some(result?);
-    Ok(())
+    result
 }
 
 fn run_with_registers(

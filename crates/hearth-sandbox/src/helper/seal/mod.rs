@@ -13,7 +13,7 @@ mod stub;
 mod tracee;
 
 use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::rc::Rc;
 
@@ -49,8 +49,8 @@ struct Shared<'a> {
     mounts: SupervisorMounts,
     directories: DirectorySnapshots,
     call_sites: CallSiteCache,
-    /// A wait status that a handler took while it waited for its own task.
-    deferred_status: Option<(Tracee, i32)>,
+    /// Wait statuses that a handler took while it waited for its own task.
+    deferred_statuses: VecDeque<(Tracee, i32)>,
 }
 
 pub(super) struct Supervisor<'a> {
@@ -85,7 +85,7 @@ impl<'a> Supervisor<'a> {
             mounts,
             directories: DirectorySnapshots::default(),
             call_sites: CallSiteCache::default(),
-            deferred_status: None,
+            deferred_statuses: VecDeque::new(),
         };
         Ok(Self {
             shell,
@@ -99,9 +99,9 @@ impl<'a> Supervisor<'a> {
     /// Handles stops until the shell exits.
     pub(super) fn run(mut self) -> io::Result<Report> {
         loop {
-            let (tracee, status) = match self.shared.deferred_status.take() {
+            let (tracee, status) = match self.shared.deferred_statuses.pop_front() {
                 Some(event) => event,
-                None => tracee::wait_for_task(None)?,
+                None => tracee::wait_for_task()?,
             };
             if !libc::WIFSTOPPED(status) {
                 if tracee == self.shell {
@@ -110,7 +110,7 @@ impl<'a> Supervisor<'a> {
                 self.handle_exit(tracee, status);
             } else if let Err(error) = self.handle_stop(tracee, status) {
                 // SIGKILL can end a task at any point of a handler. Its exit status follows.
-                if tracee.is_stopped() && self.shared.deferred_status.is_none() {
+                if tracee.is_stopped() {
                     return Err(error).context("seal the build");
                 }
             }

@@ -14,17 +14,11 @@ pub(super) const SYSCALL_STOP_SIGNAL: i32 = libc::SIGTRAP | 0x80;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Tracee(pub i32);
 
-/// Returns the next wait status of `tracee`, or of any task.
-pub(super) fn wait_for_task(tracee: Option<Tracee>) -> io::Result<(Tracee, i32)> {
+/// Returns the next wait status of any task.
+pub(super) fn wait_for_task() -> io::Result<(Tracee, i32)> {
     let mut status = 0;
     // SAFETY: `status` is a valid destination.
-    let id = unsafe {
-        libc::waitpid(
-            tracee.map_or(-1, |tracee| tracee.0),
-            &raw mut status,
-            libc::__WALL,
-        )
-    };
+    let id = unsafe { libc::waitpid(-1, &raw mut status, libc::__WALL) };
     check_errno(id).context("waitpid")?;
     Ok((Tracee(id), status))
 }

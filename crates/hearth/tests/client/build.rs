@@ -1,0 +1,187 @@
+//! `build` and `challenge`, with the host's shell as the toolchain.
+
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use crate::harness::{TestNetwork, Workspace};
+
+const ROOT_RECIPE: &str = "[[package]]\nname = 'root'\nimport.path = 'sources/root'\n";
+const READ_RANDOM_BYTES: &str = "head -c 32 /dev/urandom > $out/random";
+
+/// Copies `sh`, `head` and their libraries into the source of the package `root`.
+fn write_root(workspace: &Workspace) {
+    let programs = ["/bin/sh", "/usr/bin/head"];
+    let libraries =
+        String::from_utf8(Command::new("ldd").args(programs).output().unwrap().stdout).unwrap();
+    let paths = libraries
+        .split_whitespace()
+        .filter(|word| word.starts_with('/') && !word.ends_with(':'));
+    for path in paths.chain(programs) {
+        let copy = workspace.get_path(&format!("recipes/sources/root{path}"));
+        std::fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        std::fs::copy(path, copy).unwrap();
+    }
+}
+
+fn format_command(name: &str, package_fields: &str, script: &str, command_fields: &str) -> String {
+    format!(
+        "[[package]]\nname = '{name}'\n{package_fields}\n[package.command]\nroot = 'root'\nscript = '{script}'\n{command_fields}\n"
+    )
+}
+
+fn create_workspace(recipes: &[String]) -> Workspace {
+    let workspace = Workspace::new();
+    write_root(&workspace);
+    workspace.write_file(
+        "recipes/all.toml",
+        ROOT_RECIPE.to_owned() + &recipes.concat(),
+    );
+    workspace
+}
+
+/// Returns the exit code, and stdout followed by stderr.
+fn run_failing(workspace: &Workspace, line: &str) -> (i32, String) {
+    let output = workspace.create_command(line).output().unwrap();
+    (
+        output.status.code().unwrap(),
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+    )
+}
+
+#[test]
+fn build_mounts_the_runtime_closure_and_reuses_intact_outputs() {
+    let workspace = create_workspace(&[
+        format_command("tool", "", "echo > $out/file", ""),
+        format_command("base", "", "echo base > $out/file", ""),
+        format_command(
+            "library",
+            "runtime_dependencies = ['base']\nbuild_dependencies = ['tool']",
+            "",
+            "",
+        ),
+        format_command(
+            "program",
+            "build_dependencies = ['library']",
+            "echo /pkg/* > $out/inputs",
+            "",
+        ),
+    ]);
+    let build_program = || {
+        let report = &workspace.run_json("build recipes program")[0];
+        let path = format!("{}/inputs", report["path"].as_str().unwrap());
+        assert_eq!(
+            std::fs::read_to_string(&path).unwrap(),
+            "/pkg/base /pkg/library /pkg/program /pkg/root\n"
+        );
+        (path, report["build_seconds"].as_array().unwrap().len())
+    };
+    assert_eq!(build_program().1, 1);
+    let (path, build_count) = build_program();
+    assert_eq!(build_count, 0);
+    std::fs::remove_file(path).unwrap();
+    assert_eq!(build_program().1, 1);
+}
+
+#[test]
+fn check_shows_differing_bytes_only_without_sealing() {
+    let workspace = create_workspace(&[format_command("noisy", "", READ_RANDOM_BYTES, "")]);
+    assert!(
+        workspace
+            .run("build recipes noisy --check")
+            .contains("reproduced")
+    );
+    let (exit_code, text) = run_failing(&workspace, "build recipes noisy --check --isolated");
+    assert!(
+        exit_code == 3 && text.contains("\nrandom\n  bytes "),
+        "{text}"
+    );
+}
+
+#[test]
+fn errors_name_the_cause_and_logs_stay_text() {
+    let workspace = create_workspace(&[format_command(
+        "broken",
+        "",
+        r#"printf "\033[2Jcause\n"; exit 9"#,
+        "",
+    )]);
+    for line in ["build recipes broken", "build recipes broken --verbose"] {
+        let (exit_code, text) = run_failing(&workspace, line);
+        assert!(
+            exit_code == 3
+                && text.contains("\\u{1b}[2Jcause\nhearth: the build exited with code 9"),
+            "{text}"
+        );
+    }
+    let (exit_code, text) = run_failing(&workspace, "build recipes brokn");
+    assert!(
+        exit_code == 2 && text.contains("did you mean broken?"),
+        "{text}"
+    );
+    for (fields, expected) in [
+        ("seal = { cpu_count = 0 }", "`cpu_count` is 0"),
+        (
+            "seal = { epoch = 2147483647 }",
+            "later than the system clock",
+        ),
+        ("seal = { seed = 1 }\nprofile = 'isolated'", "no effect"),
+    ] {
+        workspace.write_file("recipes/bad.toml", format_command("bad", "", "", fields));
+        let (exit_code, text) = run_failing(&workspace, "build recipes");
+        assert!(
+            exit_code == 2 && text.contains("bad.toml:7:") && text.contains(expected),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn shell_runs_commands_in_the_sandbox_and_caches_nothing() {
+    let workspace = create_workspace(&[format_command("hello", "", "echo in $PWD for $out", "")]);
+    let mut command = workspace.create_command("build recipes hello --shell");
+    let mut shell = command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    shell
+        .stdin
+        .take()
+        .unwrap()
+        .write_all(b"sh -euc \"$script\"\n")
+        .unwrap();
+    let output = shell.wait_with_output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains("in /build for /pkg/hello"),
+        "{output:?}"
+    );
+    assert!(workspace.run("build recipes hello").contains("built in"));
+}
+
+#[test]
+fn challenge_confirms_a_sealed_build_and_not_a_nondeterministic_one() {
+    let network = TestNetwork::start();
+    write_root(&network);
+    network.publish(&[
+        ROOT_RECIPE.into(),
+        format_command("sealed", "", READ_RANDOM_BYTES, "seal.seed = 7"),
+        format_command("noisy", "", READ_RANDOM_BYTES, "profile = 'isolated'"),
+        format_command("dependent", "runtime_dependencies = ['noisy']", "", ""),
+    ]);
+    network.run("init --trust-file network/trust.toml --channel stable");
+    let report = network.run_json("challenge sealed");
+    assert_eq!(report["is_confirmed"], true);
+    assert_eq!(report["agreeing_operators"].as_array().unwrap().len(), 3);
+
+    let (exit_code, text) = run_failing(&network, "challenge noisy");
+    assert!(
+        exit_code == 3 && text.contains("that of 0 operators") && text.contains("\nrandom\n"),
+        "{text}"
+    );
+    let (exit_code, text) = run_failing(&network, "challenge dependent");
+    assert!(
+        exit_code == 3 && text.contains("blocked by its dependency noisy"),
+        "{text}"
+    );
+}
