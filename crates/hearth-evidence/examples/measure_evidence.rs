@@ -17,12 +17,15 @@ use hearth_io::{ClientOptions, build_client};
 use hearth_verify::{ClientState, DrawRule, Policy, Query, Verifier};
 use rustix::time::{ClockId, clock_gettime};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PACKAGE_COUNT: usize = 60_000;
 const OPERATOR_COUNT: u32 = 400;
 const KEYS_PER_OPERATOR: u32 = 6;
 /// Actions that are built at the same time, so that their records interleave.
 const CONCURRENT_ACTION_COUNT: usize = 500;
-const BUNDLE_COUNT: usize = 200;
+const BUNDLE_COUNT: usize = 56;
 
 fn sample_below(bound: usize, label: (usize, usize)) -> usize {
     u64::from_le_bytes(hash_in_domain("sample", &label).as_chunks().0[0]) as usize % bound
@@ -241,6 +244,9 @@ fn main() {
             BUNDLE_COUNT,
             || verifiers.iter().map(fetch_body).collect(),
         );
+        measure("serve and download one bundle again", BUNDLE_COUNT, || {
+            (0..BUNDLE_COUNT).for_each(|_| assert_eq!(fetch_body(&verifiers[0]), bodies[0]));
+        });
         for (verifier, body) in verifiers.iter().zip(bodies) {
             let bundle = hearth_core::decode::<Result<_, LookupError>>(&body)
                 .unwrap()

@@ -23,6 +23,15 @@ impl Snapshot {
     /// Builds the bundle for `request`. Its Merkle proofs are checked, so corrupt files give
     /// [`ReadError::Corrupt`] and not a bundle.
     pub fn assemble_bundle(&mut self, request: &BundleRequest) -> Result<Bundle, ReadError> {
+        self.assemble_with_finality(request)
+            .map(|(bundle, _)| bundle)
+    }
+
+    /// Also returns whether the bundle is final: no later entry about an action would change it.
+    pub(crate) fn assemble_with_finality(
+        &mut self,
+        request: &BundleRequest,
+    ) -> Result<(Bundle, bool), ReadError> {
         let (size, known_size) = (self.head.get_size(), request.known_size);
         if size < known_size {
             return Err(ReadError::Behind { size, known_size });
@@ -45,13 +54,17 @@ impl Snapshot {
         selection.select_records(is_evidence_sufficient)?;
         selection.select_keys()?;
 
+        let is_final = selection.unbound_actions.is_empty()
+            && is_evidence_sufficient
+            && request.root_keys.is_empty()
+            && request.detail == Detail::Minimal;
         let mut leaves = selection.leaves;
         leaves.sort_unstable_by_key(|leaf| leaf.index);
         leaves.dedup_by_key(|leaf| leaf.index);
         if leaves.iter().map(|leaf| leaf.bytes.len()).sum::<usize>() > MAX_BUNDLE_BYTES {
             return Err(LookupError::TooLarge.into());
         }
-        Ok(Bundle {
+        let bundle = Bundle {
             checkpoint: self.head.checkpoint.clone(),
             consistency: (known_size > 0)
                 .then(|| self.prove_consistency(known_size))
@@ -64,7 +77,8 @@ impl Snapshot {
                 .map(|(_, recipe)| recipe)
                 .collect(),
             trie_proof,
-        })
+        };
+        Ok((bundle, is_final))
     }
 
     fn prove_inclusion(&mut self, leaves: &[Leaf]) -> Result<MultiProof, ReadError> {
@@ -198,6 +212,7 @@ impl Selection<'_> {
                     closures.insert(&recipe.name, closure);
                 }
                 if !is_detailed
+                    && witnesses.is_some()
                     && self
                         .request
                         .accepted_fingerprints

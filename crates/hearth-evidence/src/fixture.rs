@@ -145,6 +145,15 @@ impl TestLog {
         self.frontier.size() - 1
     }
 
+    /// Makes the replicas sign `leaves` instead. The keys and the charter stay as they are.
+    pub fn replace_leaves(&mut self, leaves: Vec<Vec<u8>>) {
+        self.frontier = Frontier::default();
+        leaves
+            .iter()
+            .for_each(|leaf| self.frontier.push(hash_leaf(leaf)));
+        self.leaves = leaves;
+    }
+
     /// Adds `count` operators in one roster update, and delegates a builder key for each.
     pub fn admit_operators(&mut self, count: u32) {
         let ids = self.root_keys.len() as u32..self.root_keys.len() as u32 + count;

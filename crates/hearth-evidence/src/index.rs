@@ -20,6 +20,9 @@ const MAX_BUFFERED_LENGTH: usize = 1 << 20;
 /// Runs are not merged beyond this length (64 MiB), which bounds a merge's time and memory.
 const MAX_RUN_LENGTH: usize = 1 << 22;
 const MIN_MEAN_BUCKET_LENGTH: u32 = 16;
+/// A run of up to this length (4 MiB) is read whole if one bucket in [`PREFETCH_FACTOR`] is needed.
+const MAX_PREFETCH_LENGTH: u32 = 1 << 18;
+const PREFETCH_FACTOR: usize = 64;
 const ENTRY_BYTES: usize = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -124,6 +127,14 @@ impl Run {
 }
 
 impl IndexManifest {
+    pub(crate) fn count_entries(&self) -> u64 {
+        self.runs
+            .iter()
+            .map(|run| u64::from(run.entry_count))
+            .sum::<u64>()
+            + self.tail.len() as u64
+    }
+
     /// Writes the tail as a run if it is too long to keep in memory. Returns the replaced runs.
     pub(crate) fn limit_buffer(&mut self, directory: &Path) -> Result<Vec<Run>, ReadError> {
         if self.tail.len() < MAX_BUFFERED_LENGTH {
@@ -206,7 +217,9 @@ impl OpenRun {
             .collect();
         missing.sort_unstable();
         missing.dedup();
-        if missing.len() * 64 >= self.buckets.len() {
+        if self.run.entry_count <= MAX_PREFETCH_LENGTH
+            && missing.len() * PREFETCH_FACTOR >= self.buckets.len()
+        {
             return (0..self.buckets.len()).filter(is_missing).collect();
         }
         missing

@@ -16,6 +16,7 @@ mod follower;
 mod index;
 mod layout;
 mod objects;
+mod response_cache;
 mod service;
 mod snapshot;
 mod source;

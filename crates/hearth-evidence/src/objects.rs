@@ -15,6 +15,8 @@ use crate::{LookupError, ReadError, Snapshot};
 
 /// The most packages that one search returns.
 const MAX_SEARCH_RESULT_COUNT: usize = 100_000;
+/// The number of releases whose listings are cached.
+const MAX_LISTING_COUNT: usize = 4;
 /// A search cuts each version and description to this many characters.
 const MAX_SUMMARY_LENGTH: usize = 200;
 
@@ -32,6 +34,9 @@ pub struct PackageSummary {
     pub version: String,
     pub description: String,
 }
+
+/// Every package of a release by name, with its name and description in lower case.
+pub(crate) type Listing = Arc<[(String, Arc<Recipe>)]>;
 
 pub(crate) type IdentifiedRecipe = (ObjectId, Arc<Recipe>);
 
@@ -150,26 +155,50 @@ impl Snapshot {
     ) -> Result<Vec<PackageSummary>, ReadError> {
         let (_, release) = self.read_release(&request.channel, None)?;
         let text = request.text.trim().to_ascii_lowercase();
-        let is_match = |field: &str| field.to_ascii_lowercase().contains(&text);
         let shorten = |field: &str| field.chars().take(MAX_SUMMARY_LENGTH).collect();
-        let mut summaries: Vec<_> = (self.read_all_recipes(release.root)?.iter())
-            .filter(|recipe| is_match(recipe.name.as_str()) || is_match(&recipe.description))
-            .map(|recipe| PackageSummary {
+        let listing = self.read_listing(release.root)?;
+        let matches = listing
+            .iter()
+            .filter(|(searched_text, _)| searched_text.contains(&text));
+        let summaries = matches
+            .take(MAX_SEARCH_RESULT_COUNT)
+            .map(|(_, recipe)| PackageSummary {
                 name: recipe.name.clone(),
                 version: shorten(&recipe.version),
                 description: shorten(&recipe.description),
-            })
-            .collect();
-        summaries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-        summaries.truncate(MAX_SEARCH_RESULT_COUNT);
-        Ok(summaries)
+            });
+        Ok(summaries.collect())
+    }
+
+    fn read_listing(&mut self, root: TrieLink) -> Result<Listing, ReadError> {
+        if let Some((_, listing)) = self
+            .cache
+            .listings
+            .lock()
+            .iter()
+            .find(|(each, _)| *each == root)
+        {
+            return Ok(listing.clone());
+        }
+        let mut recipes = self.read_all_recipes(root)?;
+        recipes.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        let add_text = |recipe: Arc<Recipe>| {
+            (
+                format!("{}\n{}", recipe.name, recipe.description).to_ascii_lowercase(),
+                recipe,
+            )
+        };
+        let listing: Listing = recipes.into_iter().map(add_text).collect();
+        let mut listings = self.cache.listings.lock();
+        if listings.len() == MAX_LISTING_COUNT {
+            listings.pop_front();
+        }
+        listings.push_back((root, listing.clone()));
+        Ok(listing)
     }
 
     /// Reads the trie under `root` level by level.
-    pub(crate) fn read_all_recipes(
-        &mut self,
-        root: TrieLink,
-    ) -> Result<Vec<Arc<Recipe>>, ReadError> {
+    fn read_all_recipes(&mut self, root: TrieLink) -> Result<Vec<Arc<Recipe>>, ReadError> {
         let (mut recipes, mut links) = (Vec::new(), vec![root]);
         // A valid trie has each object once. Without this count, shared subtrees would take
         // exponential time.

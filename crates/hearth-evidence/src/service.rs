@@ -21,6 +21,7 @@ use tower_http::services::ServeDir;
 
 use crate::files::DirectoryFiles;
 use crate::layout::{EVIDENCE_DIRECTORY, Head};
+use crate::response_cache::ResponseCache;
 use crate::snapshot::Cache;
 use crate::{EvidenceWriter, LookupError, ReadError, SearchRequest, Snapshot, WriteError};
 
@@ -53,6 +54,7 @@ pub(crate) struct ServiceState {
     pub(crate) cache: Mutex<Arc<Cache>>,
     /// Set when a request finds the files damaged. The follower then checks and rebuilds them.
     pub(crate) needs_check: AtomicBool,
+    responses: Mutex<ResponseCache>,
     head: watch::Sender<Option<Arc<Head>>>,
     /// One permit for each core bounds the CPU and the memory that requests take.
     permits: Arc<Semaphore>,
@@ -68,6 +70,7 @@ impl EvidenceService {
             head: watch::Sender::new(writer.get_head().cloned()),
             writer: Mutex::new(Some(writer)),
             cache: Mutex::default(),
+            responses: Mutex::default(),
             needs_check: AtomicBool::new(false),
             permits: Arc::new(Semaphore::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
@@ -121,48 +124,50 @@ impl EvidenceService {
         let _ = timeout(wait, receiver.wait_for(has_size)).await;
     }
 
-    /// Runs `read` on the newest snapshot and encodes its result.
-    async fn answer_request<T: BorshSerialize>(
+    fn get_head(&self) -> Result<Arc<Head>, HttpError> {
+        let head = self.0.head.borrow().clone();
+        head.ok_or_else(|| HttpError::unavailable("the mirror has not read the log yet"))
+    }
+
+    /// Runs `read` on the newest snapshot, once a core is free.
+    async fn read_snapshot(
         &self,
-        min_size: u64,
-        read: impl FnOnce(&mut Snapshot) -> Result<T, ReadError> + Send + 'static,
+        read: impl FnOnce(&mut Snapshot) -> Result<Bytes, ReadError> + Send + 'static,
     ) -> Result<Bytes, HttpError> {
-        self.wait_for_size(min_size.max(1), CATCH_UP_TIMEOUT).await;
         let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, self.0.permits.clone().acquire_owned()).await
         else {
             return Err(HttpError::unavailable("the mirror is overloaded"));
         };
-        let head = self.0.head.borrow().clone();
-        let head =
-            head.ok_or_else(|| HttpError::unavailable("the mirror has not read the log yet"))?;
-        let cache = self.0.cache.lock().clone();
-        let mut snapshot =
-            Snapshot::new(Arc::new(DirectoryFiles(self.get_directory())), head, cache);
+        let (files, cache) = (
+            Arc::new(DirectoryFiles(self.get_directory())),
+            self.0.cache.lock().clone(),
+        );
+        let mut snapshot = Snapshot::new(files, self.get_head()?, cache);
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            let body = match read(&mut snapshot) {
-                Ok(value) => encode(&Ok::<T, LookupError>(value)),
-                Err(ReadError::Lookup(error)) => encode(&Err::<T, _>(error)),
-                Err(error) => return Err(error),
-            };
-            Ok(if body.len() > MAX_BUNDLE_BYTES {
-                encode(&Err::<T, _>(LookupError::TooLarge))
-            } else {
-                body
-            })
+            read(&mut snapshot)
         });
-        task.await
-            .map_err(HttpError::internal)?
-            .map(Bytes::from)
-            .map_err(|error| {
-                if let ReadError::Behind { .. } = error {
-                    return HttpError::unavailable(error);
-                }
+        match task.await.map_err(HttpError::internal)? {
+            Ok(body) => Ok(body),
+            Err(ReadError::Lookup(error)) => Ok(encode(&Err::<(), _>(error)).into()),
+            Err(error @ ReadError::Behind { .. }) => Err(HttpError::unavailable(error)),
+            Err(error) => {
                 tracing::error!(%error, "cannot read the evidence files");
                 self.0.needs_check.store(true, Relaxed);
-                HttpError::unavailable("the mirror is repairing its evidence files")
-            })
+                Err(HttpError::unavailable(
+                    "the mirror is repairing its evidence files",
+                ))
+            }
+        }
     }
+}
+
+fn encode_answer(value: &impl BorshSerialize) -> Result<Bytes, LookupError> {
+    let body = encode(&Ok::<_, LookupError>(value));
+    // The conversion drops the spare capacity, which a cache would not count.
+    (body.len() <= MAX_BUNDLE_BYTES)
+        .then(|| body.into_boxed_slice().into())
+        .ok_or(LookupError::TooLarge)
 }
 
 async fn serve_bundle(
@@ -171,10 +176,30 @@ async fn serve_bundle(
 ) -> Result<Bytes, HttpError> {
     let request: BundleRequest = decode(&body).map_err(HttpError::bad_request)?;
     service
-        .answer_request(request.known_size, move |snapshot| {
-            snapshot.assemble_bundle(&request)
-        })
-        .await
+        .wait_for_size(request.known_size.max(1), CATCH_UP_TIMEOUT)
+        .await;
+    let (state, hash, head) = (
+        service.0.clone(),
+        blake3::hash(&body).into(),
+        service.get_head()?,
+    );
+    if let Some(body) = state.responses.lock().get_body(&hash, &head) {
+        return Ok(body);
+    }
+    let assemble = move |snapshot: &mut Snapshot| {
+        // An equal request may have been answered while this one waited for a core.
+        if let Some(body) = state.responses.lock().get_body(&hash, &snapshot.head) {
+            return Ok(body);
+        }
+        let (bundle, is_final) = snapshot.assemble_with_finality(&request)?;
+        let body = encode_answer(&bundle)?;
+        state
+            .responses
+            .lock()
+            .insert_body(hash, &snapshot.head, body.clone(), is_final);
+        Ok(body)
+    };
+    service.read_snapshot(assemble).await
 }
 
 async fn serve_search(
@@ -182,8 +207,9 @@ async fn serve_search(
     body: Bytes,
 ) -> Result<Bytes, HttpError> {
     let request: SearchRequest = decode(&body).map_err(HttpError::bad_request)?;
+    service.wait_for_size(1, CATCH_UP_TIMEOUT).await;
     service
-        .answer_request(0, move |snapshot| snapshot.search_packages(&request))
+        .read_snapshot(move |snapshot| Ok(encode_answer(&snapshot.search_packages(&request)?)?))
         .await
 }
 

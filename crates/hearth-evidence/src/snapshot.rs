@@ -3,12 +3,12 @@
 //! Every method takes a batch, so that a remote reader makes one round trip for it. The files may
 //! be hostile: all reads count against one budget, and no value in them can cause a panic.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hearth_core::{Entry, Object, ObjectId, decode};
+use hearth_core::{Entry, Object, ObjectId, TrieLink, decode};
 use hearth_tlog::{Hash, SubtreeReader, hash_children};
 use hearth_verify::{Leaf, MAX_BUNDLE_BYTES};
 use parking_lot::{Mutex, RwLock};
@@ -19,6 +19,7 @@ use crate::layout::{
     EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, HASH_LEVEL_HEIGHT, Head, IndexKind, Key,
     Location,
 };
+use crate::objects::Listing;
 use crate::{LookupError, ReadError};
 
 /// The most bytes that one snapshot reads, including the gaps between coalesced ranges.
@@ -33,7 +34,9 @@ const MAX_RUN_COUNT: usize = 1024;
 pub(crate) struct Cache {
     runs: Mutex<HashMap<Run, Arc<OpenRun>>>,
     pub(crate) objects: RwLock<HashMap<ObjectId, Object>>,
-    /// An estimate of the size of both, as the bytes that were read to fill them.
+    /// The recipes of recently searched releases by name, newest last.
+    pub(crate) listings: Mutex<VecDeque<(TrieLink, Listing)>>,
+    /// An estimate of the size of the runs and the objects, as the bytes that were read to fill them.
     pub(crate) loaded_bytes: Mutex<usize>,
 }
 

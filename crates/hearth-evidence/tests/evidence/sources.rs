@@ -217,8 +217,25 @@ async fn a_mirror_follows_the_log_and_rebuilds_damaged_files() {
             .is_ok()
     );
 
+    // That bundle is final, so it may be reused after a record, but not after a release.
+    let (cached_size, action) = (log.leaves.len() as u64, log.schedule_recipe(&recipes[0]));
+    log.add_record(hearth_core::KeyIndex(0), action, Some(6));
+    wait_for_log(&log).await;
+    let graph = fetch_package(&log, &sources, "app").await.unwrap();
+    assert!(graph.checkpoint.checkpoint.size >= cached_size && graph.to_closure().is_ok());
+    log.publish_release(&recipes);
+    wait_for_log(&log).await;
+    assert_eq!(
+        fetch_package(&log, &sources, "app")
+            .await
+            .unwrap()
+            .release
+            .sequence,
+        2
+    );
+
     std::fs::write(directory.path().join("evidence/hashes/0"), [0; 4096]).unwrap();
-    let error = fetch_package(&log, &sources, "app").await.unwrap_err();
+    let error = fetch_package(&log, &sources, "lib").await.unwrap_err();
     assert!(error.to_string().contains("repairing"), "{error}");
     for _ in 0..2 {
         log.delegate_key(OperatorId(0));
