@@ -3,15 +3,13 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use futures::{StreamExt, TryStreamExt};
 use hearth_api::{LogClient, LogError};
 use hearth_core::{
-    ActionId, BlobRef, Entry, OperatorId, OperatorName, Outcome, PackageName, PublicKey, Standing,
+    ActionId, BlobRef, LoggedRecord, OperatorId, OperatorName, Outcome, PackageName, PublicKey,
+    Standing,
 };
 use hearth_verify::{PackageReport, VerifiedGraph};
 use serde::Serialize;
-
-const MAX_CONCURRENT_REQUESTS: usize = 32;
 
 /// The findings about one action of a build graph.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -44,26 +42,15 @@ pub struct LogCheck {
 impl LogCheck {
     /// Reads every revocation, and the records of `actions`, as of the call or later.
     pub async fn fetch(log: &LogClient, actions: BTreeSet<ActionId>) -> Result<Self, LogError> {
-        let (state, revoked_keys) =
-            futures::try_join!(log.fetch_state(), log.fetch_revoked_keys())?;
-        let fetch_records = async |action| {
-            let entries = log
-                .fetch_action(&action, Some(state.log_size))
-                .await?
-                .entries;
-            let records = entries.into_iter().filter_map(|(_, entry)| match entry {
-                Entry::Record(logged) => {
-                    Some((logged.operator, logged.record.outcome, logged.standing))
-                }
-                _ => None,
-            });
-            Ok::<_, LogError>((action, records.collect()))
-        };
-        let responses = futures::stream::iter(actions).map(fetch_records);
-        let records = responses
-            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
-            .try_collect()
-            .await?;
+        let actions = Vec::from_iter(actions);
+        let (histories, revoked_keys) =
+            futures::try_join!(log.fetch_records(&actions), log.fetch_revoked_keys())?;
+        let summarize =
+            |logged: &LoggedRecord| (logged.operator, logged.record.outcome, logged.standing);
+        let summaries = histories
+            .iter()
+            .map(|history| history.iter().map(summarize).collect());
+        let records = actions.into_iter().zip(summaries).collect();
         Ok(Self {
             records,
             revoked_keys: revoked_keys.into_iter().collect(),

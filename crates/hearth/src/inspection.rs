@@ -35,10 +35,18 @@ pub(crate) struct Inspection {
     pub(crate) client: Client,
     pub(crate) graph: VerifiedGraph,
     name: PackageName,
+    /// The options that select this release and policy, each after a space.
+    options: String,
 }
 
 impl PackageArguments {
     pub(crate) async fn inspect_package(self, context: &Context) -> anyhow::Result<Inspection> {
+        let options = format_release_options(self.channel.as_ref(), self.release)
+            + &self
+                .policy
+                .iter()
+                .map(|policy| format!(" --policy {policy}"))
+                .collect::<String>();
         let client = open_client(context, self.policy.as_deref())?;
         let channel = self
             .channel
@@ -56,11 +64,29 @@ impl PackageArguments {
             client,
             graph,
             name: self.package,
+            options,
         })
     }
 }
 
+/// The options, each after a space, with which a suggested command stays on the same release.
+pub(crate) fn format_release_options(
+    channel: Option<&ChannelName>,
+    sequence: Option<u64>,
+) -> String {
+    let channel = channel.map(|channel| format!(" --channel {channel}"));
+    channel
+        .into_iter()
+        .chain(sequence.map(|sequence| format!(" --release {sequence}")))
+        .collect()
+}
+
 impl Inspection {
+    /// Formats a suggestion to run `command` on `package` in the same release.
+    pub(crate) fn format_command(&self, command: &str, package: &PackageName) -> String {
+        format!("`hearth {command} {package}{}`", self.options)
+    }
+
     pub(crate) fn get_package(&self) -> &PackageReport {
         self.graph
             .get_package(&self.name)
@@ -73,8 +99,8 @@ impl Inspection {
         if let Status::Blocked { .. } = package.status {
             let error = anyhow!("{} is {}", self.name, package.status);
             let hint = format!(
-                "`hearth why {}` shows the cause; a policy with a waiver sees past a dispute",
-                self.name
+                "{} shows the cause; a policy with a waiver sees past a dispute",
+                self.format_command("why", &self.name)
             );
             return Err(ExitStatus::Refused.wrap_error(add_hint(error, hint)));
         }

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::context::{Context, format_count};
 use crate::exit::ExitStatus;
-use crate::inspection::{PackageArguments, convert_artifact_error, format_operators};
+use crate::inspection::{Inspection, PackageArguments, convert_artifact_error, format_operators};
 
 /// A shorter prefix of an output id could be a mistyped operator name.
 const MIN_PREFIX_LENGTH: usize = 6;
@@ -44,9 +44,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             &package.recipe.name,
             group_outputs(&inspection.graph, package),
         );
-        let left = select_output(&groups, arguments.left.as_deref(), name)?;
+        let left = select_output(&groups, arguments.left.as_deref(), &inspection)?;
         let right = match &arguments.right {
-            Some(selector) => Some(select_output(&groups, Some(selector), name)?),
+            Some(selector) => Some(select_output(&groups, Some(selector), &inspection)?),
             None => groups.iter().find(|group| group.blob != left.blob).cloned(),
         };
         let mut report = Report {
@@ -69,9 +69,13 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 fn select_output(
     groups: &[ResultGroup],
     selector: Option<&str>,
-    package: &PackageName,
+    inspection: &Inspection,
 ) -> anyhow::Result<ResultGroup> {
-    let hint = format!("`hearth why {package}` lists the operators and their outputs");
+    let package = &inspection.get_package().recipe.name;
+    let hint = format!(
+        "{} lists the operators and their outputs",
+        inspection.format_command("why", package)
+    );
     let Some(selector) = selector.map(str::trim) else {
         let error = || {
             ExitStatus::Refused

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::status::{WaitArguments, fetch_status};
 use crate::context::{Context, format_count, format_table};
+use crate::inspection::format_release_options;
 use crate::network::NetworkArguments;
 
 /// List the disputed, inconclusive and failed packages of a release, those that block the most first.
@@ -35,6 +36,7 @@ struct Report {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let options = format_release_options(arguments.channel.as_ref(), arguments.release);
     let mut status = context.block_on(async {
         let network = arguments.network.connect(context)?;
         let (charter, _) = network.fetch_heads().await?;
@@ -70,10 +72,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         blocked_count: progress.blocked_count,
         disputes: status.blockers,
     };
-    context.print_report(&report, format_report)
+    context.print_report(&report, |report| format_report(report, &options))
 }
 
-fn format_report(report: &Report) -> String {
+fn format_report(report: &Report, options: &str) -> String {
     let release = format!("{} release {}", report.channel, report.release_sequence);
     if report.disputes.is_empty() {
         return format!("No package of {release} is disputed, inconclusive or failed");
@@ -101,6 +103,6 @@ fn format_report(report: &Report) -> String {
     }
     let blocked = format_count(report.blocked_count as usize, "other package");
     text + &format!(
-        "They block {blocked} of {release}. `hearth diff PACKAGE` shows the bytes that differ."
+        "They block {blocked} of {release}. `hearth diff PACKAGE{options}` shows the bytes that differ."
     )
 }

@@ -1,9 +1,9 @@
 use anyhow::Context as _;
-use hearth_client::ClientError;
 use hearth_inspect::export_provenance;
+use hearth_io::hint::add_hint;
 
-use crate::client::convert_client_error;
 use crate::context::Context;
+use crate::exit::ExitStatus;
 use crate::inspection::PackageArguments;
 
 /// Print an in-toto statement with SLSA provenance for a package.
@@ -19,7 +19,12 @@ pub(crate) struct Arguments {
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let inspection = context.block_on(arguments.package.inspect_package(context))?;
     if let Some(refusal) = inspection.graph.find_refusal() {
-        return Err(convert_client_error(ClientError::Refused(refusal.into())));
+        let command = inspection.format_command("why", &refusal.package);
+        let error = add_hint(
+            refusal,
+            format!("{command} shows what each operator reported"),
+        );
+        return Err(ExitStatus::Refused.wrap_error(error));
     }
     let network = inspection.client.get_genesis().compute_network_id();
     let name = &inspection.get_package().recipe.name;

@@ -81,7 +81,10 @@ async fn find_log(
     };
     runs.sort_by_key(|(_, record)| (!is_accepted(record), is_success(record), record.operator));
 
-    let hint = format!("`hearth why {name}` lists what each operator reported");
+    let hint = format!(
+        "{} lists what each operator reported",
+        inspection.format_command("why", name)
+    );
     let mut error =
         ExitStatus::InvalidInput.wrap_error(add_hint(anyhow!("{name} has no such run"), hint));
     for (operator, record) in runs.into_iter().take(MAX_ATTEMPT_COUNT) {

@@ -6,7 +6,7 @@ use hearth_verify::{Passage, Status};
 use serde::Serialize;
 
 use crate::context::{Context, format_count, format_table};
-use crate::inspection::{PackageArguments, format_operators};
+use crate::inspection::{Inspection, PackageArguments, format_operators};
 
 /// The number of outputs, and of failure logs, that the text lists.
 const MAX_SHOWN_GROUP_COUNT: usize = 8;
@@ -60,7 +60,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             .flat_map(|refusal| refusal.required_by.into_iter().chain([refusal.package]))
             .collect(),
     };
-    context.print_report(&report, format_report)
+    context.print_report(&report, |report| format_report(report, &inspection))
 }
 
 fn join_names(names: &[PackageName], separator: &str) -> String {
@@ -71,7 +71,7 @@ fn join_names(names: &[PackageName], separator: &str) -> String {
         .join(separator)
 }
 
-fn format_report(report: &Report) -> String {
+fn format_report(report: &Report, inspection: &Inspection) -> String {
     let mut text = format!(
         "In {} release {}, ",
         report.channel, report.release_sequence
@@ -83,9 +83,9 @@ fn format_report(report: &Report) -> String {
             "{} is blocked by a dependency: {path}\n",
             report.explanation.package
         );
-        return text + &format_explanation(blocker);
+        return text + &format_explanation(blocker, inspection);
     }
-    text += &format_explanation(&report.explanation);
+    text += &format_explanation(&report.explanation, inspection);
     let actions = format_count(report.action_count, "action");
     if !report.waived_packages.is_empty() {
         let _ = writeln!(
@@ -99,7 +99,7 @@ fn format_report(report: &Report) -> String {
     text
 }
 
-fn format_explanation(explanation: &Explanation) -> String {
+fn format_explanation(explanation: &Explanation, inspection: &Inspection) -> String {
     let Explanation {
         package, status, ..
     } = explanation;
@@ -154,10 +154,18 @@ fn format_explanation(explanation: &Explanation) -> String {
         .as_ref()
         .map_or("The action is not scheduled yet.\n".to_owned(), format_draw);
     if status.get_output().is_none() && explanation.outputs.len() > 1 {
-        let _ = writeln!(text, "`hearth diff {package}` shows the bytes that differ.");
+        let _ = writeln!(
+            text,
+            "{} shows the bytes that differ.",
+            inspection.format_command("diff", package)
+        );
     }
     if !matches!(status, Status::Accepted { .. }) && !explanation.failures.is_empty() {
-        let _ = writeln!(text, "`hearth logs {package}` shows the build log.");
+        let _ = writeln!(
+            text,
+            "{} shows the build log.",
+            inspection.format_command("logs", package)
+        );
     }
     text
 }

@@ -91,7 +91,7 @@ fn dispute_is_ranked_explained_and_compared() {
         "diff stamp nobody",
         "diff stamp --max-size 10",
         "diff libc",
-        "diff clock",
+        "diff clock --channel stable --release 1 --policy three",
         "export desktop",
     ])));
 
