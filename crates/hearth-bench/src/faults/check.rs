@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use hearth_core::{ActionId, BlobRef, Entry, OperatorId, Outcome};
+use hearth_core::{ActionId, BlobRef, Entry, OperatorId, Outcome, Schedule};
 use hearth_tlog::{Frontier, Hash};
 
 use super::history::{Event, FinalState, Operation, ReplicaState};
@@ -101,7 +101,7 @@ fn check_policy(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
         .chain(bound)
         .collect::<BTreeSet<_>>()
     {
-        if evidence.truth.get_acceptable_output(&action) != Some(output) {
+        if !evidence.truth.is_true_output(&action, output) {
             violations.push(format!(
                 "action {action} was accepted with the false output {}",
                 output.id
@@ -125,10 +125,10 @@ fn check_policy(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
             client, packages, ..
         } = &operation.event
         {
-            for package in packages
-                .iter()
-                .filter(|package| package.stored != Some(package.output))
-            {
+            for package in packages.iter().filter(|package| {
+                package.stored != Some(package.output)
+                    || !evidence.truth.actions.contains_key(&package.action)
+            }) {
                 violations.push(format!(
                     "client {client} installed {:?} as output {}",
                     package.stored, package.output.id
@@ -282,14 +282,19 @@ fn check_monotonicity(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
     }
 }
 
-/// Returns the scheduled actions that are neither accepted nor, if they cannot be, built by enough operators.
+pub(super) fn list_scheduled_actions(entries: &[Entry]) -> BTreeSet<ActionId> {
+    let schedules = entries.iter().filter_map(|entry| match entry {
+        Entry::Schedule { schedule, .. } => Some(&schedule.body),
+        _ => None,
+    });
+    schedules.flat_map(Schedule::compute_action_ids).collect()
+}
+
+/// Returns the scheduled actions that are neither accepted nor, if they cannot be, built by enough
+/// operators. Speculative actions that no release explains may be abandoned; the report counts them.
 pub(super) fn list_unfinished_actions(truth: &Truth, entries: &[Entry]) -> BTreeSet<ActionId> {
-    let (signers, mut unfinished) = (collect_signers(entries), BTreeSet::new());
-    for entry in entries {
-        if let Entry::Schedule { schedule, .. } = entry {
-            unfinished.extend(schedule.body.compute_action_ids());
-        }
-    }
+    let (signers, mut unfinished) = (collect_signers(entries), list_scheduled_actions(entries));
+    unfinished.retain(|action| truth.actions.contains_key(action));
     for entry in entries {
         if let Entry::Evidence(bound) = entry {
             unfinished.remove(&bound.action);
@@ -309,11 +314,7 @@ pub(super) fn list_unfinished_actions(truth: &Truth, entries: &[Entry]) -> BTree
 /// P4: every scheduled action gets its builds, and the last release installs.
 fn check_completion(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
     for action in list_unfinished_actions(evidence.truth, evidence.state.get_longest_log()) {
-        let name = evidence
-            .truth
-            .actions
-            .get(&action)
-            .map_or("an unknown package", |package| package.recipe.name.as_str());
+        let name = &evidence.truth.actions[&action].recipe.name;
         violations.push(format!("action {action} of {name} is unfinished"));
     }
     violations.extend(

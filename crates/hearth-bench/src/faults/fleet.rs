@@ -14,7 +14,7 @@ use hearth_io::{CancellationToken, ClientOptions, build_client};
 use parking_lot::Mutex;
 use tokio_util::sync::DropGuard;
 
-use super::truth::{PackageKind, Truth};
+use super::truth::{PackageKind, Truth, create_nar};
 
 pub(super) const FORGED_VARIANT: u64 = 2;
 const SLOT_COUNT: u32 = 8;
@@ -50,18 +50,21 @@ struct ScriptedExecutor {
 
 impl Executor for ScriptedExecutor {
     async fn execute(&self, run: &Run) -> Result<Product, RunError> {
-        // Only a forged dependency leads to an unknown action, and the checkers report that.
-        let Some(package) = self.truth.actions.get(&run.action) else {
-            return Ok(Product::failure_from_log(b"unexpected action\n".to_vec()));
-        };
+        let kind = self
+            .truth
+            .actions
+            .get(&run.action)
+            .map_or(PackageKind::Ordinary, |package| package.kind);
+        let create_product =
+            |variant| Product::from_nar(create_nar(&run.assignment.recipe, &run.action, variant));
         let (script, misbehaves) = (
             SCRIPTS[self.operator],
             rand::random_bool(MISBEHAVIOR_PROBABILITY),
         );
         if script == Script::Collude {
-            return Ok(Product::from_nar(package.create_nar(FORGED_VARIANT)));
+            return Ok(create_product(FORGED_VARIANT));
         }
-        let is_hanging = package.kind == PackageKind::Hanging && {
+        let is_hanging = kind == PackageKind::Hanging && {
             let mut attempts = self.attempts.lock();
             let operators = attempts.entry(run.action).or_default();
             operators.insert(self.operator) && operators.len() > UNHINDERED_RUN_COUNT
@@ -71,11 +74,11 @@ impl Executor for ScriptedExecutor {
         }
         run.verify_inputs().await?;
         tokio::time::sleep(Duration::from_millis(rand::random_range(BUILD_MS))).await;
-        let variant = match package.kind {
+        let variant = match kind {
             PackageKind::Nondeterministic => rand::random_range(FORGED_VARIANT + 1..u64::MAX),
             _ => CANONICAL_VARIANT,
         };
-        let mut product = Product::from_nar(package.create_nar(variant));
+        let mut product = create_product(variant);
         product
             .content
             .take_if(|_| script == Script::Withhold && misbehaves);

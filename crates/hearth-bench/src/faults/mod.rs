@@ -29,7 +29,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::Serialize;
 
-use self::check::{Evidence, check_promises};
+use self::check::{Evidence, check_promises, list_scheduled_actions};
 use self::fleet::Fleet;
 use self::history::{Event, FinalState, Operation, Recorder};
 use self::links::Links;
@@ -82,6 +82,9 @@ struct Report {
     /// By kind. A run whose operations were all unavailable would prove nothing.
     operation_counts: BTreeMap<String, usize>,
     log_size: usize,
+    scheduled_action_count: usize,
+    /// Scheduled on a speculative input that was not accepted.
+    unexplained_action_count: usize,
     catch_up_max_ms: Option<u64>,
     catch_up_ms: BTreeMap<String, Option<u64>>,
     /// From healing until all work was complete and the last release was installed.
@@ -349,6 +352,7 @@ fn create_report(seed: u64, evidence: &Evidence<'_>, completion: Duration) -> Re
             .to_owned();
         *operation_counts.entry(kind).or_default() += 1;
     }
+    let scheduled = list_scheduled_actions(evidence.state.get_longest_log());
     let found = check_promises(evidence);
     let describe = |(promise, descriptions): (&&str, &Vec<String>)| -> Vec<String> {
         descriptions
@@ -369,6 +373,11 @@ fn create_report(seed: u64, evidence: &Evidence<'_>, completion: Duration) -> Re
         operation_count: evidence.operations.len() - fault_count,
         operation_counts,
         log_size: evidence.state.get_longest_log().len(),
+        scheduled_action_count: scheduled.len(),
+        unexplained_action_count: scheduled
+            .iter()
+            .filter(|action| !evidence.truth.actions.contains_key(action))
+            .count(),
         catch_up_max_ms: catch_up_ms
             .values()
             .try_fold(0, |max, ms| Some((*ms)?.max(max))),

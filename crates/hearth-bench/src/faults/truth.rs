@@ -84,7 +84,7 @@ fn create_source_nar(version: &str, variant: u64) -> Vec<u8> {
     .to_nar()
 }
 
-fn create_nar(recipe: &Recipe, action: &ActionId, variant: u64) -> Vec<u8> {
+pub(super) fn create_nar(recipe: &Recipe, action: &ActionId, variant: u64) -> Vec<u8> {
     match &recipe.job {
         Job::Synthetic(job) => create_output(action, job.output_bytes, variant),
         _ => create_source_nar(&recipe.version, variant),
@@ -179,6 +179,18 @@ impl Truth {
             .map(|package| (package.action, package.clone()))
             .collect();
         Ok(Self { releases, actions })
+    }
+
+    /// Whether an honest build of `action` gives `output`. An action that no release explains is a
+    /// speculative one, of an ordinary package on an input that was not accepted.
+    pub(super) fn is_true_output(&self, action: &ActionId, output: BlobRef) -> bool {
+        let is_canonical = |size: &u64| {
+            BlobRef::from_nar(&create_output(action, *size, CANONICAL_VARIANT)) == output
+        };
+        match self.actions.contains_key(action) {
+            true => self.get_acceptable_output(action) == Some(output),
+            false => OUTPUT_BYTES.iter().any(is_canonical),
+        }
     }
 
     /// Returns the output that may be accepted for `action`, if any may.
