@@ -1,15 +1,27 @@
 //! The planner and the dispatchers on generated workloads, in virtual time. The simulator reports a
-//! violation for a forged acceptance, an action without a verdict and an output on no mirror.
+//! violation for a forged acceptance, an action without a verdict, an output on no mirror, an action
+//! that a subscriber never built and a provisional output that is not the reference operator's.
 
 use hearth_bench::generate::{GenerateOptions, NodeFault, Shape, generate_workload};
 use hearth_bench::simulate::{SimulateOptions, SimulationReport, simulate_workload};
-use hearth_bench::workload::Workload;
+use hearth_bench::workload::{
+    Behaviour, Event, EventKind, FaultKind, FaultRole, NondeterminismKind, Phase, Workload,
+};
 
-fn simulate(workload: &Workload, options: &SimulateOptions) -> SimulationReport {
+fn simulate_with(workload: &Workload, options: &SimulateOptions) -> SimulationReport {
     let report = simulate_workload(workload, options).unwrap();
     assert_eq!(report.rollout.violations.violations, [""; 0]);
     assert_eq!(report.rollout.unfinished_scored_count, 0);
+    assert!(report.details.settled_ms.is_some());
     report
+}
+
+fn simulate(workload: &Workload) -> SimulationReport {
+    simulate_with(workload, &SimulateOptions::default())
+}
+
+fn get_duration_ms(report: &SimulationReport) -> f64 {
+    report.rollout.p100_ms.unwrap()
 }
 
 /// 300 packages with short builds.
@@ -22,33 +34,321 @@ fn create_options(operator_count: usize) -> GenerateOptions {
     }
 }
 
+/// 300 deterministic packages of one second each, on equal honest operators with `slot_count` slots.
+fn create_plain_workload(shape: Shape, operator_count: usize, slot_count: u32) -> Workload {
+    let mut workload = generate_workload(&GenerateOptions {
+        shape,
+        ..create_options(operator_count)
+    })
+    .unwrap();
+    for package in &mut workload.packages {
+        (package.cpu_ms, package.nondeterminism_kind) = (1_000.0, NondeterminismKind::None);
+    }
+    for operator in &mut workload.fleet.operators {
+        operator.behaviour = Behaviour::Honest;
+        operator.machines.truncate(1);
+        let machine = &mut operator.machines[0];
+        (machine.slots, machine.speed, machine.churn) = (slot_count, 1.0, None);
+    }
+    workload.events.retain(|event| {
+        matches!(
+            event.kind,
+            EventKind::Submit { .. } | EventKind::CollusionStart
+        )
+    });
+    workload
+}
+
+/// Adds events to the `rebuild` phase.
+fn add_events(workload: &mut Workload, events: impl IntoIterator<Item = (f64, EventKind)>) {
+    let events = events.into_iter().map(|(at_ms, kind)| Event {
+        phase: Phase::Rebuild,
+        at_ms,
+        kind,
+    });
+    workload.events.extend(events);
+    workload.events.sort_by(|left, right| {
+        left.phase
+            .cmp(&right.phase)
+            .then(left.at_ms.total_cmp(&right.at_ms))
+    });
+}
+
+fn create_background_jobs(interval_ms: f64, count: u32) -> impl Iterator<Item = (f64, EventKind)> {
+    (1..=count).map(move |index| {
+        let (name, submitter) = (format!("job-{index}"), "developer".to_owned());
+        let job = EventKind::BackgroundJob {
+            name,
+            submitter,
+            cpu_ms: 1_000.0,
+            output_bytes: 1,
+        };
+        (f64::from(index) * interval_ms, job)
+    })
+}
+
 #[test]
 fn a_rebuild_completes_despite_every_scripted_builder_and_node_fault() {
-    let options = GenerateOptions {
-        faulty_operators: true,
-        supersede: true,
-        node_fault: vec![
-            NodeFault::SchedulerCrash,
-            NodeFault::SchedulerPartition,
-            NodeFault::StorageCrash,
-        ],
-        ..create_options(100)
-    };
-    let report = simulate(
-        &generate_workload(&options).unwrap(),
-        &SimulateOptions::default(),
-    );
-    assert_eq!(report.rollout.forged_accepted_count, 0);
-    assert!(report.rollout.disputed_count > 0);
+    for seed in 1..=4 {
+        let options = GenerateOptions {
+            seed,
+            faulty_operators: true,
+            supersede: true,
+            uniform_nondeterminism: seed == 4,
+            node_fault: vec![
+                NodeFault::SchedulerCrash,
+                NodeFault::SchedulerPartition,
+                NodeFault::StorageCrash,
+            ],
+            ..create_options(100)
+        };
+        let report = simulate(&generate_workload(&options).unwrap());
+        assert_eq!(report.rollout.forged_accepted_count, 0);
+    }
 }
 
 #[test]
 fn the_same_seed_gives_the_same_figures() {
     let workload = generate_workload(&create_options(12)).unwrap();
-    let [first, second] =
-        [(); 2].map(|()| simulate(&workload, &SimulateOptions::default()).rollout);
+    let [first, second] = [(); 2].map(|()| simulate(&workload).rollout);
     assert_eq!(
         (first.p100_ms, first.run_count),
         (second.p100_ms, second.run_count)
     );
+}
+
+#[test]
+fn dependents_of_a_nondeterministic_core_library_are_built_against_the_reference_output() {
+    for operator_count in [3, 4, 8, 100] {
+        let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
+        let core = &mut workload.packages[0];
+        (core.nondeterminism_kind, core.nondeterminism_probability) =
+            (NondeterminismKind::Unique, 1.0);
+        let report = simulate_with(
+            &workload,
+            &SimulateOptions {
+                subscriber_count: 1,
+                ..SimulateOptions::default()
+            },
+        );
+        assert_eq!(report.rollout.disputed_count, 1);
+        assert!(
+            report.details.max_action_run_count <= 20,
+            "a hopeless action stops early"
+        );
+    }
+}
+
+#[test]
+fn a_two_valued_core_library_is_accepted_once_enough_operators_agree() {
+    for operator_count in [8, 100] {
+        let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
+        let core = &mut workload.packages[0];
+        (core.nondeterminism_kind, core.nondeterminism_probability) =
+            (NondeterminismKind::TwoValued, 0.5);
+        assert_eq!(simulate(&workload).rollout.disputed_count, 0);
+    }
+}
+
+#[test]
+fn an_indispensable_operator_that_hangs_with_heartbeats_gets_its_run_again() {
+    let mut workload = create_plain_workload(Shape::Flat, 3, 8);
+    workload.fleet.operators[0].behaviour = Behaviour::Stall { probability: 0.2 };
+    assert!(simulate(&workload).details.repeated_run_count > 0);
+}
+
+#[test]
+fn a_hoarder_gets_a_shrinking_share_and_delays_little() {
+    let mut workload = create_plain_workload(Shape::Flat, 8, 4);
+    let undisturbed_ms = get_duration_ms(&simulate(&workload));
+    workload.fleet.operators[0].behaviour = Behaviour::Hoard {
+        slot_multiplier: 200,
+    };
+    let report = simulate(&workload);
+    let run_counts = &report.details.operator_run_counts;
+    assert!(run_counts[0] < run_counts[1] / 2, "{run_counts:?}");
+    assert!(get_duration_ms(&report) < 1.6 * undisturbed_ms);
+}
+
+#[test]
+fn withheld_outputs_and_false_failures_only_delay() {
+    let mut workload = create_plain_workload(Shape::Deep, 8, 4);
+    workload.fleet.operators[0].behaviour = Behaviour::WithholdOutput { probability: 1.0 };
+    workload.fleet.operators[1].behaviour = Behaviour::ReportFailure { probability: 1.0 };
+    assert_eq!(simulate(&workload).rollout.disputed_count, 0);
+}
+
+#[test]
+fn a_long_build_finishes_once_although_forgers_answer_at_once() {
+    let mut workload = create_plain_workload(Shape::Flat, 20, 8);
+    workload.packages[0].cpu_ms = 600_000.0;
+    for operator in &mut workload.fleet.operators[..2] {
+        operator.behaviour = Behaviour::Collude {
+            forge_probability: 1.0,
+            initially_on: false,
+            publish_unassigned: true,
+            forge_all_nondeterministic: false,
+        };
+    }
+    // The setup phase teaches a build time that is far too short.
+    let report = simulate_with(
+        &workload,
+        &SimulateOptions {
+            setup_time_factor: 0.001,
+            ..SimulateOptions::default()
+        },
+    );
+    assert!(
+        get_duration_ms(&report) < 700_000.0,
+        "{}",
+        get_duration_ms(&report)
+    );
+}
+
+#[test]
+fn colluders_who_start_honest_waste_few_speculative_runs() {
+    let mut workload = create_plain_workload(Shape::Deep, 100, 4);
+    for operator in &mut workload.fleet.operators[..10] {
+        // The fastest machines, so that they get the lead runs.
+        operator.machines[0].speed = 4.0;
+        operator.behaviour = Behaviour::Collude {
+            forge_probability: 1.0,
+            initially_on: false,
+            publish_unassigned: false,
+            forge_all_nondeterministic: false,
+        };
+    }
+    let report = simulate(&workload);
+    let (abandoned_count, run_count) =
+        (report.details.abandoned_run_count, report.rollout.run_count);
+    assert!(
+        abandoned_count > 0 && abandoned_count < run_count / 5,
+        "{abandoned_count} of {run_count}"
+    );
+}
+
+#[test]
+fn work_waits_out_the_loss_of_every_builder() {
+    let mut workload = create_plain_workload(Shape::Flat, 8, 4);
+    let undisturbed_ms = get_duration_ms(&simulate(&workload));
+    for operator in workload
+        .fleet
+        .operators
+        .clone()
+        .into_iter()
+        .map(|operator| operator.name)
+    {
+        let offline = EventKind::OperatorOffline {
+            operator: operator.clone(),
+        };
+        add_events(
+            &mut workload,
+            [
+                (5_000.0, offline),
+                (125_000.0, EventKind::OperatorOnline { operator }),
+            ],
+        );
+    }
+    let delay_ms = get_duration_ms(&simulate(&workload)) - undisturbed_ms;
+    assert!((118_000.0..125_000.0).contains(&delay_ms), "{delay_ms}");
+}
+
+#[test]
+fn a_planner_failover_costs_under_five_seconds_and_restarts_no_run() {
+    let mut undisturbed = create_plain_workload(Shape::Flat, 30, 2);
+    undisturbed
+        .packages
+        .iter_mut()
+        .for_each(|package| package.cpu_ms = 8_000.0);
+    let undisturbed_ms = get_duration_ms(&simulate(&undisturbed));
+    for kind in [FaultKind::Crash, FaultKind::Partition] {
+        let mut workload = undisturbed.clone();
+        add_events(
+            &mut workload,
+            [(
+                28_000.0,
+                EventKind::NodeFault {
+                    role: FaultRole::Scheduler,
+                    kind,
+                    duration_ms: 20_000.0,
+                },
+            )],
+        );
+        let report = simulate(&workload);
+        assert_eq!(report.details.repeated_run_count, 0);
+        assert!(
+            get_duration_ms(&report) < undisturbed_ms + 5_000.0,
+            "{kind:?}: {} against {undisturbed_ms}",
+            get_duration_ms(&report)
+        );
+    }
+}
+
+#[test]
+fn a_small_job_overtakes_a_rebuild_and_a_flood_of_small_jobs_leaves_it_half_of_the_fleet() {
+    let undisturbed = create_plain_workload(Shape::Flat, 6, 2);
+    let undisturbed_ms = get_duration_ms(&simulate(&undisturbed));
+    let mut workload = undisturbed.clone();
+    add_events(&mut workload, create_background_jobs(5_000.0, 8));
+    assert!(
+        simulate(&workload)
+            .rollout
+            .background_accept_p99_ms
+            .unwrap()
+            < 3_000.0
+    );
+    // These jobs alone need twice the fleet.
+    let mut workload = undisturbed;
+    add_events(&mut workload, create_background_jobs(125.0, 2_000));
+    let flooded_ms = get_duration_ms(&simulate(&workload));
+    assert!(
+        (1.5 * undisturbed_ms..2.4 * undisturbed_ms).contains(&flooded_ms),
+        "{flooded_ms} against {undisturbed_ms}"
+    );
+}
+
+#[test]
+fn a_resubmitted_revision_and_a_copy_on_another_channel_share_one_set_of_runs() {
+    let mut workload = create_plain_workload(Shape::Deep, 3, 4);
+    let single_run_count = simulate(&workload).rollout.run_count;
+    let revision = workload.metadata.final_revision.clone().unwrap();
+    let submitter = "other".to_owned();
+    let copy = EventKind::Submit {
+        revision: "copy".to_owned(),
+        submitter: submitter.clone(),
+        parent: Some(revision.clone()),
+        changed: Vec::new(),
+        supersedes: None,
+    };
+    add_events(
+        &mut workload,
+        [
+            (3_000.0, copy),
+            (
+                6_000.0,
+                EventKind::Resubmit {
+                    revision,
+                    submitter,
+                },
+            ),
+        ],
+    );
+    let report = simulate(&workload);
+    assert_eq!(
+        (report.rollout.run_count, report.details.repeated_run_count),
+        (single_run_count, 0)
+    );
+}
+
+#[test]
+fn outputs_that_every_mirror_lost_are_rebuilt() {
+    let workload = create_plain_workload(Shape::Deep, 4, 4);
+    let report = simulate_with(
+        &workload,
+        &SimulateOptions {
+            lost_output_share: 1.0,
+            ..SimulateOptions::default()
+        },
+    );
+    assert!(report.details.settled_ms.unwrap() as f64 > get_duration_ms(&report) + 10_000.0);
 }

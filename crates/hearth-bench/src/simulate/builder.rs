@@ -74,6 +74,10 @@ impl Builder {
         self.runs.len()
     }
 
+    pub(super) fn clear_cache(&mut self) {
+        self.cached_blobs.clear();
+    }
+
     fn end_run(&mut self, index: usize, result: RunResult) {
         let Run { lease, action, .. } = self.runs.swap_remove(index);
         self.finished_leases.truncate(FINISHED_LEASE_COUNT);
@@ -240,10 +244,13 @@ impl World<'_> {
             missing_input,
         });
         let package_name = assignment.recipe.name.as_str();
-        if self
-            .observer
-            .count_run(self.now, action, package_name, fetched_bytes)
-            == 1
+        if self.observer.count_run(
+            self.now,
+            self.builders[key.0 as usize].operator,
+            action,
+            package_name,
+            fetched_bytes,
+        ) == 1
         {
             self.publish_unassigned(action, package_name);
         }

@@ -84,6 +84,7 @@ pub(super) fn create_release_entries(
     channel: &str,
     recipes: &[Arc<Recipe>],
     supersedes_previous: bool,
+    reference_operator: Option<OperatorId>,
 ) -> Result<[Entry; 2]> {
     let channel: ChannelName = channel.parse()?;
     let (root, nodes) = build_trie(
@@ -107,7 +108,7 @@ pub(super) fn create_release_entries(
         expires_at: u64::MAX,
         root,
         supersedes_previous,
-        reference_operator: None,
+        reference_operator,
         message: String::new(),
     };
     Ok([

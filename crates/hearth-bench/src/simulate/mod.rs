@@ -44,6 +44,12 @@ pub struct SimulateOptions {
     /// Each builder's bandwidth for inputs and outputs, in megabytes per second.
     #[arg(long, default_value_t = 100.0)]
     pub bandwidth: f64,
+    /// This many honest operators subscribe to every revision. The first is the reference operator.
+    #[arg(long, default_value_t = 0)]
+    pub subscriber_count: usize,
+    /// The share of accepted outputs that every mirror loses once the scored actions are accepted.
+    #[arg(long, default_value_t = 0.0)]
+    pub lost_output_share: f64,
     /// A field of the scheduler's policy in TOML, such as `dispute_budget=8`. May be repeated.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use hearth_core::ActionId;
+use hearth_core::{ActionId, OperatorId};
 use hearth_ledger::{Change, Ledger, PackageStatus, Resolution};
 use hearth_scheduler::Millis;
 use serde::Serialize;
@@ -25,6 +25,11 @@ pub struct Details {
     pub fetched_input_bytes: u64,
     /// Runs of actions that the final revision does not contain and that are no background jobs.
     pub abandoned_run_count: u64,
+    /// Runs that an operator started again after an earlier attempt at the same action.
+    pub repeated_run_count: u64,
+    /// Indexed by operator.
+    #[serde(skip)]
+    pub operator_run_counts: Vec<u64>,
     /// The most runs of one action, in any phase.
     pub max_action_run_count: u32,
     /// The time from the change until the scheduler had nothing left to run.
@@ -33,7 +38,7 @@ pub struct Details {
 
 #[derive(Debug, Default)]
 struct RunCount {
-    total: u32,
+    operators: Vec<OperatorId>,
     timed: u32,
     is_background: bool,
 }
@@ -70,7 +75,10 @@ impl Observer {
                 installable_ms,
                 ..RolloutMeasurements::default()
             },
-            details: Details::default(),
+            details: Details {
+                operator_run_counts: vec![0; workload.fleet.operators.len()],
+                ..Details::default()
+            },
             change_started_at: 0,
             is_timing: false,
             target: None,
@@ -89,12 +97,13 @@ impl Observer {
     pub(super) fn count_run(
         &mut self,
         now: Millis,
+        operator: OperatorId,
         action: ActionId,
         package_name: &str,
         fetched_bytes: u64,
     ) -> u32 {
         let count = self.run_counts.entry(action).or_default();
-        if count.total == 0
+        if count.operators.is_empty()
             && let Some(submitted_at) = self.submitted_jobs.remove(package_name)
         {
             count.is_background = true;
@@ -103,14 +112,18 @@ impl Observer {
                 .push((now - submitted_at) as f64);
             self.started_jobs.insert(action, submitted_at);
         }
-        count.total += 1;
-        self.details.max_action_run_count = self.details.max_action_run_count.max(count.total);
+        let is_repeated = count.operators.contains(&operator);
+        count.operators.push(operator);
+        let total = count.operators.len() as u32;
+        self.details.max_action_run_count = self.details.max_action_run_count.max(total);
         if self.is_timing {
+            self.details.repeated_run_count += u64::from(is_repeated);
+            self.details.operator_run_counts[operator.0 as usize] += 1;
             count.timed += 1;
             self.measurements.run_count += 1;
             self.details.fetched_input_bytes += fetched_bytes;
         }
-        count.total
+        total
     }
 
     /// Follows the latest release of `ledger`, which is the final revision.
@@ -151,6 +164,12 @@ impl Observer {
             }
         }
         self.is_timing &= target.pending_scored_count > 0;
+    }
+
+    pub(super) fn is_in_target(&self, action: &ActionId) -> bool {
+        self.target
+            .as_ref()
+            .is_some_and(|target| target.resolution.find_package(action).is_some())
     }
 
     /// Returns `None` until the final revision is submitted.
@@ -237,6 +256,29 @@ impl Observer {
                     !mirrored_blobs.contains(&truncate_id(&binding.output.id))
                 }) {
                     violations.add(format!("P4: no mirror holds the output of package {name}"));
+                }
+                if let Some(action) = action {
+                    let get_vote =
+                        |operator| action.list_votes().find(|vote| vote.operator == operator);
+                    if ledger
+                        .get_subscriptions()
+                        .keys()
+                        .any(|&operator| get_vote(operator).is_none())
+                    {
+                        violations.add(format!("a subscriber never built package {name}"));
+                    }
+                    let reference_vote = ledger
+                        .get_subscriptions()
+                        .keys()
+                        .next()
+                        .and_then(|&operator| get_vote(operator));
+                    if action
+                        .get_provisional()
+                        .zip(reference_vote)
+                        .is_some_and(|(provisional, vote)| vote.output != Some(provisional.output))
+                    {
+                        violations.add(format!("the provisional output of package {name} is not the reference operator's"));
+                    }
                 }
                 self.measurements.disputed_count +=
                     u64::from(status.is_blocker() && ground_truth.is_invalidated[index]);

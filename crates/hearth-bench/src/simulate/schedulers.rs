@@ -131,6 +131,12 @@ impl World<'_> {
             }
             if let Some((_, planner)) = &mut world.planner {
                 planner.handle_tick(world.now, &world.ledger);
+                world
+                    .lost_outputs
+                    .retain(|(_, blob)| !world.mirrored_blobs.contains(blob));
+                for (action, _) in &world.lost_outputs {
+                    planner.restore_output(world.now, &world.ledger, *action);
+                }
             }
         });
     }

@@ -1,13 +1,13 @@
 //! Plays the workload's phases and events.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use hearth_core::{KeyIndex, Recipe};
+use hearth_core::{Entry, KeyIndex, Recipe, Subscription};
 use hearth_scheduler::Millis;
 
-use super::log::create_release_entries;
+use super::log::{create_release_entries, wrap_unsigned};
 use super::world::World;
 use crate::recipes::{apply_revision, create_base_recipes, create_recipe};
 use crate::workload::{EventKind, FaultRole, NondeterminismKind, Package, Phase};
@@ -42,6 +42,20 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
             machines.entry(name).or_default().push(KeyIndex(index));
         }
     }
+    let channels = world
+        .ground_truth
+        .revisions
+        .iter()
+        .map(|revision| revision.channel.parse())
+        .collect::<Result<BTreeSet<_>, _>>()?;
+    for operator in world.subscribers.clone() {
+        let subscription = Subscription {
+            operator,
+            sequence: 1,
+            channels: channels.clone(),
+        };
+        world.apply_entry(&Entry::Subscription(wrap_unsigned(subscription)))?;
+    }
     world.advance_to(START_UP_MS)?;
     let mut script = Script {
         base_recipes: create_base_recipes(world.workload)?,
@@ -63,6 +77,7 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
     script.run_phase(Phase::Rebuild, |world, _| {
         world.observer.count_pending_scored() == Some(0)
     })?;
+    script.world.lose_outputs();
     // The remaining churn is not played, so every machine returns.
     (0..script.world.builders.len() as u32)
         .for_each(|index| script.world.set_online(KeyIndex(index), true));
@@ -77,8 +92,9 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
 }
 
 fn is_settled(world: &World) -> bool {
-    (world.planner.as_ref())
-        .is_some_and(|(_, planner)| planner.get_status(&world.ledger).open_action_count == 0)
+    world.lost_outputs.is_empty()
+        && (world.planner.as_ref())
+            .is_some_and(|(_, planner)| planner.get_status(&world.ledger).open_action_count == 0)
 }
 
 impl Script<'_, '_> {
@@ -115,9 +131,13 @@ impl Script<'_, '_> {
                 let index = ground_truth.find_revision(name)?;
                 let revision = &ground_truth.revisions[index];
                 let recipes = apply_revision(&self.base_recipes, revision);
-                for entry in
-                    create_release_entries(&world.ledger, &revision.channel, &recipes, true)?
-                {
+                for entry in create_release_entries(
+                    &world.ledger,
+                    &revision.channel,
+                    &recipes,
+                    true,
+                    world.subscribers.first().copied(),
+                )? {
                     world.apply_entry(&entry)?;
                 }
                 if index == ground_truth.final_revision
@@ -151,7 +171,9 @@ impl Script<'_, '_> {
                     .submitted_jobs
                     .insert(name.clone(), world.now);
                 let recipes = [Arc::new(create_recipe(name, *output_bytes)?)];
-                for entry in create_release_entries(&world.ledger, submitter, &recipes, false)? {
+                for entry in
+                    create_release_entries(&world.ledger, submitter, &recipes, false, None)?
+                {
                     world.apply_entry(&entry)?;
                 }
             }

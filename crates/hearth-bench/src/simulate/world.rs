@@ -90,6 +90,9 @@ pub(super) struct World<'a> {
     /// The log has no leader before this time.
     pub log_available_at: Millis,
     pub mirrored_blobs: HashSet<u64>,
+    /// Accepted actions whose output no mirror holds.
+    pub lost_outputs: Vec<(ActionId, u64)>,
+    pub subscribers: Vec<OperatorId>,
     /// The workload's packages and its background jobs.
     pub packages: HashMap<String, Package>,
     pub time_factor: f64,
@@ -139,6 +142,12 @@ impl<'a> World<'a> {
             )?,
             log_available_at: 0,
             mirrored_blobs: HashSet::new(),
+            lost_outputs: Vec::new(),
+            subscribers: ((0..).map(OperatorId).zip(&workload.fleet.operators))
+                .filter(|(_, operator)| operator.behaviour == Behaviour::Honest)
+                .map(|(id, _)| id)
+                .take(options.subscriber_count)
+                .collect(),
             packages: workload
                 .packages
                 .iter()
@@ -290,6 +299,10 @@ impl<'a> World<'a> {
             && let Some(evidence) = derive_evidence(&self.ledger, record.action, output)
         {
             self.apply_entry(&evidence)?;
+            if !self.mirrored_blobs.contains(&truncate_id(&output.id)) {
+                self.lost_outputs
+                    .push((record.action, truncate_id(&output.id)));
+            }
         }
         Ok(())
     }
@@ -340,6 +353,23 @@ impl<'a> World<'a> {
             );
         }
         Some(())
+    }
+
+    pub(super) fn lose_outputs(&mut self) {
+        for action in self.ledger.get_actions() {
+            if let Some(binding) = action.binding
+                && self.rng.random::<f64>() < self.options.lost_output_share
+                && self.observer.is_in_target(&action.id)
+            {
+                self.mirrored_blobs.remove(&truncate_id(&binding.output.id));
+                self.lost_outputs
+                    .push((action.id, truncate_id(&binding.output.id)));
+            }
+        }
+        self.builders
+            .iter_mut()
+            .filter(|_| self.options.lost_output_share > 0.0)
+            .for_each(Builder::clear_cache);
     }
 
     pub(super) fn finish(self) -> (RolloutMeasurements, Details) {

@@ -1,6 +1,6 @@
 //! Runs that the draw does not need: for subscribing operators, and to restore lost outputs.
 
-use hearth_core::{ActionId, OperatorId};
+use hearth_core::{ActionId, OperatorId, Subscription};
 use hearth_ledger::{ActionState, Ledger, PackageIndex};
 
 use super::Planner;
@@ -24,10 +24,13 @@ pub(super) struct SubscriptionCursor {
     next_package: PackageIndex,
     resumes_at: Millis,
     pending_actions: Vec<ActionId>,
-    /// Whether the current pass has seen a package that the operator has not voted on.
-    pub has_work: bool,
-    /// Whether the last complete pass saw none.
+    /// Whether the current pass has seen a package that can still need a run, and an action that
+    /// the operator can build.
+    has_open_package: bool,
+    has_buildable_action: bool,
+    /// Whether the last complete pass saw no such package, and no such action.
     pub is_finished: bool,
+    is_idle: bool,
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +66,28 @@ impl Planner {
                     .and_modify(|state| drop(state.subscribers.insert(operator, cursor)));
             }
         }
+    }
+
+    /// Counts the pairs of a release and an online subscriber that may have actions left to build.
+    pub(super) fn count_busy_subscriptions(&self, ledger: &Ledger) -> usize {
+        let subscriptions = ledger
+            .get_subscriptions()
+            .iter()
+            .filter(|(operator, _)| self.fleet.get_node(**operator).is_some());
+        let count_releases = |(operator, subscription): (&OperatorId, &Subscription)| {
+            let releases = self.releases.values().filter(|state| {
+                !state.is_superseded && subscription.channels.contains(&state.channel)
+            });
+            releases
+                .filter(|state| {
+                    state
+                        .subscribers
+                        .get(operator)
+                        .is_none_or(|cursor| !cursor.is_idle)
+                })
+                .count()
+        };
+        subscriptions.map(count_releases).sum()
     }
 
     fn advance_cursor(
@@ -102,10 +127,11 @@ impl Planner {
                 .and_then(|id| ledger.find_action(&id));
             let has_voted = action
                 .is_some_and(|action| action.list_votes().any(|vote| vote.operator == operator));
-            cursor.has_work |= !has_voted || !resolution.is_installable(package);
+            cursor.has_open_package |= !has_voted || !resolution.is_installable(package);
             let Some(action) = action.filter(|_| !has_voted && slot_count.is_some()) else {
                 continue;
             };
+            (cursor.has_buildable_action, cursor.is_idle) = (true, false);
             let is_settled = action.binding.is_some()
                 || self
                     .jobs
@@ -119,7 +145,8 @@ impl Planner {
             }
         }
         if cursor.next_package as usize == graph.get_packages().len() {
-            cursor.is_finished = !std::mem::take(&mut cursor.has_work);
+            cursor.is_finished = !std::mem::take(&mut cursor.has_open_package);
+            cursor.is_idle = !std::mem::take(&mut cursor.has_buildable_action);
             cursor.resumes_at =
                 now + (f64::from(cursor.next_package) * REST_MS_PER_PACKAGE) as Millis;
             cursor.next_package = 0;

@@ -32,8 +32,26 @@ pub(super) struct PlatformLoad {
     /// The queued work of every class but the last.
     pub queued_work_ms: f64,
     pub counted_slot_count: u32,
+    /// How many more runs of later releases may go ahead of queued ones. Each other run that starts
+    /// adds one, so those releases take at most half of the slots that come free.
+    overtaking_credit: i64,
     /// Machines with a slot that is neither busy nor reserved.
     pub idle_machines: BTreeSet<(SpeedKey, KeyIndex)>,
+}
+
+impl PlatformLoad {
+    /// Counts the queued runs of every class but the last.
+    pub(super) fn count_live_runs(&self) -> u32 {
+        self.queued_counts[..Class::Idle as usize].iter().sum()
+    }
+
+    /// Whether a later release may queue runs ahead of an earlier one.
+    pub(super) fn allows_overtaking(&self) -> bool {
+        let express_count = self.queued_counts[Class::Express as usize];
+        express_count < self.counted_slot_count
+            && (self.overtaking_credit >= express_count.into()
+                || self.count_live_runs() == express_count)
+    }
 }
 
 /// A queued run's share of its pool's backlog.
@@ -371,6 +389,18 @@ impl Fleet {
 
     pub(super) fn add_queue_entry(&mut self, entry: &QueueEntry) {
         self.count_queue_entry(entry, 1);
+    }
+
+    /// Removes the entry of a run that has started.
+    pub(super) fn start_queue_entry(&mut self, entry: &QueueEntry, is_latecomer: bool) {
+        self.remove_queue_entry(entry);
+        let load = &mut self.loads[self.pools[entry.pool].platform];
+        let has_overtaken = is_latecomer
+            && entry.class < Class::Bulk
+            && load.count_live_runs() > load.queued_counts[Class::Express as usize];
+        let limit = i64::from(load.counted_slot_count);
+        load.overtaking_credit =
+            (load.overtaking_credit + if has_overtaken { -1 } else { 1 }).clamp(-limit, limit);
     }
 
     pub(super) fn remove_queue_entry(&mut self, entry: &QueueEntry) {

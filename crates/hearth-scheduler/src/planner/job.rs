@@ -52,6 +52,8 @@ pub(super) struct Run {
     pub state: RunState,
     /// Whether dependents wait for this run's vote.
     pub is_lead: bool,
+    /// Whether it is the lead run that the draw picked, whose vote corroborates the other.
+    pub is_checker: bool,
     /// Whether the operator was trusted when its vote was logged.
     pub is_trusted: bool,
     /// Whether the latest attempt ended because its machine went offline. It may come back.
@@ -184,6 +186,8 @@ pub(super) struct Job {
     pub spare_count: u32,
     /// Whether an earlier planner may have assigned runs of the action.
     pub is_inherited: bool,
+    /// Whether an older release of another channel has work.
+    pub is_latecomer: bool,
     pub is_disputed: bool,
     /// Until when a provisional output waits for the reference operator.
     pub reference_deadline: Option<Millis>,
@@ -219,6 +223,7 @@ impl Job {
             paused_until: 0,
             spare_count: 0,
             is_inherited: false,
+            is_latecomer: false,
             is_disputed: false,
             reference_deadline: None,
             provisional_requested_at: None,
@@ -311,6 +316,7 @@ impl Job {
                     operator,
                     state: RunState::Retryable,
                     is_lead: false,
+                    is_checker: false,
                     is_lost: false,
                     is_trusted: false,
                     machine: None,

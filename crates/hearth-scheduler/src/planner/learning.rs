@@ -4,11 +4,17 @@ use hearth_ledger::ActionState;
 
 use super::Planner;
 use super::estimates::Agreement;
-use super::job::{Job, RunState};
+use super::job::{Job, Run, RunState};
+use crate::Millis;
+
+/// A run that is unfinished at acceptance counts against its operator if it has taken this multiple
+/// of its expected time, plus [`STRAGGLER_GRACE_MS`].
+const STRAGGLER_FACTOR: f32 = 1.6;
+const STRAGGLER_GRACE_MS: f32 = 200.0;
 
 impl Planner {
     /// Learns from an action that is accepted, or that is given up as unreproducible.
-    pub(super) fn learn_from_job(&mut self, job: &Job, action: &ActionState) {
+    pub(super) fn learn_from_job(&mut self, now: Millis, job: &Job, action: &ActionState) {
         let accepted = action.binding.map(|binding| binding.output);
         let Some(owner) = job.owners.first() else {
             return;
@@ -50,6 +56,15 @@ impl Planner {
             .filter_map(|run| Some((run.machine?, run.duration_ms? as f32)))
             .collect();
         if accepted.is_some() {
+            let is_straggling = |run: &Run| match run.state {
+                RunState::Running { machine } => {
+                    now.saturating_sub(run.started_at) as f32
+                        > STRAGGLER_FACTOR * job.work_ms / self.estimates.get_speed(machine)
+                            + STRAGGLER_GRACE_MS
+                }
+                _ => run.is_started() && run.overdue_age_ms.is_some(),
+            };
+            let mut deliveries = Vec::new();
             let is_dissent_excused = agreement == Agreement::Contested;
             let is_action_at_fault =
                 job.runs.iter().filter(|run| run.failure_count > 0).count() * 2 > job.runs.len();
@@ -57,15 +72,13 @@ impl Planner {
                 let has_dissented = run.state == RunState::Recorded
                     && !is_dissent_excused
                     && !is_confirmed(run.operator);
-                let has_lapsed = !is_action_at_fault
-                    && (run.failure_count > 0
-                        || (run.is_started() && run.overdue_age_ms.is_some()));
+                let has_lapsed =
+                    !is_action_at_fault && (run.failure_count > 0 || is_straggling(run));
                 if run.state == RunState::Recorded || has_lapsed {
-                    self.deliveries
-                        .push((run.operator, has_dissented || has_lapsed));
+                    deliveries.push((run.operator, has_dissented || has_lapsed));
                 }
             }
-            for (operator, has_failed) in self.deliveries.drain(..) {
+            for (operator, has_failed) in deliveries {
                 self.estimates.add_delivery(operator, has_failed);
             }
             for vote in action.list_votes() {

@@ -107,7 +107,7 @@ pub struct Planner {
     /// The size of the log when this planner started.
     first_log_size: u64,
     estimates: Estimates,
-    deliveries: Vec<(OperatorId, bool)>,
+
     /// The outputs that dependents are built against on speculation.
     guesses: HashMap<ActionId, (BlobRef, Basis)>,
     /// Keyed by the index into the fleet's platforms.
@@ -116,6 +116,8 @@ pub struct Planner {
     admitted_count: u64,
     /// The account of every channel, without fair sharing.
     shared_channel: Option<ChannelName>,
+    /// The channel of the oldest release that has work.
+    oldest_channel: Option<ChannelName>,
     /// The share of the fleet that the live releases need until they finish.
     live_load: f32,
     lead_speed: f32,
@@ -146,7 +148,7 @@ impl Planner {
             opened_job_count: 0,
             first_log_size: ledger.get_size(),
             estimates,
-            deliveries: Vec::new(),
+            oldest_channel: None,
             guesses: HashMap::new(),
             admission_queues: BTreeMap::new(),
             throughputs: BTreeMap::new(),
@@ -395,6 +397,7 @@ impl Planner {
             status.online_slot_count += u64::from(machine.offer.slot_count);
             status.running_run_count += machine.occupants.len() as u64;
         }
+        status.open_action_count = self.count_busy_subscriptions(ledger) as u64;
         status.online_operator_count = self.fleet.count_operators() as u64;
         for job in self.jobs.values() {
             let lacks_provisional = job.is_disputed

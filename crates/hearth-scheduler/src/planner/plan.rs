@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::cmp::Reverse;
 
-use hearth_core::{ActionId, KeyIndex, OperatorId};
+use hearth_core::{ActionId, OperatorId};
 use hearth_ledger::{ActionState, Ledger};
 use hearth_verify::Verdict;
 
@@ -12,6 +12,7 @@ use super::job::{Admission, Job, RunState, Stage};
 use super::priority::Priority;
 use super::seats::Request;
 use super::selection::Selection;
+use super::speculation::Lead;
 use super::tally::Tally;
 use super::timeouts::review_runs;
 use crate::Millis;
@@ -47,10 +48,11 @@ impl Planner {
         job.is_dirty = false;
         job.index = job.index.or_else(|| ledger.find_action_index(&id));
         let action = job.index.map(|index| &ledger.get_actions()[index as usize]);
-        if let Some(action) =
-            action.filter(|action| action.binding.is_some() && job.admission != Admission::None)
-        {
-            self.learn_from_job(&job, action);
+        if let Some(action) = action.filter(|action| {
+            action.binding.is_some() && job.admission != Admission::None && !job.owners.is_empty()
+        }) {
+            self.assess_job(now, &mut job);
+            self.learn_from_job(now, &job, action);
             job.admission = Admission::None;
         }
         let is_open = match action {
@@ -226,7 +228,7 @@ impl Planner {
                 && action.binding.is_none()
                 && !std::mem::replace(&mut job.has_been_learned, true)
             {
-                self.learn_from_job(job, action);
+                self.learn_from_job(now, job, action);
             }
         }
     }
@@ -238,7 +240,7 @@ impl Planner {
         job: &mut Job,
         priority: &Priority,
         selection: &Selection,
-        leads: &[(OperatorId, Option<KeyIndex>)],
+        leads: &[Lead],
     ) {
         job.extra_operators.retain(|operator| {
             self.fleet
@@ -278,18 +280,32 @@ impl Planner {
                 reserved_machine: None,
             }
         };
-        for &(operator, reserved_machine) in leads {
+        for &Lead {
+            operator,
+            reserved_machine,
+            is_checker,
+        } in leads
+        {
             let deadline_ms = priority.output_due_ms.unwrap_or_default();
             requests.push(Request {
                 reserved_machine,
-                ..create_request(operator, priority.class.min(Class::Lead), deadline_ms)
+                ..create_request(
+                    operator,
+                    priority.class.min(if priority.can_overtake {
+                        Class::Lead
+                    } else {
+                        Class::Bulk
+                    }),
+                    deadline_ms,
+                )
             });
             let finish_ms = self
                 .estimate_run(now, job, operator, Class::Lead)
                 .map_or(deadline_ms, |timing| timing.finish_ms);
             job.expected_output_at
                 .get_or_insert(now + finish_ms as Millis);
-            job.get_or_add_run(operator).is_lead = true;
+            let run = job.get_or_add_run(operator);
+            (run.is_lead, run.is_checker) = (true, is_checker);
         }
         let deadline_ms = priority.due_ms.max(0.0);
         let is_ordinary = |operator: &&OperatorId| {

@@ -35,6 +35,8 @@ pub(super) struct Priority {
     pub height_ms: f32,
     pub is_tail: bool,
     pub is_small: bool,
+    /// Whether its runs may go ahead of those that are queued.
+    pub can_overtake: bool,
     /// When the action should be accepted.
     pub due_ms: f32,
     /// When dependents should start, if they are built on speculation.
@@ -77,9 +79,7 @@ impl Planner {
         let lead_ms = job.work_ms / forecast.lead_speed;
         // While machines are idle, any delay of dependents wastes capacity, so no chain has slack.
         let load = self.fleet.get_load(job.platform);
-        let fill = (load.queued_counts[..Class::Idle as usize]
-            .iter()
-            .sum::<u32>() as f32
+        let fill = (load.count_live_runs() as f32
             / (self.policy.horizon * load.counted_slot_count.max(1) as f32))
             .min(1.0);
         let confirm_ms = lead_ms / self.policy.confirm_speed;
@@ -97,6 +97,12 @@ impl Planner {
             self.policy.fair_sharing && state.initial_pending_count <= MAX_EXPRESS_PACKAGE_COUNT;
         let is_urgent = self.policy.critical_path
             && due_ms < self.policy.urgency * lead_ms / self.policy.confirm_speed;
+        job.is_latecomer = self.policy.fair_sharing
+            && self
+                .oldest_channel
+                .as_ref()
+                .is_some_and(|channel| *channel != state.channel);
+        let can_overtake = !job.is_latecomer || load.allows_overtaking();
         let total_ms = (now - state.loaded_at) as f32 + due_ms.max(lead_ms);
         let mut priority = Priority {
             account: (!is_deferred).then(|| state.channel.clone()),
@@ -108,7 +114,7 @@ impl Planner {
                     is_in_turn: true, ..
                 } if is_deferred && !state.is_superseded => Class::Bulk,
                 _ if is_deferred => Class::Idle,
-                _ if is_urgent && !package.is_tail => Class::Lead,
+                _ if is_urgent && can_overtake && !package.is_tail => Class::Lead,
                 _ => Class::Bulk,
             },
             has_unconfirmed_input: state.resolution.get_input_basis(owner.package)
@@ -116,6 +122,7 @@ impl Planner {
             height_ms: package.height_ms,
             is_tail: package.is_tail,
             is_small,
+            can_overtake,
             due_ms,
             output_due_ms: (package.has_live_dependents && !is_deferred).then_some(output_due_ms),
             lateness_price: self.policy.lateness
@@ -167,8 +174,9 @@ impl Planner {
             });
         let is_overdue = priority.due_ms
             < self.policy.urgency * job.work_ms / (self.policy.confirm_speed * self.lead_speed);
-        let can_pass =
-            account.is_some() && (priority.is_small || (is_overdue && self.policy.critical_path));
+        let can_pass = account.is_some()
+            && priority.can_overtake
+            && (priority.is_small || (is_overdue && self.policy.critical_path));
         if can_pass && queue.is_within_share(&account, credit_ms.into()) {
             queue.charge_account(&account, job.work_ms);
             job.admit(
@@ -214,7 +222,7 @@ impl Planner {
     fn admit_next_job(&mut self, now: Millis, platform: usize) -> Option<ActionId> {
         let load = self.fleet.get_load(platform);
         let limit = (self.policy.horizon * load.counted_slot_count as f32).ceil() as u32;
-        let live_count: u32 = load.queued_counts[..Class::Idle as usize].iter().sum();
+        let live_count = load.count_live_runs();
         let has_idle_capacity = live_count + load.queued_counts[Class::Idle as usize] < limit
             && self.live_load < MAX_LOAD_FOR_DEFERRED_WORK;
         if live_count >= limit {
@@ -272,6 +280,9 @@ impl Planner {
             .filter(|(_, state)| is_outdated(&state.forecast))
             .map(|(index, _)| *index)
             .collect();
+        self.oldest_channel = live_releases()
+            .find(|(_, state)| state.forecast.pending_count > 0)
+            .map(|(_, state)| state.channel.clone());
         self.live_load = live_releases().map(|(_, state)| state.forecast.load).sum();
         for index in outdated {
             self.update_forecast(now, ledger, index);

@@ -167,12 +167,12 @@ impl Planner {
         let Some(job) = self.jobs.get_mut(&action) else {
             return self.fleet.cancel_run(key, action);
         };
-        let expected_ms = job.work_ms / speed;
+        let (expected_ms, is_latecomer) = (job.work_ms / speed, job.is_latecomer);
         let run = job.get_or_add_run(operator);
         let state = RunState::Running { machine: key };
         let was_planned = run.is_queued() || run.state == state;
         match run.state {
-            RunState::Queued(entry) => self.fleet.remove_queue_entry(&entry),
+            RunState::Queued(entry) => self.fleet.start_queue_entry(&entry, is_latecomer),
             RunState::Retryable => {}
             RunState::Backoff { .. } if run.is_lost => {}
             _ if run.state == state => {}

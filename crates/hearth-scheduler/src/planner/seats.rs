@@ -18,8 +18,8 @@ use super::tally::Tally;
 use crate::Millis;
 use crate::protocol::{Class, NodeIndex, Ticket, estimate_remaining_ms};
 
-/// The price of a run that is sure to fail, in builds.
-const FAILURE_PRICE: f32 = 4.0;
+/// A run that fails delays its action by about this multiple of the build time.
+const FAILURE_DELAY_FACTOR: f32 = 4.0;
 
 /// One run to queue.
 #[derive(Debug, Clone, Copy)]
@@ -107,16 +107,18 @@ impl Planner {
                 _ => timing.wait_ms,
             };
             let failure_count = run.map_or(0.0, |run| run.failure_count as f32);
+            // A run that fails must be replaced, at the typical price.
+            let replacement_count = failure_rate / (1.0 - failure_rate).max(0.02) + failure_count;
             let price = 1.0
                 + congestion_price * wait_ms
-                + FAILURE_PRICE * (failure_rate + failure_count / 2.0);
+                + replacement_count * (2.0 + congestion_price * typical_wait_ms);
             Seat::Open {
                 price: if run.is_some_and(|run| run.is_queued()) {
                     price * self.policy.sticky
                 } else {
                     price
                 },
-                finish_ms: timing.finish_ms + FAILURE_PRICE * failure_rate * job.work_ms,
+                finish_ms: timing.finish_ms + FAILURE_DELAY_FACTOR * failure_rate * job.work_ms,
             }
         };
         let seats =
