@@ -29,6 +29,9 @@ pub struct Recovered {
     /// Whatever the application stored on a majority outside the log is on this replica or on one
     /// of these peers. Copy it from all of them before [`Consensus::run`].
     pub peer_ids: Vec<u64>,
+    /// The last entry that recovery left as it was. State derived from later ones may belong to a
+    /// history that an operator gave up, and must be rebuilt.
+    pub retained_index: u64,
     pub(crate) ballot: Ballot,
 }
 
@@ -142,11 +145,15 @@ impl Consensus {
                     ballot,
                     peer_ids,
                 }) => match self.copy_log(source_id, &round.positions[&source_id]).await {
-                    Ok(()) => {
+                    Ok(retained_index) => {
                         self.set_waiting_for(format!(
                             "the data outside the log from replicas {peer_ids:?}"
                         ));
-                        return Ok(Recovered { peer_ids, ballot });
+                        return Ok(Recovered {
+                            peer_ids,
+                            retained_index,
+                            ballot,
+                        });
                     }
                     Err(error) => {
                         self.set_waiting_for(format!("the log of replica {source_id} ({error:#})"))
@@ -227,14 +234,16 @@ impl Consensus {
         round
     }
 
-    /// Makes the local log equal to `source`, unless it is at least as advanced already.
-    async fn copy_log(&self, source_id: u64, source: &Positions) -> anyhow::Result<()> {
+    /// Makes the local log equal to `source`, unless it is at least as advanced already. Returns
+    /// the last index that it did not change.
+    async fn copy_log(&self, source_id: u64, source: &Positions) -> anyhow::Result<u64> {
         let store = &self.0.store;
         let own = store.lock_state().positions.clone();
         if own.last >= source.last {
-            return Ok(());
+            return Ok(own.last.index);
         }
-        let mut last_index = own.find_last_common_index(source);
+        let retained_index = own.find_last_common_index(source);
+        let mut last_index = retained_index;
         store.truncate_after(last_index).await?;
         while last_index < source.last.index {
             let (start, end) = (last_index + 1, source.last.index.saturating_add(1));
@@ -262,6 +271,6 @@ impl Consensus {
             last_index += entries.len() as u64;
             store.append_durably(entries).await?;
         }
-        Ok(())
+        Ok(retained_index)
     }
 }

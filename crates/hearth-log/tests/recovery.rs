@@ -88,6 +88,21 @@ async fn a_damaged_index_is_found_by_fsck_and_rebuilt_by_the_replica() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_index_that_outlived_its_raft_log_is_rebuilt() {
+    let mut cluster = start_cluster(Options::default()).await;
+    let expected = cluster.fetch_checkpoint(0).await.checkpoint;
+    cluster.stop_replica(2).await;
+    let layout = hearth_log::Layout::new(&cluster.get_data_directory(2));
+    std::fs::remove_dir_all(layout.raft_directory).unwrap();
+    let marker = layout.index_directory.join("marker");
+    std::fs::write(&marker, b"").unwrap();
+    cluster.start_replica(2);
+    assert_eq!(cluster.fetch_checkpoint(2).await.checkpoint, expected);
+    assert!(!marker.exists());
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replacement_replica_gives_shares_and_signatures() {
     let mut cluster = start_cluster(Options::default()).await;
     cluster.stop_replica(0).await;

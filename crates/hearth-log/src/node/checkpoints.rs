@@ -255,7 +255,24 @@ impl Node {
         if self.checkpoint.borrow().as_deref() == Some(&signed) {
             return Ok(());
         }
-        self.wait_for_size(signed.checkpoint.size).await?;
+        if let Err(error) = self.wait_for_size(signed.checkpoint.size).await {
+            // A replica that stays behind would otherwise never get a checkpoint that it can serve.
+            if let Ok(permit) = self.deferred_checkpoint.clone().try_acquire_owned() {
+                let (node, mut sizes) = (self.clone(), self.size.subscribe());
+                self.spawn(async move {
+                    let _ = sizes.wait_for(|size| *size >= signed.checkpoint.size).await;
+                    (node.confirm_checkpoint(signed).await, permit).0
+                });
+            }
+            return Err(error);
+        }
+        self.confirm_checkpoint(signed).await
+    }
+
+    async fn confirm_checkpoint(
+        self: &Arc<Self>,
+        signed: SignedCheckpoint,
+    ) -> Result<(), NodeError> {
         let adopt = move |node: &Node| {
             let (charter, own) = node.compute_checkpoint(signed.checkpoint.size)?;
             let signer_count = charter

@@ -36,6 +36,8 @@ pub(super) struct Request {
     next_index: usize,
     reply: oneshot::Sender<Reply>,
     queued_bytes: OwnedSemaphorePermit,
+    /// Kept here, so that disconnecting does not free the client's share of the queue.
+    _address_permit: Option<OwnedSemaphorePermit>,
 }
 
 enum Slot {
@@ -48,6 +50,7 @@ impl Request {
     pub(super) fn new(
         submissions: Vec<Submission>,
         queued_bytes: OwnedSemaphorePermit,
+        address_permit: Option<OwnedSemaphorePermit>,
     ) -> (Self, oneshot::Receiver<Reply>) {
         let slots = submissions
             .into_iter()
@@ -60,6 +63,7 @@ impl Request {
                 next_index: 0,
                 reply,
                 queued_bytes,
+                _address_permit: address_permit,
             },
             receiver,
         )

@@ -1,6 +1,7 @@
 //! Starting, recovering and stopping a replica, and rebuilding a corrupt index.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -159,6 +160,9 @@ async fn open_node(
         verified_commands: Mutex::default(),
         append_queue,
         queued_bytes: Arc::new(Semaphore::new(ingress::MAX_QUEUED_BYTES)),
+        address_limits: Default::default(),
+        read_permits: Arc::new(Semaphore::new(routes::MAX_CONCURRENT_READ_COUNT)),
+        deferred_checkpoint: Arc::new(Semaphore::new(1)),
         buckets: Mutex::default(),
         metrics,
         failure: Mutex::default(),
@@ -238,6 +242,11 @@ fn create_router(node: &Arc<Node>) -> axum::Router {
 async fn recover(node: &Arc<Node>) -> anyhow::Result<Recovered> {
     'recovery: loop {
         let recovered = node.consensus.recover().await?;
+        if node.applied_index.load(Relaxed) > recovered.retained_index {
+            return Err(
+                StoreError::Corrupt("it derives from Raft entries that were lost".into()).into(),
+            );
+        }
         for peer_id in recovered.peer_ids.iter().filter(|id| **id != node.id) {
             if let Err(error) = node.copy_blobs(*peer_id).await {
                 tracing::warn!(peer_id, %error, "cannot copy blobs during recovery");

@@ -5,6 +5,7 @@ mod blobs;
 mod checkpoints;
 mod cosigners;
 mod error;
+mod fairness;
 mod ingress;
 mod lifecycle;
 mod metrics;
@@ -66,6 +67,11 @@ struct Node {
     verified_commands: Mutex<HashSet<blake3::Hash>>,
     append_queue: mpsc::Sender<ingress::Request>,
     queued_bytes: Arc<Semaphore>,
+    address_limits: fairness::AddressLimits,
+    /// Public reads that may use a blocking thread at once.
+    read_permits: Arc<Semaphore>,
+    /// Held while a checkpoint beyond `size` waits for this replica to catch up.
+    deferred_checkpoint: Arc<Semaphore>,
     buckets: Mutex<quota::Buckets>,
     metrics: metrics::Metrics,
     /// The first storage failure. It cancels `stop`.

@@ -1,9 +1,11 @@
 //! The public HTTP API of [`hearth_api::log`] and C2SP tlog-tiles.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::body::HttpBody;
+use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Path, Query, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -25,6 +27,8 @@ use super::ingress::Request;
 use super::{Node, NodeError};
 use crate::{Store, StoreError};
 
+/// Keeps readers from taking the threads and the memory that appends need.
+pub(super) const MAX_CONCURRENT_READ_COUNT: usize = 16;
 const MAX_PAGE_LENGTH: u64 = 16_384;
 const MAX_PAGE_BYTES: u64 = 4 << 20;
 /// How long a read waits for a checkpoint that is recent enough.
@@ -54,8 +58,20 @@ fn limit_wait(wait_ms: u64) -> Duration {
     Duration::from_millis(wait_ms.min(MAX_WAIT_MS))
 }
 
-async fn append_submissions(State(node): NodeState, body: Bytes) -> Result<Response, NodeError> {
-    let (start_time, status) = (Instant::now(), node.consensus.get_status());
+async fn append_submissions(
+    State(node): NodeState,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    request: axum::extract::Request,
+) -> Result<Response, NodeError> {
+    let start_time = Instant::now();
+    let address_permit = node
+        .address_limits
+        .acquire(client.ip(), request.body().size_hint().exact())
+        .await;
+    let body = Bytes::from_request(request, &())
+        .await
+        .map_err(|error| HttpError::new(error.status(), error.body_text()))?;
+    let status = node.consensus.get_status();
     if status.role != Role::Leader {
         node.check_recovered()?;
         return Err(NodeError::NotLeader {
@@ -80,7 +96,7 @@ async fn append_submissions(State(node): NodeState, body: Bytes) -> Result<Respo
     let submissions = borsh::from_slice(&body)
         .map_err(|error| HttpError::bad_request(format!("malformed submissions: {error}")))?;
     drop(body);
-    let (request, reply) = Request::new(submissions, queued_bytes);
+    let (request, reply) = Request::new(submissions, queued_bytes, address_permit);
     node.append_queue
         .try_send(request)
         .map_err(|_| overloaded())?;
@@ -118,10 +134,19 @@ async fn get_entries(
         })
         .into_response())
     };
-    node.run_blocking(read_page).await
+    node.run_read(read_page).await
 }
 
 impl Node {
+    async fn run_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, NodeError> {
+        // The permit outlives a request that its client abandons.
+        let permit = self.read_permits.clone().acquire_owned().await;
+        self.run_blocking(move |node| (read(node), permit).0).await
+    }
+
     /// Returns a cosigned checkpoint of at least `min_size`. Without `min_size` it covers every
     /// entry that was acknowledged or shown by any replica before the call.
     async fn wait_for_checkpoint(
@@ -175,7 +200,7 @@ async fn get_tile(State(node): NodeState, Path(path): Path<String>) -> Result<Re
         return Err(HttpError::not_found(format!("this replica does not have {tile} yet")).into());
     }
     let bytes = node
-        .run_blocking(move |node| node.files.read_tile(tile))
+        .run_read(move |node| node.files.read_tile(tile))
         .await?;
     Ok((
         [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")],
@@ -193,13 +218,13 @@ async fn get_state(State(node): NodeState) -> Result<Response, NodeError> {
             .get_registry()
             .to_log_state(machine.get_store().count_leaves()))
     };
-    Ok(Borsh(node.run_blocking(read_state).await?).into_response())
+    Ok(Borsh(node.run_read(read_state).await?).into_response())
 }
 
 async fn get_revoked_keys(State(node): NodeState) -> Result<Response, NodeError> {
     node.check_recovered()?;
     node.wait_for_barrier().await?;
-    node.run_blocking(|node| {
+    node.run_read(|node| {
         Ok(Borsh(node.machine.read().get_registry().get_revoked_keys()).into_response())
     })
     .await
@@ -242,7 +267,7 @@ async fn check_objects(
         }
         Ok(flags)
     };
-    Ok(Borsh(node.run_blocking(check).await?).into_response())
+    Ok(Borsh(node.run_read(check).await?).into_response())
 }
 
 async fn list_records(
@@ -272,7 +297,7 @@ async fn list_records(
         }
         Ok(Borsh(page).into_response())
     };
-    node.run_blocking(read_page).await
+    node.run_read(read_page).await
 }
 
 async fn get_action(
@@ -287,7 +312,7 @@ async fn get_action(
         .checkpoint
         .size;
     let (history, verdict) = node
-        .run_blocking(move |node| node.machine.read().read_action(action, size))
+        .run_read(move |node| node.machine.read().read_action(action, size))
         .await?;
     let accept = headers
         .get(header::ACCEPT)

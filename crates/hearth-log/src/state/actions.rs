@@ -17,6 +17,7 @@ use super::{LogMachine, NoAppend, Store, StoreError};
 /// The maximum number of one operator's records for one action that count for nothing. Records of
 /// revoked keys have a separate limit of this size, so a stolen key cannot use up the operator's.
 pub const MAX_RECORDS_PER_OPERATOR: usize = 16;
+const MAX_CACHED_SCHEDULE_COUNT: usize = 65_536;
 
 /// An action's draw under the target policy.
 struct Draw {
@@ -54,7 +55,10 @@ impl<S: Store> LogMachine<S> {
     }
 
     fn read_schedule(&self, row: &ActionRow) -> Result<ScheduleRow, StoreError> {
-        ScheduleKey::new(row.schedule_index).require_row(&self.store)
+        match self.seeded_schedules.get(&row.schedule_index) {
+            Some(schedule) => Ok(schedule.clone()),
+            None => ScheduleKey::new(row.schedule_index).require_row(&self.store),
+        }
     }
 
     fn read_record(&self, summary: &RecordSummary) -> Result<LoggedRecord, StoreError> {
@@ -198,6 +202,10 @@ impl<S: Store> LogMachine<S> {
         }
         key.write_row(&mut self.store, &schedule);
         self.pending_seeds.remove(&entry.schedule_index);
+        self.seeded_schedules.insert(entry.schedule_index, schedule);
+        if self.seeded_schedules.len() > MAX_CACHED_SCHEDULE_COUNT {
+            self.seeded_schedules.pop_first();
+        }
         Ok(())
     }
 

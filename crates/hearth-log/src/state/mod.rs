@@ -56,6 +56,8 @@ pub struct LogMachine<S> {
     registry: Registry,
     registry_entry_count: u64,
     pending_seeds: BTreeMap<u64, SeedInput>,
+    /// The rows of the latest seeded schedules, which never change again.
+    seeded_schedules: BTreeMap<u64, ScheduleRow>,
 }
 
 impl<S: Store> LogMachine<S> {
@@ -75,6 +77,7 @@ impl<S: Store> LogMachine<S> {
             network: genesis.compute_network_id(),
             registry: Registry::new(genesis.clone()),
             registry_entry_count: 0,
+            seeded_schedules: BTreeMap::new(),
             pending_seeds: PendingSeedsKey.read_row(&store)?.unwrap_or_default(),
             store,
         };

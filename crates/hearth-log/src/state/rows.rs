@@ -119,7 +119,7 @@ impl Key for ScheduleKey {
     type Row = ScheduleRow;
 }
 
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct ScheduleRow {
     pub platform: Platform,
     pub roster_sequence: u32,

@@ -47,6 +47,8 @@ pub struct DiskStore {
     dirty_rows: RowMap,
     dirty_bytes: usize,
     snapshot: Option<RunningSnapshot>,
+    /// The rows of the last finished snapshot. An action's records arrive close together.
+    recent_rows: Arc<RowMap>,
     last_snapshot_time: Instant,
     reader: RowReader,
     row_file: Arc<RowFile>,
@@ -79,6 +81,7 @@ impl DiskStore {
             dirty_rows: RowMap::new(),
             dirty_bytes: 0,
             snapshot: None,
+            recent_rows: Arc::default(),
             last_snapshot_time: Instant::now(),
             reader,
             row_file,
@@ -196,7 +199,8 @@ impl DiskStore {
                 }
             }
             // Freeing many rows takes milliseconds.
-            rayon::spawn(move || drop(rows));
+            let old_rows = std::mem::replace(&mut self.recent_rows, rows);
+            rayon::spawn(move || drop(old_rows));
         }
         Ok(())
     }
@@ -232,6 +236,7 @@ impl Store for DiskStore {
             .dirty_rows
             .get(key)
             .or_else(|| self.snapshot.as_ref()?.rows.get(key))
+            .or_else(|| self.recent_rows.get(key))
         {
             Some(value) => Ok(Some(decode(value))),
             None => self.reader.read_row(key, decode),
