@@ -107,7 +107,8 @@ pub(crate) struct Shared {
     read_index: tokio::sync::Mutex<Option<(Instant, Result<u64, ConsensusError>)>>,
 }
 
-/// A cloneable handle. The directory stays locked until the last clone is dropped.
+/// A cloneable handle. The directory stays locked until [`Self::run`] returns or the last clone is
+/// dropped.
 #[derive(Clone)]
 pub struct Consensus(pub(crate) Arc<Shared>);
 
@@ -188,7 +189,13 @@ impl Consensus {
             (status.role, status.leader_id, status.waiting_for) =
                 (Role::Stopped, None, Some("a restart".to_owned()));
         });
-        tokio::task::spawn_blocking(move || drop(state_machine.lock().take())).await?;
+        // openraft's tasks can outlive its shutdown while they wait for a peer.
+        let store = self.0.store.clone();
+        let release_files = move || {
+            drop(state_machine.lock().take());
+            store.close();
+        };
+        tokio::task::spawn_blocking(release_files).await?;
         result
     }
 

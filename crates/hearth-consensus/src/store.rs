@@ -87,13 +87,19 @@ impl LogState {
     }
 }
 
+struct WriterHandle {
+    sender: mpsc::Sender<Job>,
+    thread: JoinHandle<()>,
+    lock: DirectoryLock,
+}
+
 /// Mutating calls must not overlap: they come from recovery, and later from openraft's core task.
 pub(crate) struct Store {
     state: Arc<Mutex<LogState>>,
     reader: SegmentReader,
     failure: Arc<SetOnce<String>>,
-    writer: Option<(mpsc::Sender<Job>, JoinHandle<()>)>,
-    _lock: DirectoryLock,
+    /// `None` once the store is closed.
+    writer: Mutex<Option<WriterHandle>>,
 }
 
 impl Store {
@@ -162,8 +168,11 @@ impl Store {
             state,
             reader,
             failure,
-            writer: Some((sender, thread)),
-            _lock: lock,
+            writer: Mutex::new(Some(WriterHandle {
+                sender,
+                thread,
+                lock,
+            })),
         })
     }
 
@@ -179,10 +188,27 @@ impl Store {
         )
     }
 
-    fn submit(&self, operation: Operation, callback: Callback) {
-        if let Some((sender, _)) = &self.writer
-            && let Err(mpsc::SendError((_, callback))) = sender.send((operation, callback))
+    /// Finishes the queued writes, refuses later ones and unlocks the directory. It blocks.
+    pub(crate) fn close(&self) {
+        let writer = self.writer.lock().take();
+        if let Some(WriterHandle {
+            sender,
+            thread,
+            lock,
+        }) = writer
         {
+            drop(sender);
+            let _ = thread.join();
+            drop(lock);
+        }
+    }
+
+    fn submit(&self, operation: Operation, callback: Callback) {
+        let result = match &*self.writer.lock() {
+            Some(writer) => writer.sender.send((operation, callback)),
+            None => Err(mpsc::SendError((operation, callback))),
+        };
+        if let Err(mpsc::SendError((_, callback))) = result {
             callback(Err(io::Error::other("the log writer has stopped")));
         }
     }
@@ -280,11 +306,7 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        // The directory stays locked until the writer has finished.
-        if let Some((sender, thread)) = self.writer.take() {
-            drop(sender);
-            let _ = thread.join();
-        }
+        self.close();
     }
 }
 

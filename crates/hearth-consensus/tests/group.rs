@@ -251,6 +251,17 @@ async fn failed_write_stops_the_replica_and_loses_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn directory_is_released_although_a_handle_remains() {
+    let mut group = Group::start(1);
+    group.commit("a").await;
+    let stopped = group.replicas[&0].consensus.clone();
+    group.stop_replica(0).await.unwrap();
+    group.start_replica(0);
+    assert!(stopped.propose("b".into()).await.is_err());
+    group.assert_commands(&["a"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn single_replica_replays_its_log() {
     let mut group = Group::start(1);
     group.commit("a").await;
