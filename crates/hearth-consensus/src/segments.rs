@@ -65,6 +65,61 @@ fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     Ok(segments)
 }
 
+/// Segments that are read and verified at once. One thread manages about 1 GB/s.
+const SCAN_THREAD_COUNT: usize = 8;
+
+/// The valid entries of one segment, and the bytes after them.
+struct SegmentContent {
+    segment: Segment,
+    entries: Vec<Entry>,
+    tail: Vec<u8>,
+}
+
+/// Returns `None` if the header is invalid.
+fn read_segment(first_index: u64, path: &Path) -> anyhow::Result<Option<SegmentContent>> {
+    let bytes = fs_err::read(path)?;
+    let Some(salt) = frame::decode_segment_header(&bytes)? else {
+        return Ok(None);
+    };
+    let (mut offset, mut entries) = (SEGMENT_HEADER_BYTES, Vec::new());
+    let mut offsets = vec![offset as u64];
+    while let Some((entry, length)) = frame::decode_frame(
+        salt,
+        first_index.wrapping_add(entries.len() as u64),
+        &bytes[offset..],
+    ) {
+        entries.push(entry);
+        offset += length;
+        offsets.push(offset as u64);
+    }
+    let segment = Segment {
+        path: path.to_owned(),
+        first_index,
+        salt,
+        offsets,
+    };
+    Ok(Some(SegmentContent {
+        segment,
+        entries,
+        tail: bytes[offset..].to_vec(),
+    }))
+}
+
+fn read_segments(files: &[(u64, PathBuf)]) -> Vec<anyhow::Result<Option<SegmentContent>>> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (files.iter())
+            .map(|(first_index, path)| scope.spawn(|| read_segment(*first_index, path)))
+            .collect();
+        (threads.into_iter())
+            .map(|thread| {
+                thread
+                    .join()
+                    .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })
+            .collect()
+    })
+}
+
 /// Verifies every checksum and passes each entry of the valid prefix to `visit`. Changes nothing.
 pub(crate) fn scan_directory(
     directory: &Path,
@@ -72,33 +127,18 @@ pub(crate) fn scan_directory(
 ) -> anyhow::Result<Scan> {
     let files = list_segments(directory)?;
     let mut scan = Scan::default();
-    for (file_index, (first_index, path)) in files.iter().enumerate() {
-        let bytes = fs_err::read(path)?;
+    let contents = files.chunks(SCAN_THREAD_COUNT).flat_map(read_segments);
+    for (file_index, ((first_index, path), content)) in files.iter().zip(contents).enumerate() {
         let mut is_damaged = true;
-        if let Some(salt) =
-            frame::decode_segment_header(&bytes)?.filter(|_| *first_index == scan.entry_count)
-        {
-            let mut offset = SEGMENT_HEADER_BYTES;
-            let mut offsets = vec![offset as u64];
-            while let Some((entry, length)) =
-                frame::decode_frame(salt, scan.entry_count, &bytes[offset..])
-            {
-                visit(entry)?;
-                scan.entry_count += 1;
-                offset += length;
-                offsets.push(offset as u64);
-            }
-            scan.segments.push(Segment {
-                path: path.clone(),
-                first_index: *first_index,
-                salt,
-                offsets,
-            });
-            let tail = &bytes[offset..];
+        if let Some(content) = content?.filter(|_| *first_index == scan.entry_count) {
+            scan.entry_count += content.entries.len() as u64;
+            content.entries.into_iter().try_for_each(&mut visit)?;
+            let (salt, tail) = (content.segment.salt, content.tail);
+            scan.segments.push(content.segment);
             scan.torn_byte_count = tail.len() as u64;
             is_damaged = !tail.is_empty()
                 && (file_index + 1 < files.len()
-                    || frame::proves_durability(salt, scan.entry_count, tail));
+                    || frame::proves_durability(salt, scan.entry_count, &tail));
         }
         if is_damaged {
             scan.torn_byte_count = 0;
