@@ -106,6 +106,17 @@ pub(crate) struct Health {
     distrusted_until: Option<Instant>,
 }
 
+impl Health {
+    pub(crate) fn demote(&mut self, now: Instant) {
+        // Concurrent requests fail together, and count as one demotion.
+        if self.demoted_until.is_none_or(|end| end <= now) {
+            let doubling_count = self.demotion_count.min(MAX_DEMOTION_DOUBLINGS);
+            self.demoted_until = Some(now + FIRST_DEMOTION * (1 << doubling_count));
+            self.demotion_count += 1;
+        }
+    }
+}
+
 /// A source with its measurements.
 #[derive(Debug)]
 pub(crate) struct SourceState {
@@ -152,12 +163,7 @@ impl SourceState {
         if health.report.corrupt_count == 0 || !failure.is_transient() {
             health.report.failure = Some(failure.clone());
         }
-        // Concurrent requests fail together, and count as one demotion.
-        if health.demoted_until.is_none_or(|end| end <= now) {
-            let doubling_count = health.demotion_count.min(MAX_DEMOTION_DOUBLINGS);
-            health.demoted_until = Some(now + FIRST_DEMOTION * (1 << doubling_count));
-            health.demotion_count += 1;
-        }
+        health.demote(now);
     }
 
     fn compute_rank(

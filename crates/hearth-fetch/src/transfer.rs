@@ -120,10 +120,18 @@ impl Transfer {
             let Ok(finished) = tokio::time::timeout(interval, race.attempts.next()).await else {
                 let byte_count = self.context.received_bytes.load(Relaxed) - earlier_bytes;
                 let stall_rate = MIN_BYTES_PER_SECOND * race.attempts.len() as f64;
+                let is_stalled = (byte_count as f64) < stall_rate * interval.as_secs_f64();
                 let may_hedge = race.attempts.len() == 1
-                    || (byte_count as f64) < stall_rate * interval.as_secs_f64()
+                    || is_stalled
                     || hedged_at.elapsed() >= REPEATED_HEDGE_INTERVAL;
                 if byte_count < min_byte_count && may_hedge {
+                    // Other transfers then skip these sources, instead of each waiting for them in turn.
+                    for &index in race.active_indexes.iter().filter(|_| is_stalled) {
+                        self.blob_context.sources.states[index]
+                            .health
+                            .lock()
+                            .demote(Instant::now());
+                    }
                     self.ask_next_source(&mut race);
                     hedged_at = Instant::now();
                 }
