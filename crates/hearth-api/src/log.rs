@@ -21,6 +21,8 @@ pub const ENTRIES_PATH: &str = "/v1/entries";
 pub const CHECKPOINT_PATH: &str = "/checkpoint";
 /// `GET`: a linearizable [`LogState`].
 pub const STATE_PATH: &str = "/v1/state";
+/// `GET`: [`LogState::amendments`] alone, since the rosters grow with the number of operators.
+pub const AMENDMENTS_PATH: &str = "/v1/amendments";
 /// `POST`: `Vec<ObjectId>` to one `bool` each, which is true if the log holds the object. A lagging
 /// replica may answer false.
 pub const HAS_OBJECTS_PATH: &str = "/v1/has-objects";

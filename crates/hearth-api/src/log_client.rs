@@ -8,8 +8,8 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use hearth_core::{
-    ActionId, Charter, CharterError, DecodeError, Entry, LoggedRecord, ObjectId, PublicKey, Roster,
-    RosterError, Submission,
+    ActionId, Amendment, Charter, CharterError, DecodeError, Entry, LoggedRecord, MultiSigned,
+    ObjectId, PublicKey, Roster, RosterError, Submission,
 };
 use hearth_io::RequestError;
 use hearth_io::wire::{check_status, encode, read_body};
@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::log::{
-    ACTIONS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH, ENTRIES_PATH,
-    EntryPage, HAS_OBJECTS_PATH, LEADER_HEADER, LogState, MAX_BODY_BYTES, MAX_RECORD_QUERY_LENGTH,
-    RECORDS_PATH, REVOKED_KEYS_PATH, Receipt, Rejection, STATE_PATH,
+    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH,
+    ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LEADER_HEADER, LogState, MAX_BODY_BYTES,
+    MAX_RECORD_QUERY_LENGTH, RECORDS_PATH, REVOKED_KEYS_PATH, Receipt, Rejection, STATE_PATH,
 };
 
 /// How long one call retries across replicas by default.
@@ -196,6 +196,10 @@ impl LogClient {
             wait,
         )
         .await
+    }
+
+    pub async fn fetch_amendments(&self) -> Result<Vec<MultiSigned<Amendment>>, LogError> {
+        decode_body(&self.get(AMENDMENTS_PATH, Duration::ZERO).await?)
     }
 
     pub async fn fetch_state(&self) -> Result<LogState, LogError> {

@@ -131,7 +131,7 @@ impl Builder {
     }
 
     async fn refresh_charter(&self) -> anyhow::Result<()> {
-        let amendments = self.log.fetch_state().await?.amendments;
+        let amendments = self.log.fetch_amendments().await?;
         for amendment in amendments.iter().skip(self.get_charter().sequence as usize) {
             let charter = self
                 .get_charter()

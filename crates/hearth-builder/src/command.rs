@@ -10,8 +10,11 @@ use hearth_sandbox::{Build, Console, Limits, Mount, remove_tree, run_build};
 
 use crate::executor::run_blocking;
 use crate::input_cache::{CachedInput, InputCache};
-use crate::run::{FETCH_CONCURRENCY, resolve_inputs};
+use crate::run::resolve_inputs;
 use crate::{Content, Product, Run, RunError};
+
+/// The most inputs that one run downloads at once.
+const FETCH_CONCURRENCY: usize = 8;
 
 #[derive(Debug)]
 pub(crate) struct CommandRunner {

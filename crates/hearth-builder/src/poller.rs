@@ -21,6 +21,8 @@ use crate::{Builder, Executor, Run};
 const POLL_TIMEOUT: Duration = Duration::from_millis(POLL_WAIT_MS + 2_000);
 /// One poll waits at the scheduler while the next reports a finished run.
 const MAX_POLLS_IN_FLIGHT: usize = 2;
+/// After an assignment the next poll waits this long, so that a short run costs one poll, not two.
+const SHORT_RUN_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After this many consecutive failed polls, the charter may name other schedulers.
 const FAILURES_PER_CHARTER_REFRESH: u32 = 20;
@@ -162,6 +164,11 @@ impl<E: Executor> Poller<E> {
             return self.switch_scheduler(index.unwrap_or(self.scheduler_index + 1));
         }
         self.failure_count = 0;
+        let delay = if response.assignments.is_empty() {
+            Duration::ZERO
+        } else {
+            SHORT_RUN_DELAY
+        };
         self.unreported_runs
             .retain(|run| !poll.reported_leases.contains(&run.lease));
         response
@@ -176,7 +183,7 @@ impl<E: Executor> Poller<E> {
             lease.cancel.cancel();
         }
         if poll.sequence == self.sequence {
-            self.next_poll_at = Some(Instant::now());
+            self.next_poll_at.get_or_insert(Instant::now() + delay);
         }
     }
 
@@ -237,7 +244,10 @@ impl<E: Executor> Poller<E> {
         }
         self.finished_leases.push_back(run.lease);
         self.unreported_runs.push(run);
-        self.next_poll_at.get_or_insert_with(Instant::now);
+        // A retry keeps its backoff.
+        if self.failure_count == 0 || self.next_poll_at.is_none() {
+            self.next_poll_at = Some(Instant::now());
+        }
     }
 }
 

@@ -3,17 +3,14 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
 use hearth_api::scheduler::{Assignment, RunResult};
 use hearth_core::{ActionId, BlobId, BlobRef, ClosureId, ClosureNode, PackageName};
-use hearth_fetch::FetchError;
+use hearth_fetch::{Destination, FetchError};
 use hearth_io::CancellationToken;
 use tokio::sync::Semaphore;
 
 use crate::{Builder, Product, Publisher};
 
-/// The most inputs that one run downloads at once.
-pub(crate) const FETCH_CONCURRENCY: usize = 8;
 /// The set of verified synthetic inputs starts over at this size.
 const MAX_VERIFIED_INPUT_COUNT: usize = 100_000;
 
@@ -82,18 +79,16 @@ impl Run {
             .into_values()
             .collect();
         blobs.retain(|blob| !self.builder.verified_inputs.lock().contains(blob));
-        let verify_input = async |blob| {
-            self.builder
-                .fetcher
-                .fetch_to_writer(blob, std::io::sink())
-                .await?;
-            self.remember_input(blob);
-            Ok(())
-        };
-        futures::stream::iter(blobs)
-            .map(Ok)
-            .try_for_each_concurrent(FETCH_CONCURRENCY, verify_input)
-            .await
+        let jobs = blobs
+            .iter()
+            .map(|&blob| (blob, Destination::Discard))
+            .collect();
+        let remember_input = |index: usize| self.remember_input(blobs[index]);
+        Ok(self
+            .builder
+            .fetcher
+            .fetch_many(jobs, remember_input)
+            .await?)
     }
 
     fn remember_input(&self, blob: BlobRef) {

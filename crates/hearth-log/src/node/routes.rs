@@ -12,10 +12,10 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use hearth_api::log::{
-    ACTIONS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH, EntriesQuery,
-    EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES, MAX_RECORD_QUERY_LENGTH,
-    MAX_WAIT_MS, RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery, ReplicaStatus, STATE_PATH,
-    STATUS_PATH,
+    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH,
+    EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES,
+    MAX_RECORD_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery,
+    ReplicaStatus, STATE_PATH, STATUS_PATH,
 };
 use hearth_consensus::Role;
 use hearth_core::{ActionId, ObjectId};
@@ -45,6 +45,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route(CHECKPOINT_PATH, get(get_checkpoint))
         .route("/tile/{*path}", get(get_tile))
         .route(STATE_PATH, get(get_state))
+        .route(AMENDMENTS_PATH, get(get_amendments))
         .route(REVOKED_KEYS_PATH, get(get_revoked_keys))
         .route(RECORDS_PATH, post(list_records))
         .route(STATUS_PATH, get(get_status))
@@ -219,6 +220,13 @@ async fn get_state(State(node): NodeState) -> Result<Response, NodeError> {
             .to_log_state(machine.get_store().count_leaves()))
     };
     Ok(Borsh(node.run_read(read_state).await?).into_response())
+}
+
+async fn get_amendments(State(node): NodeState) -> Result<Response, NodeError> {
+    node.check_recovered()?;
+    node.wait_for_barrier().await?;
+    let read_amendments = |node: &Node| Ok(node.machine.read().get_registry().list_amendments());
+    Ok(Borsh(node.run_read(read_amendments).await?).into_response())
 }
 
 async fn get_revoked_keys(State(node): NodeState) -> Result<Response, NodeError> {

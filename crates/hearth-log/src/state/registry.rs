@@ -146,6 +146,10 @@ impl Registry {
         }
     }
 
+    pub(crate) fn list_amendments(&self) -> Vec<MultiSigned<Amendment>> {
+        self.amendments.clone()
+    }
+
     /// Applies an admitted entry. Returns whether it is of a kind that changes the registry.
     pub(super) fn apply_entry(&mut self, index: u64, entry: &Entry) -> Result<bool, StoreError> {
         let refuse =
