@@ -1,10 +1,11 @@
-//! Measures the time to start a sandbox, run an empty script and end it.
+//! Measures the time until a script's first output, and until its sandbox is gone.
 //!
 //! Usage: `cargo run --release -p hearth-sandbox --example start_up -- TOOLCHAIN_DIRECTORY`
 
 use std::collections::BTreeMap;
 use std::error::Error;
-use std::time::Instant;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use hearth_core::SandboxProfile;
 use hearth_sandbox::{Build, Console, Limits, Mount, Outcome, run_build};
@@ -31,13 +32,17 @@ fn main() -> Result<(), Box<dyn Error>> {
             inputs.push(Mount { name, path });
         }
         for profile in [SandboxProfile::ISOLATED, SandboxProfile::default()] {
-            let mut durations = Vec::new();
+            let (mut start_durations, mut total_durations) = (Vec::new(), Vec::new());
             for _ in 0..RUN_COUNT {
                 let scratch_directory = tempfile::tempdir_in(directory.path())?;
                 let started = Instant::now();
+                let first_output = OnceLock::new();
+                let record_output = |_: &[u8]| {
+                    first_output.get_or_init(|| started.elapsed());
+                };
                 let outcome = run_build(&Build {
                     name: "empty",
-                    script: "",
+                    script: "echo",
                     environment: &BTreeMap::new(),
                     root: "toolchain",
                     profile: &profile,
@@ -46,23 +51,32 @@ fn main() -> Result<(), Box<dyn Error>> {
                     scratch_directory: scratch_directory.path(),
                     limits: &Limits::default(),
                     cancel: &CancellationToken::new(),
-                    console: Console::Capture,
+                    console: Console::Stream(&record_output),
                 })?;
-                durations.push(started.elapsed());
+                total_durations.push(started.elapsed());
+                start_durations.extend(first_output.get());
                 if let Outcome::Failure { log, .. } = outcome {
                     return Err(String::from_utf8_lossy(&log).into());
                 }
             }
-            durations.sort();
-            let (name, median, maximum) = (
-                profile.get_name(),
-                durations[RUN_COUNT / 2],
-                durations[RUN_COUNT - 1],
+            let (start, total) = (
+                format_durations(start_durations),
+                format_durations(total_durations),
             );
             println!(
-                "{input_count:4} inputs, {name:8}: median {median:.1?}, maximum {maximum:.1?}"
+                "{input_count:4} inputs, {:8}: start {start}; total {total}",
+                profile.get_name()
             );
         }
     }
     Ok(())
+}
+
+fn format_durations(mut durations: Vec<Duration>) -> String {
+    durations.sort();
+    format!(
+        "median {:.1?}, maximum {:.1?}",
+        durations[RUN_COUNT / 2],
+        durations[RUN_COUNT - 1]
+    )
 }
