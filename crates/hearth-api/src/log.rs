@@ -33,7 +33,7 @@ pub const ACTIONS_PATH: &str = "/v1/actions";
 /// linearizably. A response ends early, after at least one action, once it is 4 MiB long.
 pub const RECORDS_PATH: &str = "/v1/records";
 pub const MAX_RECORD_QUERY_LENGTH: usize = 4096;
-/// `GET`: every revoked builder key in log order, as a linearizable `Vec<PublicKey>`.
+/// `GET`: every revoked builder key in log order, as a linearizable `Vec<(KeyIndex, PublicKey)>`.
 pub const REVOKED_KEYS_PATH: &str = "/v1/revoked-keys";
 /// `GET`: a [`ReplicaStatus`] as JSON, also during recovery.
 pub const STATUS_PATH: &str = "/v1/status";

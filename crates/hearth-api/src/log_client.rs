@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use hearth_core::{
+use hearth_core::{KeyIndex, 
     ActionId, Amendment, Charter, CharterError, DecodeError, Entry, LoggedRecord, MultiSigned,
     ObjectId, PublicKey, Roster, RosterError, Submission,
 };
@@ -236,7 +236,7 @@ impl LogClient {
             .await
     }
 
-    pub async fn fetch_revoked_keys(&self) -> Result<Vec<PublicKey>, LogError> {
+    pub async fn fetch_revoked_keys(&self) -> Result<Vec<(KeyIndex, PublicKey)>, LogError> {
         decode_body(&self.get(REVOKED_KEYS_PATH, Duration::ZERO).await?)
     }
 

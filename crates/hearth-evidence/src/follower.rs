@@ -2,20 +2,26 @@
 //!
 //! Each round waits for a newer checkpoint, copies the leaves that it covers and publishes them.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hearth_api::{LogClient, LogError};
 use hearth_io::CancellationToken;
 use hearth_tlog::SignedCheckpoint;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::layout::Head;
+use crate::objects::MAX_LISTING_COUNT;
 use crate::{EvidenceService, EvidenceWriter, WriteError};
 
 /// The shortest time between two heads. It bounds the follower's cost at a high append rate.
 const MIN_PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
 /// How long one replica is asked for something new before another is.
 const POLL_WAIT: Duration = Duration::from_secs(1);
+/// Preloading rests this many times as long as it worked, so it takes at most 5% of a core.
+const PRELOAD_IDLE_FACTOR: u32 = 20;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The delay before the files are checked again after a failure to write them.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
@@ -36,7 +42,40 @@ impl EvidenceService {
     pub async fn follow_log(self, log: LogClient, shutdown: CancellationToken) {
         // A call that outlasts this only waits for entries that do not exist yet.
         let log = log.with_timeout(POLL_WAIT);
-        shutdown.run_until_cancelled(self.run_rounds(&log)).await;
+        shutdown
+            .run_until_cancelled(futures::future::join(
+                self.run_rounds(&log),
+                self.preload_releases(),
+            ))
+            .await;
+    }
+
+    /// Reads each channel's latest release into the cache, so that no request waits for that.
+    async fn preload_releases(&self) {
+        let (mut heads, mut loaded_count) = (self.0.head.subscribe(), None);
+        loop {
+            let count_entries =
+                |head: &Option<Arc<Head>>| head.as_ref().map(|head| head.count_control_entries());
+            let Ok(count) = heads
+                .wait_for(|head| count_entries(head) != loaded_count)
+                .await
+                .map(|head| count_entries(&head))
+            else {
+                return;
+            };
+            loaded_count = count;
+            let (channels, start_time) = (self.0.channels.lock().clone(), Instant::now());
+            for channel in channels.into_iter().take(MAX_LISTING_COUNT) {
+                // A request meets the same failure, and reports it.
+                let _ = self
+                    .read_snapshot(move |snapshot| {
+                        let (_, release) = snapshot.read_release(&channel, None)?;
+                        snapshot.read_listing(release.root).map(|_| Bytes::new())
+                    })
+                    .await;
+            }
+            sleep((start_time.elapsed() * PRELOAD_IDLE_FACTOR).max(RETRY_DELAY)).await;
+        }
     }
 
     async fn run_rounds(&self, log: &LogClient) {
@@ -103,6 +142,7 @@ impl EvidenceService {
                 Ok((writer.get_head().cloned(), writer.get_charter().clone()))
             })
             .await?;
+        *self.0.channels.lock() = charter.channels.keys().cloned().collect();
         self.set_head(head);
         log.update_replicas(&charter);
         sleep_until(next_round_time).await;

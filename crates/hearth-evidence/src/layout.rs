@@ -56,6 +56,11 @@ pub(crate) struct Head {
 }
 
 impl Head {
+    /// Grows with each release, and with each change of a key or of the roster.
+    pub(crate) fn count_control_entries(&self) -> u64 {
+        self.indexes[IndexKind::Control as usize].count_entries()
+    }
+
     pub(crate) fn get_size(&self) -> u64 {
         self.checkpoint.checkpoint.size
     }

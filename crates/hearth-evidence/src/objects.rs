@@ -16,7 +16,7 @@ use crate::{LookupError, ReadError, Snapshot};
 /// The most packages that one search returns.
 const MAX_SEARCH_RESULT_COUNT: usize = 100_000;
 /// The number of releases whose listings are cached.
-const MAX_LISTING_COUNT: usize = 4;
+pub(crate) const MAX_LISTING_COUNT: usize = 8;
 /// A search cuts each version and description to this many characters.
 const MAX_SUMMARY_LENGTH: usize = 200;
 
@@ -170,7 +170,7 @@ impl Snapshot {
         Ok(summaries.collect())
     }
 
-    fn read_listing(&mut self, root: TrieLink) -> Result<Listing, ReadError> {
+    pub(crate) fn read_listing(&mut self, root: TrieLink) -> Result<Listing, ReadError> {
         if let Some((_, listing)) = self
             .cache
             .listings

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use crate::layout::{Head, IndexKind};
+use crate::layout::Head;
 
 const MAX_TOTAL_BYTES: usize = 256 << 20;
 /// Bounds how old a served checkpoint is.
@@ -34,15 +34,11 @@ pub(crate) struct ResponseCache {
     total_bytes: usize,
 }
 
-fn count_control_entries(head: &Head) -> u64 {
-    head.indexes[IndexKind::Control as usize].count_entries()
-}
-
 impl ResponseCache {
     pub(crate) fn get_body(&self, request: &RequestHash, head: &Head) -> Option<Bytes> {
         let response = self.responses.get(request)?;
         let is_current = response.log_size == head.get_size()
-            || response.control_entry_count == Some(count_control_entries(head));
+            || response.control_entry_count == Some(head.count_control_entries());
         (is_current && response.created_at.elapsed() < MAX_AGE).then(|| response.body.clone())
     }
 
@@ -56,7 +52,7 @@ impl ResponseCache {
         let created_at = Instant::now();
         self.total_bytes += body.len();
         self.insertions.push_back((created_at, request, body.len()));
-        let control_entry_count = is_final.then(|| count_control_entries(head));
+        let control_entry_count = is_final.then(|| head.count_control_entries());
         self.responses.insert(
             request,
             Response {

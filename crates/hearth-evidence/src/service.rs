@@ -11,7 +11,7 @@ use axum::routing::{get, post};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use hearth_api::log::{CheckpointQuery, MAX_WAIT_MS};
-use hearth_core::{Charter, decode, encode};
+use hearth_core::{ChannelName, Charter, decode, encode};
 use hearth_io::HttpError;
 use hearth_verify::{BundleRequest, MAX_BUNDLE_BYTES};
 use parking_lot::Mutex;
@@ -55,7 +55,9 @@ pub(crate) struct ServiceState {
     /// Set when a request finds the files damaged. The follower then checks and rebuilds them.
     pub(crate) needs_check: AtomicBool,
     responses: Mutex<ResponseCache>,
-    head: watch::Sender<Option<Arc<Head>>>,
+    /// The channels of the latest charter.
+    pub(crate) channels: Mutex<Vec<ChannelName>>,
+    pub(crate) head: watch::Sender<Option<Arc<Head>>>,
     /// One permit for each core bounds the CPU and the memory that requests take.
     permits: Arc<Semaphore>,
 }
@@ -67,6 +69,7 @@ impl EvidenceService {
         Ok(Self(Arc::new(ServiceState {
             mirror_directory: mirror_directory.as_ref().to_owned(),
             genesis,
+            channels: Mutex::new(writer.get_charter().channels.keys().cloned().collect()),
             head: watch::Sender::new(writer.get_head().cloned()),
             writer: Mutex::new(Some(writer)),
             cache: Mutex::default(),
@@ -130,7 +133,7 @@ impl EvidenceService {
     }
 
     /// Runs `read` on the newest snapshot, once a core is free.
-    async fn read_snapshot(
+    pub(crate) async fn read_snapshot(
         &self,
         read: impl FnOnce(&mut Snapshot) -> Result<Bytes, ReadError> + Send + 'static,
     ) -> Result<Bytes, HttpError> {

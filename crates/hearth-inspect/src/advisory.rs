@@ -5,8 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use hearth_api::{LogClient, LogError};
 use hearth_core::{
-    ActionId, BlobRef, LoggedRecord, OperatorId, OperatorName, Outcome, PackageName, PublicKey,
-    Standing,
+    ActionId, BlobRef, LoggedRecord, OperatorId, OperatorName, Outcome, PackageName, Standing,
 };
 use hearth_verify::{PackageReport, VerifiedGraph};
 use serde::Serialize;
@@ -30,13 +29,13 @@ pub struct Advisory {
     pub depends_on_revoked_keys: bool,
 }
 
-type RecordSummary = (OperatorId, Outcome, Standing);
+/// A record, and whether its key is revoked now.
+type RecordSummary = (OperatorId, Outcome, Standing, bool);
 
 /// What the log itself says, which a mirror cannot omit. It is one replica's word.
 #[derive(Debug, Default)]
 pub struct LogCheck {
     records: HashMap<ActionId, Vec<RecordSummary>>,
-    revoked_keys: HashSet<PublicKey>,
 }
 
 impl LogCheck {
@@ -45,20 +44,27 @@ impl LogCheck {
         let actions = Vec::from_iter(actions);
         let (histories, revoked_keys) =
             futures::try_join!(log.fetch_records(&actions), log.fetch_revoked_keys())?;
-        let summarize =
-            |logged: &LoggedRecord| (logged.operator, logged.record.outcome, logged.standing);
+        let revoked_indexes: HashSet<_> =
+            revoked_keys.into_iter().map(|(index, _)| index).collect();
+        let summarize = |logged: &LoggedRecord| {
+            (
+                logged.operator,
+                logged.record.outcome,
+                logged.standing,
+                revoked_indexes.contains(&logged.key_index),
+            )
+        };
         let summaries = histories
             .iter()
             .map(|history| history.iter().map(summarize).collect());
-        let records = actions.into_iter().zip(summaries).collect();
         Ok(Self {
-            records,
-            revoked_keys: revoked_keys.into_iter().collect(),
+            records: actions.into_iter().zip(summaries).collect(),
         })
     }
 }
 
-/// Lists the actions of `graph`, which was queried in full detail, that have any finding.
+/// Lists the actions of `graph` that have any finding in its records or in `log_check`. The draw
+/// rule is applied only where `graph` has the action's draw, as it does for a detailed query.
 pub fn list_advisories(graph: &VerifiedGraph, log_check: &LogCheck) -> Vec<Advisory> {
     graph
         .packages
@@ -74,7 +80,14 @@ fn find_advisory(
 ) -> Option<Advisory> {
     let (action, output) = (package.action?, package.status.get_output()?);
     let records = (package.records.iter())
-        .map(|record| (record.operator, record.outcome, record.standing))
+        .map(|record| {
+            (
+                record.operator,
+                record.outcome,
+                record.standing,
+                record.is_revoked,
+            )
+        })
         .chain(
             log_check
                 .records
@@ -85,9 +98,11 @@ fn find_advisory(
         );
     let (mut vouchers, mut dissenters, mut equivocators) =
         (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-    for (operator, outcome, standing) in records {
+    let mut revoked_vouchers = BTreeSet::new();
+    for (operator, outcome, standing, is_revoked) in records {
         match (standing, outcome) {
             (Standing::Vouches, Outcome::Success { output: built }) if built == output => {
+                revoked_vouchers.extend(is_revoked.then_some(operator));
                 vouchers.insert(operator)
             }
             (Standing::Vouches | Standing::FirstFailure, _) => dissenters.insert(operator),
@@ -98,13 +113,6 @@ fn find_advisory(
         };
     }
     let (dissenters, equivocators) = (&dissenters - &vouchers, &equivocators & &vouchers);
-    let revoked_vouchers: BTreeSet<_> = (package.records.iter())
-        .filter(|record| {
-            record.vouches_for(output)
-                && (record.is_revoked || log_check.revoked_keys.contains(&record.key))
-        })
-        .map(|record| record.operator)
-        .collect();
     if dissenters.is_empty() && equivocators.is_empty() && revoked_vouchers.is_empty() {
         return None;
     }

@@ -126,7 +126,14 @@ async fn a_request_is_applied_in_order_and_repeats_append_nothing() {
     }
     cluster.append_all(&[network.create_revocation(0, 9)]).await;
     assert_eq!(
-        cluster.log.fetch_revoked_keys().await.unwrap(),
+        cluster
+            .log
+            .fetch_revoked_keys()
+            .await
+            .unwrap()
+            .into_iter()
+            .map(|(_, key)| key)
+            .collect::<Vec<_>>(),
         [create_key("builder", 9).public_key()]
     );
     for body in [vec![1, 0, 0, 0, 200], vec![255; 8], Vec::new()] {

@@ -44,7 +44,7 @@ pub struct Registry {
     releases: BTreeMap<ChannelName, (u64, Signed<Release>)>,
     builder_keys: HashMap<PublicKey, BuilderKey>,
     keys_by_index: Vec<PublicKey>,
-    revoked_keys: Vec<PublicKey>,
+    revoked_keys: Vec<(KeyIndex, PublicKey)>,
     operators: HashMap<OperatorId, OperatorState>,
     rules: Mutex<HashMap<RuleKey, Arc<DrawRule>>>,
 }
@@ -94,7 +94,7 @@ impl Registry {
         self.keys_by_index.get(index.0 as usize).copied()
     }
 
-    pub fn get_revoked_keys(&self) -> &[PublicKey] {
+    pub fn get_revoked_keys(&self) -> &[(KeyIndex, PublicKey)] {
         &self.revoked_keys
     }
 
@@ -187,7 +187,8 @@ impl Registry {
                     .get_mut(&body.key)
                     .ok_or_else(refuse)?
                     .revocation_index = Some(index);
-                self.revoked_keys.push(body.key);
+                self.revoked_keys
+                    .push((self.builder_keys[&body.key].index, body.key));
             }
             Entry::Subscription(Signed { body, .. }) => {
                 self.operators

@@ -90,7 +90,11 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 }
 
 /// Fetches one graph for each release that an installed package came from.
-async fn fetch_graphs(client: &Client, manifest: &Manifest) -> anyhow::Result<Vec<VerifiedGraph>> {
+async fn fetch_graphs(
+    client: &Client,
+    manifest: &Manifest,
+    detail: Detail,
+) -> anyhow::Result<Vec<VerifiedGraph>> {
     let mut releases: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (name, root) in &manifest.roots {
         releases
@@ -102,7 +106,7 @@ async fn fetch_graphs(client: &Client, manifest: &Manifest) -> anyhow::Result<Ve
     for ((channel, sequence), names) in releases {
         let query = Query {
             release_sequence: Some(sequence),
-            detail: Detail::Graph,
+            detail,
             ..Query::new(channel, names)
         };
         graphs.push(
@@ -115,8 +119,46 @@ async fn fetch_graphs(client: &Client, manifest: &Manifest) -> anyhow::Result<Ve
     Ok(graphs)
 }
 
+/// Lists the findings on `graph`. Only actions whose verdict a finding could change are fetched
+/// in detail.
+async fn collect_advisories(
+    client: &Client,
+    graph: &VerifiedGraph,
+    log_check: &LogCheck,
+) -> anyhow::Result<Vec<Advisory>> {
+    let min_operators = client
+        .get_policy()
+        .draw
+        .unwrap_or(graph.charter.services.target_policy)
+        .min_operators;
+    let needs_draw = |advisory: &mut Advisory| {
+        advisory.dissenters.len() >= min_operators as usize || !advisory.revoked_vouchers.is_empty()
+    };
+    let mut advisories = list_advisories(graph, log_check);
+    let names: Vec<_> = advisories
+        .extract_if(.., needs_draw)
+        .map(|advisory| advisory.package)
+        .collect();
+    if !names.is_empty() {
+        let query = Query {
+            release_sequence: Some(graph.release.sequence),
+            detail: Detail::Roots,
+            ..Query::new(graph.release.channel.clone(), names)
+        };
+        let detailed_graph = client
+            .fetch_graph(query)
+            .await
+            .map_err(convert_client_error)?;
+        let all_advisories = list_advisories(&detailed_graph, log_check).into_iter();
+        advisories.extend(
+            all_advisories.filter(|advisory| detailed_graph.roots.contains(&advisory.package)),
+        );
+    }
+    Ok(advisories)
+}
+
 async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<Report> {
-    let graphs = fetch_graphs(client, manifest).await?;
+    let graphs = fetch_graphs(client, manifest, Detail::Minimal).await?;
     let actions: BTreeSet<ActionId> = graphs
         .iter()
         .flat_map(|graph| &graph.packages)
@@ -137,11 +179,16 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
         None => Some(LogCheck::default()),
     };
     let is_checked_against_log = log_check.is_some();
-    let log_check = log_check.unwrap_or_default();
-    let mut advisories: Vec<_> = graphs
-        .iter()
-        .flat_map(|graph| list_advisories(graph, &log_check))
-        .collect();
+    let mut advisories = Vec::new();
+    if let Some(log_check) = &log_check {
+        for graph in &graphs {
+            advisories.extend(collect_advisories(client, graph, log_check).await?);
+        }
+    } else {
+        for graph in fetch_graphs(client, manifest, Detail::Graph).await? {
+            advisories.extend(list_advisories(&graph, &LogCheck::default()));
+        }
+    }
     advisories.sort_by_key(|advisory| {
         (
             !advisory.is_contested,
