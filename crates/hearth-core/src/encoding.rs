@@ -30,6 +30,22 @@ pub fn decode<T: BorshDeserialize>(mut bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
+/// Reads a borsh sequence of at most `max_length` elements. A decoder needs this wherever an
+/// element takes far more memory than its encoding.
+pub fn read_bounded_sequence<T, R: std::io::Read>(
+    reader: &mut R,
+    max_length: usize,
+    mut read_element: impl FnMut(&mut R) -> std::io::Result<T>,
+) -> std::io::Result<Vec<T>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > max_length {
+        return Err(std::io::Error::other(format!(
+            "a sequence has {length} elements, which exceeds the limit of {max_length}"
+        )));
+    }
+    (0..length).map(|_| read_element(reader)).collect()
+}
+
 /// Returns `hearth/<domain>`, a zero byte, the version byte and the borsh encoding of `value`.
 pub(crate) fn encode_in_domain<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);

@@ -13,6 +13,9 @@ use crate::{Object, ObjectId, PackageName, Recipe, hash_in_domain};
 /// The maximum depth. Two names share a path this long with probability 2^-128.
 const MAX_DEPTH: u32 = u128::BITS;
 
+/// The maximum number of steps in a decoded proof: enough for 100,000 of a million packages.
+const MAX_PROOF_LENGTH: usize = 1 << 20;
+
 /// A reference to a subtree.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -200,8 +203,15 @@ enum ProofStep {
 }
 
 /// Proves that a set of names maps to given recipes: the paths to them, in preorder.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize)]
 pub struct TrieProof(Vec<ProofStep>);
+
+impl BorshDeserialize for TrieProof {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        crate::read_bounded_sequence(reader, MAX_PROOF_LENGTH, ProofStep::deserialize_reader)
+            .map(Self)
+    }
+}
 
 impl TrieProof {
     /// Proves `packages`, each of which [`find_recipe`] returned for `root`.

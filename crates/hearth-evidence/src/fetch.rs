@@ -12,7 +12,7 @@ use hearth_io::wire::fetch_bytes;
 use hearth_verify::{Bundle, ClosurePackage, EvidenceError, ForkProof, VerifiedGraph, Verifier};
 use tokio::time::{Instant, sleep_until};
 
-use crate::files::ByteCounter;
+use crate::files::{BufferBudget, ByteCounter};
 use crate::source::Request;
 use crate::{EvidenceSource, LookupError, PackageSummary, ReadError, SIZE_PATH, SearchRequest};
 
@@ -20,7 +20,8 @@ use crate::{EvidenceSource, LookupError, PackageSummary, ReadError, SIZE_PATH, S
 const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
 /// The bytes in one hedge interval that count as progress: 256 KiB/s.
 const MIN_PROGRESS_BYTES: u64 = 64 << 10;
-/// A source is dropped after this time, plus a second for each [`MIN_BYTES_PER_SECOND`] that it sent.
+/// A source is dropped once it is this far behind [`MIN_BYTES_PER_SECOND`]. Sending faster earns it
+/// no credit, so one that stalls in the middle of an answer is dropped as soon as one that is silent.
 const BASE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Replaces [`BASE_TIMEOUT`] once another source has given a negative answer.
 const SECOND_OPINION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -164,7 +165,8 @@ pub async fn fetch_served_size(
 /// A request in flight.
 struct Attempt {
     source_index: usize,
-    start_time: Instant,
+    /// The time up to which the source has sent at the minimum rate.
+    paid_until: Instant,
     received_bytes: ByteCounter,
     /// `received_bytes` at the end of the last hedge interval.
     previous_byte_count: u64,
@@ -183,6 +185,7 @@ struct Race<'a, R: Request> {
     concurrency: usize,
     base_timeout: Duration,
     attempts: Vec<Attempt>,
+    buffers: BufferBudget,
     responses: FuturesUnordered<BoxFuture<'a, AttemptResult<R>>>,
     failures: Vec<(EvidenceSource, String)>,
     lookup_error: Option<LookupError>,
@@ -198,6 +201,7 @@ impl<'a, R: Request> Race<'a, R> {
             concurrency: 1,
             base_timeout: BASE_TIMEOUT,
             attempts: Vec::new(),
+            buffers: BufferBudget::default(),
             responses: FuturesUnordered::new(),
             failures: Vec::new(),
             lookup_error: None,
@@ -207,6 +211,10 @@ impl<'a, R: Request> Race<'a, R> {
     /// Returns the next response, or `None` once every source has answered or failed.
     async fn receive_response(&mut self) -> Option<(&'a EvidenceSource, R::Response)> {
         let mut interval_end = Instant::now() + HEDGE_INTERVAL;
+        // No source was read while the caller verified the previous response.
+        self.attempts
+            .iter_mut()
+            .for_each(|attempt| attempt.paid_until = Instant::now());
         loop {
             while self.attempts.len() < self.concurrency && self.started_count < self.sources.len()
             {
@@ -236,7 +244,7 @@ impl<'a, R: Request> Race<'a, R> {
     }
 
     fn start_attempt(&mut self) {
-        let (source_index, received_bytes) = (self.started_count, ByteCounter::default());
+        let (source_index, received_bytes) = (self.started_count, self.buffers.create_counter());
         self.started_count += 1;
         let response = self.sources[source_index].send_request(
             self.http,
@@ -249,7 +257,7 @@ impl<'a, R: Request> Race<'a, R> {
         self.responses.push(response.boxed());
         self.attempts.push(Attempt {
             source_index,
-            start_time: Instant::now(),
+            paid_until: Instant::now(),
             received_bytes,
             previous_byte_count: 0,
             abort,
@@ -260,11 +268,14 @@ impl<'a, R: Request> Race<'a, R> {
         let mut has_progress = false;
         for attempt in &mut self.attempts {
             let byte_count = attempt.received_bytes.get_count();
-            has_progress |= byte_count - attempt.previous_byte_count >= MIN_PROGRESS_BYTES;
-            attempt.previous_byte_count = byte_count;
-            let timeout = self.base_timeout
-                + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
-            if attempt.start_time.elapsed() > timeout {
+            let new_byte_count =
+                byte_count - std::mem::replace(&mut attempt.previous_byte_count, byte_count);
+            has_progress |= new_byte_count >= MIN_PROGRESS_BYTES;
+            let credit = Duration::from_secs_f64(new_byte_count as f64 / MIN_BYTES_PER_SECOND);
+            attempt.paid_until = (attempt.paid_until + credit).min(Instant::now());
+            // Reads of a directory are not counted, and cannot be cancelled.
+            let is_remote = matches!(self.sources[attempt.source_index], EvidenceSource::Url(_));
+            if is_remote && attempt.paid_until.elapsed() > self.base_timeout {
                 attempt.abort.abort();
             }
         }

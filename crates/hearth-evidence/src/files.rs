@@ -10,7 +10,9 @@ use fs_err::os::unix::fs::FileExt;
 use futures::{StreamExt, TryStreamExt};
 use hearth_io::wire::check_status;
 use hearth_io::{CancellationToken, RequestError};
+use hearth_verify::MAX_BUNDLE_BYTES;
 use reqwest::{RequestBuilder, StatusCode, header};
+use tokio::sync::Semaphore;
 
 use crate::ReadError;
 use crate::layout::{FileName, MAX_HEAD_BYTES};
@@ -19,6 +21,8 @@ use crate::layout::{FileName, MAX_HEAD_BYTES};
 const MAX_GAP_BYTES: u64 = 2048;
 /// Ranges are not coalesced beyond this length, so that large reads still run in parallel.
 const MAX_COALESCED_BYTES: u64 = 1 << 20;
+/// A response up to this size is read whatever other sources send.
+const MAX_UNCHARGED_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 /// How far into a file a client reads from a server that ignores the `Range` header.
 const MAX_UNRANGED_OFFSET: u64 = 4 << 20;
@@ -84,8 +88,24 @@ impl FileSource for DirectoryFiles {
 }
 
 /// Counts the bytes that a source has sent, so that another task can tell whether it stalls.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct ByteCounter(Arc<AtomicU64>);
+#[derive(Debug, Clone)]
+pub(crate) struct ByteCounter(Arc<AtomicU64>, BufferBudget);
+
+/// The bytes beyond [`MAX_UNCHARGED_BYTES`] that concurrent responses may hold together.
+#[derive(Debug, Clone)]
+pub(crate) struct BufferBudget(Arc<Semaphore>);
+
+impl Default for BufferBudget {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_BUNDLE_BYTES)))
+    }
+}
+
+impl BufferBudget {
+    pub(crate) fn create_counter(&self) -> ByteCounter {
+        ByteCounter(Arc::default(), self.clone())
+    }
+}
 
 impl ByteCounter {
     pub(crate) fn get_count(&self) -> u64 {
@@ -101,11 +121,17 @@ impl ByteCounter {
     ) -> Result<(StatusCode, Bytes), RequestError> {
         let mut response = check_status(request.send().await?).await?;
         let max_bytes = max_bytes(response.status());
-        let mut body = Vec::new();
+        let (mut body, mut permits) = (Vec::new(), Vec::new());
         while body.len() < max_bytes
             && let Some(chunk) = response.chunk().await?
         {
             self.0.fetch_add(chunk.len() as u64, Relaxed);
+            if body.len() > MAX_UNCHARGED_BYTES {
+                let permit = self.1.0.try_acquire_many(chunk.len() as u32);
+                permits.push(permit.map_err(|_| RequestError::TooLarge {
+                    max_bytes: body.len(),
+                })?);
+            }
             body.extend_from_slice(&chunk);
         }
         Ok((response.status(), body.into()))

@@ -81,7 +81,8 @@ impl Snapshot {
         for bytes in self.read_ranges(&ranges)? {
             let object: Object = borsh::from_slice(&bytes).map_err(ReadError::corrupt)?;
             *self.cache.loaded_bytes.lock() += bytes.len();
-            loaded_objects.push((object.compute_id(), object));
+            let id = object.compute_id();
+            loaded_objects.extend(ids.contains(&id).then_some((id, object)));
         }
         let mut objects = self.cache.objects.write();
         objects.extend(loaded_objects);

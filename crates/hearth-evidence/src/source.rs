@@ -57,6 +57,7 @@ impl fmt::Display for EvidenceSource {
 pub(crate) trait Request: BorshSerialize + Send + Sync + 'static {
     type Response: BorshDeserialize + Send + 'static;
     const PATH: &'static str;
+    const MAX_RESPONSE_BYTES: usize;
 
     fn read_response(&self, snapshot: &mut Snapshot) -> Result<Self::Response, ReadError>;
 }
@@ -64,6 +65,7 @@ pub(crate) trait Request: BorshSerialize + Send + Sync + 'static {
 impl Request for BundleRequest {
     type Response = Bundle;
     const PATH: &'static str = BUNDLE_PATH;
+    const MAX_RESPONSE_BYTES: usize = MAX_BUNDLE_BYTES;
 
     fn read_response(&self, snapshot: &mut Snapshot) -> Result<Bundle, ReadError> {
         snapshot.assemble_bundle(self)
@@ -73,6 +75,7 @@ impl Request for BundleRequest {
 impl Request for SearchRequest {
     type Response = Vec<PackageSummary>;
     const PATH: &'static str = SEARCH_PATH;
+    const MAX_RESPONSE_BYTES: usize = 16 << 20;
 
     fn read_response(&self, snapshot: &mut Snapshot) -> Result<Self::Response, ReadError> {
         snapshot.search_packages(self)
@@ -106,7 +109,7 @@ impl EvidenceSource {
             Self::Url(url) => {
                 let post = http.post([url, R::PATH].concat()).body(encode(&*request));
                 match received_bytes
-                    .read_response(post, |_| MAX_BUNDLE_BYTES)
+                    .read_response(post, |_| R::MAX_RESPONSE_BYTES)
                     .await
                 {
                     Ok((_, body)) => {

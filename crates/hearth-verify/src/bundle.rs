@@ -2,16 +2,23 @@
 //! [`hearth_core::encode`].
 
 use std::collections::BTreeSet;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    ActionId, BlobRef, ChannelName, DrawPolicy, PackageName, PublicKey, Recipe, TrieProof,
+    ActionId, BlobRef, ChannelName, DrawPolicy, Job, MAX_ENTRY_BYTES, PackageName, PublicKey,
+    Recipe, TrieProof, read_bounded_sequence,
 };
 use hearth_tlog::{Hash, MultiProof, SignedCheckpoint};
 
 /// The maximum encoded size of a bundle. An action takes about 1.3 kB.
 pub const MAX_BUNDLE_BYTES: usize = 128 << 20;
+/// With [`MAX_BUNDLE_BYTES`], these bound the memory of a decoded bundle.
+const MAX_LEAF_COUNT: usize = 1 << 20;
+const MAX_RECIPE_COUNT: usize = 100_000;
+/// The dependencies, sources and environment variables of all recipes together.
+const MAX_RECIPE_FIELD_COUNT: usize = 1 << 20;
 /// The maximum number of [`BundleRequest::accepted_fingerprints`].
 pub const MAX_FINGERPRINT_COUNT: usize = 32_768;
 
@@ -68,7 +75,7 @@ pub struct Consistency {
 }
 
 /// Everything that a client needs to judge the build graph of some packages offline.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
 pub struct Bundle {
     pub checkpoint: SignedCheckpoint,
     /// Present exactly if `known_size` is not 0.
@@ -80,4 +87,39 @@ pub struct Bundle {
     /// The requested packages and all that they depend on, dependencies first.
     pub recipes: Vec<Arc<Recipe>>,
     pub trie_proof: TrieProof,
+}
+
+impl BorshDeserialize for Bundle {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let read_leaf = |reader: &mut R| {
+            let leaf = Leaf::deserialize_reader(reader)?;
+            (leaf.bytes.len() <= MAX_ENTRY_BYTES)
+                .then_some(leaf)
+                .ok_or_else(|| io::Error::other(format!("a leaf exceeds {MAX_ENTRY_BYTES} bytes")))
+        };
+        let mut field_count = 0;
+        let read_recipe = |reader: &mut R| {
+            let recipe =
+                Recipe::deserialize_reader(&mut reader.by_ref().take(MAX_ENTRY_BYTES as u64))?;
+            field_count += recipe.dependencies.len();
+            if let Job::Command(job) = &recipe.job {
+                field_count += job.environment.len() + job.sources.len();
+            }
+            (field_count <= MAX_RECIPE_FIELD_COUNT)
+                .then(|| Arc::new(recipe))
+                .ok_or_else(|| {
+                    io::Error::other(format!(
+                        "the recipes exceed the limit of {MAX_RECIPE_FIELD_COUNT} fields"
+                    ))
+                })
+        };
+        Ok(Self {
+            checkpoint: BorshDeserialize::deserialize_reader(reader)?,
+            consistency: BorshDeserialize::deserialize_reader(reader)?,
+            leaves: read_bounded_sequence(reader, MAX_LEAF_COUNT, read_leaf)?,
+            inclusion_proof: BorshDeserialize::deserialize_reader(reader)?,
+            recipes: read_bounded_sequence(reader, MAX_RECIPE_COUNT, read_recipe)?,
+            trie_proof: BorshDeserialize::deserialize_reader(reader)?,
+        })
+    }
 }

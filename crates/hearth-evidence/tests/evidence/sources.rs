@@ -142,6 +142,36 @@ async fn sources_that_stall_corrupt_deny_or_withhold_are_bypassed() {
     assert!(matches!(result, Err(FetchError::Unavailable(failures)) if failures.len() == 3));
 }
 
+#[tokio::test]
+async fn oversized_and_stalled_responses_end_in_a_refusal() {
+    use futures::{StreamExt, stream};
+    let create_chunks = || {
+        stream::repeat(Ok::<_, std::convert::Infallible>(bytes::Bytes::from(vec![
+            0;
+            1 << 20
+        ])))
+    };
+    let send_too_much =
+        move || async move { axum::body::Body::from_stream(create_chunks().take(200)) };
+    let stall_midstream = move || async move {
+        axum::body::Body::from_stream(create_chunks().take(8).chain(stream::pending()))
+    };
+    let (log, _) = publish_pair(4, DrawPolicy::DEFAULT);
+    let mirror = write_mirror(&log);
+    let sources = [
+        EvidenceSource::Directory(mirror.path().into()),
+        serve_router(Router::new().fallback(send_too_much)).await,
+        serve_router(Router::new().fallback(send_too_much)).await,
+        serve_router(Router::new().fallback(stall_midstream)).await,
+    ];
+    let refusal = fetch_package(&log, &sources, "app")
+        .await
+        .unwrap()
+        .to_closure()
+        .unwrap_err();
+    assert_eq!(refusal.status, Status::Pending);
+}
+
 /// Serves the checkpoint and the entries of the latest log in `receiver`, three leaves at a time.
 async fn serve_log(receiver: watch::Receiver<TestLog>) -> LogClient {
     type Log = State<watch::Receiver<TestLog>>;

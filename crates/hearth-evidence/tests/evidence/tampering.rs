@@ -178,3 +178,46 @@ fn a_repeated_schedule_entry_gives_colluders_no_second_draw() {
         Status::Pending
     );
 }
+
+/// A trie step is 1 byte encoded and 34 decoded, so an unbounded decoder would take gigabytes.
+#[test]
+fn a_bundle_that_would_expand_in_memory_is_refused_while_it_is_decoded() {
+    let (log, _) = build_pair(4);
+    let verifier = create_verifier(
+        &log,
+        &Policy::default(),
+        &ClientState::default(),
+        create_query("app"),
+    );
+    let bundle = Bundle {
+        trie_proof: Default::default(),
+        ..assemble_bundle(&log, &verifier)
+    };
+    let get_error = |bytes: &[u8]| decode::<Bundle>(bytes).unwrap_err().to_string();
+
+    let (mut bytes, step_count) = (encode(&bundle), 2u32 << 20);
+    bytes.truncate(bytes.len() - 4);
+    bytes.extend(step_count.to_le_bytes());
+    bytes.resize(bytes.len() + step_count as usize, 1);
+    assert!(get_error(&bytes).contains("exceeds the limit"));
+
+    let leaves = vec![Leaf {
+        index: 0,
+        bytes: vec![0; 1 << 16],
+    }];
+    assert!(
+        get_error(&encode(&Bundle {
+            leaves,
+            ..bundle.clone()
+        }))
+        .contains("a leaf exceeds")
+    );
+
+    let names: Vec<_> = (0..5000).map(|index| format!("{index}")).collect();
+    let recipe = hearth_evidence::fixture::create_recipe(
+        "wide",
+        &names.iter().map(String::as_str).collect::<Vec<_>>(),
+    );
+    let recipes = vec![std::sync::Arc::new(recipe); 210];
+    assert!(get_error(&encode(&Bundle { recipes, ..bundle })).contains("fields"));
+}
