@@ -218,6 +218,6 @@ fn a_bundle_that_would_expand_in_memory_is_refused_while_it_is_decoded() {
         "wide",
         &names.iter().map(String::as_str).collect::<Vec<_>>(),
     );
-    let recipes = vec![std::sync::Arc::new(recipe); 210];
+    let recipes = std::iter::repeat_n(std::sync::Arc::new(recipe), 210).collect();
     assert!(get_error(&encode(&Bundle { recipes, ..bundle })).contains("fields"));
 }
