@@ -118,8 +118,15 @@ impl Client {
 
     /// Returns the newest charter that this client has verified.
     pub(crate) fn read_charter(&self) -> Result<Charter, ClientError> {
-        let directory = get_state_directory(&self.directories, &self.genesis.compute_network_id());
-        Ok(read_state(&directory)?.get_charter(&self.genesis))
+        Ok(self.read_state()?.get_charter(&self.genesis))
+    }
+
+    /// Reads the state without its lock, so another process may advance it at any time.
+    pub(crate) fn read_state(&self) -> Result<SavedState, ClientError> {
+        read_state(&get_state_directory(
+            &self.directories,
+            &self.genesis.compute_network_id(),
+        ))
     }
 
     fn create_evidence_sources(&self, charter: &Charter) -> Vec<EvidenceSource> {

@@ -4,16 +4,17 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use hearth_core::{BlobRef, ChannelName, Charter, ClosureId, OperatorName, PackageName};
-use hearth_fetch::SourceReport;
+use hearth_core::{
+    BlobRef, ChannelName, Charter, ClosureId, PackageName, Platform, hash_in_domain,
+};
 use hearth_verify::{ClosurePackage, Query, Status, VerifiedGraph};
-use serde::Serialize;
 
 use crate::download::Downloader;
 use crate::error::run_blocking;
 use crate::store::StoreWriter;
 use crate::{
-    Client, ClientError, InstalledPackage, InstalledRoot, Manifest, Profile, ProfileName, Store,
+    Client, ClientError, InstallReport, InstalledPackage, InstalledRoot, Manifest, PackageChange,
+    Profile, ProfileName, ReleaseReport, Store,
 };
 
 /// Receives the progress of an operation. `()` ignores it.
@@ -42,59 +43,6 @@ impl InstallOptions {
             packages: packages.into_iter().collect(),
             ..Self::default()
         }
-    }
-}
-
-/// A requested package, and what the install did to it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct PackageChange {
-    pub name: PackageName,
-    pub version: String,
-    /// `None` if the package was not installed before.
-    pub previous_version: Option<String>,
-    /// Whether its output or its runtime closure differs from before.
-    pub is_changed: bool,
-    pub output: BlobRef,
-}
-
-/// A release that an install used.
-#[derive(Debug, Clone, PartialEq, Serialize)]
-pub struct ReleaseReport {
-    pub channel: ChannelName,
-    pub sequence: u64,
-    pub checkpoint_size: u64,
-    /// The release has expired, so the sources may be hiding a newer one.
-    pub is_stale: bool,
-    /// The number of actions in the verified build graph.
-    pub action_count: usize,
-    /// The risk per action, if the policy sets a threshold too low for its `max_forgery_risk`.
-    pub excess_forgery_risk: Option<f64>,
-}
-
-#[derive(Debug, Clone, Default, PartialEq, Serialize)]
-pub struct InstallReport {
-    pub profile: ProfileName,
-    pub generation: u64,
-    pub releases: Vec<ReleaseReport>,
-    pub packages: Vec<PackageChange>,
-    /// The runtime closure of `packages`, dependencies first.
-    pub closure: Vec<ClosurePackage>,
-    /// The actions of the build graph that rest on one operator, and that operator.
-    pub waived_packages: Vec<(PackageName, OperatorName)>,
-    pub fetched_blob_count: usize,
-    /// The uncompressed size of the fetched blobs.
-    pub fetched_bytes: u64,
-    pub sources: Vec<SourceReport>,
-    /// The time spent flushing the fetched trees to stable storage.
-    pub sync_ms: f64,
-}
-
-impl InstallReport {
-    /// Returns the sources that sent corrupt bytes, stalled or were unreachable.
-    pub fn list_bypassed_sources(&self) -> impl Iterator<Item = &SourceReport> {
-        self.sources
-            .iter()
-            .filter(|source| source.failure.is_some())
     }
 }
 
@@ -182,6 +130,11 @@ impl Client {
                 release_sequence: options.release_sequence,
                 ..Query::new(roots[0].0.clone(), names)
             };
+            if let Some((head, closure)) = self.confirm_installed(&query, &manifest).await? {
+                report.releases.push(self.describe_release(&head));
+                report.closure.extend(closure);
+                continue;
+            }
             let (graph, closure, blobs) =
                 match self.stage_query(query, &mut downloader, &*reporter).await {
                     Ok(result) => result,
@@ -212,6 +165,63 @@ impl Client {
             Ok::<_, ClientError>(report)
         })
         .await
+    }
+
+    /// Returns the release and the closure if `manifest` satisfies `query` already, which takes the
+    /// evidence for the release but none for its packages.
+    async fn confirm_installed(
+        &self,
+        query: &Query,
+        manifest: &Manifest,
+    ) -> Result<Option<(VerifiedGraph, Vec<ClosurePackage>)>, ClientError> {
+        let known_sequence = self
+            .read_state()?
+            .verified
+            .release_sequences
+            .get(&query.channel)
+            .copied();
+        let (sequence, policy_id) = (
+            query.release_sequence.or(known_sequence),
+            self.compute_policy_id(),
+        );
+        // The policy's hash leaves out its waivers, so a waived package is always judged again.
+        let is_current = |root: &&InstalledRoot| {
+            root.channel == query.channel
+                && Some(root.release_sequence) == sequence
+                && root.policy_id == policy_id
+                && root.waived_packages.is_empty()
+        };
+        let get_closure_id = |name| Some(manifest.roots.get(name).filter(is_current)?.closure_id);
+        let Some(root_ids) = query.packages.iter().map(get_closure_id).collect() else {
+            return Ok(None);
+        };
+        let head = self
+            .fetch_graph(Query {
+                packages: BTreeSet::new(),
+                ..query.clone()
+            })
+            .await?;
+        let (store, closure) = (
+            Store::new(&self.directories.data),
+            manifest.to_closure(root_ids),
+        );
+        let is_installed = Some(head.release.sequence) == sequence
+            && closure
+                .iter()
+                .all(|package| store.contains(package.output.id));
+        Ok(is_installed.then_some((head, closure)))
+    }
+
+    /// Identifies the network and the policy under which this client accepts a package.
+    fn compute_policy_id(&self) -> String {
+        let hash = hash_in_domain(
+            "installed-under",
+            &(
+                self.genesis.compute_network_id(),
+                self.get_policy().compute_hash(),
+            ),
+        );
+        hex::encode(hash)
     }
 
     /// Verifies `query` while it stages the closure. Returns the outputs that it staged for it.
@@ -290,6 +300,7 @@ impl Client {
                 release_sequence: graph.release.sequence,
                 expires_at: graph.release.expires_at,
                 closure_id: closure_ids[name],
+                policy_id: self.compute_policy_id(),
                 waived_packages: if waivers.is_empty() {
                     BTreeSet::new()
                 } else {
@@ -298,16 +309,20 @@ impl Client {
             };
             manifest.roots.insert(name.clone(), root);
         }
-        report.releases.push(ReleaseReport {
+        report.releases.push(self.describe_release(graph));
+        report.waived_packages.extend(waivers);
+        report.closure.extend(closure);
+    }
+
+    fn describe_release(&self, graph: &VerifiedGraph) -> ReleaseReport {
+        ReleaseReport {
             channel: graph.release.channel.clone(),
             sequence: graph.release.sequence,
             checkpoint_size: graph.checkpoint.checkpoint.size,
             is_stale: graph.is_stale(get_unix_seconds()),
             action_count: graph.packages.len(),
             excess_forgery_risk: self.compute_excess_risk(graph),
-        });
-        report.waived_packages.extend(waivers);
-        report.closure.extend(closure);
+        }
     }
 
     fn compute_excess_risk(&self, graph: &VerifiedGraph) -> Option<f64> {
@@ -315,7 +330,10 @@ impl Client {
             .get_policy()
             .draw
             .filter(|policy| policy.threshold.is_some())?;
-        let platform = &graph.packages.last()?.recipe.platform;
+        let platform = &graph
+            .packages
+            .last()
+            .map_or_else(Platform::get_host, |root| root.recipe.platform.clone());
         let risk = hearth_verify::DrawRule::new(graph.roster.get_weights(platform), &policy)
             .forgery_risk();
         (risk > policy.max_forgery_risk).then_some(risk)

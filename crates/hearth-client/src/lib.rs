@@ -11,6 +11,7 @@ mod error;
 mod install;
 mod maintenance;
 mod profile;
+mod report;
 mod settings;
 mod share;
 mod state;
@@ -20,13 +21,12 @@ pub use client::Client;
 pub use directories::Directories;
 pub use discovery::Discovery;
 pub use error::ClientError;
-pub use install::{
-    InstallOptions, InstallReport, PackageChange, ReleaseReport, Reporter, get_unix_seconds,
-};
+pub use install::{InstallOptions, Reporter, get_unix_seconds};
 pub use maintenance::{
     GcReport, StoreReport, check_store, collect_garbage, remove_packages, roll_back_profile,
 };
 pub use profile::{Generation, InstalledPackage, InstalledRoot, Manifest, Profile, ProfileName};
+pub use report::{InstallReport, PackageChange, ReleaseReport};
 pub use settings::{Settings, load_policy};
 pub use share::{ShareOptions, ShareReport};
 pub use store::Store;

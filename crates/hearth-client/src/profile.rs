@@ -3,7 +3,7 @@
 //! A generation gets its number only after it and its trees are on stable storage, and `current`
 //! changes by one rename. So a crash leaves either the old or the new generation in use.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use hearth_blob::remove_tree;
 use hearth_core::{ActionId, BlobRef, ChannelName, ClosureId, OperatorName, PackageName};
 use hearth_io::fs::{create_directory, ignore_not_found, replace_symlink, sync_directory};
+use hearth_verify::ClosurePackage;
 use serde::{Deserialize, Serialize};
 
 use crate::store::StoreWriter;
@@ -57,6 +58,8 @@ pub struct InstalledRoot {
     /// Unix time in seconds after which that release is stale.
     pub expires_at: u64,
     pub closure_id: ClosureId,
+    /// A hash of the network and of the policy that accepted it.
+    pub policy_id: String,
     /// The packages of its build graph, installed or not, that rest on a waiver.
     pub waived_packages: BTreeSet<PackageName>,
 }
@@ -102,6 +105,36 @@ impl Manifest {
         closure
     }
 
+    /// Returns the closure of `root_ids`, which are keys of `packages`, dependencies first.
+    pub(crate) fn to_closure(&self, root_ids: Vec<ClosureId>) -> Vec<ClosurePackage> {
+        let (mut closure, mut visited_ids) = (Vec::new(), HashSet::new());
+        let mut stack: Vec<_> = root_ids.into_iter().map(|id| (id, false)).collect();
+        while let Some((id, is_expanded)) = stack.pop() {
+            if !is_expanded && !visited_ids.insert(id) {
+                continue;
+            }
+            let package = &self.packages[&id];
+            let dependencies = package.runtime_dependencies.iter();
+            if is_expanded {
+                closure.push(ClosurePackage {
+                    name: package.name.clone(),
+                    version: package.version.clone(),
+                    action: package.action,
+                    output: package.output,
+                    closure_id: id,
+                    runtime_dependencies: dependencies
+                        .map(|id| self.packages[id].name.clone())
+                        .collect(),
+                    waived_by: package.waived_by.clone(),
+                });
+            } else {
+                stack.push((id, true));
+                stack.extend(dependencies.map(|id| (*id, false)));
+            }
+        }
+        closure
+    }
+
     pub(crate) fn remove_unreachable(&mut self) {
         let reachable_ids = self.list_root_closure();
         self.packages.retain(|id, _| reachable_ids.contains(id));
@@ -119,7 +152,6 @@ pub struct Generation {
     pub number: u64,
     /// The generation that was current before this one was created, or 0.
     pub parent_number: u64,
-    #[serde(flatten)]
     pub manifest: Manifest,
 }
 

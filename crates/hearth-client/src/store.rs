@@ -133,6 +133,9 @@ impl StoreWriter {
 
     /// Flushes the staged trees `ids` to stable storage.
     pub(crate) fn sync_staged(&self, ids: &[BlobId]) -> io::Result<()> {
+        if ids.is_empty() {
+            return Ok(());
+        }
         let list_entries = |id: &BlobId| {
             walkdir::WalkDir::new(self.get_staging_path(*id)).follow_root_links(false)
         };

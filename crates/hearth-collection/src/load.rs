@@ -82,6 +82,8 @@ pub async fn load_collection(
     sources
         .into_values()
         .for_each(|source| collection.add_source(source));
+    // Freeing a large collection's tables takes as long as hashing it.
+    rayon::spawn(move || drop(definitions));
     Ok(collection)
 }
 

@@ -3,7 +3,10 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
-use hearth_client::{Client, ClientError, Profile, ProfileName, Reporter, load_policy};
+use hearth_client::{
+    Client, ClientError, InstallOptions, Profile, ProfileName, Reporter, load_policy,
+};
+use hearth_evidence::{FetchError, LookupError};
 use hearth_io::hint::add_hint;
 use hearth_verify::Status;
 use indicatif::DecimalBytes;
@@ -11,6 +14,7 @@ use parking_lot::Mutex;
 
 use crate::context::{Context, print_on_stderr};
 use crate::exit::ExitStatus;
+use crate::inspection::format_release_options;
 use crate::progress::ProgressBar;
 
 #[derive(clap::Args)]
@@ -69,6 +73,11 @@ impl Reporter for ProgressReporter {
 
 /// Adds the exit status and the hint that fit `error`.
 pub(crate) fn convert_client_error(error: ClientError) -> anyhow::Error {
+    convert_install_error(error, &InstallOptions::default())
+}
+
+/// Like [`convert_client_error`], with hints that stay on the release that `options` select.
+pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions) -> anyhow::Error {
     use ExitStatus::{Failure, InconsistentLog, InvalidInput, Refused, Unavailable};
     let is_disk_full = error.get_io_error().is_some_and(|error| {
         matches!(
@@ -83,7 +92,9 @@ pub(crate) fn convert_client_error(error: ClientError) -> anyhow::Error {
         ),
         ClientError::Configuration(diagnostic) => return diagnostic.clone().into(),
         ClientError::Refused(refusal) => {
-            let package = &refusal.package;
+            let release_options =
+                format_release_options(options.channel.as_ref(), options.release_sequence);
+            let package = format!("{}{release_options}", refusal.package);
             let hint = match refusal.status {
                 Status::Pending => format!("`hearth status {package} --wait` waits for its builds"),
                 _ => format!("`hearth why {package}` shows what each operator reported"),
@@ -126,15 +137,23 @@ pub(crate) fn convert_client_error(error: ClientError) -> anyhow::Error {
     status.wrap_error(add_hint(error, hint))
 }
 
-fn describe_evidence_error(error: &hearth_evidence::FetchError) -> (ExitStatus, &'static str) {
-    match error {
-        hearth_evidence::FetchError::NotFound(_) => (
-            ExitStatus::InvalidInput,
-            "`hearth search` lists the packages of a channel",
-        ),
-        _ => (
+fn describe_evidence_error(error: &FetchError) -> (ExitStatus, &'static str) {
+    let FetchError::NotFound(error) = error else {
+        return (
             ExitStatus::Unavailable,
-            "nothing was installed; retry, or add a source with --source",
-        ),
-    }
+            "retry, or add a source with --source",
+        );
+    };
+    let hint = match error {
+        LookupError::UnknownChannel(_) => {
+            "choose another channel with --channel, or publish a release on this one"
+        }
+        LookupError::UnknownRelease { .. } => {
+            "`hearth status` shows the latest release of a channel"
+        }
+        LookupError::UnknownPackage(_) => "`hearth search` lists the packages of a channel",
+        LookupError::Cycle(_) => "report this to the channel's maintainers",
+        LookupError::TooLarge => "name fewer packages in one command",
+    };
+    (ExitStatus::InvalidInput, hint)
 }

@@ -5,7 +5,7 @@ use hearth_core::{ChannelName, PackageName};
 use indicatif::DecimalBytes;
 
 use super::init::SourceArguments;
-use crate::client::{ProfileArguments, ProgressReporter, convert_client_error, open_client};
+use crate::client::{ProfileArguments, ProgressReporter, convert_install_error, open_client};
 use crate::context::{Context, format_count};
 
 /// Verify packages and install them with everything that they need at run time.
@@ -69,7 +69,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         client
             .install(&options, reporter)
             .await
-            .map_err(convert_client_error)
+            .map_err(|error| convert_install_error(error, &options))
     })?;
     print_install_report(&report, context)
 }
@@ -98,10 +98,12 @@ pub(crate) fn print_install_report(
                 "under this policy, colluders can forge each action with probability {risk:.1e}"
             ));
         }
-        context.print_progress(format_args!(
-            "Verified {} of {channel} release {sequence}",
-            format_count(release.action_count, "action")
-        ));
+        if release.action_count > 0 {
+            context.print_progress(format_args!(
+                "Verified {} of {channel} release {sequence}",
+                format_count(release.action_count, "action")
+            ));
+        }
     }
     if report.fetched_blob_count > 0 {
         let blobs = format_count(report.fetched_blob_count, "output");

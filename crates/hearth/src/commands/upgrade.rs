@@ -3,7 +3,7 @@ use std::sync::Arc;
 use hearth_core::PackageName;
 
 use super::install::{SelectionArguments, print_install_report};
-use crate::client::{ProgressReporter, convert_client_error};
+use crate::client::{ProgressReporter, convert_install_error};
 use crate::context::Context;
 
 /// Move installed packages to the latest release of their channel.
@@ -27,7 +27,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         client
             .upgrade(&options, reporter)
             .await
-            .map_err(convert_client_error)
+            .map_err(|error| convert_install_error(error, &options))
     })?;
     if report.packages.is_empty() {
         context.print_progress(format_args!("Profile {} has no packages", report.profile));

@@ -106,7 +106,7 @@ fn refusal_names_the_action_and_installs_nothing() {
         format!("[[rules]]\nname = 'ours'\nthreshold = 1\nroot_keys = ['{root_key}']\n"),
     );
     assert_transcript!(network.record(&[
-        "install data app",
+        "install data app --channel stable",
         "install data --policy four.toml",
         "list",
         "install data --policy named.toml",
