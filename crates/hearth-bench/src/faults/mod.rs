@@ -3,6 +3,7 @@
 
 mod check;
 mod disk;
+mod fault;
 mod fleet;
 mod history;
 mod installs;
@@ -30,11 +31,12 @@ use rand::rngs::StdRng;
 use serde::Serialize;
 
 use self::check::{Evidence, check_promises, list_scheduled_actions};
+use self::fault::FaultKind;
 use self::fleet::Fleet;
 use self::history::{Event, FinalState, Operation, Recorder};
 use self::links::Links;
 use self::load::{Load, RELEASE_INTERVAL};
-use self::nemesis::{FaultKind, Nemesis};
+use self::nemesis::Nemesis;
 use self::truth::Truth;
 use crate::report::{ReportOptions, Violations};
 use crate::run::RemoteOptions;

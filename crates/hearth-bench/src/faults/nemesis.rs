@@ -7,50 +7,28 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use futures::future::join_all;
 use hearth_api::LogClient;
 use hearth_api::log::{ReplicaStatus, STATUS_PATH};
-use hearth_core::{Amendment, CharterChange, MultiSigned, SecretKey, Submission};
 use hearth_devnet::{Devnet, Node, Role, Signal};
 use hearth_io::wire::fetch_bytes;
-use hearth_io::{read_key_file, write_key_file};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::disk::{DAMAGES, Damage, damage_directory, save_backup};
-use super::fleet::{Fleet, OPERATOR_COUNT};
+use super::disk::save_backup;
+use super::fault::{Fault, FaultKind};
+use super::fleet::Fleet;
 use super::history::{Event, Recorder};
-use super::links::{Flow, Links};
+use super::links::Links;
 
 const FAULT_MS: Range<u64> = 200..3_000;
-const GAP_MS: Range<u64> = 100..1_200;
-/// Long enough for an election and a few commits.
-const ELECTION_DURATION: Duration = Duration::from_millis(2_500);
+pub(super) const GAP_MS: Range<u64> = 100..1_200;
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub(super) enum FaultKind {
-    /// SIGKILL, for up to all nodes of a role.
-    Kill,
-    /// SIGSTOP.
-    Pause,
-    /// No bytes cross in either direction.
-    Partition,
-    /// Bytes cross in one direction only, or only one side can open requests.
-    OneWayPartition,
-    /// A wiped, rolled-back, truncated or bit-flipped disk.
-    DiskDamage,
-    /// Only a bare majority stores new entries. It is killed, and only its damaged members return.
-    Amnesia,
-    /// A replica is replaced by a new one with a new key and an empty disk.
-    Replacement,
-}
 
 pub(super) struct Nemesis {
     pub devnet: Mutex<Devnet>,
@@ -63,19 +41,8 @@ pub(super) struct Nemesis {
     pub damaged_replicas: Mutex<BTreeSet<usize>>,
 }
 
-/// One fault in progress. A node's index is also its party in [`Links`], and the builders come last.
-struct Fault<'a> {
-    nemesis: &'a Nemesis,
-    role: Role,
-    /// All nodes of the role in random order. Mostly the log's leader is first.
-    nodes: Vec<usize>,
-    duration: Duration,
-    deadline: Instant,
-    rng: &'a mut StdRng,
-}
-
 impl Nemesis {
-    fn change_nodes(
+    pub(super) fn change_nodes(
         &self,
         indexes: &[usize],
         mut change: impl FnMut(&mut Node) -> Result<()>,
@@ -117,7 +84,7 @@ impl Nemesis {
         }
     }
 
-    async fn fetch_statuses(&self) -> Vec<Option<ReplicaStatus>> {
+    pub(super) async fn fetch_statuses(&self) -> Vec<Option<ReplicaStatus>> {
         let fetch = async |url: String| {
             let body = fetch_bytes(
                 self.http.get(url + STATUS_PATH).timeout(STATUS_TIMEOUT),
@@ -194,239 +161,5 @@ impl Nemesis {
             .await?;
         }
         Ok(())
-    }
-}
-
-impl Fault<'_> {
-    fn announce(&self, description: String) {
-        let description = format!("{}: {description}", self.role.as_str());
-        tracing::info!("{description}");
-        self.nemesis
-            .recorder
-            .record(Instant::now(), Event::Fault { description });
-    }
-
-    /// Keeps the fault in force. The last one lasts until the deadline, where catch-up is measured.
-    async fn hold(&self, duration: Duration) {
-        let remaining = self.deadline.saturating_duration_since(Instant::now());
-        let is_last = remaining < duration + Duration::from_millis(GAP_MS.end);
-        sleep(if is_last { remaining } else { duration }).await;
-    }
-
-    fn get_minority_count(&self) -> usize {
-        (self.nodes.len() - 1) / 2
-    }
-
-    fn choose_nodes(&mut self, max_count: usize) -> Vec<usize> {
-        self.nodes[..self
-            .rng
-            .random_range(1..=max_count.clamp(1, self.nodes.len()))]
-            .to_vec()
-    }
-
-    fn kill_nodes(&self, nodes: &[usize]) -> Result<()> {
-        self.nemesis.change_nodes(nodes, |node| {
-            node.kill();
-            Ok(())
-        })
-    }
-
-    async fn run(mut self, kind: FaultKind) -> Result<()> {
-        let (nemesis, duration) = (self.nemesis, self.duration);
-        match kind {
-            FaultKind::Kill if self.role == Role::Builder => {
-                let operators: Vec<_> = (0..OPERATOR_COUNT)
-                    .rev()
-                    .skip(self.rng.random_range(0..OPERATOR_COUNT))
-                    .collect();
-                self.announce(format!("kill {operators:?} for {duration:?}"));
-                operators
-                    .into_iter()
-                    .for_each(|operator| nemesis.fleet.kill_machine(operator));
-                self.hold(duration).await;
-                nemesis.fleet.start_missing_machines()
-            }
-            FaultKind::Kill => {
-                let nodes = self.choose_nodes(usize::MAX);
-                self.announce(format!("kill {nodes:?} for {duration:?}"));
-                self.kill_nodes(&nodes)?;
-                nemesis
-                    .change_nodes(&nodes[..1], |node| save_backup(&node.get_data_directory()))?;
-                self.hold(duration).await;
-                nemesis.change_nodes(&nodes, Node::start)
-            }
-            FaultKind::Pause => {
-                let nodes = self.choose_nodes(self.get_minority_count() + 1);
-                self.announce(format!("pause {nodes:?} for {duration:?}"));
-                nemesis.change_nodes(&nodes, |node| node.send_signal(Signal::STOP))?;
-                self.hold(duration).await;
-                nemesis.change_nodes(&nodes, |node| node.send_signal(Signal::CONT))
-            }
-            FaultKind::Partition | FaultKind::OneWayPartition => {
-                let nodes = self.choose_nodes(self.get_minority_count());
-                self.partition_nodes(&nodes, kind == FaultKind::OneWayPartition);
-                self.hold(duration + Duration::from_secs(1)).await;
-                self.heal_links();
-                Ok(())
-            }
-            FaultKind::DiskDamage => {
-                let nodes = self.choose_nodes(if self.role == Role::Log {
-                    self.get_minority_count()
-                } else {
-                    usize::MAX
-                });
-                self.kill_nodes(&nodes)?;
-                self.damage_disks(&nodes, &DAMAGES)?;
-                self.hold(duration / 4).await;
-                nemesis.change_nodes(&nodes, Node::start)
-            }
-            FaultKind::Amnesia => self.run_amnesia().await,
-            FaultKind::Replacement => self.replace_replica().await,
-        }
-    }
-
-    /// Cuts `nodes` off from every other party, or from all but one.
-    fn partition_nodes(&mut self, nodes: &[usize], is_one_way: bool) {
-        type Selector = fn(bool, bool) -> bool;
-        let one_way_modes: [(&str, Selector); 4] = [
-            ("sends nothing", |is_outbound, _| is_outbound),
-            ("receives nothing", |is_outbound, _| !is_outbound),
-            ("cannot dial", |is_outbound, is_request| {
-                is_outbound && is_request
-            }),
-            ("cannot be dialed", |is_outbound, is_request| {
-                !is_outbound && is_request
-            }),
-        ];
-        let (mode, is_blocked): (&str, Selector) = match is_one_way {
-            true => one_way_modes[self.rng.random_range(0..one_way_modes.len())],
-            false => ("is cut off", |_, _| true),
-        };
-        let party_count = self.nemesis.devnet.lock().nodes.len() + 1;
-        let bridge =
-            Some(self.rng.random_range(0..party_count)).filter(|_| self.rng.random_bool(0.3));
-        self.announce(format!("{nodes:?} {mode}, bridge {bridge:?}"));
-        let mut flows = BTreeSet::new();
-        for other in
-            (0..party_count).filter(|other| !nodes.contains(other) && Some(*other) != bridge)
-        {
-            for (&node, is_request) in nodes.iter().flat_map(|node| [(node, true), (node, false)]) {
-                flows.extend(is_blocked(true, is_request).then_some(Flow {
-                    sender: node,
-                    receiver: other,
-                    is_request,
-                }));
-                flows.extend(is_blocked(false, is_request).then_some(Flow {
-                    sender: other,
-                    receiver: node,
-                    is_request,
-                }));
-            }
-        }
-        self.nemesis.links.set_blocked(self.role as usize, flows);
-    }
-
-    fn heal_links(&self) {
-        self.nemesis
-            .links
-            .set_blocked(self.role as usize, BTreeSet::new());
-    }
-
-    /// Whether replica `index` may lose its disk now. If so, it counts as damaged from here on.
-    fn reserve_disk_loss(&self, index: usize) -> bool {
-        let mut damaged = self.nemesis.damaged_replicas.lock();
-        damaged.contains(&index)
-            || (damaged.len() < self.get_minority_count() && damaged.insert(index))
-    }
-
-    fn damage_disks(&mut self, nodes: &[usize], damages: &[Damage]) -> Result<()> {
-        for &index in nodes {
-            let damage = damages.choose(self.rng).copied().unwrap_or(Damage::Wipe);
-            if self.role != Role::Log || self.reserve_disk_loss(index) {
-                let directory = self.nemesis.devnet.lock().nodes[index].get_data_directory();
-                let files = block_in_place(|| damage_directory(&directory, damage, self.rng))?;
-                self.announce(format!("{damage:?} of {index} {files:?}"));
-            }
-        }
-        Ok(())
-    }
-
-    async fn run_amnesia(mut self) -> Result<()> {
-        let nodes = self.nodes.clone();
-        let (majority, laggards) = nodes.split_at(nodes.len() - self.get_minority_count());
-        self.partition_nodes(laggards, false);
-        sleep(Duration::from_secs(1)).await;
-        self.announce(format!("kill {majority:?}"));
-        self.kill_nodes(majority)?;
-        let (damaged, intact) =
-            majority.split_at(self.rng.random_range(1..=self.get_minority_count().max(1)));
-        self.damage_disks(damaged, &[Damage::Wipe, Damage::Rollback])?;
-        self.heal_links();
-        self.nemesis.change_nodes(damaged, Node::start)?;
-        self.hold(ELECTION_DURATION).await;
-        self.nemesis.change_nodes(intact, Node::start)
-    }
-
-    /// The new replica takes the old one's URL, as a reinstalled machine would.
-    async fn replace_replica(self) -> Result<()> {
-        let (nemesis, index) = (self.nemesis, self.nodes[0]);
-        let deadline = Instant::now() + REPLACEMENT_TIMEOUT;
-        // Losing a member while others recover would need an operator's `declare-lost`.
-        let wait_until_settled = async |voter_id: Option<u64>| loop {
-            let statuses = nemesis.fetch_statuses().await;
-            let is_settled = |status: &ReplicaStatus| {
-                status.waiting_for.is_none()
-                    && status.voter_ids.len() == statuses.len()
-                    && voter_id.is_none_or(|id| status.voter_ids.contains(&id))
-            };
-            if statuses
-                .iter()
-                .all(|status| status.as_ref().is_some_and(is_settled))
-            {
-                return Ok(());
-            } else if Instant::now() > deadline {
-                bail!("the replicas have not settled after {REPLACEMENT_TIMEOUT:?}: {statuses:?}");
-            }
-            sleep(Duration::from_millis(100)).await;
-        };
-        wait_until_settled(None).await?;
-        let (genesis, key) = (nemesis.devnet.lock().genesis.clone(), SecretKey::generate());
-        let (charter, ..) = nemesis.log.fetch_heads(&genesis).await?;
-        let id = charter
-            .replicas
-            .iter()
-            .map(|replica| replica.id + 1)
-            .max()
-            .unwrap_or(0);
-        self.announce(format!("replace {index} by replica id {id}"));
-        nemesis.change_nodes(&[index], |node| {
-            node.kill();
-            fs_err::remove_dir_all(node.get_data_directory())?;
-            save_backup(&node.get_data_directory())?;
-            fs_err::remove_file(node.get_key_path())?;
-            write_key_file(&node.get_key_path(), &key)?;
-            node.start()
-        })?;
-        let read_key =
-            |index: &usize| read_key_file(&nemesis.devnet.lock().nodes[*index].get_key_path());
-        let signers: Vec<_> = self.nodes[1..]
-            .iter()
-            .map(read_key)
-            .collect::<Result<_, _>>()?;
-        let mut replicas = charter.replicas.clone();
-        replicas[index] = hearth_log::describe_replica(id, &replicas[index].url, &key);
-        let amendment = Amendment {
-            previous: charter.compute_hash(),
-            change: CharterChange::Replicas(replicas),
-        };
-        nemesis
-            .log
-            .append(Submission::Amendment(MultiSigned::new(
-                &genesis.compute_network_id(),
-                &signers,
-                amendment,
-            )))
-            .await?;
-        wait_until_settled(Some(id)).await
     }
 }
