@@ -13,8 +13,8 @@ mv mirror/blobs blobs
 mount -t tmpfs tmpfs /run
 ip netns add laptop
 ip link add client0 type veth peer name laptop0 netns laptop
-ip address add 10.78.0.1/24 dev client0
-ip -n laptop address add 10.78.0.2/24 dev laptop0
+ip address add 198.51.100.1/24 dev client0
+ip -n laptop address add 198.51.100.2/24 dev laptop0
 ip link set client0 up
 ip -n laptop link set laptop0 up
 
@@ -41,7 +41,7 @@ start_sharing
 wait_until "$HEARTH" --home client install small --peers mdns
 expect_status 4 "$HEARTH" --home client install app
 "$HEARTH" --home client --json install app --peers mdns >report.json
-jq -e '.sources[] | select(.source | startswith("http://10.78.0.2:")) | .byte_count > 20000000' report.json
+jq -e '.sources[] | select(.source | startswith("http://198.51.100.2:")) | .byte_count > 20000000' report.json
 check_client client 4
 
 # What the laptop installs later is shared too.

@@ -11,7 +11,7 @@ enter_namespaces
 create_mirror_copy
 
 # The client never sends loopback traffic to a proxy, so the server needs another address.
-server_address=10.77.0.1 proxy_address=10.77.0.2
+server_address=192.0.2.1 proxy_address=192.0.2.2
 ip address add $server_address/32 dev lo
 ip address add $proxy_address/32 dev lo
 key_options=(-x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1)

@@ -54,6 +54,8 @@ struct Report {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let options =
+        crate::inspection::format_release_options(arguments.channel.as_ref(), arguments.release);
     let report = context.block_on(challenge_package(arguments, context))?;
     context.print_report(&report, format_report)?;
     let (package, status) = (&report.package, &report.status);
@@ -66,7 +68,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             "run this again: if the local outputs agree, report the action to the maintainers",
         ),
         None => Err(anyhow!("{package} has no accepted output to confirm")).with_hint(format!(
-            "`hearth why {package}` lists the operators' results"
+            "`hearth why {package}{options}` lists the operators' results"
         )),
     }
     .with_exit_status(ExitStatus::Refused)
