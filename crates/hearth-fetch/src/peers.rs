@@ -11,7 +11,7 @@ use crate::{Source, SourceRole};
 /// `POST` a `u16` port to announce a peer at the connection's own address, so that nobody can
 /// direct clients at a third party. `GET` returns a `Vec<SocketAddr>`.
 pub const PEERS_PATH: &str = "/v1/peers";
-pub const MAX_HINT_COUNT: usize = 8;
+pub const MAX_HINT_COUNT: usize = 16;
 /// How long an announcement lasts. Repeat it every third of this.
 pub const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(180);
 /// Lower ports belong to system services.

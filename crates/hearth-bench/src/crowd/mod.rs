@@ -337,9 +337,10 @@ impl CrowdCommand {
     }
 }
 
-/// The bad sources are proxies for the first mirror, which is never the one that is killed.
+/// The bad sources are proxies for the mirrors in turn, except the last, which may be killed.
 fn start_bad_sources(scenario: Scenario, mirror_urls: &[String]) -> Result<Vec<ScriptedSource>> {
-    let start_source = |behaviour| {
+    let upstream_urls = mirror_urls[..(mirror_urls.len() - 1).max(1)].iter().cycle();
+    let start_source = |(behaviour, upstream_url): (_, &String)| {
         let (name, role) = (format!("{behaviour:?}"), "mirror".to_owned());
         let script = Source {
             name,
@@ -349,11 +350,12 @@ fn start_bad_sources(scenario: Scenario, mirror_urls: &[String]) -> Result<Vec<S
             behaviour,
             fault_probability: 1.0,
         };
-        ScriptedSource::start(script, &mirror_urls[0])
+        ScriptedSource::start(script, upstream_url)
     };
     BAD_BEHAVIOURS
         .into_iter()
         .filter(|_| scenario == Scenario::Faulty)
+        .zip(upstream_urls)
         .map(start_source)
         .collect()
 }
