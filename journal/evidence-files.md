@@ -62,3 +62,16 @@ lowest level instead of 8 kB.
 Eleven libFuzzer targets ran for 150 to 300 s each, 60 million inputs in all, and found no failure. A mutated bundle rarely
 gets past the inclusion proof, so one target has the replicas sign the mutated leaves. It covered 6,978 edges, including
 the writer and the assembler; the plain bundle target covered 4,610.
+
+## Delay
+
+`measure_follower` feeds a mirror 60,000 leaves a second (4,000 acceptances) for 20 s from a simulated log on loopback, on
+4 cores at a load average of 100. Two runs gave the time from a checkpoint to its being served:
+
+| p50 | p99 | Maximum |
+|---|---|---|
+| 10.8 ms | 22.7 ms | 116 ms |
+| 9.7 ms | 21.4 ms | 52 ms |
+
+The follower merges index runs between two publications, and the largest merge here is a million entries. Runs grow to four
+million, so a longer log will see a rare delay of several times that maximum. Merging on another thread would remove it.

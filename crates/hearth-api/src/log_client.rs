@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use hearth_core::{KeyIndex, 
-    ActionId, Amendment, Charter, CharterError, DecodeError, Entry, LoggedRecord, MultiSigned,
-    ObjectId, PublicKey, Roster, RosterError, Submission,
+use hearth_core::{
+    ActionId, Amendment, Charter, CharterError, DecodeError, Entry, KeyIndex, LoggedRecord,
+    MultiSigned, ObjectId, PublicKey, Roster, RosterError, Submission,
 };
 use hearth_io::RequestError;
 use hearth_io::wire::{check_status, encode, read_body};
