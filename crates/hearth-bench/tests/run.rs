@@ -2,45 +2,75 @@
 
 use std::process::Command;
 
+use hearth_bench::generate::{GenerateOptions, Shape, generate_workload};
+use hearth_bench::workload::{Behaviour, Workload};
 use serde_json::Value;
 
-/// Generates `deep` with 24 packages and `arguments`, runs it, and returns the report.
-fn run_workload(arguments: &str) -> Value {
-    let directory = tempfile::tempdir().unwrap();
-    let run_command = |arguments: String| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_hearth-bench"));
-        let output = command
-            .args(arguments.split_whitespace())
-            .current_dir(&directory)
-            .output()
-            .unwrap();
-        let [stdout, stderr] =
-            [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-        assert!(output.status.success(), "{arguments}: {stdout}{stderr}");
+/// Returns `deep` with 24 packages. With this seed one never agrees, so a profile must be refused.
+fn create_workload(operator_count: usize) -> Workload {
+    let options = GenerateOptions {
+        seed: 3,
+        time_factor: 0.0005,
+        operator_count: Some(operator_count),
+        forge_probability: 1.0,
+        supersede: true,
+        background_interval_ms: Some(1000.0),
+        ..GenerateOptions::new(Shape::Deep, 0.0004)
     };
-    run_command(format!(
-        "generate deep --scale 0.0004 --time-factor 0.0005 --background-interval-ms 1000 \
-         --output-directory workload {arguments}"
-    ));
-    run_command(
-        "run workload --replica-count 3 --scheduler-count 1 --report report.json".to_owned(),
-    );
-    serde_json::from_slice(&std::fs::read(directory.path().join("report.json")).unwrap()).unwrap()
+    generate_workload(&options).unwrap()
+}
+
+/// Returns the exit status and the report.
+fn run_workload(workload: &Workload) -> (Option<i32>, Value) {
+    let directory = tempfile::tempdir().unwrap();
+    workload.save(directory.path(), &workload.metadata).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_hearth-bench"))
+        .args("run . --replica-count 3 --scheduler-count 1 --report report.json".split(' '))
+        .current_dir(&directory)
+        .output()
+        .unwrap();
+    let report = std::fs::read(directory.path().join("report.json"));
+    let report = report.unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
+    (
+        output.status.code(),
+        serde_json::from_slice(&report).unwrap(),
+    )
 }
 
 #[test]
 fn a_rollout_with_a_colluder_and_bad_sources_breaks_no_promise() {
-    // With this seed one package never agrees, so the workload has a profile to refuse.
-    let report = run_workload("--seed 3 --operator-count 10 --forge-probability 1 --supersede");
-    for field in [
-        "violation_count",
-        "forged_accepted_count",
-        "unfinished_scored_count",
+    let (status, report) = run_workload(&create_workload(10));
+    assert_eq!(status, Some(0), "{report:#}");
+    for (field, expected) in [
+        ("violation_count", 0),
+        ("forged_accepted_count", 0),
+        ("unfinished_scored_count", 0),
+        ("invalidated_count", 16),
+        ("refused_install_count", 1),
+        ("install_count", 3),
     ] {
-        assert_eq!(report[field], 0, "{field}");
+        assert_eq!(report[field], expected, "{field}");
     }
-    assert_eq!(report["invalidated_count"], 16);
-    assert_eq!(report["refused_install_count"], 1);
-    assert_eq!(report["install_count"], 3);
     assert!(report["builds_per_accepted_action"].as_f64().unwrap() >= 2.0);
+}
+
+#[test]
+fn more_colluders_than_the_policy_allows_fail_the_run() {
+    let mut workload = create_workload(6);
+    for operator in &mut workload.fleet.operators[..3] {
+        operator.behaviour = Behaviour::Collude {
+            forge_probability: 1.0,
+            initially_on: false,
+            publish_unassigned: true,
+            forge_all_nondeterministic: true,
+        };
+    }
+    let (status, report) = run_workload(&workload);
+    assert_eq!(status, Some(1));
+    assert!(report["forged_accepted_count"].as_u64().unwrap() > 0);
+    assert!(
+        report["violations"]
+            .to_string()
+            .contains("its output is forged")
+    );
 }

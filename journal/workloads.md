@@ -1,0 +1,43 @@
+# Generating and running workloads
+
+## The graph
+
+The targets are a depth of 40, a median of 3 and a p99 of 25 direct dependencies, half of the packages
+without dependents, and a change that invalidates exactly two thirds of them.
+
+- Each package takes one dependency from the level below, in rotation, and the rest by Zipf's law.
+  That fixes the depth and the number of leaves by construction.
+- Picking an existing library as the core cannot hit 40,000, and in a flat graph none comes close. So
+  the core is attached afterwards: in topological order, each package depends on it if its
+  dependents still fit in the remaining count.
+- 400 independent log-normal samples did not reliably give the top tenth of the operators 45% of the
+  machines; the shape test failed on the first seed. Stratified samples do.
+- Uniform nondeterminism blocks 98 to 99.5% of the change, not the 90% that was expected. A package in
+  the middle of this graph has about 250 others below it, and 3.5% of all packages never agree.
+
+"Never agrees" needed a definition for workloads from other generators. A run scores +1 with
+probability 1 - p and -1/2 otherwise, so the draw rule's score stops rising at p = 2/3.
+
+## The setup phase
+
+`rebuild` needs revision `base` built, which is 1.5 times the timed work: about 20 minutes at scale 1.
+
+| Option | Setup at scale 1 | Cost |
+|---|---|---|
+| True durations | over 10 minutes (computed from the bound) | none |
+| Zero durations | limited by the nodes, about 2 minutes | the scheduler learns nothing, which no real rebuild faces |
+| Durations x 0.1 (chosen) | 3 to 5 minutes | the scheduler must notice that everything is ten times slower |
+
+## Builders in the driver, or in host processes
+
+In one process the builders' CPU use would delay the observer that takes the times, and 2,500 builders
+need more descriptors than the 20,000 that one process had. Hosts also make the distributed run the
+same code: they dial the driver, and report the age of each run's start, so no clock is shared.
+
+## A layout that measured the network instead of Hearth
+
+The first distributed run put all builders on one 8-core machine and all mirrors on another. The
+virtual network between the two dropped packets under the setup phase's load (2.8 million TCP
+retransmissions), over 10,000 runs were abandoned for unavailable inputs, and throughput fell by two
+thirds. Those runs were discarded. With builders on six machines and mirrors on three, the same phase
+finished in three minutes.
