@@ -218,7 +218,12 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
             forge_all_nondeterministic: false,
         };
     }
-    let report = simulate(&workload);
+    let options = SimulateOptions {
+        slow_forgers: true,
+        setup_time_factor: 1.0,
+        ..SimulateOptions::default()
+    };
+    let report = simulate_with(&workload, &options);
     let (abandoned_count, run_count) =
         (report.details.abandoned_run_count, report.rollout.run_count);
     assert!(

@@ -228,7 +228,8 @@ impl World<'_> {
         };
         let duration_ms = match script {
             RunScript::Stall => None,
-            RunScript::Forge | RunScript::ReportFailure => Some(0),
+            RunScript::Forge if !self.options.slow_forgers => Some(0),
+            RunScript::ReportFailure => Some(0),
             _ if missing_input.is_some() => Some(FETCH_FAILURE_MS),
             _ => Some(
                 (fetch_ms + package.cpu_ms * self.time_factor / builder.speed).round() as Millis,

@@ -50,6 +50,9 @@ pub struct SimulateOptions {
     /// The share of accepted outputs that every mirror loses once the scored actions are accepted.
     #[arg(long, default_value_t = 0.0)]
     pub lost_output_share: f64,
+    /// Forgers take as long as an honest build, instead of answering at once.
+    #[arg(long)]
+    pub slow_forgers: bool,
     /// A field of the scheduler's policy in TOML, such as `dispute_budget=8`. May be repeated.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,

@@ -20,7 +20,10 @@ const FOLLOW_WAIT: Duration = Duration::from_secs(1);
 const STANDBY_DELAY: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Further actions join one entry while this many are in flight.
-const MAX_CONCURRENT_SCHEDULES: usize = 4;
+const MAX_CONCURRENT_SCHEDULES: usize = 2;
+/// An entry costs the log two commits and a round of VRF shares, so each of those in flight is
+/// followed by the next no sooner than this.
+const MIN_SCHEDULE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_CONCURRENT_PROVISIONALS: usize = 16;
 
 /// Returns only if the log contradicts the trust file or itself.
@@ -103,7 +106,13 @@ pub(super) async fn append_effects(
         while schedule_tasks.len() < MAX_CONCURRENT_SCHEDULES
             && let Some(schedule) = schedules.pop_front()
         {
-            schedule_tasks.push(append_schedule(node, schedule));
+            schedule_tasks.push(async {
+                tokio::join!(
+                    append_schedule(node, schedule),
+                    tokio::time::sleep(MIN_SCHEDULE_INTERVAL)
+                )
+                .0
+            });
         }
         while provisional_tasks.len() < MAX_CONCURRENT_PROVISIONALS
             && let Some((action, candidates)) = provisionals.pop_front()

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use hearth_core::{ActionId, ChannelName};
 
+use super::tuning;
 use crate::Millis;
 
 /// Deferred work is charged this multiple of its size, so it advances under any load.
@@ -35,8 +36,8 @@ struct AccountQueue {
 impl AccountQueue {
     /// Alternates between the longest chain, which decides when the release ends, and the shortest
     /// build, which costs little capacity. That also keeps the rate of records even.
-    fn pop_job(&mut self, short_share: f32) -> Option<(AdmissionKey, ActionId)> {
-        self.short_credit += short_share;
+    fn pop_job(&mut self) -> Option<(AdmissionKey, ActionId)> {
+        self.short_credit += tuning::SHORTEST_FIRST_SHARE;
         let first_tail_key = AdmissionKey {
             is_tail: true,
             height_ms: Reverse(Millis::MAX),
@@ -98,7 +99,6 @@ impl AdmissionQueue {
     pub(super) fn pop_job(
         &mut self,
         has_idle_capacity: bool,
-        short_share: f32,
     ) -> Option<(AdmissionKey, ActionId, bool)> {
         let least_served = (self.list_waiting().filter(|(account, _)| account.is_some()))
             .min_by(|left, right| left.1.service_ms.total_cmp(&right.1.service_ms))
@@ -117,7 +117,7 @@ impl AdmissionQueue {
             None if !is_deferred_turn && !has_idle_capacity => return None,
             _ => None,
         };
-        let (key, id) = self.accounts.get_mut(&account)?.pop_job(short_share)?;
+        let (key, id) = self.accounts.get_mut(&account)?.pop_job()?;
         Some((key, id, account.is_some() || is_deferred_turn))
     }
 

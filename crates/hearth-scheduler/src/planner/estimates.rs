@@ -21,6 +21,9 @@ const FULL_WEIGHT_DURATION_MS: f32 = 500.0;
 const MIN_CONFIRMED_COUNT: u32 = 3;
 /// This many confirmed votes clear the suspicion of one contradicted vote.
 const CONFIRMATIONS_PER_CONTRADICTION: f32 = 50.0;
+/// A run's overhead is this plus twice the latency of its record, which grows when nodes saturate.
+const MIN_OVERHEAD_MS: f32 = 100.0;
+const MAX_RECORD_LATENCY_MS: f32 = 1_000.0;
 const MAX_SUSPICION: f32 = 20.0;
 
 /// A weighted mean that forgets old samples.
@@ -81,6 +84,8 @@ pub struct Estimates {
     log_scale: MovingMean,
     /// The number of runs that are lost with their machine, for each millisecond that runs take.
     loss_rate: MovingMean,
+    /// The time from the end of a run until its record is in the log.
+    record_latency_ms: MovingMean,
     log_speeds: Vec<MovingMean>,
     reputations: Vec<Reputation>,
 }
@@ -116,6 +121,7 @@ impl Estimates {
             .all(|history| (1e-9..1e15).contains(&history.unscaled_work))
             && is_within(&self.mean_unscaled_work, 1e15)
             && is_within(&self.loss_rate, 1.0)
+            && is_within(&self.record_latency_ms, 1e15)
             && self
                 .log_speeds
                 .iter()
@@ -224,6 +230,20 @@ impl Estimates {
                 },
             );
         }
+    }
+
+    pub(super) fn add_record_latency(&mut self, latency_ms: Millis) {
+        self.record_latency_ms.add_sample(
+            (latency_ms as f32).min(MAX_RECORD_LATENCY_MS),
+            1.0,
+            500.0,
+        );
+    }
+
+    /// Whether runs of this size cost the log and the mirrors more than the builders. Extra builds
+    /// then only add to the bottleneck.
+    pub(super) fn is_overhead_bound(&self, work_ms: f32) -> bool {
+        work_ms.max(self.get_mean_work()) < MIN_OVERHEAD_MS + 2.0 * self.record_latency_ms.value
     }
 
     /// Returns the probability that a run is lost with its machine within `duration_ms`.

@@ -7,6 +7,7 @@
 
 use hearth_ledger::{PackageGraph, PackageIndex};
 
+use super::tuning;
 use crate::{Millis, Policy};
 
 /// The time from one output to the start of its dependents: a record, a draw and a dispatch.
@@ -81,7 +82,7 @@ impl Forecast {
             lead_speed: throughput.lead_speed,
             ..Self::default()
         };
-        let confirm_speed = policy.confirm_speed * throughput.lead_speed;
+        let confirm_speed = tuning::CONFIRM_SPEED_SHARE * throughput.lead_speed;
         let accept_times =
             forecast.compute_accept_times(graph, remainders, confirm_speed, policy.speculation);
         let is_pending = |index: &usize| {
@@ -109,16 +110,23 @@ impl Forecast {
         forecast.work_ms = pending.iter().map(|&index| get_load_ms(index)).sum::<f64>() as f32;
         forecast.remaining_ms = last_ms.max(forecast.work_ms);
         // The tail is what cannot be accepted in time and, if there is room, the longest leaves.
-        let cutoff_ms = main_ms.max(policy.cutoff * forecast.work_ms);
+        let cutoff_ms = main_ms.max(tuning::MAIN_WORK_SHARE * forecast.work_ms);
         let leaf_count =
             tail_count.saturating_sub(late_times.iter().filter(|&&time| time > cutoff_ms).count());
-        let is_movable = |&index: &usize| {
-            accept_times[index] <= cutoff_ms
-                && graph
-                    .get_dependents(index as PackageIndex)
-                    .iter()
-                    .all(|&dependent| forecast.packages[dependent as usize].is_deferred)
+        let is_leaf = |index: usize| {
+            graph
+                .get_dependents(index as PackageIndex)
+                .iter()
+                .all(|&dependent| forecast.packages[dependent as usize].is_deferred)
         };
+        let is_movable = |&index: &usize| accept_times[index] <= cutoff_ms && is_leaf(index);
+        // A chain that is only a little late is not given up, because the main part may be late too.
+        let is_hopeless = |&index: &usize| {
+            let is_long = matches!(remainders[index], Remainder::Pending { work_ms, .. } if 2.0 * work_ms / confirm_speed > accept_times[index]);
+            accept_times[index] > tuning::HOPELESS_FACTOR * cutoff_ms
+                || (accept_times[index] > cutoff_ms && is_long && is_leaf(index))
+        };
+        let hopeless: Vec<_> = pending.iter().copied().filter(is_hopeless).collect();
         let mut leaves: Vec<_> = pending.iter().copied().filter(is_movable).collect();
         if leaves.len() > leaf_count {
             leaves.select_nth_unstable_by(leaf_count, |&left, &right| {
@@ -131,22 +139,17 @@ impl Forecast {
             0
         });
         let mut tail_work_ms = 0.0;
-        for index in pending
-            .iter()
-            .copied()
-            .filter(|&index| accept_times[index] > policy.hopeless * cutoff_ms)
-            .chain(leaves)
-        {
+        for index in hopeless.into_iter().chain(leaves) {
             forecast.packages[index].is_tail = true;
             tail_work_ms += get_load_ms(index) as f32;
         }
         forecast.main_due_ms = cutoff_ms.max(forecast.work_ms - tail_work_ms);
         forecast.load = (forecast.work_ms / forecast.main_due_ms.max(1.0)).min(1.0);
         if late_times.len() > tail_count && tail_count > 0 {
-            forecast.load = 1.0f32.min(forecast.load * policy.hold);
+            forecast.load = 1.0f32.min(forecast.load * tuning::MAIN_LOAD_FACTOR);
         }
         let tail_delay_ms =
-            (policy.tail_stretch - 1.0) * ((now - loaded_at) as f32 + forecast.main_due_ms);
+            (tuning::TAIL_STRETCH - 1.0) * ((now - loaded_at) as f32 + forecast.main_due_ms);
         forecast.tail_due_ms = forecast
             .remaining_ms
             .max(forecast.main_due_ms + tail_delay_ms);

@@ -19,6 +19,7 @@ mod selection;
 mod speculation;
 mod tally;
 mod timeouts;
+mod tuning;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
@@ -104,6 +105,8 @@ pub struct Planner {
     /// One for each unbound action of `releases`.
     jobs: HashMap<ActionId, Box<Job>>,
     opened_job_count: u64,
+    /// Actions whose job closed between their `Schedule` entry and its seed.
+    abandoned_draws: BTreeSet<ActionId>,
     /// The size of the log when this planner started.
     first_log_size: u64,
     estimates: Estimates,
@@ -146,6 +149,7 @@ impl Planner {
             releases: BTreeMap::new(),
             jobs: HashMap::new(),
             opened_job_count: 0,
+            abandoned_draws: BTreeSet::new(),
             first_log_size: ledger.get_size(),
             estimates,
             oldest_channel: None,
@@ -216,11 +220,16 @@ impl Planner {
             Change::Release(index) => self.add_release(now, ledger, *index),
             Change::Scheduled(_) => {}
             Change::Seeded(actions) => {
+                let mut orphans = Vec::new();
                 for id in actions.clone().map(get_id) {
+                    let was_abandoned = self.abandoned_draws.remove(&id);
                     match self.jobs.get_mut(&id) {
                         Some(job) => self.dirty_jobs.mark(job),
-                        None => self.claim_orphan(ledger, id),
+                        None => orphans.extend((!was_abandoned).then_some(id)),
                     }
+                }
+                if !orphans.is_empty() {
+                    self.claim_orphans(now, ledger, orphans);
                 }
             }
             Change::Record(index, operator) => {
@@ -253,8 +262,12 @@ impl Planner {
         let was_pending = run.as_ref().is_some_and(|run| run.is_pending());
         if let Some(run) = run {
             if run.is_started() {
-                if run.state != RunState::Uploading {
-                    run.duration_ms = Some(now - run.started_at);
+                let elapsed_ms = now - run.started_at;
+                match run.state {
+                    RunState::Uploading => self
+                        .estimates
+                        .add_record_latency(elapsed_ms - run.duration_ms.unwrap_or(elapsed_ms)),
+                    _ => run.duration_ms = Some(elapsed_ms),
                 }
                 run.is_trusted = self.estimates.is_trusted(operator);
             }

@@ -71,6 +71,11 @@ impl Planner {
             return;
         }
         self.guesses.remove(&id);
+        if job.stage == Stage::Drawing
+            && action.is_none_or(|action| ledger.get_draw(action).seed.is_none())
+        {
+            self.abandoned_draws.insert(id);
+        }
         for run in &mut job.runs {
             run.stop(id, &mut self.fleet, RunState::Retryable);
         }
@@ -90,7 +95,11 @@ impl Planner {
                 .filter(|state| !state.is_superseded)?;
             state.resolution.compute_digest(owner.package)
         });
-        job.stage = Stage::Drawing;
+        job.stage = if digest.is_some() {
+            Stage::Drawing
+        } else {
+            Stage::Unscheduled
+        };
         digest
             .map(|digest| {
                 self.digests

@@ -11,6 +11,7 @@ use super::admission::{Account, AdmissionKey};
 use super::estimates::{Agreement, Prior};
 use super::forecast::{Forecast, Remainder, Throughput};
 use super::job::{Admission, Job, Stage};
+use super::tuning;
 use crate::Millis;
 use crate::protocol::Class;
 
@@ -72,31 +73,31 @@ impl Planner {
         } - age_ms;
         let due_ms = due_ms
             * if package.has_live_dependents {
-                self.policy.lib_due
+                tuning::LIBRARY_DUE_SHARE
             } else {
-                self.policy.leaf_due
+                tuning::LEAF_DUE_SHARE
             };
         let lead_ms = job.work_ms / forecast.lead_speed;
         // While machines are idle, any delay of dependents wastes capacity, so no chain has slack.
         let load = self.fleet.get_load(job.platform);
         let fill = (load.count_live_runs() as f32
-            / (self.policy.horizon * load.counted_slot_count.max(1) as f32))
+            / (tuning::QUEUED_RUNS_PER_SLOT * load.counted_slot_count.max(1) as f32))
             .min(1.0);
-        let confirm_ms = lead_ms / self.policy.confirm_speed;
-        let due_ms =
-            due_ms.min(confirm_ms + (due_ms - confirm_ms) * (fill + self.policy.idle_due).min(1.0));
+        let confirm_ms = lead_ms / tuning::CONFIRM_SPEED_SHARE;
+        let due_ms = due_ms
+            .min(confirm_ms + (due_ms - confirm_ms) * (fill + tuning::IDLE_SLACK_SHARE).min(1.0));
         // Every build of a chain gets a part of the chain's slack, in proportion to its length.
         let slack_ms = (package.output_due_ms - age_ms - lead_ms).max(0.0);
         let output_due_ms = lead_ms
             + slack_ms
                 * fill
-                * self.policy.slack_share
+                * tuning::SLACK_SHARE
                 * (lead_ms / package.height_ms.max(1.0)).min(1.0);
         let is_deferred = state.is_deferred(owner.package);
         let is_small =
             self.policy.fair_sharing && state.initial_pending_count <= MAX_EXPRESS_PACKAGE_COUNT;
         let is_urgent = self.policy.critical_path
-            && due_ms < self.policy.urgency * lead_ms / self.policy.confirm_speed;
+            && due_ms < tuning::URGENCY_FACTOR * lead_ms / tuning::CONFIRM_SPEED_SHARE;
         job.is_latecomer = self.policy.fair_sharing
             && self
                 .oldest_channel
@@ -125,19 +126,22 @@ impl Planner {
             can_overtake,
             due_ms,
             output_due_ms: (package.has_live_dependents && !is_deferred).then_some(output_due_ms),
-            lateness_price: self.policy.lateness
+            lateness_price: tuning::LATENESS_PRICE
                 * (10.0 + (state.initial_pending_count as f32).sqrt())
                 / (total_ms + 1_000.0),
         };
         if is_deferred {
             (priority.due_ms, priority.lateness_price) =
                 (2.0 * job.work_ms, 1.0 / (4.0 * job.work_ms + 10_000.0));
+        } else if self.estimates.is_overhead_bound(job.work_ms) {
+            (priority.output_due_ms, priority.lateness_price) = (None, 0.0);
+            priority.due_ms = priority.due_ms.max(job.work_ms);
         } else if !self.policy.speculation || prior.agreement != Agreement::Unanimous {
             // Dependents wait for acceptance.
             let confirm_ms = priority
                 .output_due_ms
                 .take()
-                .map(|due_ms| due_ms / self.policy.confirm_speed);
+                .map(|due_ms| due_ms / tuning::CONFIRM_SPEED_SHARE);
             priority.due_ms = confirm_ms.map_or(due_ms, |confirm_ms| confirm_ms.min(due_ms));
         }
         priority
@@ -173,7 +177,8 @@ impl Planner {
                 false => self.shared_channel.get_or_insert(channel).clone(),
             });
         let is_overdue = priority.due_ms
-            < self.policy.urgency * job.work_ms / (self.policy.confirm_speed * self.lead_speed);
+            < tuning::URGENCY_FACTOR * job.work_ms
+                / (tuning::CONFIRM_SPEED_SHARE * self.lead_speed);
         let can_pass = account.is_some()
             && priority.can_overtake
             && (priority.is_small || (is_overdue && self.policy.critical_path));
@@ -221,7 +226,7 @@ impl Planner {
 
     fn admit_next_job(&mut self, now: Millis, platform: usize) -> Option<ActionId> {
         let load = self.fleet.get_load(platform);
-        let limit = (self.policy.horizon * load.counted_slot_count as f32).ceil() as u32;
+        let limit = (tuning::QUEUED_RUNS_PER_SLOT * load.counted_slot_count as f32).ceil() as u32;
         let live_count = load.count_live_runs();
         let has_idle_capacity = live_count + load.queued_counts[Class::Idle as usize] < limit
             && self.live_load < MAX_LOAD_FOR_DEFERRED_WORK;
@@ -232,7 +237,7 @@ impl Planner {
             let (key, id, is_in_turn) = self
                 .admission_queues
                 .get_mut(&platform)?
-                .pop_job(has_idle_capacity, self.policy.short_share)?;
+                .pop_job(has_idle_capacity)?;
             let Some(job) = self.jobs.get(&id) else {
                 continue;
             };
@@ -318,7 +323,7 @@ impl Planner {
                 (_, Agreement::Unreproducible) if self.policy.defer_unreproducible => {
                     return Remainder::Deferred;
                 }
-                (_, Agreement::Contested) => work_ms *= self.policy.contested,
+                (_, Agreement::Contested) => work_ms *= tuning::CONTESTED_WORK_FACTOR,
                 _ => {}
             }
             platform.get_or_insert_with(|| graph.get_package(package).recipe.platform.clone());
@@ -341,7 +346,7 @@ impl Planner {
                     now,
                     output.is_some(),
                     is_planned,
-                    self.policy.confirm_speed * self.lead_speed,
+                    tuning::CONFIRM_SPEED_SHARE * self.lead_speed,
                 )
             });
             Remainder::Pending {
@@ -380,8 +385,8 @@ impl Planner {
                 forecast.main_due_ms
             };
             let is_overdue = due_ms
-                < self.policy.urgency * work_ms
-                    / (self.policy.confirm_speed * throughput.lead_speed);
+                < tuning::URGENCY_FACTOR * work_ms
+                    / (tuning::CONFIRM_SPEED_SHARE * throughput.lead_speed);
             let has_moved = previous.is_none_or(|previous| {
                 (previous.is_tail, previous.is_deferred) != (current.is_tail, current.is_deferred)
             });
@@ -441,7 +446,7 @@ impl Planner {
             self.lead_speed = *speeds
                 .select_nth_unstable_by(fast_index, |left, right| right.total_cmp(left))
                 .1;
-            let rate = self.policy.throughput * ratio * total_weight / rule.threshold() as f32;
+            let rate = tuning::THROUGHPUT_FACTOR * ratio * total_weight / rule.threshold() as f32;
             self.throughputs.insert(
                 platform,
                 (

@@ -31,6 +31,9 @@ pub(super) struct ReleaseState {
     pub job_count: usize,
 }
 
+/// Limit the search for the release of a scheduled action.
+const MAX_SEARCHED_RELEASE_COUNT: usize = 256;
+const MAX_SEARCHED_PACKAGE_COUNT: usize = 100_000;
 /// A release with this many pending packages can change every build time.
 const LARGE_REBUILD_PACKAGE_COUNT: usize = 100;
 
@@ -67,21 +70,21 @@ impl ReleaseState {
 impl Planner {
     /// Loads the releases that can still have work, after the whole log is applied.
     pub(super) fn load_releases(&mut self, now: Millis, ledger: &Ledger) {
-        let unbound_actions = ledger
+        let pending_actions = ledger
             .get_actions()
             .iter()
             .filter(|action| action.binding.is_none());
-        let unbound_indexes: BTreeSet<_> = unbound_actions
+        let schedule_indexes: BTreeSet<_> = pending_actions
+            .clone()
             .map(|action| ledger.get_draw(action).schedule_index)
             .collect();
         for (index, logged) in ledger.get_releases().iter().enumerate() {
-            // A `Schedule` entry in flight can land after the next release, but not long after.
-            let later_release =
-                ledger.find_release(&logged.release.channel, Some(logged.release.sequence + 2));
+            let next_release =
+                ledger.find_release(&logged.release.channel, Some(logged.release.sequence + 1));
             let end_index =
-                later_release.map_or(u64::MAX, |later| ledger.get_releases()[later].entry_index);
+                next_release.map_or(u64::MAX, |next| ledger.get_releases()[next].entry_index);
             if !logged.is_superseded
-                || unbound_indexes
+                || schedule_indexes
                     .range(logged.entry_index..end_index)
                     .next()
                     .is_some()
@@ -90,6 +93,11 @@ impl Planner {
                 self.evict_release(ledger, index);
             }
         }
+        self.claim_orphans(
+            now,
+            ledger,
+            pending_actions.map(|action| action.id).collect(),
+        );
     }
 
     /// Does nothing for a release that is loaded or whose graph is invalid.
@@ -269,22 +277,52 @@ impl Planner {
         }
     }
 
-    /// Claims an action that was scheduled after its release was superseded, by another planner.
-    pub(super) fn claim_orphan(&mut self, ledger: &Ledger, id: ActionId) {
-        let superseded = self
-            .releases
+    /// Finds the releases of scheduled actions that have no job. Their `Schedule` entry can land
+    /// long after the release was superseded, if the log was unavailable or two nodes planned.
+    /// Abandoned actions are in no release, so the search is bounded.
+    pub(super) fn claim_orphans(
+        &mut self,
+        now: Millis,
+        ledger: &Ledger,
+        mut orphans: Vec<ActionId>,
+    ) {
+        let mut package_count = 0;
+        let superseded = ledger
+            .get_releases()
             .iter()
-            .filter(|(_, state)| state.is_superseded);
-        let owners: Vec<_> = superseded
-            .filter_map(|(&release, state)| {
-                Some(Owner {
-                    release,
-                    package: state.resolution.find_package(&id)?,
+            .enumerate()
+            .rev()
+            .filter(|(_, logged)| logged.is_superseded);
+        for (release, logged) in superseded.take(MAX_SEARCHED_RELEASE_COUNT) {
+            orphans.retain(|id| !self.jobs.contains_key(id));
+            let is_later = |id| {
+                ledger.find_action(id).is_some_and(|action| {
+                    ledger.get_draw(action).schedule_index > logged.entry_index
                 })
-            })
-            .collect();
-        for owner in owners {
-            self.claim_action(ledger, owner);
+            };
+            let is_loaded = self.releases.contains_key(&release);
+            if !orphans.iter().any(is_later)
+                || (!is_loaded && package_count > MAX_SEARCHED_PACKAGE_COUNT)
+            {
+                continue;
+            }
+            self.load_release(now, ledger, release);
+            let Some(resolution) = self.releases.get(&release).map(|state| &state.resolution)
+            else {
+                continue;
+            };
+            package_count += if is_loaded {
+                0
+            } else {
+                resolution.get_graph().get_packages().len()
+            };
+            for package in orphans
+                .iter()
+                .filter_map(|id| resolution.find_package(id))
+                .collect::<Vec<_>>()
+            {
+                self.claim_action(ledger, Owner { release, package });
+            }
         }
     }
 

@@ -15,6 +15,7 @@ use super::pool::Timing;
 use super::priority::Priority;
 use super::selection::{Goal, Seat, Selection, select_operators};
 use super::tally::Tally;
+use super::tuning;
 use crate::Millis;
 use crate::protocol::{Class, NodeIndex, Ticket, estimate_remaining_ms};
 
@@ -75,9 +76,10 @@ impl Planner {
         let mean_work_ms = self.estimates.get_mean_work().max(50.0);
         let load = self.fleet.get_load(job.platform);
         let typical_wait_ms = load.queued_work_ms as f32 / load.counted_slot_count.max(1) as f32
-            + self.policy.wait_floor * mean_work_ms;
-        let congestion_price = self.policy.congestion
-            * (job.work_ms / mean_work_ms).powf(self.policy.exponent)
+            + tuning::MIN_TYPICAL_WAIT * mean_work_ms;
+        let congestion_price = f32::from(!self.estimates.is_overhead_bound(job.work_ms))
+            * tuning::CONGESTION_PRICE
+            * (job.work_ms / mean_work_ms).powf(tuning::CONGESTION_EXPONENT)
             / typical_wait_ms;
         let get_seat = |operator| {
             let run = job.find_run(operator);
@@ -114,7 +116,7 @@ impl Planner {
                 + replacement_count * (2.0 + congestion_price * typical_wait_ms);
             Seat::Open {
                 price: if run.is_some_and(|run| run.is_queued()) {
-                    price * self.policy.sticky
+                    price * tuning::QUEUED_PRICE_FACTOR
                 } else {
                     price
                 },
@@ -159,7 +161,7 @@ impl Planner {
     /// Returns the extra score to plan for a build that is too long to repeat in time, so that it
     /// is accepted even though some of its machines go offline.
     fn compute_margin(&self, now: Millis, job: &Job, rule: &DrawRule, priority: &Priority) -> u32 {
-        let duration_ms = job.work_ms / (self.policy.confirm_speed * self.lead_speed);
+        let duration_ms = job.work_ms / (tuning::CONFIRM_SPEED_SHARE * self.lead_speed);
         let is_early = job.runs.iter().all(|run| {
             run.is_lead
                 || run.machine.is_none()
@@ -170,13 +172,13 @@ impl Planner {
             && is_early
             && has_choice
             && priority.class != Class::Idle
-            && priority.due_ms < self.policy.margin_due * duration_ms)
+            && priority.due_ms < tuning::LOSS_MARGIN_DUE_FACTOR * duration_ms)
         {
             return 0;
         }
         let expected_loss =
             self.estimates.get_loss_probability(duration_ms).min(0.3) * rule.threshold() as f32;
-        (self.policy.margin * 1.5 * (expected_loss + expected_loss.sqrt())) as u32
+        (tuning::LOSS_MARGIN * (expected_loss + expected_loss.sqrt())) as u32
     }
 
     /// Queues each requested run that is not in progress, unless it is queued in that class.

@@ -17,6 +17,7 @@ use super::estimates::Agreement;
 use super::job::{Job, RunState};
 use super::plan::list_candidates;
 use super::priority::Priority;
+use super::tuning;
 use crate::Millis;
 use crate::protocol::{Class, SpeedKey};
 
@@ -226,8 +227,7 @@ impl Planner {
             let is_worth_a_build = |&(_, speed, _): &(_, f32, _)| {
                 (finish_ms - (job.work_ms / speed).max(due_ms))
                     * priority.lateness_price
-                    * self.policy.lead_gain
-                    * 10.0
+                    * tuning::UNDRAWN_LEAD_FACTOR
                     > 1.0
             };
             let first = (undrawn

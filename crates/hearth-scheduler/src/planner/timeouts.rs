@@ -1,7 +1,8 @@
 //! When a run is overdue, and when its lease expires. Heartbeats play no part: the measure is how
 //! long the action's other runs took.
 //!
-//! While fewer than half have finished, only one run becomes overdue each time that the age doubles.
+//! Until half of them or one of a trusted operator have finished, only one run becomes overdue each
+//! time that the age doubles.
 //! An overdue run is replaced but keeps running. Every limit doubles when it is hit, so a long
 //! honest build finishes even if the first answers were instant forgeries.
 
@@ -9,7 +10,7 @@ use hearth_ledger::ActionState;
 
 use super::estimates::Estimates;
 use super::fleet::Fleet;
-use super::job::{Job, RunState, double_duration};
+use super::job::{Job, RunState, Stage, double_duration};
 use crate::{Millis, Policy};
 
 /// A run is overdue at this multiple of the median duration, plus [`GRACE_MS`]. Machines differ in
@@ -19,6 +20,8 @@ const OVERDUE_FACTOR: f32 = 4.0;
 const GRACE_MS: Millis = 2_000;
 /// The age at which a run is overdue if nothing says how long the action takes.
 const UNKNOWN_WORK_LIMIT_MS: Millis = 10_000;
+/// A run that was this many times faster than expected says nothing about the others.
+const PLAUSIBILITY_FACTOR: f32 = 10.0;
 /// An overdue run is cancelled at this multiple of the age at which it became overdue.
 const EXPIRY_FACTOR: u64 = 2;
 
@@ -62,8 +65,18 @@ pub(super) fn review_runs(
     } else {
         recorded_count
     };
-    let is_half_finished = finished_count >= job.runs.iter().filter(|run| run.is_started()).count();
-    let work_ms = is_half_finished
+    let is_plausible = |operator| match job.find_run(operator).and_then(|run| run.duration_ms) {
+        Some(duration_ms) => duration_ms as f32 >= prior_ms.unwrap_or(0.0) / PLAUSIBILITY_FACTOR,
+        None => job.is_inherited,
+    };
+    let has_reference = finished_count >= job.runs.iter().filter(|run| run.is_started()).count()
+        || action
+            .list_votes()
+            .any(|vote| estimates.is_trusted(vote.operator) && is_plausible(vote.operator));
+    // With no operator left for a spare run, only a new attempt can help.
+    let can_expire =
+        finished_count > 0 || (job.stage == Stage::Starved && action.list_votes().next().is_some());
+    let work_ms = has_reference
         .then(|| measure_work(job, estimates))
         .flatten()
         .or(prior_ms);
@@ -84,7 +97,7 @@ pub(super) fn review_runs(
             });
             let limit_ms = double_duration(
                 limit_ms,
-                if is_half_finished {
+                if has_reference {
                     run.failure_count
                 } else {
                     job.spare_count
@@ -92,12 +105,12 @@ pub(super) fn review_runs(
             );
             if is_due(run.started_at.saturating_add(limit_ms)) {
                 run.overdue_age_ms = Some(now - run.started_at);
-                job.spare_count += u32::from(!is_half_finished);
+                job.spare_count += u32::from(!has_reference);
                 job.needs_selection = true;
             }
         }
         if let Some(age_ms) = run.overdue_age_ms.filter(|_| run.is_started()) {
-            let lease_ms = if finished_count == 0 && run.state != RunState::Uploading {
+            let lease_ms = if !can_expire && run.state != RunState::Uploading {
                 policy.max_lease_ms
             } else {
                 double_duration(policy.min_lease_ms, run.failure_count)
