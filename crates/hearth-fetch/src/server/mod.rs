@@ -20,6 +20,7 @@ use hearth_io::{HttpError, Registry};
 use prometheus_client::metrics::counter::Counter;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use tokio::sync::Semaphore;
 
 use crate::BATCH_PATH;
 use crate::tasks::Workload;
@@ -33,6 +34,7 @@ pub const BLOB_ROUTE: &str = "/blobs/{shard}/{id}";
 pub(crate) const SIZE_HEADER: &str = "hearth-size";
 /// Stored blobs up to this size are read and cached whole, and larger ones by the frame.
 const MAX_CACHED_BLOB_BYTES: u64 = 1 << 20;
+const MAX_BATCH_MEMORY_BYTES: usize = 1 << 30;
 /// The memory that one cache entry takes besides its bytes.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
 
@@ -96,6 +98,8 @@ pub struct BlobServer {
     directory: BlobDirectory,
     hooks: Arc<dyn ServerHooks>,
     cache: Cache<CacheKey, Bytes, StoredSizeWeighter>,
+    /// One permit for each byte of the batch responses that are being assembled or sent.
+    batch_memory: Arc<Semaphore>,
     served_count: Counter,
     served_bytes: Counter,
     missing_count: Counter,
@@ -115,6 +119,7 @@ impl BlobServer {
             directory,
             hooks,
             cache: Cache::with_weighter(estimated_count, cache_bytes, StoredSizeWeighter),
+            batch_memory: Arc::new(Semaphore::new(MAX_BATCH_MEMORY_BYTES)),
             served_count: Counter::default(),
             served_bytes: Counter::default(),
             missing_count: Counter::default(),

@@ -8,9 +8,11 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use hearth_blob::get_max_stored_size;
 use hearth_core::BlobId;
 use hearth_io::HttpError;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::{BlobServer, OpenBlob, SIZE_HEADER};
 use crate::batch::{BATCH_CONTENT_TYPE, MAX_BATCH_BYTES, MAX_BATCH_LENGTH, parse_batch_query};
@@ -89,6 +91,21 @@ pub(super) async fn get_batch(
             "expected up to {MAX_BATCH_LENGTH} comma-separated <id>.<size> of {MAX_BATCH_BYTES} bytes in all"
         ))
     })?;
+    let max_size: u64 = blobs
+        .iter()
+        .map(|blob| 4 + get_max_stored_size(blob.size))
+        .sum();
+    // Clients take this status to mean that they should ask for the blobs singly.
+    let _memory_permit = (server
+        .batch_memory
+        .clone()
+        .try_acquire_many_owned(max_size as u32))
+    .map_err(|_| {
+        HttpError::new(
+            StatusCode::TOO_MANY_REQUESTS,
+            "too many batches are in progress",
+        )
+    })?;
     let entries = server.find_small_blobs(&blobs).await;
     let mut parts = Vec::with_capacity(blobs.len());
     for (blob, entry) in blobs.iter().zip(&entries) {
@@ -115,7 +132,23 @@ pub(super) async fn get_batch(
         .served_count
         .inc_by((parts.len() - missing_count) as u64);
     server.served_bytes.inc_by(body.len() as u64);
+    let body = Bytes::from_owner(BatchBody {
+        body,
+        _memory_permit,
+    });
     Ok(([(header::CONTENT_TYPE, BATCH_CONTENT_TYPE)], body).into_response())
+}
+
+/// Counts against the server's batch memory until the client has read it.
+struct BatchBody {
+    body: Vec<u8>,
+    _memory_permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for BatchBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
 }
 
 fn create_response(size: u64, body: Body) -> Response {
