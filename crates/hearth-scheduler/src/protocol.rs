@@ -105,7 +105,7 @@ pub struct Ticket {
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Order {
-    /// Queues each ticket, replacing a queued one. A ticket for a run in progress is ignored.
+    /// Queues each ticket, replacing a queued one. A run in progress is reported again instead.
     Enqueue {
         task: Arc<Task>,
         tickets: Vec<Ticket>,
@@ -120,6 +120,8 @@ pub enum Order {
         action: ActionId,
         operator: OperatorId,
     },
+    /// Asks for a [`Report::Online`] of the machine, if it polls this node.
+    Describe { machine: KeyIndex },
     /// The learned speed of a machine.
     SetSpeed { machine: KeyIndex, speed: f32 },
     /// Removes every queued run.

@@ -126,7 +126,7 @@ impl World<'_> {
 
     pub(super) fn tick_schedulers(&mut self) {
         self.measure(|world| {
-            for node in &mut world.nodes {
+            for node in world.nodes.iter_mut().filter(|node| node.fault.is_none()) {
                 node.dispatcher.handle_tick(world.now);
             }
             if let Some((_, planner)) = &mut world.planner {
@@ -172,6 +172,9 @@ impl World<'_> {
         }
         for (node, orders) in (0..).zip(orders) {
             let session = self.nodes[usize::from(node)].session;
+            if self.nodes[usize::from(node)].fault.is_some() {
+                continue;
+            }
             if !orders.is_empty() {
                 self.push_event(
                     get_delay(node),
@@ -210,16 +213,18 @@ impl World<'_> {
         }
     }
 
-    /// Takes the planner's node down. It returns with empty state after `duration_ms`.
+    /// Takes the planner's node down. After `duration_ms` it returns with empty state from a
+    /// crash, and with outdated state from a partition.
     pub(super) fn fail_planner(&mut self, kind: FaultKind, duration_ms: Millis) {
         let Some((node, planner)) = self.planner.take() else {
             return;
         };
         self.estimates = planner.get_estimates().clone();
-        let replacement = Node::new(node, self.rng.random(), self.builders.len());
-        let failed = std::mem::replace(&mut self.nodes[usize::from(node)], replacement);
         let state = &mut self.nodes[usize::from(node)];
-        (state.fault, state.session) = (Some(kind), failed.session + 1);
+        (state.fault, state.session) = (Some(kind), state.session + 1);
+        if kind == FaultKind::Crash {
+            state.dispatcher = Dispatcher::new(node, self.rng.random());
+        }
         for key in (0..self.builders.len() as u32).map(KeyIndex) {
             if self.builders[key.0 as usize].node == node {
                 self.fail_poll(node, key);

@@ -16,6 +16,8 @@ use crate::workload::{EventKind, FaultRole, NondeterminismKind, Package, Phase};
 const START_UP_MS: Millis = 3_000;
 /// How often the end of a phase is checked.
 const CHECK_INTERVAL_MS: Millis = 500;
+/// The planner knows every machine this long after the last run.
+const CONVERGENCE_MS: Millis = 40_000;
 /// How long the log has no leader after it loses one.
 const LOG_ELECTION_MS: Millis = 1_500;
 /// A phase is given up after this multiple of the lower bound, plus [`MIN_PHASE_TIMEOUT_MS`].
@@ -87,6 +89,18 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
         let observer = &mut script.world.observer;
         observer.details.settled_ms =
             Some(script.world.now.saturating_sub(observer.change_started_at));
+    }
+    let world = script.world;
+    world.advance_to(world.now + CONVERGENCE_MS)?;
+    let known_count = world
+        .planner
+        .as_ref()
+        .map(|(_, planner)| planner.get_status(&world.ledger).online_machine_count);
+    if let Some(known_count) = known_count.filter(|count| *count != world.builders.len() as u64) {
+        world.observer.measurements.violations.add(format!(
+            "the planner knows {known_count} of {} machines",
+            world.builders.len()
+        ));
     }
     Ok(())
 }

@@ -171,7 +171,22 @@ impl Dispatcher {
             Order::Enqueue { task, tickets } => {
                 for ticket in tickets {
                     let state = self.operators.entry(ticket.operator).or_default();
-                    if !state.seats.contains_key(&task.action) {
+                    if let Some((&key, machine)) = state
+                        .seats
+                        .get(&task.action)
+                        .and_then(|key| self.machines.get_key_value(key))
+                    {
+                        let lease = machine
+                            .leases
+                            .iter()
+                            .find(|lease| lease.action == task.action && !lease.is_cancelled);
+                        let elapsed_ms = lease.map_or(0, |lease| lease.get_elapsed_ms(now));
+                        self.reports.push(Report::Started {
+                            machine: key,
+                            action: task.action,
+                            elapsed_ms,
+                        });
+                    } else {
                         state.queue.insert(QueuedRun {
                             task: task.clone(),
                             ticket,
@@ -191,6 +206,11 @@ impl Dispatcher {
                     .remove(&action);
             }
             Order::Cancel { action, operator } => self.cancel_run(action, operator),
+            Order::Describe { machine: key } => self.reports.extend(
+                self.machines
+                    .get(&key)
+                    .map(|machine| describe_machine(now, key, machine)),
+            ),
             Order::SetSpeed { machine, speed } => self.set_speed(machine, speed),
             Order::ClearQueues => {
                 for state in self.operators.values_mut() {

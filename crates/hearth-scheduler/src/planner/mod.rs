@@ -7,6 +7,7 @@ mod estimates;
 mod extras;
 mod fleet;
 mod forecast;
+mod forecast_update;
 mod job;
 mod learning;
 mod plan;
@@ -17,6 +18,7 @@ mod reports;
 mod seats;
 mod selection;
 mod speculation;
+mod summary;
 mod tally;
 mod timeouts;
 mod tuning;
@@ -24,7 +26,6 @@ mod tuning;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 
-use hearth_api::status::NodeStatus;
 use hearth_core::{
     ActionDigest, ActionId, BlobRef, ChannelName, MAX_SCHEDULE_LENGTH, OperatorId, Platform,
     Provisional, Schedule,
@@ -44,8 +45,6 @@ use crate::{Millis, Policy};
 /// How often finished releases are unloaded.
 const EVICTION_INTERVAL_MS: Millis = 5_000;
 
-/// A forecast is a lower bound, and releases take about this much longer.
-const ESTIMATE_FACTOR: f32 = 1.25;
 /// How long the attempts to restore an output are remembered.
 const RESTORATION_MEMORY_MS: Millis = 600_000;
 
@@ -186,21 +185,6 @@ impl Planner {
     /// Returns what the planner has learned, for its successor.
     pub fn get_estimates(&self) -> &Estimates {
         &self.estimates
-    }
-
-    /// Returns the predicted time until the release has nothing left but deferred work.
-    pub fn estimate_remaining_ms(&self, now: Millis, release: usize) -> Option<Millis> {
-        let state = self
-            .releases
-            .get(&release)
-            .filter(|state| !state.is_superseded)?;
-        let finish_at =
-            state.forecast.computed_at + (ESTIMATE_FACTOR * state.forecast.remaining_ms) as Millis;
-        Some(if state.job_count == 0 {
-            0
-        } else {
-            finish_at.saturating_sub(now)
-        })
     }
 
     /// Call it with the result of each [`Ledger::apply_entry`].
@@ -396,56 +380,5 @@ impl Planner {
         let mut jobs: Vec<_> = jobs.map(|job| (job.sequence, job.id)).collect();
         jobs.sort_unstable();
         jobs.into_iter().map(|(_, id)| id).collect()
-    }
-
-    /// Counts machines, jobs and runs, in time linear in their number.
-    pub fn get_status(&self, ledger: &Ledger) -> NodeStatus {
-        let mut status = NodeStatus {
-            log_size: ledger.get_size(),
-            is_planner: true,
-            ..NodeStatus::default()
-        };
-        for machine in self.fleet.list_machines() {
-            status.online_machine_count += 1;
-            status.online_slot_count += u64::from(machine.offer.slot_count);
-            status.running_run_count += machine.occupants.len() as u64;
-        }
-        status.open_action_count = self.count_busy_subscriptions(ledger) as u64;
-        status.online_operator_count = self.fleet.count_operators() as u64;
-        for job in self.jobs.values() {
-            let lacks_provisional = job.is_disputed
-                && job.index.is_some_and(|index| {
-                    ledger.get_actions()[index as usize]
-                        .get_provisional()
-                        .is_none()
-                });
-            let is_open =
-                job.stage != Stage::Dormant || lacks_provisional || !job.extra_operators.is_empty();
-            status.open_action_count += u64::from(is_open);
-            status.queued_run_count += job.runs.iter().filter(|run| run.is_queued()).count() as u64;
-        }
-        status
-    }
-
-    /// Says what the action waits for, or why it is no longer built.
-    pub fn describe_action(&self, id: &ActionId) -> Option<String> {
-        let job = self.jobs.get(id)?;
-        let count_runs =
-            |predicate: fn(&job::Run) -> bool| job.runs.iter().filter(|run| predicate(run)).count();
-        let (started_count, queued_count) = (
-            count_runs(job::Run::is_started),
-            count_runs(job::Run::is_queued),
-        );
-        let text = match job.stage {
-            Stage::Unscheduled | Stage::Drawing => "waiting for the log to draw its operators".to_owned(),
-            Stage::Waiting => format!("waiting for capacity or for a second vote on an input; {started_count} runs in progress"),
-Stage::Building => format!("{started_count} runs in progress, {queued_count} queued"),
-            Stage::Starved => format!("too few operators with a builder for {} are available", job.recipe.platform),
-            Stage::Dormant => "no longer built: no two operators agree on an output, or the dispute budget is spent".to_owned(),
-        };
-        Some(match &job.last_error {
-            Some(error) => format!("{text}; last error: {error}"),
-            None => text,
-        })
     }
 }

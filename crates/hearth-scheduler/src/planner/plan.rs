@@ -14,7 +14,7 @@ use super::seats::Request;
 use super::selection::Selection;
 use super::speculation::Lead;
 use super::tally::Tally;
-use super::timeouts::review_runs;
+use super::timeouts::{QUEUE_TIMEOUT_MS, review_runs};
 use crate::Millis;
 use crate::protocol::Class;
 
@@ -139,7 +139,16 @@ impl Planner {
         if std::mem::take(&mut job.needs_selection) || !job.runs.iter().any(|run| run.is_pending())
         {
             self.select_runs(now, ledger, job, action);
-            review_at = review_at.into_iter().chain(job.reselect_at).min();
+            let queue_timeout_at = job
+                .runs
+                .iter()
+                .any(|run| run.is_queued())
+                .then_some(now + QUEUE_TIMEOUT_MS);
+            review_at = review_at
+                .into_iter()
+                .chain(job.reselect_at)
+                .chain(queue_timeout_at)
+                .min();
         }
         if job.is_disputed && action.binding.is_none() && action.get_provisional().is_none() {
             let retry_at = self.request_provisional(now, ledger, job, action);

@@ -78,6 +78,10 @@ impl Planner {
             } if is_on_node(machine) => {
                 self.end_run(now, ledger, machine, action, Some(result));
             }
+            // Reports of different nodes arrive in any order, so another's may have replaced this one's.
+            Report::Started { machine, .. } | Report::Ended { machine, .. } => {
+                self.fleet.send_order(node, Order::Describe { machine })
+            }
             _ => {}
         }
     }
@@ -134,6 +138,11 @@ impl Planner {
     }
 
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) {
+        // The machine may be on a node whose report an outdated one replaced.
+        for node in self.fleet.nodes.clone() {
+            self.fleet
+                .send_order(node, Order::Describe { machine: key });
+        }
         for Occupant { action, .. } in self
             .fleet
             .remove_machine(key)
@@ -175,6 +184,7 @@ impl Planner {
             RunState::Queued(entry) => self.fleet.start_queue_entry(&entry, is_latecomer),
             RunState::Retryable => {}
             RunState::Backoff { .. } if run.is_lost => {}
+            RunState::Uploading if run.duration_ms.is_none() => {}
             _ if run.state == state => {}
             _ => return self.fleet.cancel_run(key, action),
         }

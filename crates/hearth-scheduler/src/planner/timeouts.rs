@@ -22,6 +22,9 @@ const GRACE_MS: Millis = 2_000;
 const UNKNOWN_WORK_LIMIT_MS: Millis = 10_000;
 /// A run that was this many times faster than expected says nothing about the others.
 const PLAUSIBILITY_FACTOR: f32 = 10.0;
+/// A run that is still queued this long after its expected start is chosen and sent anew, so no
+/// lost report stalls an action.
+pub(super) const QUEUE_TIMEOUT_MS: Millis = 30_000;
 /// An overdue run is cancelled at this multiple of the age at which it became overdue.
 const EXPIRY_FACTOR: u64 = 2;
 
@@ -120,6 +123,10 @@ pub(super) fn review_runs(
                 let state = run.count_failure(now);
                 run.stop(job.id, fleet, state);
             }
+        }
+        if run.is_queued() && is_due(run.started_at.saturating_add(QUEUE_TIMEOUT_MS)) {
+            run.stop(job.id, fleet, RunState::Retryable);
+            job.needs_selection = true;
         }
         if let RunState::Backoff { until } = run.state
             && is_due(until)
