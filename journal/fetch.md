@@ -1,0 +1,56 @@
+# The fetch engine and the blob server
+
+Unless stated, figures are from a 32-core AMD EPYC machine on loopback, at a load of 40 to 140 from other work. Wall times
+there vary by a factor of two, so CPU seconds and alternating runs carry the comparisons.
+
+## Problem
+
+A closure is 1,500 blobs: the median is 100 kB and the largest 213 MB. Any source may lie, stall, trickle or lack a blob. The
+same code runs 2,500 times in one benchmark process, and on laptops whose own link is the slow part.
+
+## One race for each frame
+
+Fixed timeouts either wait too long for a stalled source or give up on a slow link. Instead each frame starts with one request
+and gains another when progress is poor compared with what the fetcher has measured. The winner continues, so hedging, retrying
+and resuming are one mechanism, and a failure costs at most one frame.
+
+- With ten stalled sources listed before a good one, 6,101 small blobs take 0.5 s. 85 blobs take 2.5 s, because their one batch
+  tries the sources in turn. With only stalled sources, the refusal comes after 8 to 15 s.
+- A batch is not raced. It keeps its complete entries and moves on, but only to a source that is healthy. Otherwise an
+  overloaded mirror would turn each batch into 96 requests.
+- Concurrency starts at 16 and grows with throughput. By arithmetic, 128 hedged requests on a 1 Mbit/s link would all fall below
+  the minimum rate and refuse an honest mirror. Such a link was not measured.
+- A weakness: nginx's `limit_rate` sends in bursts a second apart, which look like stalls. The fetch succeeds, but hedged about 50
+  times for one 66 MB file.
+
+## What each change gains by itself
+
+| Change | Workload | Without | With |
+|---|---|---|---|
+| Batches (`hearth-bench fetch --without-batches`) | 6,101 blobs, 68 MB | 383 to 447 ms, 0.9 CPU-s | 138 to 264 ms, 0.45 CPU-s |
+| | the same, 50 ms for each request | 2,784 to 2,958 ms | 254 to 310 ms |
+| Parallel ranges | the 213 MB blob from nginx, verified and discarded | 379 to 454 ms | 134 to 143 ms |
+| Bounded threads and pooled frame buffers | the closure, unpacked, 16 cores | 2,450 to 2,610 MB resident | 583 to 607 MB |
+| No transparent huge pages in the allocator | the same, before and after the previous row | 2,500 MB; 600 MB | 780 to 873 MB; 303 MB |
+| Buffer budgets of 64 + 48 MiB instead of 96 + 64 | the same | 303 MB | 233 to 258 MB |
+
+Our wrong guess was that a byte budget bounds memory. It allowed 160 MB and the process took 2.5 GB. Each transfer had its own
+blocking thread, each thread had allocator pages for every size of compressed frame, and huge pages made all of them resident.
+
+Unpacking the closure takes 5.4 to 6 CPU-seconds on the loaded machine, and verifying alone 3.4. The floor for the latter is
+about 2.1: 1.79 GB at 1 GB/s for zstd and 7 GB/s for BLAKE3.
+
+## Serving
+
+A mirror cannot use `sendfile`, since it checks each frame before it sends it. It keeps checked frames in memory instead.
+`hearth-bench serve`, for each second of server CPU, three alternating rounds:
+
+| | nginx 1.22 | Mirror | Mirror without its memory cache |
+|---|---|---|---|
+| 4 KiB blobs, one in each request | 35,000 to 38,000 | 44,000 to 57,000 | |
+| 4 KiB blobs, in batches | | 277,000 to 318,000 | 61,000 to 64,000 |
+| Mixed sizes, GB | 1.68 to 1.90 | 1.98 to 2.54 | 1.39 to 1.61 |
+
+So twice nginx's small blobs takes batches, and 90% of its bytes takes a working set that fits the cache. At first every read went
+to a blocking thread, and the last cell was 0.2 to 0.9 GB on tmpfs. Reads now try the page cache first with `RWF_NOWAIT`; the two
+runs were on different file systems, so the gain is approximate.
