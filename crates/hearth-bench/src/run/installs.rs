@@ -12,6 +12,7 @@ use hearth_core::{ChannelName, Charter};
 use hearth_fetch::run_blocking;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::Semaphore;
 
 use super::driver::Driver;
 use super::submitter::BASE_CHANNEL;
@@ -19,6 +20,10 @@ use crate::report::{Violations, select_quantile};
 use crate::roster::PolicyName;
 use crate::source::ScriptedSource;
 use crate::workload::{ClientName, EventKind, Profile, Workload};
+
+/// An install through the scripted sources takes up to 400 of this process's descriptors. Further
+/// installs wait, untimed.
+const MAX_CONCURRENT_INSTALLS: usize = 12;
 
 #[derive(Debug, Serialize)]
 pub(super) struct InstallFigures {
@@ -51,6 +56,7 @@ pub(super) struct Installer {
     clients: HashMap<ClientName, tokio::sync::Mutex<ClientState>>,
     profiles: Mutex<HashMap<String, Arc<Profile>>>,
     outcomes: Mutex<Outcomes>,
+    permits: Semaphore,
 }
 
 impl Installer {
@@ -87,6 +93,7 @@ impl Installer {
             clients,
             profiles: Mutex::default(),
             outcomes: Mutex::default(),
+            permits: Semaphore::new(MAX_CONCURRENT_INSTALLS),
         })
     }
 
@@ -120,6 +127,7 @@ impl Installer {
                 .collect::<Result<Vec<_>, _>>()?,
         );
         let mut state = self.clients[client].lock().await;
+        let _permit = self.permits.acquire().await?;
         let directories = Directories::under(&state.home);
         let open_client =
             |channel| self.open_client(&driver.network.genesis, &directories, channel);
