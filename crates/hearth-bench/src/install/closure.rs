@@ -148,7 +148,10 @@ pub(super) fn load_closure(directory: &Path) -> Result<Vec<Package>> {
 }
 
 /// Returns the packages of the other scenarios, in topological order after `closure`.
-pub(super) fn create_extra_packages(closure: &[Package]) -> Result<Vec<Package>> {
+pub(super) fn create_extra_packages(
+    closure: &[Package],
+    graph_action_count: usize,
+) -> Result<Vec<Package>> {
     let disputed = Package::create_small(DISPUTED_PACKAGE, &[], DependencyKind::Runtime)?;
     let waived = Package::create_small(
         WAIVED_ROOT,
@@ -165,8 +168,8 @@ pub(super) fn create_extra_packages(closure: &[Package]) -> Result<Vec<Package>>
         }
     };
     let mut packages = vec![disputed, waived, small];
-    for index in (0..GRAPH_ACTION_COUNT).rev() {
-        let children = (2 * index + 1..=2 * index + 3).filter(|child| *child < GRAPH_ACTION_COUNT);
+    for index in (0..graph_action_count).rev() {
+        let children = (2 * index + 1..=2 * index + 3).filter(|child| *child < graph_action_count);
         let dependencies = children
             .map(|child| Ok((format_name(child).parse()?, DependencyKind::Build)))
             .collect::<Result<_>>()?;

@@ -103,7 +103,7 @@ struct Report {
     unchanged_ms: Option<f64>,
     small_package_ms: Option<f64>,
     graph_cpu_ms: Option<f64>,
-    graph_evidence_bytes: usize,
+    graph_evidence_bytes: Option<usize>,
     max_rss_bytes: Option<u64>,
     package_count: usize,
     nar_bytes: u64,
@@ -145,7 +145,16 @@ impl InstallCommand {
             packages.len(),
             packages.iter().map(|each| each.blob.size).sum(),
         );
-        packages.extend(closure::create_extra_packages(&packages)?);
+        let has_graph = scenarios.contains(&Scenario::Graph);
+        let graph_action_count = if has_graph {
+            closure::GRAPH_ACTION_COUNT
+        } else {
+            0
+        };
+        packages.extend(closure::create_extra_packages(
+            &packages,
+            graph_action_count,
+        )?);
         if scenarios.contains(&Scenario::Large) {
             packages.push(closure::create_large_package(
                 &directory.path().join("large"),
@@ -190,7 +199,11 @@ impl InstallCommand {
                 );
             }
         }
-        let graph_evidence_bytes = benchmark.measure_evidence_bytes().await?;
+        let graph_evidence_bytes = if has_graph {
+            Some(benchmark.measure_evidence_bytes().await?)
+        } else {
+            None
+        };
         let Benchmark {
             samples,
             violations,
