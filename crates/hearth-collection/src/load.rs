@@ -13,7 +13,7 @@ use hearth_ledger::GraphError;
 use rayon::prelude::*;
 
 use crate::recipe_file::{PackageTable, SourceTable, parse_packages};
-use crate::source::{DownloadCache, SourceError, SourceOrigin};
+use crate::source::{DownloadCache, SourceError, SourceOrigin, check_publishable};
 use crate::{Collection, CollectionError, Source};
 
 /// Directories with this name hold source files, which may include TOML that is not a recipe.
@@ -45,6 +45,10 @@ impl Definition {
                 source.sha256.as_ref().map(|digest| digest.span()),
                 "update `sha256` only if the new content is what you intend to publish",
             ),
+            SourceError::OutsideCollection(_) | SourceError::PrivateKey(_) => (
+                source.get_span(),
+                "a published source is public for good; copy only the files that it needs into `sources`",
+            ),
             SourceError::Download(_) => (
                 source.get_span(),
                 "check the URL and the network connection",
@@ -70,7 +74,10 @@ pub async fn load_collection(
     cache_directory: &Path,
 ) -> Result<Collection, Diagnostic> {
     let definitions = parse_directory(directory)?;
-    let sources = resolve_sources(&definitions, &DownloadCache::new(cache_directory)).await?;
+    let root = fs_err::canonicalize(directory)
+        .map_err(|error| Diagnostic::new(directory, error.to_string()))?;
+    let sources =
+        resolve_sources(&definitions, &root, &DownloadCache::new(cache_directory)).await?;
     let create_recipe = |Definition { file, table }: &Definition| {
         Arc::new(table.to_recipe(|source| sources[&source.to_origin(file)].get_blob()))
     };
@@ -221,6 +228,7 @@ fn describe_error(definitions: &[Definition], error: &CollectionError) -> Option
 
 async fn resolve_sources(
     definitions: &[Definition],
+    root: &Path,
     cache: &DownloadCache,
 ) -> Result<HashMap<SourceOrigin, Source>, Diagnostic> {
     let mut seen_origins = std::collections::HashSet::new();
@@ -236,7 +244,12 @@ async fn resolve_sources(
         .collect();
     let results: Vec<_> = mentions
         .par_iter()
-        .map(|(_, _, origin)| cache.resolve_source(origin))
+        .map(|(_, _, origin)| {
+            if let SourceOrigin::Path { path, .. } = origin {
+                check_publishable(path, root)?;
+            }
+            cache.resolve_source(origin)
+        })
         .collect();
     let (mut sources, mut downloads) = (HashMap::new(), Vec::new());
     for ((definition, table, origin), result) in mentions.into_iter().zip(results) {

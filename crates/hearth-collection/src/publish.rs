@@ -11,8 +11,8 @@ use hearth_api::log::Rejection;
 use hearth_api::{LogClient, LogError, UrlOverrides};
 use hearth_core::{
     BlobRef, ChannelName, Charter, MAX_OBJECT_BATCH_BYTES, NetworkId, Object, ObjectBatch,
-    ObjectId, ObjectSource, OperatorId, OperatorName, PublicKey, Release, SecretKey, Signed,
-    Submission, TrieLink,
+    ObjectId, ObjectSource, OperatorId, OperatorName, PackageName, Platform, PublicKey, Release,
+    SecretKey, Signed, Submission, TrieLink,
 };
 use hearth_fetch::{UploadAuthorization, UploadError, Uploader};
 use rayon::prelude::*;
@@ -44,6 +44,11 @@ pub enum PublishError {
     },
     #[error("the roster has no operator named {0}")]
     UnknownOperator(OperatorName),
+    #[error("package {package} is for platform {platform}, which no operator builds")]
+    UnknownPlatform {
+        package: PackageName,
+        platform: Platform,
+    },
     #[error("the message has {0} bytes, above the limit of {MAX_MESSAGE_BYTES}")]
     MessageTooLong(usize),
     #[error("channel {0} has no release")]
@@ -108,6 +113,8 @@ pub struct Publisher {
 /// What a publication reads from the log before it writes.
 struct ChannelHead {
     charter: Charter,
+    /// The platforms on which some operator has a weight.
+    platforms: BTreeSet<Platform>,
     state: hearth_api::log::LogState,
     reference_operator: Option<OperatorId>,
 }
@@ -144,6 +151,18 @@ impl Publisher {
                 Object::Node(_) => None,
             })
             .collect();
+        // A new network may publish before it admits its first operator.
+        let is_unbuildable =
+            |platform| !head.platforms.is_empty() && !head.platforms.contains(platform);
+        if let Some(recipe) = recipes
+            .iter()
+            .find(|recipe| is_unbuildable(&recipe.platform))
+        {
+            return Err(PublishError::UnknownPlatform {
+                package: recipe.name.clone(),
+                platform: recipe.platform.clone(),
+            });
+        }
         let sources: BTreeSet<_> = recipes
             .iter()
             .flat_map(|recipe| recipe.list_sources())
@@ -218,6 +237,11 @@ impl Publisher {
         };
         Ok(ChannelHead {
             charter,
+            platforms: roster
+                .operators
+                .iter()
+                .flat_map(|each| each.weights.keys().cloned())
+                .collect(),
             state,
             reference_operator,
         })

@@ -1,5 +1,6 @@
 //! Turns local paths and pinned URLs into source blobs.
 
+use std::ffi::OsStr;
 use std::fmt;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -8,6 +9,7 @@ use hearth_blob::{BlobError, MAX_BLOB_BYTES, hash_path, write_nar};
 use hearth_core::BlobRef;
 use hearth_fetch::Content;
 use hearth_io::fs::PendingFile;
+use hearth_io::key_file::is_key_file;
 use hearth_io::{ClientOptions, build_client};
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
@@ -54,6 +56,10 @@ pub(crate) enum SourceError {
         expected: Sha256Digest,
         actual: Sha256Digest,
     },
+    #[error("the source is {}, which is not below the collection's directory or is hidden", .0.display())]
+    OutsideCollection(PathBuf),
+    #[error("the source holds the private key {}", .0.display())]
+    PrivateKey(PathBuf),
     #[error("cannot download the source: {0}")]
     Download(String),
     #[error(transparent)]
@@ -120,6 +126,26 @@ impl Write for Sha256Writer {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// Checks that `path` is meant to be public. Anyone may contribute a recipe, and what the log has
+/// stored cannot be deleted. `root` is the canonical directory of the collection.
+pub(crate) fn check_publishable(path: &Path, root: &Path) -> Result<(), SourceError> {
+    let path = fs_err::canonicalize(path)?;
+    let is_visible = |name: &OsStr| !name.as_encoded_bytes().starts_with(b".");
+    if path == root
+        || !path
+            .strip_prefix(root)
+            .is_ok_and(|relative| relative.iter().all(is_visible))
+    {
+        return Err(SourceError::OutsideCollection(path));
+    }
+    // An unreadable entry is reported when the tree is hashed.
+    let mut entries = walkdir::WalkDir::new(path).into_iter().flatten();
+    match entries.find(|entry| entry.file_type().is_file() && is_key_file(entry.path())) {
+        Some(entry) => Err(SourceError::PrivateKey(entry.into_path())),
+        None => Ok(()),
     }
 }
 

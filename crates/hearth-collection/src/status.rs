@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use hearth_api::status::{MAX_STATUS_BYTES, RELEASES_PATH, ReleaseQuery, ReleaseStatus};
-use hearth_core::{ChannelName, Charter};
+use hearth_core::{ChannelName, Charter, PackageName};
 use hearth_io::RequestError;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -15,6 +15,8 @@ pub enum StatusError {
     NoScheduler,
     #[error("no scheduler reported on the release; the last one tried was {url}")]
     Unavailable { url: String, source: RequestError },
+    #[error("the release has no package named {0}")]
+    UnknownPackage(PackageName),
     #[error("scheduler {url} returned an invalid report")]
     InvalidReport {
         url: String,
@@ -56,6 +58,35 @@ impl StatusClient {
             result = self
                 .fetch_from(self.urls[index].clone(), channel, query)
                 .await;
+            // A scheduler also answers 404 for a release that it has not read yet.
+            if let (Some(package), Err(StatusError::Unavailable { url, source })) =
+                (&query.package, &result)
+                && source.get_status() == Some(reqwest::StatusCode::NOT_FOUND)
+            {
+                let (url, release_query) = (
+                    url.clone(),
+                    ReleaseQuery {
+                        package: None,
+                        ..query.clone()
+                    },
+                );
+                if self
+                    .fetch_from(url.clone(), channel, &release_query)
+                    .await
+                    .is_ok()
+                {
+                    return self.fetch_from(url, channel, query).await.map_err(
+                        |error| match error {
+                            StatusError::Unavailable { source, .. }
+                                if source.get_status() == Some(reqwest::StatusCode::NOT_FOUND) =>
+                            {
+                                StatusError::UnknownPackage(package.clone())
+                            }
+                            other => other,
+                        },
+                    );
+                }
+            }
             if result.is_ok() {
                 self.preferred_index.store(index, Relaxed);
                 break;

@@ -185,3 +185,40 @@ async fn directory_without_packages_is_refused() {
     let error = load_files(&[("notes.txt", "")]).await.unwrap_err();
     assert!(error.contains("defines no package"), "{error}");
 }
+
+#[tokio::test]
+async fn source_cannot_publish_outside_or_hidden_files_or_a_private_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("collection");
+    for name in ["secret", "collection/.git/config"] {
+        hearth_io::fs::write_atomic(&directory.path().join(name), b"token").unwrap();
+    }
+    let key = hearth_core::SecretKey::generate();
+    hearth_io::key_file::write_key_file(&root.join("sources/tree/nested/file"), &key).unwrap();
+    std::os::unix::fs::symlink(directory.path(), root.join("sources/link")).unwrap();
+    let absolute_path = directory.path().join("secret");
+    let outside_paths = [
+        "../secret",
+        absolute_path.to_str().unwrap(),
+        "sources/link/secret",
+        "sources/link",
+        ".git/config",
+        ".",
+    ];
+    let cases = outside_paths.map(|path| (path, "not below the collection's directory"));
+    for (path, expected) in cases
+        .into_iter()
+        .chain([("sources/tree", "holds the private key")])
+    {
+        std::fs::write(
+            root.join("a.toml"),
+            format_import(&format!("path = {path:?}")),
+        )
+        .unwrap();
+        let error = load_directory(&root).await.unwrap_err();
+        assert!(
+            error.starts_with("error: a.toml:4:8: ") && error.contains(expected),
+            "{path}: {error}"
+        );
+    }
+}

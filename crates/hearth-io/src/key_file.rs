@@ -35,6 +35,13 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey, Diagnostic> {
     Ok(SecretKey::from_seed(seed))
 }
 
+/// Returns whether the regular file `path` looks like a key file, whatever its mode.
+pub fn is_key_file(path: &Path) -> bool {
+    const MAX_KEY_FILE_BYTES: u64 = 256;
+    crate::fs::read_limited(path, MAX_KEY_FILE_BYTES)
+        .is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(PREFIX))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

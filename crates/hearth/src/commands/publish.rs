@@ -171,6 +171,10 @@ pub(crate) fn convert_error(error: PublishError) -> anyhow::Error {
         PublishError::UnknownOperator(_) => {
             (ExitStatus::InvalidInput, "check the name in the roster")
         }
+        PublishError::UnknownPlatform { .. } => (
+            ExitStatus::InvalidInput,
+            "set `platform` to one that `hearth roster show` lists",
+        ),
         PublishError::MessageTooLong(_) => (ExitStatus::InvalidInput, "shorten --message"),
         PublishError::Conflict { .. } => (
             ExitStatus::Refused,

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use hearth_api::status::{PackageReport, ReleaseQuery, ReleaseStatus};
-use hearth_collection::StatusClient;
+use hearth_collection::{StatusClient, StatusError};
 use hearth_core::{ChannelName, PackageName};
 use hearth_io::WithHint;
 use hearth_io::hint::add_hint;
@@ -102,6 +102,11 @@ pub(crate) async fn fetch_status(
                     &format_progress(&status),
                 );
             }
+            Err(error @ StatusError::UnknownPackage(_)) => {
+                return Err(error)
+                    .with_hint("`hearth search` lists the packages of a channel")
+                    .with_exit_status(ExitStatus::InvalidInput);
+            }
             Err(error) => {
                 // A scheduler reads a new release within milliseconds, but not at once.
                 let max_outage = if wait.wait {
@@ -111,7 +116,7 @@ pub(crate) async fn fetch_status(
                 };
                 if last_answer.elapsed() > max_outage {
                     return Err(error)
-                        .with_hint("check the package name, and that a scheduler is running")
+                        .with_hint("check that a scheduler is running")
                         .with_exit_status(ExitStatus::Unavailable);
                 }
             }

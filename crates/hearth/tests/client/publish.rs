@@ -25,6 +25,7 @@ fn publish_sends_only_changes_and_promote_builds_nothing() {
         "promote staging stable --release 2",
         "promote staging stable",
         "status",
+        "status nosuch",
     ]);
     network.wait_for_mirror();
     transcript += &network.record(&["install lua"]);
@@ -47,7 +48,9 @@ fn invalid_collection_appends_nothing() {
         "recipes/typo.toml",
         format_recipe("curl", "8", &["zilb"], ""),
     );
+    network.write_file("platform/a.toml", "[[package]]\nname = 'a'\nplatform = 'riscv-plan9'\nsynthetic = { cpu_ms = 0, output_bytes = 1 }\n");
     assert_transcript!(network.record(&[
+        "publish platform --channel stable",
         "publish recipes --channel stable",
         "publish missing --channel stable"
     ]));
