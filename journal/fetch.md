@@ -18,8 +18,10 @@ and resuming are one mechanism, and a failure costs at most one frame.
   tries the sources in turn. With only stalled sources, the refusal comes after 8 to 15 s.
 - A batch is not raced. It keeps its complete entries and moves on, but only to a source that is healthy. Otherwise an
   overloaded mirror would turn each batch into 96 requests.
-- Concurrency starts at 16 and grows with throughput. By arithmetic, 128 hedged requests on a 1 Mbit/s link would all fall below
-  the minimum rate and refuse an honest mirror. Such a link was not measured.
+- The first version started 16 requests and hedged any that was slow. We expected that to survive 1 Mbit/s. Under `tc tbf` it
+  refused three honest mirrors after 8.5 s: the hedges starved each other below the minimum rate. At 8 Mbit/s it sent 12.6 MB for
+  8.4 MB of blobs. Now concurrency starts at 4, and hedges stop while bytes flow but too few for another request. The same 8.4 MB
+  take 72.7 s at 1 Mbit/s and 9.3 s at 8, with 9.1 and 9.3 MB on the wire, and the fast and 50 ms cases did not change.
 - A weakness: nginx's `limit_rate` sends in bursts a second apart, which look like stalls. The fetch succeeds, but hedged about 50
   times for one 66 MB file.
 

@@ -16,6 +16,7 @@ use hearth_core::BlobRef;
 
 use crate::fetcher::Engine;
 use crate::planner::{Group, Job, Outcome};
+use crate::progress::{Progress, ProgressCheck};
 use crate::ranking::{SourceLease, SourceList};
 use crate::sink::{DestinationSink, Sink};
 use crate::stream::{ByteStream, RequestContext};
@@ -84,16 +85,15 @@ pub(crate) async fn fetch_batch(
             &mut entries
         ));
         loop {
-            let (interval, min_byte_count) = engine.get_hedge_threshold();
-            let earlier_bytes = context.received_bytes.load(Relaxed);
-            if let Ok(result) = tokio::time::timeout(interval, &mut receive).await {
+            let check = ProgressCheck::start(&context);
+            if let Ok(result) = tokio::time::timeout(check.interval, &mut receive).await {
                 // No healthy source was left to move to. Single requests race all of them at once.
                 group.is_unbatched = result == Err(Failure::Slow);
                 break result;
             }
             // Complete entries are kept, so giving up on a slow source loses almost nothing.
             let is_other = |index| index != lease.index && !group.asked_indexes.contains(&index);
-            if context.received_bytes.load(Relaxed) - earlier_bytes < min_byte_count
+            if check.finish(&context, 1) != Progress::Acceptable
                 && sources.has_healthy_source(is_other)
             {
                 break Err(Failure::Slow);

@@ -20,13 +20,6 @@ use crate::tasks::Workload;
 use crate::transfer::Transfer;
 use crate::{Destination, FetchError, Source, SourceReport};
 
-/// A request is hedged when it runs this many times slower than is typical.
-const HEDGE_LATENCY_FACTOR: u32 = 4;
-const HEDGE_RATE_FACTOR: f64 = 8.0;
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// A request at this rate is never hedged.
-const SUFFICIENT_BYTES_PER_SECOND: f64 = 4e6;
-
 #[derive(Debug, Clone, Copy)]
 pub struct FetchOptions {
     /// The most blobs or batches that one [`Fetcher::fetch_many`] call transfers at once.
@@ -101,17 +94,6 @@ impl Engine {
 
     pub(crate) fn get_typical_speed(&self) -> Speed {
         *self.typical_speed.lock()
-    }
-
-    /// Returns an interval, and the bytes that a request must receive in it to avoid a hedge.
-    pub(crate) fn get_hedge_threshold(&self) -> (Duration, u64) {
-        let typical = self.get_typical_speed();
-        let interval = (typical.get_latency() * HEDGE_LATENCY_FACTOR)
-            .min(MAX_HEDGE_DELAY)
-            .max(self.options.min_hedge_delay);
-        let rate =
-            (typical.get_bytes_per_second() / HEDGE_RATE_FACTOR).min(SUFFICIENT_BYTES_PER_SECOND);
-        (interval, (rate * interval.as_secs_f64()) as u64 + 1)
     }
 
     pub(crate) fn record_latency(&self, source: &SourceState, latency: Duration) {

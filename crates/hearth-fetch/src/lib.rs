@@ -9,6 +9,7 @@ mod error;
 mod fetcher;
 mod frame_reader;
 mod planner;
+mod progress;
 mod ranking;
 mod segments;
 mod sink;

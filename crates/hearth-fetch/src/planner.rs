@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::batch::{MAX_BATCH_BYTES, MAX_BATCH_LENGTH, MAX_BATCHED_BLOB_BYTES, fetch_batch};
 use crate::fetcher::Engine;
 use crate::frame_reader::BlobContext;
+use crate::progress::{BYTES_PER_EXTRA_REQUEST, MIN_CONCURRENCY};
 use crate::ranking::SourceList;
 use crate::sink::DestinationSink;
 use crate::tasks::join_task;
@@ -23,10 +24,6 @@ use crate::{Destination, FetchError};
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 /// A large blob holds a frame in its sink, one in verification and one in the connection.
 const MAX_BUFFERED_BYTES_PER_BLOB: u64 = 4 * FRAME_BYTES as u64;
-/// Concurrency starts here and grows with throughput, so that the requests on a slow link do not
-/// starve each other below the minimum rate.
-const MIN_CONCURRENCY: usize = 16;
-const BYTES_PER_EXTRA_REQUEST: u64 = 32 << 10;
 const THROUGHPUT_WINDOW: Duration = Duration::from_secs(1);
 /// How soon a higher throughput is noticed when no request finishes.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(10);

@@ -240,6 +240,13 @@ impl SourceList {
         list
     }
 
+    pub(crate) fn count_requests(&self) -> usize {
+        self.states
+            .iter()
+            .map(|state| state.request_count.load(Relaxed) as usize)
+            .sum()
+    }
+
     /// Returns false for a mirror on which the blob is not placed.
     pub(crate) fn is_holder(&self, index: usize, id: BlobId) -> bool {
         self.is_ranked_holder(index, self.rank_holders(id).as_deref())

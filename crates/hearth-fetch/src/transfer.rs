@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +19,8 @@ use tokio::time::Instant;
 
 use crate::fetcher::Engine;
 use crate::frame_reader::{BlobContext, FrameReader};
-use crate::stream::{MIN_BYTES_PER_SECOND, RequestContext};
+use crate::progress::{Progress, ProgressCheck};
+use crate::stream::RequestContext;
 use crate::tasks::Workload;
 use crate::{Failure, FetchError, SourceFailure};
 
@@ -115,26 +116,30 @@ impl Transfer {
         }
         let mut hedged_at = Instant::now();
         loop {
-            let (interval, min_byte_count) = self.context.engine.get_hedge_threshold();
-            let earlier_bytes = self.context.received_bytes.load(Relaxed);
-            let Ok(finished) = tokio::time::timeout(interval, race.attempts.next()).await else {
-                let byte_count = self.context.received_bytes.load(Relaxed) - earlier_bytes;
-                let stall_rate = MIN_BYTES_PER_SECOND * race.attempts.len() as f64;
-                let is_stalled = (byte_count as f64) < stall_rate * interval.as_secs_f64();
-                let may_hedge = race.attempts.len() == 1
-                    || is_stalled
-                    || hedged_at.elapsed() >= REPEATED_HEDGE_INTERVAL;
-                if byte_count < min_byte_count && may_hedge {
-                    // Other transfers then skip these sources, instead of each waiting for them in turn.
-                    for &index in race.active_indexes.iter().filter(|_| is_stalled) {
-                        self.blob_context.sources.states[index]
-                            .health
-                            .lock()
-                            .demote(Instant::now());
+            let check = ProgressCheck::start(&self.context);
+            let Ok(finished) = tokio::time::timeout(check.interval, race.attempts.next()).await
+            else {
+                match check.finish(&self.context, race.attempts.len()) {
+                    Progress::Acceptable => continue,
+                    Progress::Poor
+                        if race.attempts.len() > 1
+                            && hedged_at.elapsed() < REPEATED_HEDGE_INTERVAL =>
+                    {
+                        continue;
                     }
-                    self.ask_next_source(&mut race);
-                    hedged_at = Instant::now();
+                    Progress::Poor => {}
+                    // Other transfers then skip these sources, instead of each waiting for them in turn.
+                    Progress::Stalled => {
+                        for &index in &race.active_indexes {
+                            self.blob_context.sources.states[index]
+                                .health
+                                .lock()
+                                .demote(Instant::now());
+                        }
+                    }
                 }
+                self.ask_next_source(&mut race);
+                hedged_at = Instant::now();
                 continue;
             };
             let (source_index, result) = finished?;
