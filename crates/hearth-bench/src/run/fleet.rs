@@ -15,6 +15,7 @@ use hearth_devnet::DevnetOperator;
 use hearth_io::wire::encode;
 use hearth_io::{Borsh, HttpError};
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 
 use crate::host::script::*;
 use crate::roster::FleetRoster;
@@ -27,6 +28,8 @@ const MIN_REPORT_INTERVAL_MS: u64 = 50;
 pub(super) struct FleetDriver {
     /// Each machine's script with the index of its operator. Machine `i` runs on host `i % n`.
     pub(super) machines: Vec<(usize, MachineScript)>,
+    /// Set once the machines' keys are delegated. Hosts get their scripts only then.
+    pub(super) admission: SetOnce<()>,
     genesis: Charter,
     setup_time_factor: f64,
     encoded_costs: Bytes,
@@ -76,6 +79,7 @@ impl FleetDriver {
         state.common.version = 1;
         Self {
             machines,
+            admission: SetOnce::new(),
             genesis,
             setup_time_factor,
             encoded_costs: encode(&create_cost_table(workload)).into(),
@@ -205,6 +209,7 @@ async fn get_script(
     State(fleet): State<Arc<FleetDriver>>,
     Path(host_index): Path<usize>,
 ) -> Result<Json<HostScript>, HttpError> {
+    fleet.admission.wait().await;
     let host_count = fleet.state.lock().applied_versions.len();
     let machines = fleet.list_host_machines(host_index, host_count)?;
     Ok(Json(HostScript {

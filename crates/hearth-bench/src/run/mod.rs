@@ -290,6 +290,7 @@ impl RunCommand {
         }
         let operators = fleet.describe_operators(&workload, roster)?;
         devnet.admit_operators(&operators).await?;
+        fleet.admission.set(())?;
         let key_owners = (operators.iter().zip(0..))
             .flat_map(|(operator, id)| {
                 operator
