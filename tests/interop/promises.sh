@@ -1,0 +1,4 @@
+#!/usr/bin/env bash
+# Checks the five promises from outside, with one short seed. It needs Python 3.11.
+set -euo pipefail
+python3 -B "$(dirname "$0")/../promises/main.py" --hearth "$HEARTH" --seed 1 --duration 40

@@ -1,0 +1,137 @@
+"""Decoders for the formats of docs/formats.md and docs/blobs.md."""
+
+import base64
+import os
+import struct
+import zlib
+from dataclasses import dataclass
+from pathlib import Path
+
+from primitives import compute_blake3, verify_signature
+
+DELEGATION, RELEASE, SCHEDULE, RECORD, EVIDENCE, PROVISIONAL = 3, 7, 8, 10, 11, 12
+RECORD_SUBMISSION = 8
+RECORD_BYTES = 73
+FRAME_BYTES = 512 << 10
+
+
+class Reader:
+    def __init__(self, data: bytes, offset: int = 0) -> None:
+        self.data = data
+        self.offset = offset
+
+    def read_bytes(self, length: int) -> bytes:
+        self.offset += length
+        if self.offset > len(self.data):
+            raise ValueError(f"offset {self.offset} is past the end of {len(self.data)} bytes")
+        return self.data[self.offset - length : self.offset]
+
+    def read_integer(self, length: int) -> int:
+        return int.from_bytes(self.read_bytes(length), "little")
+
+    def read_string(self) -> bytes:
+        return self.read_bytes(self.read_integer(4))
+
+
+def prefix_domain(domain: str, value: bytes) -> bytes:
+    return b"hearth/" + domain.encode() + b"\0\1" + value
+
+
+def compute_network_id(genesis_leaf: bytes) -> bytes:
+    return compute_blake3(prefix_domain("charter", genesis_leaf[2:]))
+
+
+def decode_entry_page(body: bytes) -> list[bytes]:
+    reader = Reader(body, 8)
+    return [reader.read_string() for _ in range(reader.read_integer(4))]
+
+
+def decode_entry_tile(body: bytes) -> list[bytes]:
+    reader, leaves = Reader(body), []
+    while reader.offset < len(body):
+        leaves.append(reader.read_bytes(int.from_bytes(reader.read_bytes(2), "big")))
+    return leaves
+
+
+def decode_scheduled_actions(leaf: bytes) -> list[str]:
+    reader = Reader(leaf, 2)
+    reader.read_string()
+    platform = leaf[2 : reader.offset]
+    digests = [reader.read_bytes(32) for _ in range(reader.read_integer(4))]
+    return [compute_blake3(prefix_domain("action", platform + digest)).hex() for digest in digests]
+
+
+@dataclass(frozen=True)
+class LoggedRecord:
+    index: int
+    body: bytes
+    key_index: int
+    signature: bytes
+    is_vouching: bool
+
+    @classmethod
+    def decode_leaf(cls, index: int, leaf: bytes) -> "LoggedRecord":
+        reader = Reader(leaf, 2)
+        body, key_index, signature = reader.read_bytes(RECORD_BYTES), reader.read_integer(4), reader.read_bytes(64)
+        reader.read_integer(4)
+        return cls(index, body, key_index, signature, reader.read_integer(1) == 0)
+
+    def get_output(self) -> str | None:
+        return self.body[33:65].hex() if self.body[32] == 0 else None
+
+
+def parse_checkpoint(note: str) -> tuple[int, bytes]:
+    """Returns the size and the root."""
+    lines = note.split("\n")
+    return int(lines[1]), base64.b64decode(lines[2])
+
+
+def count_checkpoint_signers(note: str, keys: list[bytes]) -> int:
+    body, _, lines = note.partition("\n\n")
+    signatures = [base64.b64decode(line.split(" ")[2])[4:] for line in lines.splitlines()]
+    remaining_keys = list(keys)
+    for signature in (signature for signature in signatures if len(signature) == 64):
+        for key in remaining_keys:
+            if verify_signature(key, body.encode() + b"\n", signature):
+                remaining_keys.remove(key)
+                break
+    return len(keys) - len(remaining_keys)
+
+
+def encode_nar_strings(*strings: bytes) -> bytes:
+    return b"".join(struct.pack("<Q", len(string)) + string + bytes(-len(string) % 8) for string in strings)
+
+
+def encode_nar_node(path: Path) -> bytes:
+    if path.is_symlink():
+        return encode_nar_strings(b"(", b"type", b"symlink", b"target", os.readlink(bytes(path)), b")")
+    if path.is_file():
+        mode = (b"executable", b"") if path.stat().st_mode & 0o100 else ()
+        return encode_nar_strings(b"(", b"type", b"regular", *mode, b"contents", path.read_bytes(), b")")
+    node = encode_nar_strings(b"(", b"type", b"directory")
+    for name in sorted(os.listdir(bytes(path))):
+        node += encode_nar_strings(b"entry", b"(", b"name", name, b"node")
+        node += encode_nar_node(path / os.fsdecode(name)) + encode_nar_strings(b")")
+    return node + encode_nar_strings(b")")
+
+
+def encode_nar(path: Path) -> bytes:
+    return encode_nar_strings(b"nix-archive-1") + encode_nar_node(path)
+
+
+def list_frames(blob: bytes) -> list[tuple[int, int, int]]:
+    """Returns the offset of each frame's checksum, and the frame's start and end."""
+    frame_count = -(-Reader(blob, 16).read_integer(8) // FRAME_BYTES)
+    frames, start = [], 24 + 40 * frame_count
+    for index in range(frame_count):
+        end = start + Reader(blob, 24 + 40 * index).read_integer(4)
+        frames.append((28 + 40 * index, start, end))
+        start = end
+    return frames
+
+
+def rewrite_checksums(blob: bytes) -> bytes:
+    result = bytearray(blob)
+    for offset, start, end in list_frames(blob):
+        struct.pack_into("<I", result, offset, zlib.crc32(blob[start:end]))
+    return bytes(result)

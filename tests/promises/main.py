@@ -1,0 +1,206 @@
+"""Checks Hearth's five promises from outside, under load and faults. See docs/faults.md."""
+
+import argparse
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import faults
+from checks import CATCH_UP_LIMIT_SECONDS, CHECKS, FinalLog
+from collection import REPRODUCIBLE_PACKAGES, resolve_actions
+from history import History
+from installs import Client
+from network import Network, Node, send_request, wait_until
+from sources import MODES, BadSource
+from workload import CHANNELS, LogWorkload, Publisher
+
+CLIENT_COUNT = 6
+COMPLETION_TIMEOUT_SECONDS = 120
+MAX_PRINTED_VIOLATION_COUNT = 5
+Operation = Callable[[random.Random], object]
+
+
+class Run:
+    def __init__(self, network: Network, seed: int) -> None:
+        self.network, self.seed, self.history = network, seed, History()
+        self.generator = random.Random(seed)
+        self.workload = LogWorkload(network, self.history, self.generator)
+        self.publishers = [Publisher(network, self.history, channel) for channel in CHANNELS]
+        for publisher in self.publishers:
+            publisher.publish_change(self.generator)
+        self.wait_for_releases()
+        faults.back_up_nodes(network)
+        mirror = network.get_nodes("mirror")[0]
+        self.sources = {mode: BadSource(mode, mirror.url, seed).url for mode in MODES}
+        self.sources["stale_copy"] = str(shutil.copytree(mirror.backup_directory, network.directory / "stale-copy"))
+
+    def wait_for_releases(self) -> None:
+        for channel in CHANNELS:
+            exit_status, output = self.network.run_command(
+                "status", "--channel", channel, "--wait", "--timeout", COMPLETION_TIMEOUT_SECONDS,
+                "--trust-file", self.network.trust_file,
+            )  # fmt: skip
+            if exit_status not in (0, 3):
+                self.history.errors.append(f"channel {channel} did not finish building: {output}")
+
+    def start_thread(self, name: str, operation: Operation, pause: float, stop: threading.Event) -> threading.Thread:
+        def repeat_operation() -> None:
+            generator = random.Random(f"{self.seed}/{name}")
+            try:
+                while not stop.wait(generator.uniform(0, 2 * pause)):
+                    operation(generator)
+            except Exception:  # noqa: BLE001 (any exception fails the run)
+                self.history.errors.append(f"{name}: {traceback.format_exc()}")
+
+        thread = threading.Thread(target=repeat_operation, daemon=True)
+        thread.start()
+        return thread
+
+    def apply_load_and_faults(self, duration: float) -> None:
+        workload = self.workload
+        operations: list[tuple[Operation, float]] = [
+            (workload.follow_log, 0.01), (workload.append_forged_records, 0.05),
+            (workload.read_tiles, 0.1), (workload.read_blob, 0.02),
+        ]  # fmt: skip
+        operations += [(publisher.publish_change, 1) for publisher in self.publishers]
+        operations += [(partial(workload.query_replica, node), 0.02) for node in workload.replicas * 2]
+        clients = [Client(self.network, self.history, f"client-{index}", self.sources) for index in range(CLIENT_COUNT)]
+        operations += [(client.run_random_command, 0.1) for client in clients]
+        stop_load, stop_faults = threading.Event(), threading.Event()
+        load_threads = [self.start_thread(f"load-{index}", *item, stop_load) for index, item in enumerate(operations)]
+        fault_threads = [
+            self.start_thread(
+                role, partial(faults.inject_faults, self.network, self.history, role, stop=stop_faults), 0, stop_faults
+            )
+            for role in faults.FAULTS
+        ]
+        time.sleep(duration)
+        stop_faults.set()
+        for thread in fault_threads:
+            thread.join()
+        self.measure_catch_up()
+        stop_load.set()
+        for thread in load_threads:
+            thread.join()
+
+    def measure_catch_up(self) -> None:
+        start, size = time.monotonic(), max(append.index for append in self.history.appends) + 1
+
+        def is_current(node: Node) -> bool:
+            if node.role == "log":
+                return self.workload.read_checkpoint(node) >= size
+            status, body = send_request(f"{node.url}/v1/evidence-size?min_size={size}&wait_ms=100")
+            return status == 200 and int(body) >= size
+
+        for node in self.workload.replicas + self.network.get_nodes("mirror"):
+            wait_until(partial(is_current, node), CATCH_UP_LIMIT_SECONDS)
+            self.history.catch_up_seconds[node.name] = time.monotonic() - start
+
+    def wait_for_verdicts(self) -> None:
+        self.wait_for_releases()
+
+        settled_actions: set[str] = set()
+
+        def are_actions_settled() -> bool:
+            log = self.read_final_log()
+            self.workload.follow_log(self.generator)
+            # An action that was scheduled on a losing speculative input belongs to no release.
+            required_actions = {
+                action
+                for packages in self.history.collections
+                for action in resolve_actions(packages, log.input_outputs).values()
+            }.intersection(self.workload.actions)
+            for action in required_actions - settled_actions:
+                query = self.workload.query_action(self.generator.choice(self.workload.replicas), action)
+                if query and query.verdict in ("accepted", "disputed", "inconclusive"):
+                    settled_actions.add(action)
+            self.history.unsettled_actions = sorted(required_actions - settled_actions)
+            return not self.history.unsettled_actions
+
+        wait_until(are_actions_settled, COMPLETION_TIMEOUT_SECONDS)
+        other_count = len(set(self.workload.actions) - settled_actions) - len(self.history.unsettled_actions)
+        print(f"settled actions: {len(settled_actions)}; of the sample or of a lost speculation: {other_count}")
+
+    def install_through_source(self, source: str) -> None:
+        client = Client(self.network, self.history, f"final-{source}", self.sources)
+        for channel in CHANNELS:
+            for package in REPRODUCIBLE_PACKAGES[-2:] if source else REPRODUCIBLE_PACKAGES:
+                client.install_package(package, channel, source=source, must_succeed=True)
+
+    def read_final_log(self) -> FinalLog:
+        """Reads the whole log from every replica, and returns the last and therefore longest copy."""
+        leaves: list[bytes] = []
+        for node in self.workload.replicas:
+            size, leaves = self.workload.read_checkpoint(node), []
+            while page := self.workload.read_leaves(node, len(leaves)):
+                leaves += page
+            if not 0 < size <= len(leaves):
+                self.history.errors.append(f"{node.name} served {len(leaves)} leaves under checkpoint {size}")
+        return FinalLog(leaves, self.network.replica_keys)
+
+    def find_violations(self, duration: float) -> dict[str, list[str]]:
+        history = self.history
+        self.apply_load_and_faults(duration)
+        self.wait_for_verdicts()
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(self.install_through_source, ["", *self.sources]))
+        exit_status, output = self.network.run_command("audit", "--log", "--trust-file", self.network.trust_file)
+        if exit_status != 0:
+            history.errors.append(f"audit --log exited with status {exit_status}: {output}")
+        log = self.read_final_log()
+        for node in self.network.nodes:
+            if node.has_exited() or node.unexpected_exit_count:
+                history.errors.append(f"{node.name} exited by itself")
+        counts = history.count_events()
+        history.errors += [
+            f"the run has no {name}"
+            for name in counts
+            if not counts[name] and name not in ("errors", "unsettled_actions")
+        ]
+        print(f"seed {self.seed}: {len(log.leaves)} leaves, {len(log.bindings)} accepted actions, {counts}")
+        print(f"install exit statuses: {dict(Counter(install.exit_status for install in history.installs))}")
+        print(f"slowest catch-up: {max(history.catch_up_seconds.values()):.1f} s")
+        return {promise: list(check(history, log)) for promise, check in CHECKS.items()} | {"other": history.errors}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--hearth", type=Path, required=True, help="the release binary")
+    parser.add_argument("--seed", type=int, default=1, help="fixes the faults and the workload, but not their timing")
+    parser.add_argument("--duration", type=float, default=60, help="seconds of faults")
+    arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    directory = Path(tempfile.mkdtemp(prefix=f"hearth-promises-{arguments.seed}-"))
+    network = Network(arguments.hearth.resolve(), directory)
+    try:
+        run = Run(network, arguments.seed)
+        violations = run.find_violations(arguments.duration)
+    finally:
+        for node in network.nodes:
+            node.send_signal(signal.SIGKILL)
+    for promise, messages in violations.items():
+        print(f"{promise}: {len(messages)} violations")
+        for message in messages[:MAX_PRINTED_VIOLATION_COUNT]:
+            print(f"  {message[:1500]}")
+    if any(violations.values()):
+        run.history.write_json(directory / "history.json")
+        print(f"history.json and the nodes' logs are in {directory}")
+        return 1
+    for node in network.nodes:
+        node.has_exited(timeout=10)
+    shutil.rmtree(directory)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
