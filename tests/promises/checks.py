@@ -44,6 +44,10 @@ class FinalLog:
             elif leaf[1] == formats.PROVISIONAL:
                 self.input_outputs.setdefault(leaf[2:34].hex(), leaf[34:74])
 
+    def list_vouched_outputs(self, action: str) -> list[bytes]:
+        records = self.records.get(action, [])
+        return sorted({record.body[33:] for record in records if record.is_vouching})
+
     def verify_record(self, record: LoggedRecord) -> bool:
         if record.index not in self.verified_indexes:
             message = formats.prefix_domain("record", self.network_id + record.body)

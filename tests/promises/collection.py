@@ -1,7 +1,9 @@
 """The packages that the test publishes, and the actions that docs/formats.md resolves them to."""
 
+import itertools
 import json
 import struct
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cache
 
@@ -51,6 +53,7 @@ class Package:
             f"runtime_dependencies = {json.dumps(self.dependencies)}\n{job}"
         )
 
+    @cache  # noqa: B019 (a run has few packages)
     def compute_recipe_id(self) -> bytes:
         nondeterminism = (0, 0) if self.is_reproducible else (1_000_000, 2)
         job = struct.pack("<BQQIB", 2, CPU_MS, self.output_bytes, *nondeterminism)
@@ -74,18 +77,27 @@ def create_packages(versions: list[str], source: bytes) -> list[Package]:
     return [*packages, Package("above-unique", dependencies=("unique",))]
 
 
+def walk_actions(
+    packages: list[Package], list_outputs: Callable[[str], list[bytes]]
+) -> Iterator[tuple[str, str, frozenset[bytes]]]:
+    """Yields the package name, id and input `BlobRef`s of the action for each choice of its inputs."""
+    closures: dict[str, list[tuple[bytes, frozenset[bytes]]]] = {package.name: [] for package in packages}
+    for package in packages:
+        for choice in itertools.product(*(closures[name] for name in package.dependencies)):
+            closure_ids = encode_list([closure_id for closure_id, _ in choice])
+            inputs = frozenset(blob for _, blobs in choice for blob in blobs)
+            digest = hash_value("action-digest", package.compute_recipe_id() + closure_ids)
+            action = hash_value("action", encode_string(PLATFORM) + digest).hex()
+            yield package.name, action, inputs
+            for output in list_outputs(action):
+                closure_id = hash_value("closure", encode_string(package.name) + output + closure_ids)
+                closures[package.name].append((closure_id, inputs | {output}))
+
+
 def resolve_actions(packages: list[Package], outputs: dict[str, bytes]) -> dict[str, str]:
     """Returns the action of each package whose dependencies have a `BlobRef` in `outputs`."""
-    actions: dict[str, str] = {}
-    closures: dict[str, bytes] = {}
-    for package in packages:
-        if all(name in closures for name in package.dependencies):
-            inputs = encode_list([closures[name] for name in package.dependencies])
-            digest = hash_value("action-digest", package.compute_recipe_id() + inputs)
-            action = actions[package.name] = hash_value("action", encode_string(PLATFORM) + digest).hex()
-            if action in outputs:
-                closures[package.name] = hash_value("closure", encode_string(package.name) + outputs[action] + inputs)
-    return actions
+    actions = walk_actions(packages, lambda action: [outputs[action]] if action in outputs else [])
+    return {name: action for name, action, _ in actions}
 
 
 def list_closure(packages: list[Package], name: str) -> set[str]:

@@ -17,7 +17,7 @@ from pathlib import Path
 
 import faults
 from checks import CATCH_UP_LIMIT_SECONDS, CHECKS, FinalLog
-from collection import REPRODUCIBLE_PACKAGES, resolve_actions
+from collection import REPRODUCIBLE_PACKAGES, resolve_actions, walk_actions
 from history import History
 from installs import Client
 from network import Network, Node, send_request, wait_until
@@ -35,6 +35,7 @@ class Run:
         self.network, self.seed, self.history = network, seed, History()
         self.generator = random.Random(seed)
         self.workload = LogWorkload(network, self.history, self.generator)
+        self.sample_actions = set(self.workload.actions)
         self.publishers = [Publisher(network, self.history, channel) for channel in CHANNELS]
         for publisher in self.publishers:
             publisher.publish_change(self.generator)
@@ -106,30 +107,41 @@ class Run:
             wait_until(partial(is_current, node), CATCH_UP_LIMIT_SECONDS)
             self.history.catch_up_seconds[node.name] = time.monotonic() - start
 
+    def is_on_mirror(self, blob: bytes) -> bool:
+        path = f"/blobs/{blob[:1].hex()}/{blob[:32].hex()}"
+        return any(send_request(node.url + path)[0] == 200 for node in self.network.get_nodes("mirror"))
+
+    def list_unbuildable_actions(self, log: FinalLog, actions: set[str]) -> set[str]:
+        """Returns the speculative `actions` with an input that is neither accepted nor on a mirror."""
+        accepted_outputs = {log.input_outputs[action] for action in log.bindings}
+        unbuildable_actions, release_actions = set[str](), set[str]()
+        for packages in self.history.collections:
+            release_actions.update(resolve_actions(packages, log.input_outputs).values())
+            for _, action, inputs in walk_actions(packages, log.list_vouched_outputs):
+                if action in actions and not all(map(self.is_on_mirror, inputs - accepted_outputs)):
+                    unbuildable_actions.add(action)
+        return unbuildable_actions - release_actions
+
     def wait_for_verdicts(self) -> None:
         self.wait_for_releases()
-
         settled_actions: set[str] = set()
 
         def are_actions_settled() -> bool:
             log = self.read_final_log()
             self.workload.follow_log(self.generator)
-            # An action that was scheduled on a losing speculative input belongs to no release.
-            required_actions = {
-                action
-                for packages in self.history.collections
-                for action in resolve_actions(packages, log.input_outputs).values()
-            }.intersection(self.workload.actions)
-            for action in required_actions - settled_actions:
+            actions = set(self.workload.actions) - self.sample_actions
+            for action in actions - settled_actions:
                 query = self.workload.query_action(self.generator.choice(self.workload.replicas), action)
                 if query and query.verdict in ("accepted", "disputed", "inconclusive"):
                     settled_actions.add(action)
-            self.history.unsettled_actions = sorted(required_actions - settled_actions)
+            actions -= settled_actions
+            self.history.unsettled_actions = sorted(actions - self.list_unbuildable_actions(log, actions))
             return not self.history.unsettled_actions
 
         wait_until(are_actions_settled, COMPLETION_TIMEOUT_SECONDS)
-        other_count = len(set(self.workload.actions) - settled_actions) - len(self.history.unsettled_actions)
-        print(f"settled actions: {len(settled_actions)}; of the sample or of a lost speculation: {other_count}")
+        pending_count = len(set(self.workload.actions) - self.sample_actions - settled_actions)
+        unbuildable_count = pending_count - len(self.history.unsettled_actions)
+        print(f"settled actions: {len(settled_actions)}; pending on an input that no mirror holds: {unbuildable_count}")
 
     def install_through_source(self, source: str) -> None:
         client = Client(self.network, self.history, f"final-{source}", self.sources)
