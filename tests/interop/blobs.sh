@@ -33,17 +33,18 @@ for file in copy/blobs/*/*; do
 done
 [ "$blob_count" -gt 0 ]
 
-cat >cache.toml <<END
-listen = "127.0.0.1:0"
-data_directory = "cache"
-upstream = ["$(read_mirror_field url)"]
-END
-"$HEARTH" node cache --config cache.toml 2>cache.log &
-cache_pid=$!
-for _ in $(seq 300); do
-  cache_url=$(grep -o 'http://127.0.0.1:[0-9]*' cache.log) && break
-  sleep 0.1
-done
+start_cache() {
+  [ -z "$cache_pid" ] || { kill "$cache_pid" && wait "$cache_pid"; }
+  printf 'listen = "127.0.0.1:0"\ndata_directory = "cache"\nupstream = ["%s"]\n' "$1" >cache.toml
+  : >cache.log
+  "$HEARTH" node cache --config cache.toml 2>cache.log &
+  cache_pid=$!
+  for _ in $(seq 300); do
+    cache_url=$(grep -o 'http://127.0.0.1:[0-9]*' cache.log) && break
+    sleep 0.1
+  done
+}
+start_cache "$(read_mirror_field url)"
 mkdir unpacked
 "$HEARTH_BENCH" fetch copy --source "$cache_url" --output-directory unpacked >/dev/null
 for tree in unpacked/*; do
@@ -52,6 +53,9 @@ done
 diff -r copy/blobs cache/blobs
 
 # The cache also passes evidence through, so it can be the only source.
-"$HEARTH" --home client init --trust-file network/trust.toml --source "$cache_url"
-"$HEARTH" --home client search "" >/dev/null
+"$HEARTH" --home client init --trust-file network/trust.toml --source "$cache_url" --no-mirrors
+"$HEARTH" --home client install hello
+start_cache "$(read_mirror_field data_directory)"
+"$HEARTH" --home other init --trust-file network/trust.toml --source "$cache_url" --no-mirrors
+"$HEARTH" --home other install hello
 echo "$blob_count blobs agree with zstd, b3sum and nix-store, directly and through a cache"

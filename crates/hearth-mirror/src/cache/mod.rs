@@ -8,8 +8,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use axum::Router;
 use hearth_api::{UrlOverrides, read_trust_file};
 use hearth_blob::{BlobDirectory, Durability};
+use hearth_evidence::EVIDENCE_DIRECTORY;
 use hearth_fetch::server::BlobServer;
 use hearth_fetch::{Fetcher, Location, Source};
 use hearth_io::fs::DirectoryLock;
@@ -18,6 +20,7 @@ use hearth_io::{
     create_monitoring_router,
 };
 use serde::{Deserialize, Serialize};
+use tower_http::services::ServeDir;
 
 use crate::config::get_default_memory_cache_bytes;
 use store::{CacheHooks, CacheStore};
@@ -85,13 +88,16 @@ pub async fn serve(
     let directory = BlobDirectory::open(&config.data_directory, Durability::Unsynced)?;
     let http = build_client(&ClientOptions::default())?;
     let upstream = evidence::Upstream::new(http.clone(), upstream_urls);
+    let evidence_router = match &sources[0].location {
+        // Clients assemble their own bundles from these files.
+        Location::Directory(root) if upstream.urls.is_empty() => Router::new().nest_service(
+            &format!("/{EVIDENCE_DIRECTORY}"),
+            ServeDir::new(root.join(EVIDENCE_DIRECTORY)),
+        ),
+        _ => upstream.clone().create_router(),
+    };
     let fetcher = Fetcher::new(http, sources);
-    let store = CacheStore::open(
-        directory.clone(),
-        fetcher,
-        upstream.clone(),
-        config.max_bytes,
-    )?;
+    let store = CacheStore::open(directory.clone(), fetcher, upstream, config.max_bytes)?;
     let server = BlobServer::new(
         directory,
         config.memory_cache_bytes,
@@ -101,7 +107,7 @@ pub async fn serve(
     server.register_metrics(&mut registry);
     store.register_metrics(&mut registry);
     let router = (server.create_router())
-        .merge(upstream.create_router())
+        .merge(evidence_router)
         .merge(create_monitoring_router(registry, || Ok(())));
     tracing::info!(url = listener.get_url(), "cache is listening");
     listener.serve(router, shutdown).await;
