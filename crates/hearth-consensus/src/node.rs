@@ -12,7 +12,7 @@ use hearth_core::{NetworkId, SecretKey};
 use hearth_io::CancellationToken;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
-use openraft::{ReadPolicy, ServerState, SnapshotPolicy};
+use openraft::{Instant as _, ReadPolicy, ServerState, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -30,6 +30,9 @@ const HEARTBEAT_INTERVAL_MS: u64 = 100;
 /// openraft waits for the leader's lease (the maximum) and then a random timeout in this range,
 /// so an election starts 1.2 to 1.6 s after the last heartbeat.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 400..800;
+/// A replica without contact for this long reports that it cannot serve, whatever its role.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
+const CONTACT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Further proposals wait, which bounds the memory of entries that are not durable yet.
@@ -129,6 +132,36 @@ fn create_raft_config() -> openraft::Config {
         backoff: Some("20ms 40ms ...200ms".to_owned()),
         ..openraft::Config::default()
     }
+}
+
+/// openraft keeps a role and a leader until a later election, which a minority never sees.
+fn describe_missing_contact(
+    raft: &Raft,
+    state: ServerState,
+    leader_id: Option<u64>,
+) -> Option<String> {
+    let Some(leader_id) = leader_id else {
+        return Some("a majority to elect a leader".to_owned());
+    };
+    let receiver = raft.metrics();
+    let metrics = receiver.borrow_watched();
+    let (last_contact, description) = match state {
+        // A sole voter sends no heartbeats.
+        ServerState::Leader if metrics.membership_config.voter_ids().eq([leader_id]) => {
+            return None;
+        }
+        ServerState::Leader => (
+            metrics.last_quorum_acked,
+            "a majority of the replicas to answer".to_owned(),
+        ),
+        _ => (
+            metrics.last_leader_contact,
+            format!("leader {leader_id}, or a majority to elect another"),
+        ),
+    };
+    last_contact
+        .is_none_or(|time| time.elapsed() > CONTACT_TIMEOUT)
+        .then_some(description)
 }
 
 impl Consensus {
@@ -279,17 +312,15 @@ impl Consensus {
                 },
                 leader_id: metrics.current_leader,
                 term: metrics.vote.leader_id.term,
-                waiting_for: metrics
-                    .current_leader
-                    .is_none()
-                    .then(|| "a majority to elect a leader".to_owned()),
+                waiting_for: describe_missing_contact(raft, metrics.state, metrics.current_leader),
                 voter_ids: metrics.membership_config.voter_ids().collect(),
             };
             if status != self.get_status() {
                 tracing::info!(role = ?status.role, leader_id = status.leader_id, term = status.term, "consensus status changed");
                 self.0.status.send_replace(status);
             }
-            if receiver.changed().await.is_err() {
+            let change = tokio::time::timeout(CONTACT_CHECK_INTERVAL, receiver.changed()).await;
+            if matches!(change, Ok(Err(_))) {
                 let cause = raft.metrics().borrow_watched().running_state.clone().err();
                 return cause
                     .map_or_else(|| anyhow!("no cause reported"), Into::into)

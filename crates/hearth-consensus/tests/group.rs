@@ -76,6 +76,10 @@ async fn minority_acknowledges_nothing() {
     assert!(!matches!(proposal, Ok(Ok(_))));
     assert!(leader.consensus.wait_for_read_barrier().await.is_err());
     assert!(leader.commands.lock().is_empty());
+    wait_until("the leader reports its lost majority", async || {
+        leader.consensus.get_status().waiting_for.is_some()
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -268,4 +272,14 @@ async fn single_replica_replays_its_log() {
     group.stop_replica(0).await.unwrap();
     group.start_replica(0);
     group.assert_commands(&["a"]).await;
+    // A sole voter is its own majority, also after a long idle time.
+    tokio::time::sleep(Duration::from_millis(2_500)).await;
+    wait_until("the replica waits for nothing", async || {
+        group.replicas[&0]
+            .consensus
+            .get_status()
+            .waiting_for
+            .is_none()
+    })
+    .await;
 }

@@ -250,7 +250,7 @@ async fn get_status(State(node): NodeState) -> Json<ReplicaStatus> {
         leader_id: status.leader_id,
         term: status.term,
         voter_ids: status.voter_ids,
-        waiting_for: node.check_recovered().err().map(|error| error.to_string()),
+        waiting_for: status.waiting_for,
         log_size: *node.size.borrow(),
         checkpoint_size: node
             .checkpoint
