@@ -26,8 +26,8 @@ was 100 to 130, with no scheduler or builder running:
 | 60,000 files | 3.1 s | 0.45, 0.50, 0.64 s (1.3 to 1.7 CPU-s) |
 | the `deep` workload in 600 files | 2.8 s | 0.52, 0.78 s (0.8 to 0.9 CPU-s) |
 
-One earlier run of `benchmarks/time_commands.py`, with a whole devnet and the dashboard on the same
-8 cores, took 1.5 s. Its cause was not established.
+Two runs of `benchmarks/time_commands.py`, with a whole devnet and the dashboard on the same 8
+cores, took 1.5 s and 1.03 s. The cause of the difference was not established.
 
 A concurrent release by another maintainer is an error instead of a retry, because retrying would
 silently undo their change.

@@ -57,8 +57,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 format_count(report.tree_count, "output"),
                 format_count(report.generation_count, "generation")
             );
-            let hint =
-                "`hearth fsck --repair` and then `hearth upgrade` fetch damaged outputs again";
+            let hint = "for an output, run `hearth fsck --repair` and then `hearth upgrade`; for a damaged `state` file, \
+                 delete it and install next from a mirror that is current; see \"Repair\" in docs/developers.md";
             print_problems(context, &report, &scope, &report.problems, hint)
         }
         (Role::Client, Some(_)) | (_, None) => Err(ExitStatus::InvalidInput.wrap_error(anyhow!(
