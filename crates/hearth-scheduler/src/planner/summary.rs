@@ -53,7 +53,8 @@ impl Planner {
             Stage::Waiting => format!("waiting for capacity or for a second vote on an input; {started_count} runs in progress"),
 Stage::Building => format!("{started_count} runs in progress, {queued_count} queued"),
             Stage::Starved => format!("too few operators with a builder for {} are available", job.recipe.platform),
-            Stage::Dormant => "no longer built: no two operators agree on an output, or the dispute budget is spent".to_owned(),
+            Stage::Dormant if !job.is_disputed => "no longer built: the operators report that it fails".to_owned(),
+Stage::Dormant => "no longer built: no two operators agree on an output, or the dispute budget is spent".to_owned(),
         };
         Some(match &job.last_error {
             Some(error) => format!("{text}; last error: {error}"),
