@@ -224,12 +224,36 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
         ..SimulateOptions::default()
     };
     let report = simulate_with(&workload, &options);
-    let (abandoned_count, run_count) =
+    // Poisoned actions are still built to a verdict, on idle capacity, so they must cost no time.
+    let (poisoned_run_count, run_count) =
         (report.details.abandoned_run_count, report.rollout.run_count);
     assert!(
-        abandoned_count > 0 && abandoned_count < run_count / 5,
-        "{abandoned_count} of {run_count}"
+        poisoned_run_count > 0 && poisoned_run_count < run_count / 3,
+        "{poisoned_run_count} of {run_count}"
     );
+    let cautious_options = SimulateOptions {
+        settings: vec!["speculation=false".to_owned()],
+        ..options.clone()
+    };
+    let (duration_ms, cautious_ms) = (
+        get_duration_ms(&report),
+        get_duration_ms(&simulate_with(&workload, &cautious_options)),
+    );
+    assert!(
+        duration_ms < 1.1 * cautious_ms,
+        "{duration_ms} against {cautious_ms}"
+    );
+    // A new planner must find the inputs of the poisoned actions in the log, and build them too.
+    for at_ms in [1_000.0, 2_000.0, 3_000.0, 5_000.0] {
+        let mut workload = workload.clone();
+        let fault = EventKind::NodeFault {
+            role: FaultRole::Scheduler,
+            kind: FaultKind::Crash,
+            duration_ms: 5_000.0,
+        };
+        add_events(&mut workload, [(at_ms, fault)]);
+        simulate_with(&workload, &options);
+    }
 }
 
 #[test]

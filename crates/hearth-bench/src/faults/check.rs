@@ -291,10 +291,12 @@ pub(super) fn list_scheduled_actions(entries: &[Entry]) -> BTreeSet<ActionId> {
 }
 
 /// Returns the scheduled actions that are neither accepted nor, if they cannot be, built by enough
-/// operators. Speculative actions that no release explains may be abandoned; the report counts them.
+/// operators. Only a speculative action whose input no mirror holds is exempt.
 pub(super) fn list_unfinished_actions(truth: &Truth, entries: &[Entry]) -> BTreeSet<ActionId> {
     let (signers, mut unfinished) = (collect_signers(entries), list_scheduled_actions(entries));
-    unfinished.retain(|action| truth.actions.contains_key(action));
+    unfinished.retain(|action| {
+        truth.actions.contains_key(action) || !truth.actions_without_input.lock().contains(action)
+    });
     for entry in entries {
         if let Entry::Evidence(bound) = entry {
             unfinished.remove(&bound.action);
@@ -306,7 +308,9 @@ pub(super) fn list_unfinished_actions(truth: &Truth, entries: &[Entry]) -> BTree
         })
     };
     unfinished.retain(|action| {
-        truth.get_acceptable_output(action).is_some() || count_operators(action) < THRESHOLD
+        !truth.actions.contains_key(action)
+            || truth.get_acceptable_output(action).is_some()
+            || count_operators(action) < THRESHOLD
     });
     unfinished
 }
@@ -314,7 +318,11 @@ pub(super) fn list_unfinished_actions(truth: &Truth, entries: &[Entry]) -> BTree
 /// P4: every scheduled action gets its builds, and the last release installs.
 fn check_completion(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
     for action in list_unfinished_actions(evidence.truth, evidence.state.get_longest_log()) {
-        let name = &evidence.truth.actions[&action].recipe.name;
+        let name = evidence
+            .truth
+            .actions
+            .get(&action)
+            .map_or("no release", |package| package.recipe.name.as_str());
         violations.push(format!("action {action} of {name} is unfinished"));
     }
     violations.extend(

@@ -72,7 +72,14 @@ impl Executor for ScriptedExecutor {
         if is_hanging || (script == Script::Stall && misbehaves) {
             return std::future::pending().await;
         }
-        run.verify_inputs().await?;
+        let verification = run.verify_inputs().await;
+        match verification {
+            Err(RunError::InputUnavailable(_)) => {
+                self.truth.actions_without_input.lock().insert(run.action)
+            }
+            _ => self.truth.actions_without_input.lock().remove(&run.action),
+        };
+        verification?;
         tokio::time::sleep(Duration::from_millis(rand::random_range(BUILD_MS))).await;
         let variant = match kind {
             PackageKind::Nondeterministic => rand::random_range(FORGED_VARIANT + 1..u64::MAX),

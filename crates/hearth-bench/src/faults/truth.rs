@@ -117,6 +117,8 @@ impl Release {
 pub(super) struct Truth {
     pub releases: Vec<Release>,
     pub actions: HashMap<ActionId, Package>,
+    /// The actions whose latest run found an input on no mirror.
+    pub actions_without_input: parking_lot::Mutex<std::collections::HashSet<ActionId>>,
 }
 
 impl Truth {
@@ -178,7 +180,11 @@ impl Truth {
         let actions = packages
             .map(|package| (package.action, package.clone()))
             .collect();
-        Ok(Self { releases, actions })
+        Ok(Self {
+            releases,
+            actions,
+            actions_without_input: Default::default(),
+        })
     }
 
     /// Whether an honest build of `action` gives `output`. An action that no release explains is a

@@ -219,6 +219,10 @@ impl World<'_> {
                 fetched_bytes += input.size;
             }
         }
+        match missing_input {
+            Some(_) => self.observer.actions_without_input.insert(action),
+            None => self.observer.actions_without_input.remove(&action),
+        };
         let fetch_ms = match fetched_bytes {
             0 => 0.0,
             _ => {

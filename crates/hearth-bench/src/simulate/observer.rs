@@ -8,6 +8,7 @@ use anyhow::Result;
 use hearth_core::{ActionId, OperatorId};
 use hearth_ledger::{Change, Ledger, PackageStatus, Resolution};
 use hearth_scheduler::Millis;
+use hearth_verify::Verdict;
 use serde::Serialize;
 
 use super::builder::{compute_output, truncate_id};
@@ -63,6 +64,8 @@ pub(super) struct Observer {
     /// Submission times, by name until the first run starts and by action from then on.
     pub submitted_jobs: HashMap<String, Millis>,
     started_jobs: HashMap<ActionId, Millis>,
+    /// Actions whose latest run found that no mirror holds an input.
+    pub actions_without_input: HashSet<ActionId>,
     scheduler_time: Duration,
 }
 
@@ -85,6 +88,7 @@ impl Observer {
             run_counts: HashMap::new(),
             submitted_jobs: HashMap::new(),
             started_jobs: HashMap::new(),
+            actions_without_input: HashSet::new(),
             scheduler_time: Duration::ZERO,
         }
     }
@@ -294,6 +298,17 @@ impl Observer {
             self.details.abandoned_run_count = abandoned_counts
                 .map(|(_, count)| u64::from(count.timed))
                 .sum();
+        }
+        for action in ledger
+            .get_actions()
+            .iter()
+            .filter(|action| action.binding.is_none())
+        {
+            if ledger.judge_action(action) == Verdict::Pending
+                && !self.actions_without_input.contains(&action.id)
+            {
+                violations.add(format!("P4: scheduled action {} has no verdict", action.id));
+            }
         }
         let pending_job_count = self.submitted_jobs.len() + self.started_jobs.len();
         if pending_job_count > 0 {

@@ -173,7 +173,7 @@ pub(super) struct Job {
     pub runs: Vec<Run>,
     /// Operators that are asked whether or not the draw needs them.
     pub extra_operators: Vec<OperatorId>,
-    /// Cached while runs are queued.
+    /// Cached while runs are queued. A job without an owner, an orphan, always has it.
     pub task: Option<Arc<Task>>,
     pub is_dirty: bool,
     /// Whether something happened that can change which operators are needed.
@@ -192,6 +192,8 @@ pub(super) struct Job {
     /// Until when a provisional output waits for the reference operator.
     pub reference_deadline: Option<Millis>,
     pub provisional_requested_at: Option<Millis>,
+    /// The number of runs that could not fetch an input.
+    pub missing_input_count: u32,
     /// The latest reason that a builder gave for ending a run without a record.
     pub last_error: Option<String>,
 }
@@ -227,6 +229,7 @@ impl Job {
             is_disputed: false,
             reference_deadline: None,
             provisional_requested_at: None,
+            missing_input_count: 0,
             last_error: None,
         }
     }

@@ -10,6 +10,7 @@ mod forecast;
 mod forecast_update;
 mod job;
 mod learning;
+mod orphans;
 mod plan;
 mod pool;
 mod priority;
@@ -38,6 +39,7 @@ use self::extras::Restoration;
 use self::fleet::Fleet;
 use self::forecast::Throughput;
 use self::job::{Job, RunState, Stage};
+use self::orphans::OrphanSearch;
 use self::releases::ReleaseState;
 use crate::protocol::{NodeIndex, Order, Report};
 use crate::{Millis, Policy};
@@ -101,11 +103,10 @@ pub struct Planner {
     early_machines: Vec<(NodeIndex, Report)>,
     /// Keyed by the index into the ledger's releases.
     releases: BTreeMap<usize, ReleaseState>,
-    /// One for each unbound action of `releases`.
+    /// One for each unbound action of `releases`, and for each orphan without a verdict.
     jobs: HashMap<ActionId, Box<Job>>,
     opened_job_count: u64,
-    /// Actions whose job closed between their `Schedule` entry and its seed.
-    abandoned_draws: BTreeSet<ActionId>,
+    orphan_search: OrphanSearch,
     /// The size of the log when this planner started.
     first_log_size: u64,
     estimates: Estimates,
@@ -148,7 +149,7 @@ impl Planner {
             releases: BTreeMap::new(),
             jobs: HashMap::new(),
             opened_job_count: 0,
-            abandoned_draws: BTreeSet::new(),
+            orphan_search: OrphanSearch::default(),
             first_log_size: ledger.get_size(),
             estimates,
             oldest_channel: None,
@@ -206,15 +207,12 @@ impl Planner {
             Change::Seeded(actions) => {
                 let mut orphans = Vec::new();
                 for id in actions.clone().map(get_id) {
-                    let was_abandoned = self.abandoned_draws.remove(&id);
                     match self.jobs.get_mut(&id) {
                         Some(job) => self.dirty_jobs.mark(job),
-                        None => orphans.extend((!was_abandoned).then_some(id)),
+                        None => orphans.push(id),
                     }
                 }
-                if !orphans.is_empty() {
-                    self.claim_orphans(now, ledger, orphans);
-                }
+                self.orphan_search.add_orphans(ledger, orphans.into_iter());
             }
             Change::Record(index, operator) => {
                 self.record_run(now, &ledger.get_actions()[*index as usize], *operator)
@@ -301,6 +299,7 @@ impl Planner {
         self.refresh_forecasts(now, ledger);
         if self.warm_up.is_none() {
             self.feed_subscribers(now, ledger);
+            self.adopt_orphans(ledger);
         }
         if now >= self.next_eviction_at {
             self.estimates.decay_failure_rates();

@@ -56,7 +56,9 @@ impl Planner {
             job.admission = Admission::None;
         }
         let is_open = match action {
-            _ if job.owners.is_empty() => false,
+            _ if job.owners.is_empty() && (job.task.is_none() || job.stage == Stage::Dormant) => {
+                false
+            }
             None if job.stage == Stage::Unscheduled => self.request_draw(&mut job),
             Some(action) if ledger.get_draw(action).seed.is_some() => {
                 self.plan_runs(now, ledger, &mut job, action)
@@ -71,11 +73,6 @@ impl Planner {
             return;
         }
         self.guesses.remove(&id);
-        if job.stage == Stage::Drawing
-            && action.is_none_or(|action| ledger.get_draw(action).seed.is_none())
-        {
-            self.abandoned_draws.insert(id);
-        }
         for run in &mut job.runs {
             run.stop(id, &mut self.fleet, RunState::Retryable);
         }
@@ -95,11 +92,7 @@ impl Planner {
                 .filter(|state| !state.is_superseded)?;
             state.resolution.compute_digest(owner.package)
         });
-        job.stage = if digest.is_some() {
-            Stage::Drawing
-        } else {
-            Stage::Unscheduled
-        };
+        job.stage = Stage::Drawing;
         digest
             .map(|digest| {
                 self.digests
@@ -121,12 +114,13 @@ impl Planner {
         if action.binding.is_some() && job.extra_operators.is_empty() {
             return false;
         }
-        let owner = job.owners[0];
         job.is_inherited = ledger.get_draw(action).schedule_index < self.first_log_size;
-        let prior = self.releases[&owner.release].priors[owner.package as usize];
-        let prior_ms = prior
-            .unscaled_work
-            .map(|work| work * self.estimates.get_scale());
+        let prior = job
+            .owners
+            .first()
+            .map(|owner| self.releases[&owner.release].priors[owner.package as usize]);
+        let prior_ms =
+            prior.and_then(|prior| Some(prior.unscaled_work? * self.estimates.get_scale()));
         let mut review_at = review_runs(
             now,
             job,
@@ -150,7 +144,14 @@ impl Planner {
                 .chain(queue_timeout_at)
                 .min();
         }
-        if job.is_disputed && action.binding.is_none() && action.get_provisional().is_none() {
+        if job.owners.is_empty() && (job.stage == Stage::Dormant || action.binding.is_some()) {
+            return false;
+        }
+        if job.is_disputed
+            && !job.owners.is_empty()
+            && action.binding.is_none()
+            && action.get_provisional().is_none()
+        {
             let retry_at = self.request_provisional(now, ledger, job, action);
             review_at = review_at.into_iter().chain([retry_at]).min();
         }
@@ -195,7 +196,9 @@ impl Planner {
         job.is_contending = job.is_disputed && tally.is_contending();
         let needs_votes = match verdict {
             Some(Verdict::Pending) => true,
-            Some(Verdict::Disputed) => tally.is_promising(self.policy.dispute_budget),
+            Some(Verdict::Disputed) if !job.owners.is_empty() => {
+                tally.is_promising(self.policy.dispute_budget)
+            }
             _ => false,
         };
         if job.is_disputed && !job.is_contending {

@@ -41,18 +41,45 @@ pub(super) struct Priority {
     pub lateness_price: f32,
 }
 
+impl Priority {
+    /// An orphan is deferred work of no release.
+    fn for_orphan(job: &Job) -> Self {
+        let is_in_turn = matches!(
+            job.admission,
+            Admission::Admitted {
+                is_in_turn: true,
+                ..
+            }
+        );
+        Self {
+            account: None,
+            class: if is_in_turn { Class::Bulk } else { Class::Idle },
+            has_unconfirmed_input: false,
+            height_ms: 0.0,
+            is_tail: false,
+            is_small: false,
+            can_overtake: false,
+            due_ms: 2.0 * job.work_ms,
+            output_due_ms: None,
+            lateness_price: 0.0,
+        }
+    }
+}
+
 impl Planner {
     /// Returns the job's priority in the release that needs it first, and updates its work.
     pub(super) fn assess_job(&self, now: Millis, job: &mut Job) -> Priority {
-        let owner = (job.owners.iter().copied())
-            .min_by_key(|owner| {
-                let state = &self.releases[&owner.release];
-                (
-                    state.is_deferred(owner.package),
-                    state.forecast.computed_at + state.forecast.main_due_ms as Millis,
-                )
-            })
-            .expect("a job without an owner is closed");
+        let owner = (job.owners.iter().copied()).min_by_key(|owner| {
+            let state = &self.releases[&owner.release];
+            (
+                state.is_deferred(owner.package),
+                state.forecast.computed_at + state.forecast.main_due_ms as Millis,
+            )
+        });
+        let Some(owner) = owner else {
+            job.update_work(now, self.estimates.get_mean_work(), &self.estimates);
+            return Priority::for_orphan(job);
+        };
         let state = &self.releases[&owner.release];
         let (forecast, package) = (
             &state.forecast,

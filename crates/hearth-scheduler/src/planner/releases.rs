@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hearth_core::{ActionId, ChannelName, OperatorId};
-use hearth_ledger::{Basis, Ledger, PackageIndex, Resolution};
+use hearth_ledger::{Basis, Ledger, OutputSource, PackageIndex, Resolution};
+use hearth_verify::Verdict;
 
 use super::Planner;
 use super::estimates::Prior;
 use super::extras::SubscriptionCursor;
 use super::forecast::Forecast;
-use super::job::{Job, Owner, Stage};
+use super::job::{Admission, Job, Owner, Stage};
 use super::speculation::Outputs;
 use crate::Millis;
 use crate::protocol::{Task, get_profile};
@@ -31,9 +32,6 @@ pub(super) struct ReleaseState {
     pub job_count: usize,
 }
 
-/// Limit the search for the release of a scheduled action.
-const MAX_SEARCHED_RELEASE_COUNT: usize = 256;
-const MAX_SEARCHED_PACKAGE_COUNT: usize = 100_000;
 /// A release with this many pending packages can change every build time.
 const LARGE_REBUILD_PACKAGE_COUNT: usize = 100;
 
@@ -93,11 +91,11 @@ impl Planner {
                 self.evict_release(ledger, index);
             }
         }
-        self.claim_orphans(
-            now,
-            ledger,
-            pending_actions.map(|action| action.id).collect(),
-        );
+        let orphans = pending_actions.filter(|action| {
+            !self.jobs.contains_key(&action.id) && ledger.judge_action(action) == Verdict::Pending
+        });
+        self.orphan_search
+            .add_orphans(ledger, orphans.map(|action| action.id));
     }
 
     /// Does nothing for a release that is loaded or whose graph is invalid.
@@ -239,6 +237,7 @@ impl Planner {
             }
         }
         for (release, actions) in actions_by_release {
+            self.save_dependent_tasks(ledger, release, &actions);
             let Some(state) = self.releases.get_mut(&release) else {
                 continue;
             };
@@ -269,6 +268,10 @@ impl Planner {
             && let Some(index) = job.owners.iter().position(|each| *each == owner)
         {
             job.owners.remove(index);
+            // An orphan waits for idle capacity again.
+            if job.owners.is_empty() {
+                job.admission = Admission::None;
+            }
             job.needs_selection = true;
             self.dirty_jobs.mark(job);
             self.releases
@@ -277,51 +280,64 @@ impl Planner {
         }
     }
 
-    /// Finds the releases of scheduled actions that have no job. Their `Schedule` entry can land
-    /// long after the release was superseded, if the log was unavailable or two nodes planned.
-    /// Abandoned actions are in no release, so the search is bounded.
-    pub(super) fn claim_orphans(
-        &mut self,
-        now: Millis,
-        ledger: &Ledger,
-        mut orphans: Vec<ActionId>,
-    ) {
-        let mut package_count = 0;
-        let superseded = ledger
-            .get_releases()
-            .iter()
-            .enumerate()
-            .rev()
-            .filter(|(_, logged)| logged.is_superseded);
-        for (release, logged) in superseded.take(MAX_SEARCHED_RELEASE_COUNT) {
-            orphans.retain(|id| !self.jobs.contains_key(id));
-            let is_later = |id| {
-                ledger.find_action(id).is_some_and(|action| {
-                    ledger.get_draw(action).schedule_index > logged.entry_index
-                })
-            };
-            let is_loaded = self.releases.contains_key(&release);
-            if !orphans.iter().any(is_later)
-                || (!is_loaded && package_count > MAX_SEARCHED_PACKAGE_COUNT)
-            {
-                continue;
-            }
-            self.load_release(now, ledger, release);
-            let Some(resolution) = self.releases.get(&release).map(|state| &state.resolution)
-            else {
-                continue;
-            };
-            package_count += if is_loaded {
-                0
-            } else {
-                resolution.get_graph().get_packages().len()
-            };
-            for package in orphans
-                .iter()
-                .filter_map(|id| resolution.find_package(id))
-                .collect::<Vec<_>>()
-            {
-                self.claim_action(ledger, Owner { release, package });
+    /// Opens a job without an owner for each orphan whose task the search finds.
+    pub(super) fn adopt_orphans(&mut self, ledger: &Ledger) {
+        let is_settled = |id: &ActionId| {
+            self.jobs.contains_key(id)
+                || ledger
+                    .find_action(id)
+                    .is_some_and(|action| action.binding.is_some())
+        };
+        for task in self.orphan_search.advance(ledger, is_settled) {
+            self.opened_job_count += 1;
+            let platform = self.fleet.get_platform_index(&task.recipe.platform);
+            let mut job = Box::new(Job::new(
+                task.action,
+                task.recipe.clone(),
+                platform,
+                self.opened_job_count,
+            ));
+            (job.stage, job.task) = (Stage::Drawing, Some(Arc::new(task)));
+            self.dirty_jobs.mark(&mut job);
+            self.jobs.insert(job.id, job);
+        }
+    }
+
+    /// Saves the tasks of the jobs above each of `actions` whose output is about to be replaced or
+    /// withdrawn. Those jobs lose their owner, and are still built.
+    fn save_dependent_tasks(&mut self, ledger: &Ledger, release: usize, actions: &[ActionId]) {
+        let Some(state) = self.releases.get(&release) else {
+            return;
+        };
+        let (resolution, outputs) = (
+            &state.resolution,
+            Outputs {
+                ledger,
+                guesses: &self.guesses,
+            },
+        );
+        let find_replaced = |id: &ActionId| {
+            let package = resolution.find_package(id)?;
+            (outputs.get_output(id).map(|(output, _)| output)
+                != Some(resolution.get_output(package)?.output))
+            .then_some(package)
+        };
+        let (mut stack, mut visited): (Vec<_>, _) = (
+            actions.iter().filter_map(find_replaced).collect(),
+            BTreeSet::new(),
+        );
+        while let Some(package) = stack.pop() {
+            for &dependent in resolution.get_graph().get_dependents(package) {
+                let Some(id) = resolution
+                    .get_action(dependent)
+                    .filter(|_| visited.insert(dependent))
+                else {
+                    continue;
+                };
+                stack.push(dependent);
+                if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.task.is_none()) {
+                    job.task = state.create_task(dependent).map(Arc::new);
+                }
             }
         }
     }

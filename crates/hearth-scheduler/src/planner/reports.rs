@@ -257,6 +257,7 @@ impl Planner {
             return;
         }
         run.state = run.count_failure(now);
+        job.missing_input_count += u32::from(missing_input.is_some());
         let failure_count: u32 = job.runs.iter().map(|run| run.failure_count).sum();
         if failure_count >= PAUSE_FAILURE_COUNT {
             let pause_ms = double_duration(

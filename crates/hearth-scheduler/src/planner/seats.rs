@@ -187,8 +187,11 @@ impl Planner {
             .iter()
             .filter_map(|request| self.create_ticket(now, job, request))
             .collect();
-        if !tickets.is_empty() && job.task.is_none() {
-            let owner = job.owners[0];
+        if let Some(owner) = job
+            .owners
+            .first()
+            .filter(|_| !tickets.is_empty() && job.task.is_none())
+        {
             job.task = self.releases[&owner.release]
                 .create_task(owner.package)
                 .map(Arc::new);

@@ -8,6 +8,7 @@ use super::Planner;
 use super::job::{Run, Stage};
 use crate::Millis;
 
+const HOPELESS_MISSING_INPUT_COUNT: u32 = 6;
 /// A forecast is a lower bound, and releases take about this much longer.
 const ESTIMATE_FACTOR: f32 = 1.25;
 
@@ -24,7 +25,8 @@ impl Planner {
             status.online_slot_count += u64::from(machine.offer.slot_count);
             status.running_run_count += machine.occupants.len() as u64;
         }
-        status.open_action_count = self.count_busy_subscriptions(ledger) as u64;
+        status.open_action_count =
+            (self.count_busy_subscriptions(ledger) + self.orphan_search.count_orphans()) as u64;
         status.online_operator_count = self.fleet.count_operators() as u64;
         for job in self.jobs.values() {
             let lacks_provisional = job.is_disputed
@@ -35,7 +37,10 @@ impl Planner {
                 });
             let is_open =
                 job.stage != Stage::Dormant || lacks_provisional || !job.extra_operators.is_empty();
-            status.open_action_count += u64::from(is_open);
+            // No mirror may ever have the input of an orphan. It is retried, and nobody waits for it.
+            let is_hopeless =
+                job.owners.is_empty() && job.missing_input_count >= HOPELESS_MISSING_INPUT_COUNT;
+            status.open_action_count += u64::from(is_open && !is_hopeless);
             status.queued_run_count += job.runs.iter().filter(|run| run.is_queued()).count() as u64;
         }
         status
