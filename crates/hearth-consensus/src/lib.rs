@@ -6,6 +6,7 @@
 
 mod apply;
 mod authentication;
+mod commit_file;
 mod frame;
 mod membership;
 mod messages;

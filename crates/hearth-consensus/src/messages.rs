@@ -92,4 +92,5 @@ pub(crate) struct VoteDecision {
 pub(crate) struct ProbeResponse {
     pub report: Report,
     pub positions: Positions,
+    pub applied_index: u64,
 }

@@ -256,15 +256,26 @@ impl Consensus {
             store: store.clone(),
             progress: progress.clone(),
         };
-        let (network, log) = (Network::new(transport.clone()), RaftStore(store.clone()));
-        let raft = Raft::new(
+        let log = RaftStore {
+            store: store.clone(),
+            committed_index: recovered.committed_index,
+        };
+        if recovered.committed_index > self.get_applied_index() {
+            self.set_waiting_for(format!(
+                "the replay of entries up to {}",
+                recovered.committed_index
+            ));
+        }
+        let start = Raft::new(
             transport.config.id,
             Arc::new(create_raft_config()),
-            network,
+            Network::new(transport.clone()),
             log,
             applier,
-        )
-        .await?;
+        );
+        let Some(raft) = shutdown.run_until_cancelled(start).await.transpose()? else {
+            return Ok(());
+        };
         *self.0.raft.lock() = Some(raft.clone());
         tracing::info!(peer_ids = ?recovered.peer_ids, "recovered");
         let result = tokio::select! {
@@ -275,9 +286,11 @@ impl Consensus {
             never = self.maintain_membership(&raft) => match never {},
             never = self.discover_members(&raft) => match never {},
             never = self.campaign_after_start(&raft) => match never {},
+            never = self.save_committed_periodically() => match never {},
         };
         self.0.raft.lock().take();
         raft.shutdown().await.context("openraft panicked")?;
+        self.save_committed().await;
         result
     }
 

@@ -13,7 +13,11 @@ use crate::store::Store;
 use crate::types::{RaftEntry, RaftLogId, RaftTypes, RaftVote};
 
 #[derive(Clone)]
-pub(crate) struct RaftStore(pub Arc<Store>);
+pub(crate) struct RaftStore {
+    pub store: Arc<Store>,
+    /// openraft replays the log up to this index before it starts.
+    pub committed_index: u64,
+}
 
 fn resolve_range(range: &impl RangeBounds<u64>) -> Range<u64> {
     let start = match range.start_bound() {
@@ -30,7 +34,7 @@ fn resolve_range(range: &impl RangeBounds<u64>) -> Range<u64> {
 }
 
 impl RaftLogReader<RaftTypes> for RaftStore {
-    /// Reads in bounded batches, so replaying a long log takes constant memory.
+    /// openraft collects this stream, so [`crate::commit_file`] keeps `range` short.
     async fn entries_stream<R>(
         &mut self,
         range: R,
@@ -39,7 +43,7 @@ impl RaftLogReader<RaftTypes> for RaftStore {
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
         let batches = stream::try_unfold(
-            (self.0.clone(), resolve_range(&range)),
+            (self.store.clone(), resolve_range(&range)),
             |(store, range)| async move {
                 let entries = store.read_entries(range.start, range.end).await?;
                 let next_index = entries.last().map(|entry| entry.position.index + 1);
@@ -65,7 +69,7 @@ impl RaftLogReader<RaftTypes> for RaftStore {
         start: u64,
         end: u64,
     ) -> io::Result<Vec<RaftEntry>> {
-        self.0
+        self.store
             .read_entries(start, end)
             .await?
             .into_iter()
@@ -74,7 +78,7 @@ impl RaftLogReader<RaftTypes> for RaftStore {
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<RaftVote>> {
-        Ok(Some(self.0.lock_state().vote_file.vote.into()))
+        Ok(Some(self.store.lock_state().vote_file.vote.into()))
     }
 }
 
@@ -84,7 +88,7 @@ impl RaftLogStorage<RaftTypes> for RaftStore {
     async fn get_log_state(&mut self) -> io::Result<LogState<RaftTypes>> {
         Ok(LogState {
             last_purged_log_id: None,
-            last_log_id: Some(self.0.lock_state().positions.last.into()),
+            last_log_id: Some(self.store.lock_state().positions.last.into()),
         })
     }
 
@@ -93,7 +97,16 @@ impl RaftLogStorage<RaftTypes> for RaftStore {
     }
 
     async fn save_vote(&mut self, vote: &RaftVote) -> io::Result<()> {
-        self.0.save_vote((*vote).into()).await
+        self.store.save_vote((*vote).into()).await
+    }
+
+    async fn read_committed(&mut self) -> io::Result<Option<RaftLogId>> {
+        Ok(self
+            .store
+            .lock_state()
+            .positions
+            .get(self.committed_index)
+            .map(Into::into))
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<RaftTypes>) -> io::Result<()>
@@ -102,7 +115,7 @@ impl RaftLogStorage<RaftTypes> for RaftStore {
         I::IntoIter: Send,
     {
         let entries = entries.into_iter().map(Into::into).collect();
-        self.0.append(
+        self.store.append(
             entries,
             Box::new(move |result| callback.io_completed(result)),
         )
@@ -111,7 +124,7 @@ impl RaftLogStorage<RaftTypes> for RaftStore {
     async fn truncate_after(&mut self, last_log_id: Option<RaftLogId>) -> io::Result<()> {
         let last = last_log_id
             .ok_or_else(|| io::Error::other("the leader has a different genesis entry"))?;
-        self.0.truncate_after(last.index).await
+        self.store.truncate_after(last.index).await
     }
 
     async fn purge(&mut self, log_id: RaftLogId) -> io::Result<()> {

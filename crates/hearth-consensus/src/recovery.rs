@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use hearth_io::fs::{ignore_not_found, sync_directory, write_durable};
 
 use crate::Consensus;
+use crate::commit_file::read_committed;
 use crate::messages::{ProbeResponse, Request};
 use crate::recovery_rule::{
     Phase, Plan, RecoveryOverride, Report, Wait, plan_from_all, plan_from_leader,
@@ -33,6 +34,8 @@ pub struct Recovered {
     /// history that an operator gave up, and must be rebuilt.
     pub retained_index: u64,
     pub(crate) ballot: Ballot,
+    /// Every entry up to this index is known to be committed.
+    pub(crate) committed_index: u64,
 }
 
 /// Leaves `recovery_override` in a replica's directory. The current or next recovery consumes it.
@@ -75,6 +78,7 @@ pub(crate) fn remove_recovery_files(directory: &Path) -> anyhow::Result<()> {
 pub(crate) struct Round {
     reports: BTreeMap<u64, Report>,
     positions: BTreeMap<u64, Positions>,
+    applied_indexes: BTreeMap<u64, u64>,
     errors: BTreeMap<u64, String>,
 }
 
@@ -82,6 +86,7 @@ impl Round {
     fn insert(&mut self, id: u64, response: ProbeResponse) {
         self.reports.insert(id, response.report);
         self.positions.insert(id, response.positions);
+        self.applied_indexes.insert(id, response.applied_index);
     }
 
     fn describe_wait(&self, wait: &Wait) -> String {
@@ -153,6 +158,11 @@ impl Consensus {
                             peer_ids,
                             retained_index,
                             ballot,
+                            committed_index: self.find_committed_index(
+                                &round,
+                                source_id,
+                                retained_index,
+                            ),
                         });
                     }
                     Err(error) => {
@@ -171,9 +181,22 @@ impl Consensus {
         }
     }
 
+    /// Returns the last index of the recovered log that this replica or its source has applied.
+    fn find_committed_index(&self, round: &Round, source_id: u64, retained_index: u64) -> u64 {
+        let saved = read_committed(&self.0.transport.config.directory);
+        let own = &self.0.store.lock_state().positions;
+        let saved_index = saved
+            .filter(|saved| own.get(saved.index) == Some(*saved))
+            .map_or(0, |saved| saved.index.min(retained_index));
+        let common_index = own.find_last_common_index(&round.positions[&source_id]);
+        saved_index.max(common_index.min(round.applied_indexes[&source_id]))
+    }
+
     pub(crate) fn describe_replica(&self) -> ProbeResponse {
         // Read first: once this is true, the store holds the recovered vote.
         let is_running = self.get_raft().is_ok();
+        // Read before the positions, which then hold this entry.
+        let applied_index = self.get_applied_index();
         let state = self.0.store.lock_state();
         let vote = state.vote_file.vote;
         let is_leader = vote.is_elected && vote.ballot.replica_id == self.0.transport.config.id;
@@ -192,6 +215,7 @@ impl Consensus {
         ProbeResponse {
             report,
             positions: state.positions.clone(),
+            applied_index,
         }
     }
 

@@ -2,6 +2,7 @@ mod support;
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -282,4 +283,45 @@ async fn single_replica_replays_its_log() {
             .is_none()
     })
     .await;
+}
+
+/// Past the known committed position, openraft would load the whole log as one batch.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_log_is_replayed_in_small_batches() {
+    const COMMAND_COUNT: usize = 500;
+    let mut group = Group::start(3);
+    let commands = (0..COMMAND_COUNT).map(|index| group.commit(index.to_string()));
+    futures::future::join_all(commands).await;
+    let check_replay = async |group: &Group, id| {
+        let replica = &group.replicas[&id];
+        wait_until("the log is replayed", async || {
+            replica.consensus.wait_for_read_barrier().await.is_ok()
+        })
+        .await;
+        assert!(replica.commands.lock().len() >= COMMAND_COUNT);
+        let max_batch_length = replica.max_batch_length.load(Relaxed);
+        assert!(max_batch_length <= 64, "replica {id}: {max_batch_length}");
+    };
+
+    // An empty disk takes the committed position from the leader.
+    let follower_id = (group.wait_for_leader().await + 1) % 3;
+    group.stop_replica(follower_id).await.unwrap();
+    std::fs::remove_dir_all(group.get_directory(follower_id)).unwrap();
+    group.start_replica(follower_id);
+    check_replay(&group, follower_id).await;
+
+    // Without a running peer, each replica takes it from its own file.
+    for replica in group.replicas.values() {
+        wait_until("the log is applied", async || {
+            replica.consensus.wait_for_read_barrier().await.is_ok()
+        })
+        .await;
+    }
+    for id in 0..3 {
+        group.stop_replica(id).await.unwrap();
+    }
+    (0..3).for_each(|id| group.start_replica(id));
+    for id in 0..3 {
+        check_replay(&group, id).await;
+    }
 }

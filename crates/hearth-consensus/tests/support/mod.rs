@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ pub(crate) const MEMBERS_PREFIX: &[u8] = b"members:";
 
 struct Recorder {
     commands: Arc<Mutex<Vec<Bytes>>>,
+    max_batch_length: Arc<AtomicUsize>,
     all_members: Vec<Member>,
     member_ids: Vec<u8>,
 }
@@ -30,6 +32,7 @@ impl StateMachine for Recorder {
     }
 
     fn apply(&mut self, commands: &[Command]) -> anyhow::Result<Vec<Bytes>> {
+        self.max_batch_length.fetch_max(commands.len(), Relaxed);
         for command in commands {
             if let Some(ids) = command.bytes.strip_prefix(MEMBERS_PREFIX) {
                 self.member_ids = ids.to_vec();
@@ -53,6 +56,7 @@ impl StateMachine for Recorder {
 pub(crate) struct Replica {
     pub consensus: Consensus,
     pub commands: Arc<Mutex<Vec<Bytes>>>,
+    pub max_batch_length: Arc<AtomicUsize>,
     pub task: JoinHandle<anyhow::Result<()>>,
     shutdown: CancellationToken,
 }
@@ -136,7 +140,9 @@ impl Group {
             Arc::<Mutex<Vec<Bytes>>>::default(),
             CancellationToken::new(),
         );
+        let max_batch_length = Arc::<AtomicUsize>::default();
         let recorder = Recorder {
+            max_batch_length: max_batch_length.clone(),
             commands: commands.clone(),
             all_members: self.members.clone(),
             member_ids: (0..self.genesis_count).collect(),
@@ -157,6 +163,7 @@ impl Group {
             Replica {
                 consensus,
                 commands,
+                max_batch_length,
                 task,
                 shutdown,
             },

@@ -1,0 +1,53 @@
+//! A lower bound on the committed position, saved in the background.
+//!
+//! At start openraft replays up to the known committed position in small batches, but it loads the
+//! whole range up to the next commit into memory at once. The bound keeps that range short when the
+//! state machine starts far behind the log. A missing or damaged file costs only memory.
+
+use std::convert::Infallible;
+use std::path::Path;
+use std::time::Duration;
+
+use hearth_io::fs::{read_limited, write_atomic};
+
+use crate::Consensus;
+use crate::frame::{encode_checksummed, strip_checksum};
+use crate::types::Position;
+
+const FILE_NAME: &str = "committed";
+const VERSION: u8 = 1;
+const MAX_FILE_BYTES: u64 = 1024;
+const SAVE_INTERVAL: Duration = Duration::from_secs(3);
+
+pub(crate) fn read_committed(directory: &Path) -> Option<Position> {
+    let bytes = read_limited(&directory.join(FILE_NAME), MAX_FILE_BYTES).ok()?;
+    let (version, position): (u8, Position) = borsh::from_slice(strip_checksum(0, &bytes)?).ok()?;
+    (version == VERSION).then_some(position)
+}
+
+impl Consensus {
+    pub(crate) async fn save_committed(&self) {
+        let index = self.get_applied_index();
+        let position = self.0.store.lock_state().positions.get(index);
+        let directory = self.0.transport.config.directory.clone();
+        let save = move || match position {
+            Some(position) if index > 0 && read_committed(&directory) != Some(position) => {
+                write_atomic(
+                    &directory.join(FILE_NAME),
+                    &encode_checksummed(0, &(VERSION, position)),
+                )
+            }
+            _ => Ok(()),
+        };
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
+            tracing::warn!(%error, "cannot save the committed position");
+        }
+    }
+
+    pub(crate) async fn save_committed_periodically(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(SAVE_INTERVAL).await;
+            self.save_committed().await;
+        }
+    }
+}
