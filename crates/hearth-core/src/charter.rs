@@ -4,6 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::traits::IsIdentity;
 use serde::{Deserialize, Serialize};
 
 use crate::id::define_bytes;
@@ -22,6 +24,15 @@ define_bytes!(
     /// The hash of a charter, which links an amendment to the charter that it changes.
     CharterHash, 32, "charter hash"
 );
+
+impl VrfKey {
+    /// `ECVRF_validate_key`: whether the key encodes a group element other than the identity.
+    pub fn is_valid(&self) -> bool {
+        CompressedRistretto(self.0)
+            .decompress()
+            .is_some_and(|point| !point.is_identity())
+    }
+}
 
 /// The parameters of the draw rule.
 #[derive(
@@ -268,6 +279,13 @@ impl Charter {
             require(
                 is_distinct,
                 &format!("replica {} repeats an id, URL or key", replica.id),
+            )?;
+            require(
+                replica.vrf_key.is_valid(),
+                &format!(
+                    "the vrf_key of replica {} is not a valid ristretto255 public key",
+                    replica.id
+                ),
             )?;
         }
         for (channel, keys) in &self.channels {

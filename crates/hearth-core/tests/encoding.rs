@@ -46,7 +46,15 @@ fn create_charter() -> Charter {
         url: format!("http://127.0.0.1:{id}"),
         key: create_key(10 + id).public_key(),
         cosigner_key: create_key(20 + id).public_key(),
-        vrf_key: VrfKey([id; 32]),
+        vrf_key: (0..=u8::MAX)
+            .map(|byte| {
+                VrfKey(std::array::from_fn(
+                    |index| if index == 0 { byte } else { 0 },
+                ))
+            })
+            .filter(VrfKey::is_valid)
+            .nth(id.into())
+            .unwrap(),
     };
     Charter {
         origin: "example.org/hearth".into(),
@@ -298,4 +306,22 @@ fn roster_keeps_operators_distinct() {
         Err(RosterError::WeakKey(_))
     ));
     assert_eq!(update(&roster, 1, "b", third).unwrap().operators.len(), 2);
+}
+
+#[test]
+fn a_charter_refuses_invalid_vrf_keys() {
+    let charter = create_charter();
+    charter.validate().unwrap();
+    // The identity, a negative field element and a non-canonical one.
+    for bytes in [[0; 32], [1; 32], [0xfe; 32]] {
+        let mut replicas = charter.replicas.clone();
+        replicas[1].vrf_key = VrfKey(bytes);
+        let error = charter
+            .apply_change(CharterChange::Replicas(replicas))
+            .unwrap_err();
+        assert!(
+            error.to_string().contains("vrf_key of replica 2"),
+            "{error}"
+        );
+    }
 }

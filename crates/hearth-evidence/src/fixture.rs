@@ -64,7 +64,15 @@ pub fn create_replica(id: u64) -> Replica {
         url: format!("http://127.0.0.1:1/replica-{id}"),
         key: derive_key(&format!("replica-{id}")).public_key(),
         cosigner_key: derive_key(&format!("cosigner-{id}")).public_key(),
-        vrf_key: VrfKey([id as u8; 32]),
+        vrf_key: (0..=u8::MAX)
+            .map(|byte| {
+                VrfKey(std::array::from_fn(
+                    |index| if index == 0 { byte } else { 0 },
+                ))
+            })
+            .filter(VrfKey::is_valid)
+            .nth(id as usize)
+            .unwrap(),
     }
 }
 

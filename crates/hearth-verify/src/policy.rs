@@ -263,8 +263,15 @@ impl TryFrom<CheckpointTable> for CheckpointRule {
 
     fn try_from(table: CheckpointTable) -> Result<Self, String> {
         let parse_key = |text: &String| {
-            text.parse()
-                .map_err(|error| format!("cosigner {text:?}: {error}"))
+            let key: NoteKey = text
+                .parse()
+                .map_err(|error| format!("cosigner {text:?}: {error}"))?;
+            if !PublicKey(key.public_key).is_strong() {
+                return Err(format!(
+                    "cosigner {text:?} is not a valid Ed25519 public key"
+                ));
+            }
+            Ok(key)
         };
         let cosigners: Vec<NoteKey> = table
             .cosigners

@@ -2,7 +2,7 @@
 
 use hearth_core::{DependencyKind, DrawPolicy, KeyIndex, OperatorId};
 use hearth_evidence::fixture::{TestLog, compute_output, create_recipe, derive_key, parse_name};
-use hearth_tlog::{KeyType, NoteSigner};
+use hearth_tlog::{KeyType, NoteKey, NoteSigner};
 use hearth_verify::{ClientState, EvidenceError, Policy, Status};
 
 use crate::*;
@@ -301,7 +301,17 @@ fn policy_files_default_to_the_draw_rule_and_name_their_errors() {
         Policy::default()
     );
     let key = format_root_key(0);
+    let weak_key = NoteKey {
+        name: "weak".into(),
+        key_type: KeyType::Cosignature,
+        public_key: [0; 32],
+    };
     let cases = [
+        (
+            format!("[checkpoint]\ncosigners = [\"{weak_key}\"]"),
+            1,
+            "not a valid Ed25519 public key",
+        ),
         ("base = \"none\"".to_owned(), 1, "at least one [[rules]]"),
         ("version = 2".to_owned(), 1, "policy version 2"),
         (

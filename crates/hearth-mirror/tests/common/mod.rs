@@ -82,7 +82,7 @@ impl Network {
                 url: log_listener.get_url(),
                 key,
                 cosigner_key: key,
-                vrf_key: VrfKey([0; 32]),
+                vrf_key: VrfKey(std::array::from_fn(|index| if index == 0 { 4 } else { 0 })),
             }],
             services: Services {
                 mirror_urls: listeners.iter().map(Listener::get_url).collect(),
