@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::http::{Uri, header};
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -20,7 +23,7 @@ use tokio::time::timeout;
 use tower_http::services::ServeDir;
 
 use crate::files::DirectoryFiles;
-use crate::layout::{EVIDENCE_DIRECTORY, Head};
+use crate::layout::{EVIDENCE_DIRECTORY, Head, RUN_DIRECTORY};
 use crate::response_cache::ResponseCache;
 use crate::snapshot::Cache;
 use crate::{EvidenceWriter, LookupError, ReadError, SearchRequest, Snapshot, WriteError};
@@ -92,14 +95,14 @@ impl EvidenceService {
 
     /// [`BUNDLE_PATH`], [`SEARCH_PATH`], [`SIZE_PATH`] and the static files.
     pub fn create_router(&self) -> Router {
+        let files = Router::new()
+            .fallback_service(ServeDir::new(self.get_directory()))
+            .layer(map_response(set_cache_control));
         Router::new()
             .route(BUNDLE_PATH, post(serve_bundle))
             .route(SEARCH_PATH, post(serve_search))
             .route(SIZE_PATH, get(serve_size))
-            .nest_service(
-                &format!("/{EVIDENCE_DIRECTORY}"),
-                ServeDir::new(self.get_directory()),
-            )
+            .nest_service(&format!("/{EVIDENCE_DIRECTORY}"), files)
             .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
             .with_state(self.clone())
     }
@@ -163,6 +166,17 @@ impl EvidenceService {
             }
         }
     }
+}
+
+/// Only index runs are immutable. Without the header, a cache could serve an old head, or a file
+/// that is shorter than the head states.
+async fn set_cache_control(uri: Uri, response: Response) -> impl IntoResponse {
+    let is_run = uri.path().starts_with(&format!("/{RUN_DIRECTORY}/"));
+    let value = match is_run && response.status().is_success() {
+        true => "public, max-age=31536000, immutable",
+        false => "no-store",
+    };
+    ([(header::CACHE_CONTROL, value)], response)
 }
 
 fn encode_answer(value: &impl BorshSerialize) -> Result<Bytes, LookupError> {

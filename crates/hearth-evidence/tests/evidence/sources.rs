@@ -279,3 +279,29 @@ async fn a_mirror_follows_the_log_and_rebuilds_damaged_files() {
             .is_ok()
     );
 }
+
+#[tokio::test]
+async fn only_index_runs_are_cacheable() {
+    let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+    log.publish_release(&create_tree(2000));
+    let directory = write_mirror(&log);
+    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let url = serve_router(service.create_router()).await;
+    let mut runs = directory.path().join("evidence/index").read_dir().unwrap();
+    let run_path = format!(
+        "index/{}",
+        runs.next().unwrap().unwrap().file_name().display()
+    );
+    for (path, status, cache_control) in [
+        ("head", 200, "no-store"),
+        ("leaves", 200, "no-store"),
+        ("hashes/0", 200, "no-store"),
+        ("index/missing", 404, "no-store"),
+        (&run_path, 200, "public, max-age=31536000, immutable"),
+    ] {
+        let request = create_client().get(format!("{url}/evidence/{path}"));
+        let response = request.send().await.unwrap();
+        assert_eq!(response.status(), status, "{path}");
+        assert_eq!(response.headers()["cache-control"], cache_control, "{path}");
+    }
+}
