@@ -83,7 +83,7 @@ fn format_cosigned_message(text: &str, unix_seconds: u64) -> String {
 }
 
 fn is_valid_name(name: &str) -> bool {
-    !name.is_empty() && !name.contains(|c: char| c == '+' || c.is_whitespace() || c.is_control())
+    !name.is_empty() && !name.contains(|c: char| c == '+' || c.is_whitespace() || c < ' ')
 }
 
 impl fmt::Display for NoteKey {

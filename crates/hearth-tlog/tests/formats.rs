@@ -89,3 +89,21 @@ fn flipping_any_bit_of_a_checkpoint_loses_a_signer() {
     signed.signatures[1] = signed.signatures[0].clone();
     assert_eq!(signed.count_signers(&keys), Ok(1));
 }
+
+/// `signed-note` forbids only `+`, spaces and the characters below U+0020 in a key name.
+#[test]
+fn signatures_of_unknown_keys_are_ignored_whatever_their_valid_name() {
+    let log = NoteSigner::new("example.org/log", [1; 32]);
+    let text = format!("example.org/log\n1\n{}=\n", "A".repeat(43));
+    let count_signers = |name: &str| {
+        let unknown = NoteSigner::new(name, [2; 32]).sign(&text);
+        let note = format!("{text}\n{unknown}\n{}\n", log.sign(&text));
+        SignedCheckpoint::parse(note.as_bytes())?.count_signers(&[log.get_key(KeyType::Ed25519)])
+    };
+    for name in ["example.org/log", "caf\u{e9}", "a\u{7f}", "a\u{9f}"] {
+        assert_eq!(count_signers(name), Ok(1), "{name:?}");
+    }
+    for name in ["", "a+b", "a\u{a0}b", "a\u{1b}"] {
+        assert!(count_signers(name).is_err(), "{name:?}");
+    }
+}

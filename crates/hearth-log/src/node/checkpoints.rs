@@ -78,6 +78,8 @@ fn is_signed_by(charter: &Charter, replica: &Replica, signed: &SignedCheckpoint)
 
 /// Runs while this replica leads and the charter is unchanged.
 pub(super) async fn run_checkpointer(node: &Arc<Node>, charter: &Charter) -> Result<(), NodeError> {
+    // A leader that is still applying entries would propose less than was cosigned before.
+    node.wait_for_barrier().await?;
     let proposal = watch::Sender::new(create_proposal(node, charter).await?);
     let peers = charter
         .replicas
@@ -89,7 +91,24 @@ pub(super) async fn run_checkpointer(node: &Arc<Node>, charter: &Charter) -> Res
     );
     tokio::select! {
         result = publish_proposals(node, charter, &proposal) => result,
+        () = wait_until_superseded(node, &proposal) => {
+            Err(NodeError::unavailable("a larger checkpoint than the proposal is already cosigned"))
+        }
         () = async { requesters.await; std::future::pending().await } => Ok(()),
+    }
+}
+
+/// Returns once this replica has adopted another leader's checkpoint that exceeds the proposal.
+async fn wait_until_superseded(node: &Node, proposal: &watch::Sender<Proposal>) {
+    let mut publications = node.checkpoint.subscribe();
+    loop {
+        let published = publications.borrow_and_update().clone();
+        if published
+            .is_some_and(|signed| signed.checkpoint.size > proposal.borrow().checkpoint.size)
+        {
+            return;
+        }
+        let _ = publications.changed().await;
     }
 }
 
@@ -152,7 +171,7 @@ async fn publish_proposals(
 
 /// Keeps one request to `replica` in flight at most, so a slow replica skips checkpoints.
 async fn request_signatures(
-    node: &Node,
+    node: &Arc<Node>,
     charter: &Charter,
     replica: &Replica,
     proposal: &watch::Sender<Proposal>,
@@ -196,6 +215,10 @@ async fn request_signatures(
                     proposal.checkpoint.size == signed.checkpoint.size
                         && proposal.responses.insert(replica.id, signed).is_none()
                 });
+            }
+            Ok(Some(signed)) if Some(signed.checkpoint.size) > proposed_size => {
+                let _ = node.adopt_checkpoint(signed).await;
+                sleep(RETRY_DELAY).await;
             }
             _ => sleep(RETRY_DELAY).await,
         }

@@ -19,7 +19,9 @@ pub(super) enum PeerRequest {
     /// Schedule indexes to `Vec<VrfProof>`.
     ProveShares(Vec<u64>),
     /// Announces the leader's cosigned checkpoint, and asks for this replica's own signed
-    /// checkpoint at `proposed_size`: `Option<SignedCheckpoint>`.
+    /// checkpoint at `proposed_size`: `Option<SignedCheckpoint>`. A replica that serves a larger
+    /// checkpoint returns that one, because a cosignature states the largest tree that its signer
+    /// has observed at its timestamp.
     SyncCheckpoint {
         published: Option<SignedCheckpoint>,
         proposed_size: Option<u64>,
@@ -59,9 +61,11 @@ pub(super) async fn handle_peer_request(node: Arc<Node>, body: Bytes) -> Result<
             if let Some(published) = published {
                 node.adopt_checkpoint(published).await?;
             }
-            encode(&match proposed_size {
-                Some(size) => Some(node.sign_checkpoint(size).await?),
-                None => None,
+            let served = node.checkpoint.borrow().as_deref().cloned();
+            encode(&match (proposed_size, served) {
+                (Some(size), Some(served)) if served.checkpoint.size > size => Some(served),
+                (Some(size), _) => Some(node.sign_checkpoint(size).await?),
+                (None, _) => None,
             })
         }
         PeerRequest::DescribeBlobs(ids) => encode(&node.describe_blobs(ids).await?),

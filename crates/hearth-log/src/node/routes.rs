@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use axum::body::HttpBody;
 use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Path, Query, State};
-use axum::http::{HeaderMap, header};
+use axum::http::{Extensions, HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use hearth_api::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH,
@@ -20,8 +20,9 @@ use hearth_api::log::{
 use hearth_consensus::Role;
 use hearth_core::{ActionId, ObjectId};
 use hearth_io::{Borsh, HttpError};
-use hearth_tlog::{SignedCheckpoint, TileId, split_bundle};
+use hearth_tlog::{SignedCheckpoint, TileId, TileKind, split_bundle};
 use serde_json::json;
+use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 use super::ingress::Request;
 use super::{Node, NodeError};
@@ -39,11 +40,16 @@ const LOOKUP_CHUNK_LENGTH: usize = 256;
 type NodeState = State<Arc<Node>>;
 
 pub(super) fn create_router(node: Arc<Node>) -> Router {
+    let is_bundle =
+        |_, _, _: &HeaderMap, extensions: &Extensions| extensions.get() == Some(&TileKind::Entries);
+    let compression = CompressionLayer::new()
+        .quality(CompressionLevel::Fastest)
+        .compress_when(is_bundle);
     Router::new()
         .route(APPEND_PATH, post(append_submissions))
         .route(ENTRIES_PATH, get(get_entries))
         .route(CHECKPOINT_PATH, get(get_checkpoint))
-        .route("/tile/{*path}", get(get_tile))
+        .route("/tile/{*path}", get(get_tile).layer(compression))
         .route(STATE_PATH, get(get_state))
         .route(AMENDMENTS_PATH, get(get_amendments))
         .route(REVOKED_KEYS_PATH, get(get_revoked_keys))
@@ -192,7 +198,18 @@ async fn get_checkpoint(
     Ok(([(header::CACHE_CONTROL, "no-store")], signed.to_string()).into_response())
 }
 
-async fn get_tile(State(node): NodeState, Path(path): Path<String>) -> Result<Response, NodeError> {
+/// An error is not cacheable, because a missing tile may exist a moment later.
+async fn get_tile(State(node): NodeState, Path(path): Path<String>) -> Response {
+    match read_tile(&node, &path).await {
+        Ok((kind, bytes)) => {
+            let headers = [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
+            (headers, Extension(kind), bytes).into_response()
+        }
+        Err(error) => ([(header::CACHE_CONTROL, "no-store")], error).into_response(),
+    }
+}
+
+async fn read_tile(node: &Arc<Node>, path: &str) -> Result<(TileKind, Vec<u8>), NodeError> {
     node.check_recovered()?;
     let tile: TileId = format!("tile/{path}")
         .parse()
@@ -200,14 +217,8 @@ async fn get_tile(State(node): NodeState, Path(path): Path<String>) -> Result<Re
     if !tile.is_in_tree(*node.size.borrow()) {
         return Err(HttpError::not_found(format!("this replica does not have {tile} yet")).into());
     }
-    let bytes = node
-        .run_read(move |node| node.files.read_tile(tile))
-        .await?;
-    Ok((
-        [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")],
-        bytes,
-    )
-        .into_response())
+    node.run_read(move |node| Ok((tile.kind, node.files.read_tile(tile)?)))
+        .await
 }
 
 async fn get_state(State(node): NodeState) -> Result<Response, NodeError> {
