@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt};
 use hearth_core::ChannelName;
 use hearth_io::wire::fetch_bytes;
 use hearth_verify::{Bundle, ClosurePackage, EvidenceError, ForkProof, VerifiedGraph, Verifier};
+use reqwest::StatusCode;
 use tokio::time::{Instant, sleep_until};
 
 use crate::files::{BufferBudget, ByteCounter};
@@ -26,6 +27,9 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Replaces [`BASE_TIMEOUT`] once another source has given a negative answer.
 const SECOND_OPINION_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
+/// A source that answers 503 is asked once more, if none has said no and the race is younger
+/// than this. With [`BASE_TIMEOUT`], a refusal still comes within 30 s.
+const RETRY_WINDOW: Duration = Duration::from_secs(13);
 /// The most sources that are asked at once.
 const MAX_ACTIVE_SOURCE_COUNT: usize = 32;
 
@@ -181,6 +185,9 @@ struct Race<'a, R: Request> {
     sources: &'a [EvidenceSource],
     request: Arc<R>,
     started_count: usize,
+    /// `None` once any source has given a negative answer.
+    retry_deadline: Option<Instant>,
+    retried_indexes: Vec<usize>,
     /// The number of sources to ask at once.
     concurrency: usize,
     base_timeout: Duration,
@@ -198,6 +205,8 @@ impl<'a, R: Request> Race<'a, R> {
             sources,
             request: Arc::new(request),
             started_count: 0,
+            retry_deadline: Some(Instant::now() + RETRY_WINDOW),
+            retried_indexes: Vec::new(),
             concurrency: 1,
             base_timeout: BASE_TIMEOUT,
             attempts: Vec::new(),
@@ -218,7 +227,8 @@ impl<'a, R: Request> Race<'a, R> {
         loop {
             while self.attempts.len() < self.concurrency && self.started_count < self.sources.len()
             {
-                self.start_attempt();
+                self.start_attempt(self.started_count);
+                self.started_count += 1;
             }
             let (source_index, result) = tokio::select! {
                 biased;
@@ -235,17 +245,31 @@ impl<'a, R: Request> Race<'a, R> {
             match result {
                 Ok(response) => return Some((source, response)),
                 Err(ReadError::Lookup(error)) => {
+                    self.retry_deadline = None;
                     self.lookup_error.get_or_insert(error);
                     self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
+                }
+                Err(error) if self.should_retry(source_index, &error) => {
+                    self.retried_indexes.push(source_index);
+                    // The retry does not take the slot of a source that has not been asked.
+                    self.concurrency = (self.concurrency + 1).min(MAX_ACTIVE_SOURCE_COUNT);
+                    self.start_attempt(source_index);
                 }
                 Err(error) => self.record_failure(source, &error),
             }
         }
     }
 
-    fn start_attempt(&mut self) {
-        let (source_index, received_bytes) = (self.started_count, self.buffers.create_counter());
-        self.started_count += 1;
+    fn should_retry(&self, source_index: usize, error: &ReadError) -> bool {
+        matches!(error, ReadError::Request(cause) if cause.get_status() == Some(StatusCode::SERVICE_UNAVAILABLE))
+            && self
+                .retry_deadline
+                .is_some_and(|deadline| Instant::now() < deadline)
+            && !self.retried_indexes.contains(&source_index)
+    }
+
+    fn start_attempt(&mut self, source_index: usize) {
+        let received_bytes = self.buffers.create_counter();
         let response = self.sources[source_index].send_request(
             self.http,
             self.request.clone(),
@@ -285,6 +309,7 @@ impl<'a, R: Request> Race<'a, R> {
     }
 
     fn ask_all_sources(&mut self) {
+        self.retry_deadline = None;
         self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
         self.base_timeout = SECOND_OPINION_TIMEOUT;
     }

@@ -305,3 +305,27 @@ async fn only_index_runs_are_cacheable() {
         assert_eq!(response.headers()["cache-control"], cache_control, "{path}");
     }
 }
+
+#[tokio::test]
+async fn an_overloaded_source_is_asked_once_more() {
+    let (log, _) = build_pair(4);
+    let directory = write_mirror(&log);
+    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    for (refusal_count, expected_success) in [(1, true), (2, false)] {
+        let request_count = Arc::new(std::sync::atomic::AtomicUsize::new(0));
+        let refuse_first = move |request, next: axum::middleware::Next| {
+            let request_index = request_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            async move {
+                if request_index < refusal_count {
+                    return Err(hearth_io::HttpError::unavailable("overloaded"));
+                }
+                Ok(next.run(request).await)
+            }
+        };
+        let router = service
+            .create_router()
+            .layer(axum::middleware::from_fn(refuse_first));
+        let result = fetch_package(&log, &[serve_router(router).await], "app").await;
+        assert_eq!(result.is_ok(), expected_success);
+    }
+}
