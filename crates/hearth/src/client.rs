@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::context::{Context, print_on_stderr};
 use crate::exit::ExitStatus;
-use crate::inspection::format_release_options;
+use crate::format::format_release_options;
 use crate::progress::ProgressBar;
 
 #[derive(clap::Args)]

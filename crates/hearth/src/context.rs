@@ -130,36 +130,6 @@ fn escape_json(json: &str) -> String {
     escaped
 }
 
-/// Formats `1 package` or `2 packages`.
-pub(crate) fn format_count(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
-}
-
-/// Aligns `rows` in columns. Line breaks inside a cell are escaped, so a cell cannot forge a row.
-pub(crate) fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
-    let escape_cell = |cell: String| {
-        escape_control_characters(&cell)
-            .replace('\n', "\\n")
-            .replace('\t', " ")
-    };
-    let rows: Vec<_> = rows.into_iter().map(|row| row.map(escape_cell)).collect();
-    let widths: [usize; N] = std::array::from_fn(|index| {
-        let lengths = rows.iter().map(|row| row[index].chars().count());
-        lengths.max().unwrap_or(0).min(MAX_COLUMN_WIDTH)
-    });
-    let format_row = |row: &[String; N]| {
-        let cells = row
-            .iter()
-            .zip(widths)
-            .map(|(cell, width)| format!("{cell:width$}  "));
-        cells.collect::<String>().trim_end().to_owned() + "\n"
-    };
-    rows.iter().map(format_row).collect()
-}
-
-/// A longer cell overflows its column instead of padding every other row.
-const MAX_COLUMN_WIDTH: usize = 72;
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -170,11 +140,5 @@ mod tests {
         let escaped = escape_json(&serde_json::to_string(text).unwrap());
         assert!(escaped.bytes().all(|byte| (b' '..=b'~').contains(&byte)));
         assert_eq!(serde_json::from_str::<String>(&escaped).unwrap(), text);
-    }
-
-    #[test]
-    fn table_cell_cannot_add_a_row() {
-        let rows = [["a", "1\nb  2\x1b[2J"], ["long", "3"]].map(|row| row.map(str::to_owned));
-        assert_eq!(format_table(rows), "a     1\\nb  2\\u{1b}[2J\nlong  3\n");
     }
 }

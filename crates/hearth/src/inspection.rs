@@ -2,7 +2,7 @@
 
 use anyhow::anyhow;
 use hearth_client::Client;
-use hearth_core::{ChannelName, OperatorName, PackageName};
+use hearth_core::PackageName;
 use hearth_fetch::Fetcher;
 use hearth_inspect::ArtifactError;
 use hearth_io::hint::add_hint;
@@ -11,23 +11,15 @@ use hearth_verify::{Detail, PackageReport, Query, Status, VerifiedGraph};
 use crate::client::{convert_client_error, open_client};
 use crate::context::Context;
 use crate::exit::ExitStatus;
-
-/// The number of operators that a line of text names.
-const MAX_SHOWN_OPERATOR_COUNT: usize = 6;
+use crate::format::format_release_options;
+use crate::selection::QueryArguments;
 
 #[derive(clap::Args)]
 pub(crate) struct PackageArguments {
     /// The name of the package.
     package: PackageName,
-    /// Use this channel instead of the configured one.
-    #[arg(long)]
-    channel: Option<ChannelName>,
-    /// Use the release with this sequence number instead of the latest.
-    #[arg(long, value_name = "SEQUENCE")]
-    release: Option<u64>,
-    /// Use this policy instead of the configured one: `default`, `three` or a policy file.
-    #[arg(long)]
-    policy: Option<String>,
+    #[command(flatten)]
+    query: QueryArguments,
 }
 
 /// A package's verified build graph, with every record of the package itself.
@@ -41,47 +33,42 @@ pub(crate) struct Inspection {
 
 impl PackageArguments {
     pub(crate) async fn inspect_package(self, context: &Context) -> anyhow::Result<Inspection> {
-        let options = format_release_options(self.channel.as_ref(), self.release)
-            + &self
-                .policy
-                .iter()
-                .map(|policy| format!(" --policy {policy}"))
-                .collect::<String>();
-        let client = open_client(context, self.policy.as_deref())?;
-        let channel = self
-            .channel
-            .unwrap_or_else(|| client.get_settings().channel.clone());
+        Inspection::fetch(self.package, self.query, context).await
+    }
+}
+
+impl Inspection {
+    pub(crate) async fn fetch(
+        name: PackageName,
+        arguments: QueryArguments,
+        context: &Context,
+    ) -> anyhow::Result<Self> {
+        let QueryArguments {
+            channel,
+            release,
+            policy,
+        } = arguments;
+        let mut options = format_release_options(channel.as_ref(), release);
+        options.extend(policy.iter().map(|policy| format!(" --policy {policy}")));
+        let client = open_client(context, policy.as_deref())?;
+        let channel = channel.unwrap_or_else(|| client.get_settings().channel.clone());
         let query = Query {
-            release_sequence: self.release,
+            release_sequence: release,
             detail: Detail::Roots,
-            ..Query::new(channel, [self.package.clone()])
+            ..Query::new(channel, [name.clone()])
         };
         let graph = client
             .fetch_graph(query)
             .await
             .map_err(convert_client_error)?;
-        Ok(Inspection {
+        Ok(Self {
             client,
             graph,
-            name: self.package,
+            name,
             options,
         })
     }
-}
 
-/// The options, each after a space, with which a suggested command stays on the same release.
-pub(crate) fn format_release_options(
-    channel: Option<&ChannelName>,
-    sequence: Option<u64>,
-) -> String {
-    let channel = channel.map(|channel| format!(" --channel {channel}"));
-    channel
-        .into_iter()
-        .chain(sequence.map(|sequence| format!(" --release {sequence}")))
-        .collect()
-}
-
-impl Inspection {
     /// Formats a suggestion to run `command` on `package` in the same release.
     pub(crate) fn format_command(&self, command: &str, package: &PackageName) -> String {
         format!("`hearth {command} {package}{}`", self.options)
@@ -126,18 +113,5 @@ pub(crate) fn convert_artifact_error(error: ArtifactError) -> anyhow::Error {
             ExitStatus::Refused.wrap_error(error)
         }
         _ => error.into(),
-    }
-}
-
-/// Formats `a, b, c`, or `a, b and 7 more`.
-pub(crate) fn format_operators(operators: &[OperatorName]) -> String {
-    let names: Vec<_> = operators
-        .iter()
-        .take(MAX_SHOWN_OPERATOR_COUNT)
-        .map(OperatorName::as_str)
-        .collect();
-    match operators.len() - names.len() {
-        0 => names.join(", "),
-        hidden_count => format!("{} and {hidden_count} more", names.join(", ")),
     }
 }

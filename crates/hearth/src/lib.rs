@@ -7,13 +7,17 @@ mod client;
 mod commands;
 mod context;
 mod exit;
+mod format;
 mod governance;
 mod inspection;
 mod local_build;
 mod log_audit;
 mod network;
 mod progress;
+mod release_status;
 mod sample;
+mod selection;
+mod shutdown;
 
 use std::ffi::OsString;
 use std::io::IsTerminal;

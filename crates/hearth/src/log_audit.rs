@@ -10,8 +10,9 @@ use hearth_log::{AuditError, LogAudit, audit_log};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::context::{Context, format_count, format_table};
+use crate::context::Context;
 use crate::exit::ExitStatus;
+use crate::format::{format_count, format_table};
 use crate::network::{NetworkArguments, convert_log_error};
 
 /// The number of operators in the text report.

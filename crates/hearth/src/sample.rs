@@ -10,8 +10,8 @@ use hearth_collection::{PublishOptions, Publisher, StatusClient, load_collection
 use hearth_devnet::Devnet;
 use hearth_io::{ClientOptions, build_client};
 
-use crate::commands::status::{WaitArguments, fetch_status};
 use crate::context::Context;
+use crate::release_status::{WaitArguments, fetch_status};
 
 const BUILD_TIMEOUT_SECONDS: u64 = 300;
 /// Holds only the core library's recipe.

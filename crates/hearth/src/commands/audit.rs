@@ -12,9 +12,9 @@ use hearth_verify::{Detail, Query, VerifiedGraph};
 use serde::Serialize;
 
 use crate::client::{ProfileArguments, convert_client_error, open_client};
-use crate::context::{Context, format_count, format_table};
+use crate::context::Context;
 use crate::exit::ExitStatus;
-use crate::inspection::format_operators;
+use crate::format::{format_count, format_operators, format_table};
 use crate::network::NetworkArguments;
 
 /// After this long without an answer from the log, the audit rests on the mirrors alone.

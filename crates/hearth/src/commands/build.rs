@@ -14,8 +14,9 @@ use hearth_sandbox::Console;
 use hearth_verify::{compute_action_id, compute_closure_id};
 use serde::Serialize;
 
-use crate::context::{Context, format_count, format_table};
+use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
+use crate::format::{format_count, format_table};
 use crate::local_build::{SandboxArguments, check_platform, open_local_store};
 
 const FAILURE_HINT: &str = "add --verbose for the whole log, or --shell to debug in the sandbox";
@@ -62,7 +63,7 @@ struct PackageResult {
     difference: Option<TreeDifference>,
 }
 
-struct Session<'a> {
+struct LocalBuild<'a> {
     arguments: &'a Arguments,
     context: &'a Context,
     collection: &'a Collection,
@@ -85,7 +86,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         );
     }
     let store = open_local_store(context)?;
-    let mut session = Session {
+    let mut build = LocalBuild {
         arguments: &arguments,
         context,
         collection: &collection,
@@ -102,16 +103,16 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 job.profile = SandboxProfile::ISOLATED;
             }
             if arguments.shell {
-                return session.start_shell(recipe);
+                return build.start_shell(recipe);
             }
-            results.push(session.build_package(&recipe, true)?);
+            results.push(build.build_package(&recipe, true)?);
         }
         if graph
             .get_dependents(index)
             .iter()
             .any(|dependent| indexes.binary_search(dependent).is_ok())
         {
-            session.add_dependency(recipe)?;
+            build.add_dependency(recipe)?;
         }
     }
     context.print_report(&results, |results| format_results(results))?;
@@ -152,7 +153,7 @@ fn find_targets(collection: &Collection, names: &[PackageName]) -> anyhow::Resul
     names.iter().map(find_target).collect()
 }
 
-impl Session<'_> {
+impl LocalBuild<'_> {
     fn get_closure(&self, name: &PackageName) -> Option<ClosureId> {
         self.dependencies.get(name).map(|(_, closure)| *closure)
     }

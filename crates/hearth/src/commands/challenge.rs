@@ -4,16 +4,18 @@ use std::path::PathBuf;
 use anyhow::anyhow;
 use hearth_blob::{TreeDifference, diff_trees};
 use hearth_builder::{LocalAction, LocalStore, list_mounted_packages};
-use hearth_core::{ActionId, BlobRef, ChannelName, OperatorName, PackageName};
+use hearth_core::{ActionId, BlobRef, OperatorName, PackageName};
 use hearth_fetch::Fetcher;
 use hearth_io::WithHint;
-use hearth_verify::{Detail, PackageReport, Query, VerifiedGraph};
+use hearth_verify::{PackageReport, VerifiedGraph};
 use serde::Serialize;
 
-use crate::client::{convert_client_error, open_client};
-use crate::context::{Context, format_count};
+use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
+use crate::format::{format_count, format_release_options};
+use crate::inspection::Inspection;
 use crate::local_build::{SandboxArguments, check_platform, open_local_store};
+use crate::selection::QueryArguments;
 
 /// Rebuild a published package on this machine, and compare the result with the network's.
 ///
@@ -23,15 +25,8 @@ use crate::local_build::{SandboxArguments, check_platform, open_local_store};
 pub(crate) struct Arguments {
     /// The package to rebuild.
     package: PackageName,
-    /// Use this channel instead of the configured one.
-    #[arg(long)]
-    channel: Option<ChannelName>,
-    /// Use the release with this sequence number instead of the latest.
-    #[arg(long, value_name = "SEQUENCE")]
-    release: Option<u64>,
-    /// Use this policy instead of the configured one: `default`, `three` or a policy file.
-    #[arg(long)]
-    policy: Option<String>,
+    #[command(flatten)]
+    query: QueryArguments,
     #[command(flatten)]
     sandbox: SandboxArguments,
 }
@@ -54,8 +49,7 @@ struct Report {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let options =
-        crate::inspection::format_release_options(arguments.channel.as_ref(), arguments.release);
+    let options = format_release_options(arguments.query.channel.as_ref(), arguments.query.release);
     let report = context.block_on(challenge_package(arguments, context))?;
     context.print_report(&report, format_report)?;
     let (package, status) = (&report.package, &report.status);
@@ -75,33 +69,16 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 }
 
 async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::Result<Report> {
-    let client = open_client(context, arguments.policy.as_deref())?;
-    let channel = arguments
-        .channel
-        .unwrap_or_else(|| client.get_settings().channel.clone());
-    let query = Query {
-        release_sequence: arguments.release,
-        detail: Detail::Roots,
-        ..Query::new(channel, [arguments.package.clone()])
-    };
-    let graph = client
-        .fetch_graph(query)
-        .await
-        .map_err(convert_client_error)?;
-    let package = graph
-        .get_package(&arguments.package)
-        .ok_or_else(|| anyhow!("the release has no package {}", arguments.package))?;
+    let inspection = Inspection::fetch(arguments.package, arguments.query, context).await?;
+    let (graph, package) = (&inspection.graph, inspection.get_package());
     let recipe = &*package.recipe;
     check_platform(recipe)?;
-    let (action, inputs) = resolve_inputs(&graph, package)
+    let (action, inputs) = resolve_inputs(graph, package)
         .ok_or_else(|| anyhow!("{} is {}", recipe.name, package.status))
         .with_hint("challenge that dependency instead")
         .with_exit_status(ExitStatus::Refused)?;
 
-    let fetcher = Fetcher::new(
-        client.get_http().clone(),
-        client.list_blob_sources(&graph.charter),
-    );
+    let fetcher = inspection.create_fetcher();
     let mut store = open_local_store(context)?;
     context.print_progress(format_args!("Fetching the inputs of {}", recipe.name));
     for blob in inputs.values().copied().chain(recipe.list_sources()) {
@@ -122,7 +99,7 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
             .run_action(&mut store, action, "add --verbose for the whole log")
     })?;
 
-    let mut vouchers = group_vouchers(&graph, package);
+    let mut vouchers = group_vouchers(graph, package);
     let agreeing_operators = vouchers.remove(&local_output).unwrap_or_default();
     let most_vouched = vouchers
         .iter()

@@ -3,9 +3,9 @@ use std::path::PathBuf;
 
 use hearth_io::{CancellationToken, Listener, TlsConfig};
 
-use super::node::cancel_on_signal;
 use crate::context::Context;
 use crate::network::NetworkArguments;
+use crate::shutdown::cancel_on_signal;
 
 /// Serve a read-only web view of a network: rebuilds, packages, disputes, operators and nodes.
 #[derive(clap::Args)]

@@ -3,8 +3,9 @@ use std::path::{Path, PathBuf};
 use hearth_devnet::{Devnet, DevnetOptions, Manifest, NodeEntry};
 use serde_json::json;
 
-use crate::context::{Context, format_table};
+use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
+use crate::format::format_table;
 use crate::sample::{build_sample_collection, write_sample_collection};
 
 /// Run a whole network on this machine, for development and tests.

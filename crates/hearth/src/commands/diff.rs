@@ -5,9 +5,10 @@ use hearth_inspect::{ResultGroup, diff_outputs, group_outputs};
 use hearth_io::hint::add_hint;
 use serde::Serialize;
 
-use crate::context::{Context, format_count};
+use crate::context::Context;
 use crate::exit::ExitStatus;
-use crate::inspection::{Inspection, PackageArguments, convert_artifact_error, format_operators};
+use crate::format::{format_count, format_operators};
+use crate::inspection::{Inspection, PackageArguments, convert_artifact_error};
 
 /// A shorter prefix of an output id could be a mistyped operator name.
 const MIN_PREFIX_LENGTH: usize = 6;

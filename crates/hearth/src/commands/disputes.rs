@@ -5,10 +5,10 @@ use hearth_collection::StatusClient;
 use hearth_core::ChannelName;
 use serde::Serialize;
 
-use super::status::{WaitArguments, fetch_status};
-use crate::context::{Context, format_count, format_table};
-use crate::inspection::format_release_options;
+use crate::context::Context;
+use crate::format::{format_count, format_release_options, format_table};
 use crate::network::NetworkArguments;
+use crate::release_status::{WaitArguments, fetch_status};
 
 /// List the disputed, inconclusive and failed packages of a release, those that block the most first.
 ///

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::client::convert_client_error;
-use crate::context::{Context, format_count};
+use crate::context::Context;
 use crate::exit::ExitStatus;
+use crate::format::format_count;
 
 /// Recompute and check the data of a client store, a stopped log replica, a mirror or a cache.
 ///

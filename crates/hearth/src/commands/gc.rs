@@ -2,7 +2,8 @@ use hearth_client::collect_garbage;
 use indicatif::DecimalBytes;
 
 use crate::client::{ProgressReporter, convert_client_error};
-use crate::context::{Context, format_count};
+use crate::context::Context;
+use crate::format::format_count;
 
 /// Delete old generations of every profile, and the outputs that only they need.
 ///

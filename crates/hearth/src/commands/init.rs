@@ -1,17 +1,15 @@
 use std::path::PathBuf;
 
-use anyhow::anyhow;
 use hearth_api::read_trust_file;
-use hearth_client::{Client, Discovery, Settings};
+use hearth_client::{Client, Settings};
 use hearth_core::{ChannelName, NetworkId};
-use hearth_fetch::Location;
 use hearth_verify::Policy;
 use serde::Serialize;
 
 use crate::client::convert_client_error;
 use crate::context::Context;
-use crate::exit::ExitStatus;
 use crate::network::require_channel;
+use crate::selection::SourceArguments;
 
 /// The channel that a client follows by default, if the network has it.
 const DEFAULT_CHANNEL: &str = "stable";
@@ -35,66 +33,6 @@ pub(crate) struct Arguments {
     /// Start from the default settings, and replace the trust file even if it is another network's.
     #[arg(long)]
     force: bool,
-}
-
-#[derive(clap::Args)]
-pub(crate) struct SourceArguments {
-    /// The URL or directory of a mirror or cache, asked before the network's mirrors. Repeatable.
-    #[arg(long = "source", value_name = "SOURCE")]
-    sources: Vec<String>,
-    /// Use only the sources that --source names.
-    #[arg(long, requires = "sources")]
-    no_mirrors: bool,
-    /// Look for peers that run `hearth share`. They learn which outputs this client fetches.
-    #[arg(long, value_delimiter = ',', value_name = "METHOD")]
-    peers: Vec<PeerMethod>,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum PeerMethod {
-    /// Use no peers, which is the default.
-    None,
-    /// Browse the local network.
-    Mdns,
-    /// Ask the mirrors.
-    Hints,
-}
-
-impl SourceArguments {
-    /// Replaces the sources of `settings`, if any are given.
-    pub(crate) fn apply_to(&self, settings: &mut Settings) -> anyhow::Result<()> {
-        let resolve_source = |text: &String| match Location::parse(text) {
-            Location::Http(url)
-                if reqwest::Url::parse(&url)
-                    .is_ok_and(|url| matches!(url.scheme(), "http" | "https")) =>
-            {
-                Ok(url)
-            }
-            Location::Directory(path) if path.is_dir() => {
-                Ok(std::path::absolute(path)?.display().to_string())
-            }
-            _ => Err(ExitStatus::InvalidInput.wrap_error(anyhow!(
-                "source {text:?} is neither an http:// or https:// URL nor a directory"
-            ))),
-        };
-        if !self.sources.is_empty() {
-            settings.sources = self
-                .sources
-                .iter()
-                .map(resolve_source)
-                .collect::<Result<_, _>>()?;
-            settings.use_mirrors = !self.no_mirrors;
-        }
-        let convert_method = |method: &PeerMethod| match method {
-            PeerMethod::None => None,
-            PeerMethod::Mdns => Some(Discovery::Mdns),
-            PeerMethod::Hints => Some(Discovery::Hints),
-        };
-        if !self.peers.is_empty() {
-            settings.peers = self.peers.iter().filter_map(convert_method).collect();
-        }
-        Ok(())
-    }
 }
 
 #[derive(Serialize)]

@@ -1,12 +1,13 @@
 use std::sync::Arc;
 
 use hearth_client::{Client, InstallOptions, InstallReport, PackageChange};
-use hearth_core::{ChannelName, PackageName};
+use hearth_core::PackageName;
 use indicatif::DecimalBytes;
 
-use super::init::SourceArguments;
 use crate::client::{ProfileArguments, ProgressReporter, convert_install_error, open_client};
-use crate::context::{Context, format_count};
+use crate::context::Context;
+use crate::format::format_count;
+use crate::selection::{QueryArguments, SourceArguments};
 
 /// Verify packages and install them with everything that they need at run time.
 ///
@@ -24,15 +25,8 @@ pub(crate) struct Arguments {
 /// The options that `install` and `upgrade` share.
 #[derive(clap::Args)]
 pub(crate) struct SelectionArguments {
-    /// Use this channel instead of the configured one.
-    #[arg(long)]
-    channel: Option<ChannelName>,
-    /// Use the release with this sequence number instead of the latest.
-    #[arg(long, value_name = "SEQUENCE")]
-    release: Option<u64>,
-    /// Use this policy instead of the configured one: `default`, `three` or a policy file.
-    #[arg(long)]
-    policy: Option<String>,
+    #[command(flatten)]
+    query: QueryArguments,
     #[command(flatten)]
     sources: SourceArguments,
     #[command(flatten)]
@@ -48,12 +42,12 @@ impl SelectionArguments {
         // Huge pages double the resident memory of a short, many-threaded run and do not speed it
         // up (journal/install-pipeline.md). A kernel that refuses this only costs memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
-        let mut client = open_client(context, self.policy.as_deref())?;
+        let mut client = open_client(context, self.query.policy.as_deref())?;
         self.sources.apply_to(client.get_settings_mut())?;
         let options = InstallOptions {
             profile: self.profile.profile,
-            channel: self.channel,
-            release_sequence: self.release,
+            channel: self.query.channel,
+            release_sequence: self.query.release,
             ..InstallOptions::new(packages)
         };
         Ok((client, options))

@@ -7,7 +7,8 @@ use hearth_core::{ActionId, BlobRef, PackageName};
 use serde::Serialize;
 
 use crate::client::{ProfileArguments, convert_client_error};
-use crate::context::{Context, format_table};
+use crate::context::Context;
+use crate::format::format_table;
 
 /// List the packages of a profile. It uses no network connection.
 #[derive(clap::Args)]

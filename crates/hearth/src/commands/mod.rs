@@ -33,7 +33,7 @@ mod roster;
 mod run;
 mod search;
 mod share;
-pub(crate) mod status;
+mod status;
 mod upgrade;
 mod why;
 

@@ -5,8 +5,9 @@ use hearth_core::{Charter, DrawPolicy, PublicKey};
 use hearth_io::load_toml;
 
 use super::proposal::save_proposal;
-use crate::context::{Context, format_table};
+use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
+use crate::format::format_table;
 use crate::governance::NetworkState;
 use crate::network::NetworkArguments;
 

@@ -2,9 +2,9 @@ use std::path::{Path, PathBuf};
 
 use hearth_io::{CancellationToken, load_toml};
 use serde::de::DeserializeOwned;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::Context;
+use crate::shutdown::cancel_on_signal;
 
 /// Run one node until SIGTERM or SIGINT.
 #[derive(clap::Args)]
@@ -65,17 +65,4 @@ async fn run_node<C: DeserializeOwned>(
     std::env::set_current_dir(std::path::absolute(config_path)?.with_file_name(""))?;
     cancel_on_signal(&shutdown)?;
     run_role(config, shutdown).await
-}
-
-/// Cancels `shutdown` on SIGTERM or SIGINT. Must be called inside a tokio runtime.
-pub(super) fn cancel_on_signal(shutdown: &CancellationToken) -> std::io::Result<()> {
-    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-        let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
-        tokio::spawn(async move {
-            signals.recv().await;
-            tracing::info!("shutting down");
-            shutdown.cancel();
-        });
-    }
-    Ok(())
 }

@@ -7,7 +7,8 @@ use hearth_verify::{Detail, DrawRule, NamedRule, Policy, Query, VerifiedGraph};
 use serde::Serialize;
 
 use crate::client::{convert_client_error, open_client};
-use crate::context::{Context, format_count};
+use crate::context::Context;
+use crate::format::{format_count, format_risk};
 
 /// Inspect acceptance policies.
 #[derive(clap::Args)]
@@ -254,7 +255,7 @@ fn format_explanation(explanation: &Explanation) -> String {
             "- Draw: the score in draw order reaches {threshold} (+1 for a voucher, -1/2 for any other operator),"
         );
         let _ = writeln!(text, "  or any {count_threshold} operators vouch.");
-        let risk = format!("{forgery_risk:.1e}").replace("0.0e0", "0");
+        let risk = format_risk(*forgery_risk);
         let _ = writeln!(
             text,
             "  If the heaviest {colluder_count} collude, the forgery risk is {risk} per action."

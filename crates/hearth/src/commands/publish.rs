@@ -11,10 +11,11 @@ use hearth_fetch::UploadError;
 use hearth_io::hint::add_hint;
 use serde::Serialize;
 
-use super::status::{WaitArguments, fetch_status, format_status};
-use crate::context::{Context, format_count};
+use crate::context::Context;
 use crate::exit::ExitStatus;
+use crate::format::format_count;
 use crate::network::{Network, NetworkArguments, convert_log_error, require_channel};
+use crate::release_status::{WaitArguments, fetch_status, format_status};
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 

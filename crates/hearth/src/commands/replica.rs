@@ -12,8 +12,9 @@ use hearth_io::wire::fetch_bytes;
 use serde::Serialize;
 
 use super::proposal::save_proposal;
-use crate::context::{Context, format_table};
+use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
+use crate::format::format_table;
 use crate::network::{Network, NetworkArguments};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,7 +1,8 @@
 use hearth_client::roll_back_profile;
 
 use crate::client::{ProfileArguments, ProgressReporter, convert_client_error};
-use crate::context::{Context, format_count};
+use crate::context::Context;
+use crate::format::format_count;
 
 /// Switch a profile to the generation before its last change. It uses no network connection.
 #[derive(clap::Args)]

@@ -5,7 +5,8 @@ use hearth_core::{Operator, Roster};
 use serde_json::json;
 
 use super::proposal::save_proposal;
-use crate::context::{Context, format_table};
+use crate::context::Context;
+use crate::format::format_table;
 use crate::governance::NetworkState;
 use crate::network::NetworkArguments;
 

@@ -1,9 +1,10 @@
 use hearth_client::ClientError;
 use hearth_core::ChannelName;
 
-use super::init::SourceArguments;
 use crate::client::{convert_client_error, open_client};
-use crate::context::{Context, format_table};
+use crate::context::Context;
+use crate::format::format_table;
+use crate::selection::SourceArguments;
 
 /// Find packages by a part of their name or description.
 ///

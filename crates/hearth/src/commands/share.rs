@@ -4,7 +4,9 @@ use hearth_client::ShareOptions;
 use hearth_io::CancellationToken;
 
 use crate::client::open_client;
-use crate::context::{Context, format_count};
+use crate::context::Context;
+use crate::format::format_count;
+use crate::shutdown::cancel_on_signal;
 
 /// Serve the installed outputs to other machines, until SIGTERM or SIGINT.
 ///
@@ -32,7 +34,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     };
     context.block_on(async {
         let shutdown = CancellationToken::new();
-        super::node::cancel_on_signal(&shutdown)?;
+        cancel_on_signal(&shutdown)?;
         let print_report = |report| {
             context.print_report(&report, |report: &hearth_client::ShareReport| {
                 format!(

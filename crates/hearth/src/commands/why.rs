@@ -5,8 +5,9 @@ use hearth_inspect::{Answer, DrawExplanation, Explanation, explain_package};
 use hearth_verify::{Passage, Status};
 use serde::Serialize;
 
-use crate::context::{Context, format_count, format_table};
-use crate::inspection::{Inspection, PackageArguments, format_operators};
+use crate::context::Context;
+use crate::format::{format_count, format_operators, format_risk, format_table};
+use crate::inspection::{Inspection, PackageArguments};
 
 /// The number of outputs, and of failure logs, that the text lists.
 const MAX_SHOWN_GROUP_COUNT: usize = 8;
@@ -206,7 +207,7 @@ fn format_draw(draw: &DrawExplanation) -> String {
             "The best score is {best_score}; this roster requires {threshold}, or any {count_threshold} operators that agree."
         ),
     };
-    let risk = format!("{:.1e}", draw.forgery_risk).replace("0.0e0", "0");
+    let risk = format_risk(draw.forgery_risk);
     let _ = writeln!(text, "The forgery risk of this rule is {risk} per action.");
     text
 }
