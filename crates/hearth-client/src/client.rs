@@ -6,11 +6,11 @@ use std::time::Duration;
 use hearth_api::{LogClient, UrlOverrides, format_trust_file, read_trust_file};
 use hearth_core::Charter;
 use hearth_evidence::{EvidenceSource, FetchError};
+use hearth_fetch::run_blocking;
 use hearth_io::{ClientOptions, build_client};
 use hearth_verify::{ClosurePackage, Policy, Query, VerifiedGraph, Verifier};
 use rand::seq::SliceRandom;
 
-use crate::error::run_blocking;
 use crate::state::{SavedState, StateDirectory, get_state_directory, read_state};
 use crate::{ClientError, Directories, Settings, load_policy};
 

@@ -1,6 +1,9 @@
 //! Where a client keeps its files.
 
+use std::io;
 use std::path::{Path, PathBuf};
+
+use hearth_io::fs::ignore_not_found;
 
 /// The three roots of a client's state.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -45,4 +48,24 @@ impl Directories {
     pub fn get_trust_path(&self) -> PathBuf {
         self.config.join("trust.toml")
     }
+}
+
+/// Returns the names in `directory` that parse as `T`, sorted. A missing directory is empty.
+pub(crate) fn list_parsed_names<T: std::str::FromStr + Ord>(
+    directory: &Path,
+) -> io::Result<Vec<T>> {
+    let mut values = Vec::new();
+    for entry in ignore_not_found(fs_err::read_dir(directory))?
+        .into_iter()
+        .flatten()
+    {
+        values.extend(
+            entry?
+                .file_name()
+                .to_str()
+                .and_then(|name| name.parse().ok()),
+        );
+    }
+    values.sort_unstable();
+    Ok(values)
 }

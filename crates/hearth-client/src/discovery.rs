@@ -21,8 +21,8 @@ const NETWORK_PROPERTY: &str = "network";
 /// 6762, section 6), so a peer that has just answered another client answers only the second query.
 const BROWSE_TIMEOUT: Duration = Duration::from_millis(1300);
 /// How long to wait for more peers after the first.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(120);
-const GOODBYE_TIMEOUT: Duration = Duration::from_secs(1);
+const ADDITIONAL_PEER_TIMEOUT: Duration = Duration::from_millis(120);
+const UNREGISTER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A way to find peers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,7 +98,7 @@ async fn browse_peers(network: &NetworkId) -> mdns_sd::Result<BTreeSet<SocketAdd
                 .min()
             {
                 addresses.insert(address);
-                deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
+                deadline = deadline.min(Instant::now() + ADDITIONAL_PEER_TIMEOUT);
             }
         }
     }
@@ -142,7 +142,7 @@ impl Advertisement {
     /// Tells the network that the service is gone.
     pub(crate) async fn unregister(self) {
         if let Ok(status) = self.daemon.0.unregister(&self.full_name) {
-            let _ = tokio::time::timeout(GOODBYE_TIMEOUT, status.recv_async()).await;
+            let _ = tokio::time::timeout(UNREGISTER_TIMEOUT, status.recv_async()).await;
         }
     }
 }

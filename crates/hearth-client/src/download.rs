@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::{BlobId, BlobRef, Charter};
-use hearth_fetch::{Destination, Fetcher, Source, SourceReport, SourceRole};
+use hearth_fetch::{Destination, Fetcher, Source, SourceReport, SourceRole, run_blocking};
 use hearth_verify::ClosurePackage;
 
-use crate::error::run_blocking;
 use crate::store::StoreWriter;
 use crate::{Client, ClientError, Reporter, Store};
 

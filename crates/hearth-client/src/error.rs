@@ -76,13 +76,3 @@ impl ClientError {
         }
     }
 }
-
-/// Runs file system work off the async threads.
-pub(crate) async fn run_blocking<T: Send + 'static, E: Into<ClientError> + Send + 'static>(
-    work: impl FnOnce() -> Result<T, E> + Send + 'static,
-) -> Result<T, ClientError> {
-    tokio::task::spawn_blocking(work)
-        .await
-        .map_err(io::Error::other)?
-        .map_err(Into::into)
-}

@@ -7,10 +7,10 @@ use std::time::{Instant, SystemTime};
 use hearth_core::{
     BlobRef, ChannelName, Charter, ClosureId, PackageName, Platform, hash_in_domain,
 };
+use hearth_fetch::run_blocking;
 use hearth_verify::{ClosurePackage, Query, Status, VerifiedGraph};
 
 use crate::download::Downloader;
-use crate::error::run_blocking;
 use crate::store::StoreWriter;
 use crate::{
     Client, ClientError, InstallReport, InstalledPackage, InstalledRoot, Manifest, PackageChange,
@@ -151,14 +151,14 @@ impl Client {
             .filter_map(|(_, name)| describe_change(name, &current.manifest, &manifest))
             .collect();
         manifest.remove_unreachable();
-        let has_leftovers = !downloader.has_only(&staged_blobs);
+        let has_unused_trees = !downloader.has_only(&staged_blobs);
         run_blocking(move || {
             let ids: Vec<_> = staged_blobs.iter().map(|blob| blob.id).collect();
             let sync_start = Instant::now();
             writer.sync_staged(&ids)?;
             report.sync_ms = sync_start.elapsed().as_secs_f64() * 1e3;
             writer.commit_staged(&ids)?;
-            if has_leftovers && !ids.is_empty() {
+            if has_unused_trees && !ids.is_empty() {
                 writer.clear_staging()?;
             }
             report.generation = profile.commit_manifest(&writer, &current, manifest)?;

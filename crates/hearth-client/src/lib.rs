@@ -10,6 +10,7 @@ mod download;
 mod error;
 mod install;
 mod maintenance;
+mod manifest;
 mod profile;
 mod report;
 mod settings;
@@ -25,7 +26,8 @@ pub use install::{InstallOptions, Reporter, get_unix_seconds};
 pub use maintenance::{
     GcReport, StoreReport, check_store, collect_garbage, remove_packages, roll_back_profile,
 };
-pub use profile::{Generation, InstalledPackage, InstalledRoot, Manifest, Profile, ProfileName};
+pub use manifest::{InstalledPackage, InstalledRoot, Manifest};
+pub use profile::{Generation, Profile, ProfileName};
 pub use report::{InstallReport, PackageChange, ReleaseReport};
 pub use settings::{Settings, load_policy};
 pub use share::{ShareOptions, ShareReport};

@@ -6,7 +6,7 @@ use hearth_core::{BlobId, NetworkId, PackageName};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::profile::list_parsed_names;
+use crate::directories::list_parsed_names;
 use crate::state::{get_networks_directory, get_state_directory, read_state};
 use crate::{ClientError, Directories, Generation, Profile, Reporter, Store};
 

@@ -51,12 +51,3 @@ pub struct InstallReport {
     /// The time spent flushing the fetched trees to stable storage.
     pub sync_ms: f64,
 }
-
-impl InstallReport {
-    /// Returns the sources that sent corrupt bytes, stalled or were unreachable.
-    pub fn list_bypassed_sources(&self) -> impl Iterator<Item = &SourceReport> {
-        self.sources
-            .iter()
-            .filter(|source| source.failure.is_some())
-    }
-}

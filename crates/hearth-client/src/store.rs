@@ -47,7 +47,7 @@ impl Store {
     }
 
     pub fn list_ids(&self) -> io::Result<Vec<BlobId>> {
-        crate::profile::list_parsed_names(&self.get_directory())
+        crate::directories::list_parsed_names(&self.get_directory())
     }
 
     /// Takes the lock that serializes all changes to the data directory. Calls `on_wait` first if
@@ -118,7 +118,7 @@ impl StoreWriter {
         self.recover_staged(&HashSet::new()).map(drop)
     }
 
-    /// Flushes the file system over and over until the result is dropped, so that little is left
+    /// Flushes the file system repeatedly until the result is dropped, so that little is left
     /// for [`Self::sync_staged`]. Nothing relies on these flushes.
     pub(crate) fn start_writeback(&self) -> mpsc::Sender<()> {
         let ((sender, receiver), directory) = (mpsc::channel(), self.get_staging_directory());

@@ -5,6 +5,7 @@
 
 mod collection;
 mod load;
+mod objects;
 mod publish;
 mod recipe_file;
 mod source;

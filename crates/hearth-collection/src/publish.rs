@@ -3,30 +3,27 @@
 //! Every step is idempotent, and only the last one changes what a channel means. So an interrupted
 //! publication changes nothing for users, and repeating it continues where it stopped.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt};
 use hearth_api::log::Rejection;
 use hearth_api::{LogClient, LogError, UrlOverrides};
 use hearth_core::{
-    BlobRef, ChannelName, Charter, MAX_OBJECT_BATCH_BYTES, NetworkId, Object, ObjectBatch,
-    ObjectId, ObjectSource, OperatorId, OperatorName, PackageName, Platform, PublicKey, Release,
-    SecretKey, Signed, Submission, TrieLink,
+    BlobRef, ChannelName, Charter, NetworkId, Object, ObjectBatch, OperatorId, OperatorName,
+    PackageName, Platform, PublicKey, Release, SecretKey, Signed, Submission, TrieLink,
 };
 use hearth_fetch::{UploadAuthorization, UploadError, Uploader};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::Collection;
+use crate::objects::{list_missing_objects, split_batches};
 
 /// How long a release stays fresh by default.
 pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The maximum length of a release's message.
 const MAX_MESSAGE_BYTES: usize = 4096;
-/// The number of trie levels that one round of queries covers.
-const LEVELS_PER_QUERY: u32 = 5;
-const MAX_IDS_PER_QUERY: usize = 4096;
 const BATCHES_PER_APPEND: usize = 32;
 const MAX_CONCURRENT_UPLOADS: usize = 8;
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(250);
@@ -144,7 +141,7 @@ impl Publisher {
         options: &PublishOptions,
     ) -> Result<Publication, PublishError> {
         let head = self.fetch_head(options).await?;
-        let objects = self.list_missing_objects(collection).await?;
+        let objects = list_missing_objects(&self.log, collection).await?;
         let recipes: Vec<_> = (objects.iter())
             .filter_map(|object| match object {
                 Object::Recipe(recipe) => Some(recipe),
@@ -245,51 +242,6 @@ impl Publisher {
             state,
             reference_operator,
         })
-    }
-
-    /// Returns the objects that the log lacks, children before parents. The log admits a node only
-    /// after its children, so the search never descends below a node that the log holds.
-    async fn list_missing_objects(&self, collection: &Collection) -> Result<Vec<Object>, LogError> {
-        let list_children = |ids: &[ObjectId]| -> Vec<ObjectId> {
-            let nodes = ids.iter().filter_map(|id| collection.get_node(id).ok());
-            nodes
-                .flat_map(|node| node.children)
-                .filter_map(get_link_id)
-                .collect()
-        };
-        let mut missing_ids = HashSet::new();
-        let mut level: Vec<_> = get_link_id(collection.get_root()).into_iter().collect();
-        while !level.is_empty() {
-            let mut ids = level.clone();
-            for _ in 1..LEVELS_PER_QUERY {
-                level = list_children(&level);
-                ids.extend(&level);
-            }
-            for chunk in ids.chunks(MAX_IDS_PER_QUERY) {
-                let flags = self.log.check_objects(chunk).await?;
-                missing_ids.extend(
-                    chunk
-                        .iter()
-                        .zip(flags)
-                        .filter(|pair| !pair.1)
-                        .map(|pair| *pair.0),
-                );
-            }
-            level.retain(|id| missing_ids.contains(id));
-            level = list_children(&level);
-        }
-        // The reverse of a preorder lists every child before its parent.
-        let (mut objects, mut stack) = (Vec::new(), vec![collection.get_root()]);
-        while let Some(link) = stack.pop() {
-            let id = get_link_id(link).filter(|id| missing_ids.contains(id));
-            let object = id.and_then(|id| collection.get_object(&id));
-            if let Some(Object::Node(node)) = &object {
-                stack.extend(node.children);
-            }
-            objects.extend(object);
-        }
-        objects.reverse();
-        Ok(objects)
     }
 
     /// Replicas that hold the blob already receive no bytes.
@@ -412,28 +364,4 @@ impl Publisher {
             Err(error) => Err(error.into()),
         }
     }
-}
-
-fn get_link_id(link: TrieLink) -> Option<ObjectId> {
-    match link {
-        TrieLink::Empty => None,
-        TrieLink::Recipe(id) | TrieLink::Node(id) => Some(id),
-    }
-}
-
-/// Splits `objects`, in order, into batches that each fit in one log entry.
-fn split_batches(objects: Vec<Object>) -> Vec<Vec<Object>> {
-    let (mut batches, mut free_bytes) = (Vec::<Vec<Object>>::new(), 0);
-    for object in objects {
-        let size = borsh::object_length(&object).expect("a validated recipe has a small encoding");
-        match batches.last_mut() {
-            Some(batch) if size <= free_bytes => batch.push(object),
-            _ => {
-                batches.push(vec![object]);
-                free_bytes = MAX_OBJECT_BATCH_BYTES;
-            }
-        }
-        free_bytes -= size;
-    }
-    batches
 }

@@ -55,36 +55,22 @@ impl StatusClient {
         let mut result = Err(StatusError::NoScheduler);
         let first_index = self.preferred_index.load(Relaxed);
         for index in (0..self.urls.len()).map(|offset| (first_index + offset) % self.urls.len()) {
-            result = self
-                .fetch_from(self.urls[index].clone(), channel, query)
-                .await;
+            let url = &self.urls[index];
+            result = self.fetch_from(url, channel, query).await;
             // A scheduler also answers 404 for a release that it has not read yet.
-            if let (Some(package), Err(StatusError::Unavailable { url, source })) =
-                (&query.package, &result)
-                && source.get_status() == Some(reqwest::StatusCode::NOT_FOUND)
+            if let Some(package) = &query.package
+                && is_not_found(&result)
             {
-                let (url, release_query) = (
-                    url.clone(),
-                    ReleaseQuery {
-                        package: None,
-                        ..query.clone()
-                    },
-                );
-                if self
-                    .fetch_from(url.clone(), channel, &release_query)
-                    .await
-                    .is_ok()
-                {
-                    return self.fetch_from(url, channel, query).await.map_err(
-                        |error| match error {
-                            StatusError::Unavailable { source, .. }
-                                if source.get_status() == Some(reqwest::StatusCode::NOT_FOUND) =>
-                            {
-                                StatusError::UnknownPackage(package.clone())
-                            }
-                            other => other,
-                        },
-                    );
+                let release_query = ReleaseQuery {
+                    package: None,
+                    ..query.clone()
+                };
+                if self.fetch_from(url, channel, &release_query).await.is_ok() {
+                    result = self.fetch_from(url, channel, query).await;
+                    if is_not_found(&result) {
+                        return Err(StatusError::UnknownPackage(package.clone()));
+                    }
+                    return result;
                 }
             }
             if result.is_ok() {
@@ -97,7 +83,7 @@ impl StatusClient {
 
     async fn fetch_from(
         &self,
-        url: String,
+        url: &str,
         channel: &ChannelName,
         query: &ReleaseQuery,
     ) -> Result<ReleaseStatus, StatusError> {
@@ -117,6 +103,7 @@ impl StatusClient {
             "{url}{RELEASES_PATH}/{channel}?{}",
             parameters.join("&")
         ));
+        let url = url.to_owned();
         match hearth_io::wire::fetch_bytes(request.timeout(REQUEST_TIMEOUT), MAX_STATUS_BYTES).await
         {
             Ok(body) => serde_json::from_slice(&body)
@@ -124,4 +111,9 @@ impl StatusClient {
             Err(source) => Err(StatusError::Unavailable { url, source }),
         }
     }
+}
+
+fn is_not_found(result: &Result<ReleaseStatus, StatusError>) -> bool {
+    matches!(result, Err(StatusError::Unavailable { source, .. })
+        if source.get_status() == Some(reqwest::StatusCode::NOT_FOUND))
 }
