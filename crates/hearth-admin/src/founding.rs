@@ -11,10 +11,10 @@ use hearth_core::{
     Services,
 };
 use hearth_io::hint::add_hint;
-use hearth_io::key_file::{read_key_file, write_key_file};
 use serde::Serialize;
 
 use crate::NodeDirectory;
+use crate::node_directory::{TRUST_FILE_NAME, ensure_key_file};
 
 /// `NAME` or `NAME=KEY`: a node's URL or a channel's name, and the public key of its holder.
 /// Without the key, the founder generates one and hands it over.
@@ -93,7 +93,7 @@ impl Founding {
     /// Writes everything under `directory`. The trust file comes last, and a repeated call after an
     /// error reuses the keys that it generated.
     pub fn create_network(&self, directory: &Path) -> anyhow::Result<FoundingReport> {
-        let trust_file = directory.join("trust.toml");
+        let trust_file = directory.join(TRUST_FILE_NAME);
         if trust_file.exists() {
             let error = anyhow::anyhow!("{} already exists", trust_file.display());
             return Err(add_hint(error, "choose another directory"));
@@ -101,13 +101,11 @@ impl Founding {
         let mut key_files = Vec::new();
         let mut ensure_key = |name: &str| -> anyhow::Result<PublicKey> {
             let path = directory.join(format!("keys/{name}.key"));
-            if !path.exists() {
-                write_key_file(&path, &SecretKey::generate())?;
-            }
+            let key = ensure_key_file(&path)?.public_key();
             if !key_files.contains(&path) {
-                key_files.push(path.clone());
+                key_files.push(path);
             }
-            Ok(read_key_file(&path)?.public_key())
+            Ok(key)
         };
         let mut curators = BTreeSet::from_iter(self.curators.iter().copied());
         if curators.is_empty() {

@@ -2,7 +2,7 @@
 //! because its configuration holds relative paths.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use hearth_api::format_trust_file;
@@ -12,7 +12,7 @@ use hearth_io::key_file::{read_key_file, write_key_file};
 
 pub const CONFIG_FILE_NAME: &str = "config.toml";
 const KEY_FILE_NAME: &str = "node.key";
-const TRUST_FILE_NAME: &str = "trust.toml";
+pub(crate) const TRUST_FILE_NAME: &str = "trust.toml";
 
 #[derive(Debug)]
 pub struct NodeDirectory {
@@ -63,11 +63,7 @@ impl NodeDirectory {
     /// Returns the node's key, and generates it if the directory has none.
     pub fn ensure_key(&mut self) -> anyhow::Result<SecretKey> {
         self.set_key_file();
-        let path = self.path.join(KEY_FILE_NAME);
-        if !path.exists() {
-            write_key_file(&path, &SecretKey::generate())?;
-        }
-        Ok(read_key_file(&path)?)
+        ensure_key_file(&self.path.join(KEY_FILE_NAME))
     }
 
     /// Writes the configuration and a copy of the trust file.
@@ -81,4 +77,12 @@ impl NodeDirectory {
             self.config.to_string().as_bytes(),
         )?)
     }
+}
+
+/// Returns the key in `path`, and generates it first if the file does not exist.
+pub(crate) fn ensure_key_file(path: &Path) -> anyhow::Result<SecretKey> {
+    if !path.exists() {
+        write_key_file(path, &SecretKey::generate())?;
+    }
+    Ok(read_key_file(path)?)
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hearth_api::log::ReplicaStatus;
-use hearth_api::status::NodeStatus;
+use hearth_api::log::{ReplicaStatus, STATUS_PATH};
+use hearth_api::status::{NODE_STATUS_PATH, NodeStatus};
 use hearth_io::wire::fetch_bytes;
 
 use crate::server::Dashboard;
@@ -72,11 +72,11 @@ async fn describe_node(http: &reqwest::Client, role: Role, url: &str) -> anyhow:
     fetch_path("/health").await?;
     Ok(match role {
         Role::Log => {
-            let status: ReplicaStatus = serde_json::from_slice(&fetch_path("/v1/status").await?)?;
+            let status: ReplicaStatus = serde_json::from_slice(&fetch_path(STATUS_PATH).await?)?;
             format!("{}, {} entries", status.role, status.log_size)
         }
         Role::Scheduler => {
-            match serde_json::from_slice::<NodeStatus>(&fetch_path("/v1/status").await?)? {
+            match serde_json::from_slice::<NodeStatus>(&fetch_path(NODE_STATUS_PATH).await?)? {
                 status if status.is_planner => format!(
                     "planner; {} operators and {} machines online; {} runs in progress, {} queued",
                     status.online_operator_count,

@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_api::mirror::{MAX_SIGNED_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog, compute_run_log_id};
-use hearth_blob::{Tree, TreeDifference, diff_trees, remove_tree};
+use hearth_blob::{Tree, TreeDifference, diff_trees};
 use hearth_core::{ActionId, BlobRef, NetworkId, PublicKey, Signed, decode};
-use hearth_fetch::{FetchError, Fetcher};
+use hearth_fetch::{FetchError, Fetcher, run_blocking};
 use hearth_io::wire::fetch_bytes;
 
 /// The largest build log that is fetched.
@@ -67,16 +67,6 @@ pub async fn fetch_run_log(
     responses.filter_map(std::future::ready).next().await
 }
 
-/// Removes unpacked trees, whose directories are read-only.
-struct ScratchDirectory(tempfile::TempDir);
-
-impl Drop for ScratchDirectory {
-    fn drop(&mut self) {
-        // A failure leaves files in the system's temporary directory, and nothing else.
-        let _ = remove_tree(self.0.path());
-    }
-}
-
 /// Unpacks two outputs of at most `max_bytes` each in a temporary directory, and compares them.
 pub async fn diff_outputs(
     fetcher: &Fetcher,
@@ -86,16 +76,16 @@ pub async fn diff_outputs(
 ) -> Result<TreeDifference, ArtifactError> {
     check_size(left, max_bytes)?;
     check_size(right, max_bytes)?;
-    let directory = ScratchDirectory(tempfile::tempdir()?);
-    let [left_path, right_path] = ["left", "right"].map(|name| directory.0.path().join(name));
+    let directory = tempfile::tempdir()?;
+    let [left_path, right_path] = ["left", "right"].map(|name| directory.path().join(name));
     let (left_result, right_result) = futures::join!(
         fetcher.fetch_to_path(left, &left_path),
         fetcher.fetch_to_path(right, &right_path)
     );
     left_result.and(right_result)?;
-    let task = tokio::task::spawn_blocking(move || {
+    let compare_trees = move || {
         let _directory = directory;
         diff_trees(&left_path, &right_path)
-    });
-    Ok(task.await.map_err(io::Error::other)??)
+    };
+    Ok(run_blocking(compare_trees).await?)
 }

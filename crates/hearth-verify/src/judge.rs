@@ -103,11 +103,6 @@ impl<'a> Judge<'a> {
         self.check_sorted(&sort_distinct(vouchers))
     }
 
-    /// Whether `votes` prove a dispute, whatever else they prove.
-    pub fn check_dispute(&self, votes: &[Vote]) -> bool {
-        self.is_disputed(&group_vouchers(votes))
-    }
-
     fn is_disputed(&self, groups: &[(BlobRef, Vec<OperatorId>)]) -> bool {
         let all = sort_distinct(
             groups

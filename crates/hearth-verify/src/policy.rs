@@ -50,9 +50,6 @@ pub struct CheckpointRule {
 }
 
 impl Policy {
-    /// The names that [`Policy::get_builtin`] knows.
-    pub const BUILTIN_NAMES: [&str; 2] = ["default", "three"];
-
     /// Returns the built-in policy `default` or `three`.
     pub fn get_builtin(name: &str) -> Option<Self> {
         match name {
