@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Checks a running mirror's files with zstd, b3sum and nix-store, and fetches them through a cache.
 set -euo pipefail
+# shellcheck source=tests/interop/lib/common.sh
+source "$(dirname "$0")/lib/common.sh"
 
-if ! command -v nix-store >/dev/null || ! command -v b3sum >/dev/null || ! command -v zstd >/dev/null; then
-  DEBIAN_FRONTEND=noninteractive flock /tmp/hearth-apt.lock \
-    apt-get install -y -qq --no-install-recommends nix-bin b3sum zstd >/dev/null
-fi
+require_program nix-store nix-bin
+require_program b3sum b3sum
+require_program zstd zstd
 work_directory=$(mktemp -d)
 cache_pid=
 clean_up() {

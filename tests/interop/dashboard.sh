@@ -2,9 +2,10 @@
 # Loads every dashboard page in Chromium, with markup in a description, a release message and a log.
 # With $SCREENSHOT_DIRECTORY set, also saves a picture of each page there.
 set -euo pipefail
-if ! command -v chromium >/dev/null || ! command -v busybox >/dev/null; then
-  flock /tmp/hearth-apt.lock apt-get install -y -qq chromium busybox-static fonts-dejavu-core >/dev/null
-fi
+# shellcheck source=tests/interop/lib/common.sh
+source "$(dirname "$0")/lib/common.sh"
+require_program chromium chromium fonts-dejavu-core
+require_program busybox busybox-static
 
 directory=$(mktemp -d)
 cd "$directory"

@@ -2,11 +2,11 @@
 # Checks that Go's x/mod verifies the checkpoints, inclusion proofs and a consistency proof of every
 # replica of a running log.
 set -euo pipefail
+# shellcheck source=tests/interop/lib/common.sh
+source "$(dirname "$0")/lib/common.sh"
 
-if ! command -v go >/dev/null || [ ! -d /usr/share/gocode/src/golang.org/x/mod ]; then
-  DEBIAN_FRONTEND=noninteractive flock /tmp/hearth-apt.lock \
-    apt-get install -y -qq --no-install-recommends golang-go golang-golang-x-mod-dev >/dev/null
-fi
+require_program go golang-go
+[ -d /usr/share/gocode/src/golang.org/x/mod ] || install_packages golang-golang-x-mod-dev
 work_directory=$(mktemp -d)
 devnet=$work_directory/devnet
 trap '"$HEARTH" devnet down --directory "$devnet" >/dev/null || true; rm -rf "$work_directory"' EXIT

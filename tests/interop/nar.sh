@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Checks that `nix-store --dump` yields the archive whose hash `hearth hash` prints.
 set -euo pipefail
+# shellcheck source=tests/interop/lib/common.sh
+source "$(dirname "$0")/lib/common.sh"
 
-if ! command -v nix-store >/dev/null || ! command -v b3sum >/dev/null; then
-  DEBIAN_FRONTEND=noninteractive flock /tmp/hearth-apt.lock \
-    apt-get install -y -qq --no-install-recommends nix-bin b3sum >/dev/null
-fi
+require_program nix-store nix-bin
+require_program b3sum b3sum
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 

@@ -2,12 +2,12 @@
 # Checks that probes in five languages print the same values in the sealed profile, across runs,
 # users and directories, and different values in the isolated profile. Needs root.
 set -euo pipefail
+# shellcheck source=tests/interop/lib/common.sh
+source "$(dirname "$0")/lib/common.sh"
 cd "$(dirname "$0")/../.."
 
-if ! command -v jq >/dev/null || ! command -v go >/dev/null; then
-  DEBIAN_FRONTEND=noninteractive flock /tmp/hearth-apt.lock \
-    apt-get install -y -qq --no-install-recommends jq golang-go >/dev/null
-fi
+require_program jq jq
+require_program go golang-go
 work_directory=$(mktemp -d)
 memory_directory=$(mktemp -d -p /dev/shm)
 trap 'rm -rf "$work_directory" "$memory_directory"' EXIT

@@ -2,12 +2,11 @@
 # Builds upstream zlib and Lua on a network of three operators, installs and runs them, and checks
 # which packages two changes to zlib rebuild.
 set -euo pipefail
+# shellcheck source=tests/interop/lib/common.sh
+source "$(dirname "$0")/lib/common.sh"
 cd "$(dirname "$0")/../.."
 
-if ! command -v jq >/dev/null; then
-  DEBIAN_FRONTEND=noninteractive flock /tmp/hearth-apt.lock \
-    apt-get install -y -qq --no-install-recommends jq >/dev/null
-fi
+require_program jq jq
 work_directory=$(mktemp -d)
 network=$work_directory/network
 collection=$work_directory/collection

@@ -2,6 +2,8 @@
 # Checks the log against aics-witness, an independent C2SP tlog-witness server: the witness cosigns
 # a growing log across a leader restart, and a client policy that requires it installs.
 set -euo pipefail
+# shellcheck source=tests/interop/lib/common.sh
+source "$(dirname "$0")/lib/common.sh"
 
 work_directory=$(mktemp -d)
 devnet=$work_directory/devnet
@@ -14,14 +16,6 @@ clean_up() {
   rm -rf "$work_directory"
 }
 trap clean_up EXIT
-
-wait_until() {
-  for _ in $(seq 300); do
-    "$@" >/dev/null 2>&1 && return
-    sleep 0.2
-  done
-  "$@"
-}
 
 # aics-witness needs Python 3.12.
 if python3 -c 'import sys; sys.exit(sys.version_info < (3, 12))'; then

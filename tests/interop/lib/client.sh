@@ -2,11 +2,8 @@
 # Shared by the client's interop tests. Each runs in its own mount and network namespace, so its
 # mounts and addresses end with it and its traffic cannot leave the machine.
 
-# Installs the Debian packages "$2"... unless the program "$1" exists.
-require_program() {
-  command -v "$1" >/dev/null || DEBIAN_FRONTEND=noninteractive flock /tmp/hearth-apt.lock \
-    apt-get install -y -qq --no-install-recommends "${@:2}" >/dev/null
-}
+# shellcheck source=tests/interop/lib/common.sh
+source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 
 # Restarts the calling script in new namespaces, and then changes to a new working directory.
 enter_namespaces() {
@@ -25,20 +22,6 @@ enter_namespaces() {
   chmod 755 .
   unset {http,https,all,no}_proxy {HTTP,HTTPS,ALL,NO}_PROXY
   ip link set lo up
-}
-
-report_failure() {
-  echo "FAILED: $*" >&2
-  exit 1
-}
-
-# Runs "$@" until it succeeds, for at most about 60 s.
-wait_until() {
-  for _ in $(seq 600); do
-    if "$@" >/dev/null 2>&1; then return; fi
-    sleep 0.1
-  done
-  "$@" || report_failure "timed out waiting for: $*"
 }
 
 # Runs "$2"..., which must exit with status "$1". Its stderr is left in stderr.txt.
