@@ -60,11 +60,11 @@ impl From<hearth_tlog::Error> for ReadError {
 pub enum WriteError {
     #[error(transparent)]
     Io(#[from] std::io::Error),
-    #[error("invalid leaf: {0}")]
+    #[error("invalid leaf")]
     Decode(#[from] DecodeError),
     #[error("a leaf has {0} bytes, which exceeds the limit of 65,535")]
     LeafTooLarge(usize),
-    #[error("invalid amendment: {0}")]
+    #[error("invalid amendment")]
     Charter(#[from] CharterError),
     #[error(transparent)]
     Checkpoint(#[from] EvidenceError),

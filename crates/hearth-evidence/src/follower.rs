@@ -2,6 +2,7 @@
 //!
 //! Each round waits for a newer checkpoint, copies the leaves that it covers and publishes them.
 
+use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use crate::{EvidenceService, EvidenceWriter, WriteError};
 const MIN_PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
 /// How long one replica is asked for something new before another is.
 const POLL_WAIT: Duration = Duration::from_secs(1);
-/// Preloading rests this many times as long as it worked, so it takes at most 5% of a core.
+/// Preloading sleeps this many times as long as it worked, so it takes at most 5% of a core.
 const PRELOAD_IDLE_FACTOR: u32 = 20;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The delay before the files are checked again after a failure to write them.
@@ -31,7 +32,7 @@ enum RoundError {
     #[error(transparent)]
     Log(#[from] LogError),
     #[error("invalid checkpoint: {0}")]
-    Checkpoint(#[from] hearth_tlog::Error),
+    Checkpoint(hearth_tlog::Error),
     #[error(transparent)]
     Write(#[from] WriteError),
 }
@@ -89,7 +90,7 @@ impl EvidenceService {
                     false
                 }
                 Err(RoundError::Write(error)) if !matches!(error, WriteError::Checkpoint(_)) => {
-                    tracing::error!(%error, "cannot publish evidence");
+                    tracing::error!(error = &error as &dyn Error, "cannot publish evidence");
                     true
                 }
                 Err(error) => {
@@ -101,7 +102,10 @@ impl EvidenceService {
             if self.0.needs_check.swap(false, Relaxed) || is_damaged {
                 next_leaves.clear();
                 while let Err(error) = self.reopen_writer().await {
-                    tracing::error!(%error, "cannot open the evidence files");
+                    tracing::error!(
+                        error = &error as &dyn Error,
+                        "cannot open the evidence files"
+                    );
                     sleep(REOPEN_DELAY).await;
                 }
                 sleep(REOPEN_DELAY).await;
@@ -117,7 +121,8 @@ impl EvidenceService {
         let mut size = self.use_writer(|writer| Ok(writer.get_size())).await?;
         let min_size = size.max(self.get_served_size() + 1);
         let signed =
-            SignedCheckpoint::parse(&log.fetch_checkpoint(Some(min_size), POLL_WAIT).await?)?;
+            SignedCheckpoint::parse(&log.fetch_checkpoint(Some(min_size), POLL_WAIT).await?)
+                .map_err(RoundError::Checkpoint)?;
         let next_round_time = Instant::now() + MIN_PUBLISH_INTERVAL;
         let target_size = signed.checkpoint.size;
         if target_size < min_size {

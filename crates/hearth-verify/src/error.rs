@@ -35,14 +35,14 @@ pub enum EvidenceError {
         required_count: usize,
     },
     #[error("invalid checkpoint or Merkle proof: {0}")]
-    Proof(#[from] hearth_tlog::Error),
+    Proof(hearth_tlog::Error),
     #[error(transparent)]
     Decode(#[from] DecodeError),
-    #[error("invalid amendment: {0}")]
+    #[error("invalid amendment")]
     Charter(#[from] CharterError),
-    #[error("invalid roster update: {0}")]
+    #[error("invalid roster update")]
     Roster(#[from] RosterError),
-    #[error("invalid curator signatures: {0}")]
+    #[error("invalid curator signatures")]
     Quorum(#[from] QuorumError),
     #[error(transparent)]
     Trie(#[from] TrieError),
@@ -56,4 +56,10 @@ pub enum EvidenceError {
     MissingRecipe(PackageName),
     #[error("malformed bundle: {0}")]
     Malformed(&'static str),
+}
+
+impl From<hearth_tlog::Error> for EvidenceError {
+    fn from(error: hearth_tlog::Error) -> Self {
+        Self::Proof(error)
+    }
 }
