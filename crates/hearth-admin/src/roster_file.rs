@@ -12,7 +12,7 @@ use hearth_verify::weights::choose_weights;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
-/// Leaves room in the log entry for 64 curator signatures.
+/// Leaves space in the log entry for 64 curator signatures.
 const MAX_UPDATE_BYTES: usize = MAX_ENTRY_BYTES - 64 * 96 - 256;
 
 #[derive(Debug, Deserialize)]

@@ -30,7 +30,7 @@ pub const MAX_RUN_LOG_BYTES: usize = 1 << 20;
 pub const MAX_SIGNED_RUN_LOG_BYTES: usize = MAX_RUN_LOG_BYTES + 256;
 
 /// The end of a successful command's console output. Logs differ between runs, so no record names
-/// one. One mirror keeps it while it has room.
+/// one. One mirror keeps it while it has space.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RunLog {
     pub action: ActionId,

@@ -16,7 +16,7 @@ pub struct InstalledRoot {
     pub closure_id: ClosureId,
     /// A hash of the network and of the policy that accepted it.
     pub policy_id: String,
-    /// The packages of its build graph, installed or not, that rest on a waiver.
+    /// The packages of its build graph, installed or not, that depend on a waiver.
     pub waived_packages: BTreeSet<PackageName>,
 }
 

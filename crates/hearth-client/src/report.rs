@@ -42,7 +42,7 @@ pub struct InstallReport {
     pub packages: Vec<PackageChange>,
     /// The runtime closure of `packages`, dependencies first.
     pub closure: Vec<ClosurePackage>,
-    /// The actions of the build graph that rest on one operator, and that operator.
+    /// The actions of the build graph that depend on one operator, and that operator.
     pub waived_packages: Vec<(PackageName, OperatorName)>,
     pub fetched_blob_count: usize,
     /// The uncompressed size of the fetched blobs.

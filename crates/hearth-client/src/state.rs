@@ -1,6 +1,6 @@
 //! What a client has verified about one network: the newest checkpoint, releases and results.
 //!
-//! The state is saved durably before any result that rests on it is shown, and a lock spans each
+//! The state is saved durably before any result that depends on it is shown, and a lock spans each
 //! read, query and write. So no later query, in any process, starts from an older state.
 
 use std::io;
@@ -44,7 +44,7 @@ pub(crate) fn get_state_directory(directories: &Directories, network: &NetworkId
     get_networks_directory(directories).join(network.to_string())
 }
 
-/// Reads the state in `directory`. Fails for good once a fork has been recorded there.
+/// Reads the state in `directory`. Always fails once a fork has been recorded there.
 ///
 /// A damaged file is an error and never an empty state, which would accept an old release.
 pub(crate) fn read_state(directory: &Path) -> Result<SavedState, ClientError> {

@@ -47,7 +47,7 @@ impl Definition {
             ),
             SourceError::OutsideCollection(_) | SourceError::PrivateKey(_) => (
                 source.get_span(),
-                "a published source is public for good; copy only the files that it needs into `sources`",
+                "a published source is public permanently; copy only the files that it needs into `sources`",
             ),
             SourceError::Download(_) => (
                 source.get_span(),

@@ -191,7 +191,7 @@ impl Signable for Delegation {
     const DOMAIN: &'static str = "delegation";
 }
 
-/// Ends a delegation for good. Records that were logged earlier still vouch.
+/// Ends a delegation permanently. Records that were logged earlier still vouch.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Revocation {
     pub operator: OperatorId,

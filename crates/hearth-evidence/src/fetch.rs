@@ -22,10 +22,10 @@ const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
 /// The bytes in one hedge interval that count as progress: 256 KiB/s.
 const MIN_PROGRESS_BYTES: u64 = 64 << 10;
 /// A source is dropped once it is this far behind [`MIN_BYTES_PER_SECOND`]. Sending faster earns it
-/// no credit, so one that stalls in the middle of an answer is dropped as soon as one that is silent.
+/// no credit, so one that stalls in the middle of an answer is dropped as soon as one that sends nothing.
 const BASE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Replaces [`BASE_TIMEOUT`] once another source has given a negative answer.
-const SECOND_OPINION_TIMEOUT: Duration = Duration::from_secs(3);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
 /// A source that answers 503 is asked once more, if none has said no and the race is younger
 /// than this. With [`BASE_TIMEOUT`], a refusal still comes within 30 s.
@@ -311,7 +311,7 @@ impl<'a, R: Request> Race<'a, R> {
     fn ask_all_sources(&mut self) {
         self.retry_deadline = None;
         self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
-        self.base_timeout = SECOND_OPINION_TIMEOUT;
+        self.base_timeout = CONFIRMATION_TIMEOUT;
     }
 
     fn record_failure(&mut self, source: &EvidenceSource, error: &dyn std::error::Error) {

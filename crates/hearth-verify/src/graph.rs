@@ -290,7 +290,7 @@ impl VerifiedGraph {
         })
     }
 
-    /// The packages of the build graph that rest on a waiver, installed or not.
+    /// The packages of the build graph that depend on a waiver, installed or not.
     pub fn list_waived(&self) -> impl Iterator<Item = &PackageReport> {
         self.packages
             .iter()

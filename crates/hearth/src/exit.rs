@@ -1,4 +1,4 @@
-//! Exit statuses, and the one place that prints a command's error.
+//! Exit statuses, and the one function that prints a command's error.
 
 use std::fmt;
 use std::process::ExitCode;

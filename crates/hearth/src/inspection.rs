@@ -104,7 +104,7 @@ impl Inspection {
 
 /// Adds the exit status and the hint that fit `error`.
 pub(crate) fn convert_artifact_error(error: ArtifactError) -> anyhow::Error {
-    let hint = "mirrors keep unaccepted outputs and logs only while they have room; try another operator's";
+    let hint = "mirrors keep unaccepted outputs and logs only while they have space; try another operator's";
     match error {
         ArtifactError::Fetch(hearth_fetch::FetchError::Unavailable { .. }) => {
             ExitStatus::Unavailable.wrap_error(add_hint(error, hint))

@@ -17,7 +17,7 @@ use crate::exit::ExitStatus;
 use crate::format::{format_count, format_operators, format_table};
 use crate::network::NetworkArguments;
 
-/// After this long without an answer from the log, the audit rests on the mirrors alone.
+/// After this long without an answer from the log, the audit depends on the mirrors alone.
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 /// The number of advisories in the text report.
 const MAX_SHOWN_COUNT: usize = 30;
@@ -78,7 +78,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         0 if report.is_checked_against_log => Ok(()),
         0 => {
             let error =
-                anyhow!("the log did not answer, so this report rests on the mirrors alone");
+                anyhow!("the log did not answer, so this report depends on the mirrors alone");
             Err(ExitStatus::Unavailable
                 .wrap_error(add_hint(error, "a mirror can omit a finding; retry later")))
         }

@@ -19,7 +19,7 @@ const DEFAULT_CHANNEL: &str = "stable";
 /// It uses no network connection. Running it again changes only the settings that it names.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// The network's trust file. Get it from a place that you trust: it decides what is installed.
+    /// The network's trust file. Get it from a source that you trust: it decides what is installed.
     #[arg(long, value_name = "FILE")]
     trust_file: PathBuf,
     /// The channel to install from [default: `stable`, or the network's only channel].

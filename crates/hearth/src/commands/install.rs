@@ -79,7 +79,7 @@ pub(crate) fn print_install_report(
     }
     for (package, operator) in &report.waived_packages {
         context.print_warning(format_args!(
-            "{package} is disputed and waived: its output rests on operator {operator} alone"
+            "{package} is disputed and waived: its output depends on operator {operator} alone"
         ));
     }
     for release in &report.releases {

@@ -134,6 +134,6 @@ async fn fetch_record_log(
         "no mirror has the log of a successful build of {}",
         package.recipe.name
     );
-    let hint = "only command recipes have one, and mirrors keep it while they have room";
+    let hint = "only command recipes have one, and mirrors keep it while they have space";
     Err(ExitStatus::Unavailable.wrap_error(add_hint(error, hint)))
 }

@@ -43,7 +43,7 @@ enum Command {
         /// The builder's public key.
         key: PublicKey,
     },
-    /// End a builder key's delegation for good. Its earlier records still count.
+    /// End a builder key's delegation permanently. Its earlier records still count.
     Revoke {
         /// The builder's public key.
         key: PublicKey,

@@ -46,7 +46,7 @@ enum Command {
         #[command(flatten)]
         network: NetworkArguments,
     },
-    /// Let a waiting replica recover without replicas that are gone for good.
+    /// Let a waiting replica recover without replicas that are permanently lost.
     ///
     /// Run it on each replica that waits. It applies to that replica's current or next recovery
     /// only. Declaring a replica that is still running can lose acknowledged records.

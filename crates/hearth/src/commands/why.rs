@@ -91,7 +91,7 @@ fn format_report(report: &Report, inspection: &Inspection) -> String {
     if !report.waived_packages.is_empty() {
         let _ = writeln!(
             text,
-            "Its build graph of {actions} rests on waivers for {}.",
+            "Its build graph of {actions} depends on waivers for {}.",
             join_names(&report.waived_packages, ", ")
         );
     } else if report.action_count > 1 && report.explanation.status.get_output().is_some() {
