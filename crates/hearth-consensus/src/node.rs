@@ -12,7 +12,7 @@ use hearth_core::{NetworkId, SecretKey};
 use hearth_io::CancellationToken;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
-use openraft::{Instant as _, ReadPolicy, ServerState, SnapshotPolicy};
+use openraft::{ReadPolicy, ServerState, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -32,7 +32,7 @@ const HEARTBEAT_INTERVAL_MS: u64 = 100;
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 400..800;
 /// A replica without contact for this long reports that it cannot serve, whatever its role.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
-const CONTACT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const CONTACT_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Further proposals wait, which bounds the memory of entries that are not durable yet.
@@ -132,36 +132,6 @@ fn create_raft_config() -> openraft::Config {
         backoff: Some("20ms 40ms ...200ms".to_owned()),
         ..openraft::Config::default()
     }
-}
-
-/// openraft keeps a role and a leader until a later election, which a minority never sees.
-fn describe_missing_contact(
-    raft: &Raft,
-    state: ServerState,
-    leader_id: Option<u64>,
-) -> Option<String> {
-    let Some(leader_id) = leader_id else {
-        return Some("a majority to elect a leader".to_owned());
-    };
-    let receiver = raft.metrics();
-    let metrics = receiver.borrow_watched();
-    let (last_contact, description) = match state {
-        // A sole voter sends no heartbeats.
-        ServerState::Leader if metrics.membership_config.voter_ids().eq([leader_id]) => {
-            return None;
-        }
-        ServerState::Leader => (
-            metrics.last_quorum_acked,
-            "a majority of the replicas to answer".to_owned(),
-        ),
-        _ => (
-            metrics.last_leader_contact,
-            format!("leader {leader_id}, or a majority to elect another"),
-        ),
-    };
-    last_contact
-        .is_none_or(|time| time.elapsed() > CONTACT_TIMEOUT)
-        .then_some(description)
 }
 
 impl Consensus {
@@ -278,11 +248,13 @@ impl Consensus {
         };
         *self.0.raft.lock() = Some(raft.clone());
         tracing::info!(peer_ids = ?recovered.peer_ids, "recovered");
+        let last_contact = Mutex::new(Instant::now());
         let result = tokio::select! {
             biased;
             () = shutdown.cancelled() => Ok(()),
             error = store.wait_for_failure() => Err(error),
-            error = self.publish_status(&raft) => Err(error),
+            error = self.publish_status(&raft, &last_contact) => Err(error),
+            never = self.monitor_contact(&last_contact) => match never {},
             never = self.maintain_membership(&raft) => match never {},
             never = self.discover_members(&raft) => match never {},
             never = self.campaign_after_start(&raft) => match never {},
@@ -311,11 +283,27 @@ impl Consensus {
         std::future::pending().await
     }
 
+    /// Records when a leader last confirmed its majority. openraft keeps a role and a leader until
+    /// a later election, which a minority never sees.
+    async fn monitor_contact(&self, last_contact: &Mutex<Instant>) -> Infallible {
+        loop {
+            let result =
+                tokio::time::timeout(READ_BARRIER_TIMEOUT, self.get_shared_read_index()).await;
+            if matches!(result, Ok(Ok(_))) {
+                *last_contact.lock() = Instant::now();
+            }
+            tokio::time::sleep(CONTACT_CHECK_INTERVAL).await;
+        }
+    }
+
     /// Returns once openraft has stopped.
-    async fn publish_status(&self, raft: &Raft) -> anyhow::Error {
+    async fn publish_status(&self, raft: &Raft, last_contact: &Mutex<Instant>) -> anyhow::Error {
         let mut receiver = raft.server_metrics();
         loop {
             let metrics = receiver.borrow_watched().clone();
+            if metrics.current_leader != self.get_status().leader_id {
+                *last_contact.lock() = Instant::now();
+            }
             let status = Status {
                 role: match metrics.state {
                     ServerState::Leader => Role::Leader,
@@ -325,7 +313,11 @@ impl Consensus {
                 },
                 leader_id: metrics.current_leader,
                 term: metrics.vote.leader_id.term,
-                waiting_for: describe_missing_contact(raft, metrics.state, metrics.current_leader),
+                waiting_for: match metrics.current_leader {
+                    None => Some("a majority to elect a leader".to_owned()),
+                    Some(id) => (last_contact.lock().elapsed() > CONTACT_TIMEOUT)
+                        .then(|| format!("leader {id} to reach a majority, or a new election")),
+                },
                 voter_ids: metrics.membership_config.voter_ids().collect(),
             };
             if status != self.get_status() {

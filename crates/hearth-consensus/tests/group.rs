@@ -84,6 +84,29 @@ async fn minority_acknowledges_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn follower_of_a_leader_without_a_majority_reports_it() {
+    let mut group = Group::start(5);
+    group.assert_commands(&[]).await;
+    let leader_id = group.wait_for_leader().await;
+    for offset in 2..5 {
+        group.stop_replica((leader_id + offset) % 5).await.unwrap();
+    }
+    let follower = &group.replicas[&((leader_id + 1) % 5)].consensus;
+    wait_until("the follower reports it", async || {
+        follower.get_status().waiting_for.is_some()
+    })
+    .await;
+    // The leader resumes its heartbeats within this time, and they must not clear the report.
+    let mut statuses = follower.watch_status();
+    let cleared = statuses.wait_for(|status| status.waiting_for.is_none());
+    assert!(
+        tokio::time::timeout(Duration::from_secs(4), cleared)
+            .await
+            .is_err()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn peer_calls_are_authenticated_and_sizes_are_limited() {
     let mut group = Group::start(2);
     group.start_replica(2);
