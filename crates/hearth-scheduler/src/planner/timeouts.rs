@@ -2,7 +2,7 @@
 //! long the action's other runs took.
 //!
 //! Until half of them or one of a trusted operator have finished, only one run becomes overdue each
-//! time that the age doubles.
+//! time that the age doubles, or three after any credible answer.
 //! An overdue run is replaced but keeps running. Every limit doubles when it is hit, so a long
 //! honest build finishes even if the first answers were instant forgeries.
 
@@ -25,6 +25,9 @@ const PLAUSIBILITY_FACTOR: f32 = 10.0;
 /// A run that is still queued this long after its expected start is chosen and sent anew, so no
 /// lost report stalls an action.
 pub(super) const QUEUE_TIMEOUT_MS: Millis = 30_000;
+/// The runs that are replaced before the limit doubles, once an unproven run has finished. With one,
+/// five hung runs take 310 s. An instant forgery still costs only a logarithmic number of builds.
+const SPARES_PER_DOUBLING: u32 = 3;
 /// An overdue run is cancelled at this multiple of the age at which it became overdue.
 const EXPIRY_FACTOR: u64 = 2;
 
@@ -76,6 +79,10 @@ pub(super) fn review_runs(
         || action
             .list_votes()
             .any(|vote| estimates.is_trusted(vote.operator) && is_plausible(vote.operator));
+    let has_answer = finished_count > 0
+        || action
+            .list_votes()
+            .any(|vote| estimates.is_trusted(vote.operator));
     // With no operator left for a spare run, only a new attempt can help.
     let can_expire =
         finished_count > 0 || (job.stage == Stage::Starved && action.list_votes().next().is_some());
@@ -98,16 +105,21 @@ pub(super) fn review_runs(
             let limit_ms = work_ms.map_or(UNKNOWN_WORK_LIMIT_MS, |work_ms| {
                 ((OVERDUE_FACTOR * work_ms / speed) as Millis).saturating_add(GRACE_MS)
             });
-            let limit_ms = double_duration(
-                limit_ms,
-                if has_reference {
-                    run.failure_count
-                } else {
-                    job.spare_count
-                },
-            );
+            let doubling_count = if has_reference {
+                run.failure_count
+            } else {
+                job.spare_count
+            };
+            let divisor = if has_answer && !has_reference {
+                SPARES_PER_DOUBLING
+            } else {
+                1
+            };
+            let full_limit_ms = double_duration(limit_ms, doubling_count);
+            let limit_ms = double_duration(limit_ms, doubling_count / divisor);
             if is_due(run.started_at.saturating_add(limit_ms)) {
-                run.overdue_age_ms = Some(now - run.started_at);
+                // An earlier spare does not shorten the lease of the run that it replaces.
+                run.overdue_age_ms = Some(full_limit_ms.max(now - run.started_at));
                 job.spare_count += u32::from(!has_reference);
                 job.needs_selection = true;
             }
