@@ -20,13 +20,13 @@ probability 1 - p and -1/2 otherwise, so the draw rule's score stops rising at p
 
 ## The setup phase
 
-`rebuild` needs revision `base` built, which is 1.5 times the timed work: about 20 minutes at scale 1.
+`rebuild` needs revision `base` built, which is 1.5 times the timed work.
 
 | Option | Setup at scale 1 | Cost |
 |---|---|---|
 | True durations | over 10 minutes (computed from the bound) | none |
-| Zero durations | limited by the nodes, about 2 minutes | the scheduler learns nothing, which no real rebuild faces |
-| Durations x 0.1 (chosen) | 3 to 5 minutes | the scheduler must notice that everything is ten times slower |
+| Zero durations | about a minute (computed from `noop`) | the scheduler learns nothing, which no real rebuild faces |
+| Durations x 0.1 (chosen) | 2 to 5 minutes | the scheduler must notice that everything is ten times slower |
 
 ## Builders in the driver, or in host processes
 

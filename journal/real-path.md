@@ -1,0 +1,104 @@
+# The whole path on real processes
+
+Figures are from `hearth-bench run`, on AMD EPYC virtual machines. "Shared" is a 32-core machine that
+ran other work, at the stated load. Builds sleep. The shared-machine runs, the single changes and the
+node faults kept their data on tmpfs, so their fsyncs were free; the others used disks.
+
+## Where the time goes with zero build time
+
+`noop` at scale 1 under `three` is 120,000 runs. A run is two polls, a fetch, a probe or an upload,
+and an append, so CPU time limits it. The floor counts only signatures, at 23 µs to sign, 50 µs to
+verify and 20 µs in a batch, and 20 µs at each end of an HTTP exchange.
+
+| CPU µs per run, idle 32 cores | Builders | Mirrors | Five replicas | Schedulers | Wall time |
+|---|---|---|---|---|---|
+| Computed floor | 170 | 90 | 120 | 140 | 2 s |
+| Baseline, its best run | 1,080 | 1,020 | 540 | 290 | 13.8 s |
+| Now, median | 490 | 650 | 410 | 220 | 8.9 s |
+
+Alternating runs gave 13.8 s, 37.8 s and a timeout after 150 s for the baseline, and 8.7, 9.0 and
+8.9 s now. The builders' profile is flat: the allocator, the kernel's TCP path and the HTTP client,
+with no symbol of ours above 1%. Mirrors are furthest from their floor, which leaves out the three
+files that each output needs.
+
+Each change, on an idle 8-core machine with `noop` at scale 0.25, three alternating runs:
+
+| Change | p100 | Builders' CPU | Peak memory of a mirror |
+|---|---|---|---|
+| Baseline | 14.3 to 15.7 s | 28 to 30 s | 650 to 780 MB |
+| Inputs in one batch, no huge pages, cheaper mirror reads (not timed apart) | 10.8 to 11.6 s | 16 to 17 s | 140 to 180 MB |
+| The poll after an assignment waits 20 ms for a short run | 10.3 to 11.2 s | 15 to 16 s | the same |
+
+- mimalloc asks for transparent huge pages, so every thread that allocates holds megabytes. Turning
+  them off took a mirror from 960 to 200 MB and a replica from 460 to 130 MB on one workload.
+- The first scheduling policy skipped and hedged on `noop` too: 3.7 builds per action instead of 3.0,
+  on a path where builds are the cost. It now does neither when builds take no time.
+- Not done: appending the record while the upload runs. It saves one round trip per level, but lets a
+  dependent start before its input is on a mirror.
+
+One level with zero build time (`chain`, idle 8 cores) takes 18 ms under `three` and 20 ms under
+`default`. Its floor is three commits in sequence (`Schedule`, `Seed`, the records), each with an fsync.
+
+## Time to installable at scale 1
+
+| Workload, policy | Where | p99 | p100 | Builds per action | Simulated p99 |
+|---|---|---|---|---|---|
+| `deep`, `default`, baseline | shared, load 60 to 130 | not reached | - | 11.0 | - |
+| `deep`, `default`, first policy | shared, load 30 to 90 | 412 s (1.42x) | 1.67x | 13.0 | 407 s |
+| `deep`, `default`, tuned policy | shared, load 40 to 90 | 368 s (1.27x) | 1.68x | 12.8 | - |
+| `deep`, `three`, first policy | six machines | 141 s (1.34x) | 1.86x | 4.2 | 142 s |
+| `flat`, `default`, first policy | six machines | 474 s (1.44x) | 1.89x | 12.7 | 475 s |
+
+The baseline had 98.6% of the scored actions after about 1,100 s, and then stopped for good. After
+scheduler nodes timed out under load, its planner lost 109 machines and waited for runs that were
+queued for them. No smaller run had shown it. The scheduler now repairs crossed reports and times out
+queued runs.
+
+A small job during the rebuild starts within 1.2 s at p99. It is accepted in 3.4 times its idle time
+at the median and 46 times at p99 (7 s), which misses the target of 3. The likely cause is that each
+of about 12 drawn operators must first free a slot; it has not been isolated.
+
+## Node faults at peak
+
+`flat` at scale 0.1 with 100 operators, time factor 0.025 and a 15 s fault; p99 in seconds. Each row
+ran on its own 8-core machine.
+
+| Fault | Runs |
+|---|---|
+| None | 49.9, 54.8, 55.5 |
+| None, one scheduler instead of three | 50.1, 50.8, 54.0 |
+| Planner killed | 53.5, 56.6, 57.0 |
+| Log leader and a follower killed | 52.8, 54.4, 56.3 |
+| Log leader and a follower paused | 53.0, 53.6, 58.4 |
+| Planner paused, before crossed reports were repaired | two runs did not finish, in 350 s and 200 s |
+| Planner paused, after (three machines) | 53.8, 53.8, 58.9 |
+
+Paused replicas delayed a publication by 12 s, because a client waited 3 s for each silent replica,
+once for reads and again for appends.
+
+## Separate machines
+
+`deep` at scale 1 on 18 machines: five replicas in three sites 80 ms apart, a scheduler and a mirror
+in each site, and 2,500 builder processes. No run had a violation or a forged output.
+
+| Run | p99 | p100 |
+|---|---|---|
+| Time factor 0.05 | 410 s (1.36x) | 1.82x |
+| The leader's site, with a third of the builders, cut off for 45 s; then the planner loses power | 470 s (1.56x) | 2.58x |
+
+The site's replicas and mirror caught up within 6 s of healing. The first publication of 60,000
+recipes took 28 s there, about one 64 KiB entry per round trip; the one-package change took 0.9 s.
+
+With each scheduler pinned to one core, `noop` at scale 0.5 gave 6,500, 9,300 and 8,800 runs per
+second with 1, 2 and 4 schedulers. From two on, the schedulers' number is not the limit.
+
+Three schedulers held 25,000 builders and ran `noop` at 6,500 runs per second, with under 330 MB
+each. The first limit there is descriptors. In an earlier attempt the builders started before their
+keys were delegated, each tried every scheduler, and with a limit of 20,000 descriptors a scheduler
+no longer accepted even a health check.
+
+## Forgeries
+
+Simulated `deep` at scale 1, with 40 colluders forging every action, on ten seeds (eight where they
+build honestly until the change): none accepted under `default`, and 41 to 364 under `three`. The
+real runs, where a quarter are forged: none in five runs under `default`, and 17 under `three`.
