@@ -1,6 +1,6 @@
 //! A read-only web view of a network, built by following its log.
 //!
-//! It takes the log's word and checks no signature, so it informs people and never decides an
+//! It trusts the replicas and checks no signature, so it informs people and never decides an
 //! install. Pages have no script, and every text from the network is escaped.
 
 mod cluster;

@@ -155,10 +155,11 @@ impl Selection<'_> {
             }
             self.leaves.extend(latest_subscriptions.into_values());
         }
-        Ok(self
-            .request
-            .draw
-            .is_none_or(|draw| target_policies.iter().all(|target| implies(target, &draw))))
+        Ok(self.request.draw.is_none_or(|draw| {
+            target_policies
+                .iter()
+                .all(|target| implies_policy(target, &draw))
+        }))
     }
 
     /// Resolves the graph one layer at a time, against the outputs that the log binds.
@@ -342,7 +343,7 @@ fn get_key_index((_, entry): &DecodedLeaf) -> Option<KeyIndex> {
 
 /// Whether vouchers that pass `target` pass `policy` on every roster. It derives no threshold, so
 /// a request cannot make a mirror do that work. A false "no" only enlarges the bundle.
-fn implies(target: &DrawPolicy, policy: &DrawPolicy) -> bool {
+fn implies_policy(target: &DrawPolicy, policy: &DrawPolicy) -> bool {
     let is_threshold_implied = match (target.threshold, policy.threshold) {
         (None, None) => policy.max_forgery_risk >= target.max_forgery_risk,
         (_, Some(threshold)) => {

@@ -1,4 +1,4 @@
-//! Gets verified evidence from untrusted sources, moving on from any that fails, lies or stalls.
+//! Gets verified evidence from untrusted sources, bypassing any that fails, stalls or is invalid.
 
 use std::fmt::Write;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Replaces [`BASE_TIMEOUT`] once another source has given a negative answer.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
-/// A source that answers 503 is asked once more, if none has said no and the race is younger
+/// A source that answers 503 is asked once more, if none has refused and the race is younger
 /// than this. With [`BASE_TIMEOUT`], a refusal still comes within 30 s.
 const RETRY_WINDOW: Duration = Duration::from_secs(13);
 /// The most sources that are asked at once.

@@ -185,9 +185,10 @@ pub(crate) fn index_leaf(
         Entry::Provisional(provisional) => add(Key::Bindings(provisional.body.action)),
         Entry::Objects(batch) => {
             // The objects are followed by the signer and the signature only.
-            let mut end = offset + (length - measure(&(batch.signer, batch.signature))) as u64;
+            let mut end =
+                offset + (length - compute_encoded_size(&(batch.signer, batch.signature))) as u64;
             for object in batch.body.objects.iter().rev() {
-                let object_length = measure(object);
+                let object_length = compute_encoded_size(object);
                 end -= object_length as u64;
                 add_at(
                     Key::Object(object.compute_id()),
@@ -198,6 +199,6 @@ pub(crate) fn index_leaf(
     }
 }
 
-fn measure(value: &impl BorshSerialize) -> usize {
+fn compute_encoded_size(value: &impl BorshSerialize) -> usize {
     borsh::object_length(value).expect("the value was decoded from a leaf")
 }

@@ -32,7 +32,7 @@ pub struct Advisory {
 /// A record, and whether its key is revoked now.
 type RecordSummary = (OperatorId, Outcome, Standing, bool);
 
-/// What the log itself says, which a mirror cannot omit. It is one replica's word.
+/// What the log itself says, which a mirror cannot omit. It comes from one replica, unproved.
 #[derive(Debug, Default)]
 pub struct LogCheck {
     records: HashMap<ActionId, Vec<RecordSummary>>,

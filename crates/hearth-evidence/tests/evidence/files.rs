@@ -152,12 +152,7 @@ fn damage_to_any_file_is_detected_and_never_changes_a_closure() {
     let directory = tempfile::tempdir().unwrap();
     let (log, _) = build_pair(3);
     log.write_mirror(directory.path());
-    let verifier = create_verifier(
-        &log,
-        &Policy::default(),
-        &ClientState::default(),
-        create_query("app"),
-    );
+    let verifier = create_default_verifier(&log, "app");
     let read_closure = || {
         let bundle = Snapshot::open(directory.path())
             .ok()?

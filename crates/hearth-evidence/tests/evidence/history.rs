@@ -134,12 +134,7 @@ fn every_role_rotates_without_a_client_edit_and_old_replicas_stop_counting() {
 #[test]
 fn an_old_checkpoint_or_release_is_not_replayed_as_new() {
     let (mut log, recipes) = build_pair(4);
-    let new_client = create_verifier(
-        &log,
-        &Policy::default(),
-        &ClientState::default(),
-        create_query("app"),
-    );
+    let new_client = create_default_verifier(&log, "app");
     let old_bundle = assemble_bundle(&log, &new_client);
     log.publish_release(&recipes);
     let state = create_state(&log, "app");

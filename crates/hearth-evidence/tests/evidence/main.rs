@@ -19,6 +19,16 @@ fn create_verifier(log: &TestLog, policy: &Policy, state: &ClientState, query: Q
     Verifier::new(log.genesis.clone(), policy.clone(), state.clone(), query)
 }
 
+/// The verifier of a new client that asks for `package` under the default policy.
+fn create_default_verifier(log: &TestLog, package: &str) -> Verifier {
+    create_verifier(
+        log,
+        &Policy::default(),
+        &ClientState::default(),
+        create_query(package),
+    )
+}
+
 /// The bundle that a mirror of `log` returns to `verifier`.
 fn assemble_bundle(log: &TestLog, verifier: &Verifier) -> Bundle {
     let directory = tempfile::tempdir().unwrap();

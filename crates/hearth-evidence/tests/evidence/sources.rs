@@ -12,13 +12,13 @@ use hearth_core::{DrawPolicy, OperatorId};
 use hearth_evidence::fixture::{TestLog, get_channel};
 use hearth_evidence::*;
 use hearth_io::{Borsh, CancellationToken, ClientOptions, build_client};
-use hearth_verify::{ClientState, Policy};
+use hearth_verify::Policy;
 use tempfile::TempDir;
 use tokio::sync::watch;
 
 use crate::files::create_tree;
 use crate::{
-    Status, VerifiedGraph, assemble_bundle, build_pair, create_query, create_verifier, publish_pair,
+    Status, VerifiedGraph, assemble_bundle, build_pair, create_default_verifier, publish_pair,
 };
 
 async fn serve_router(router: Router) -> EvidenceSource {
@@ -43,12 +43,7 @@ async fn fetch_package(
     sources: &[EvidenceSource],
     package: &str,
 ) -> Result<VerifiedGraph, FetchError> {
-    let verifier = create_verifier(
-        log,
-        &Policy::default(),
-        &ClientState::default(),
-        create_query(package),
-    );
+    let verifier = create_default_verifier(log, package);
     fetch_graph(&create_client(), sources, Arc::new(verifier), |_| {}).await
 }
 
@@ -102,12 +97,7 @@ async fn a_mirror_a_web_server_and_a_directory_give_the_same_closure() {
 #[tokio::test]
 async fn sources_that_stall_corrupt_deny_or_withhold_are_bypassed() {
     let (log, _) = build_pair(4);
-    let verifier = create_verifier(
-        &log,
-        &Policy::default(),
-        &ClientState::default(),
-        create_query("app"),
-    );
+    let verifier = create_default_verifier(&log, "app");
     let mut bundle = assemble_bundle(&log, &verifier);
     bundle.inclusion_proof.hashes[0][0] ^= 1;
     let serve_answer = |answer: Result<_, LookupError>| {

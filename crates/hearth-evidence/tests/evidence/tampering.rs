@@ -51,12 +51,7 @@ fn flipping_any_byte_of_a_bundle_is_refused() {
 #[test]
 fn omitting_any_leaf_or_recipe_never_gives_a_closure() {
     let (log, _) = build_pair(4);
-    let verifier = create_verifier(
-        &log,
-        &Policy::default(),
-        &ClientState::default(),
-        create_query("app"),
-    );
+    let verifier = create_default_verifier(&log, "app");
     let bundle = assemble_bundle(&log, &verifier);
     let is_installable = |bundle: &Bundle| {
         verifier
@@ -101,12 +96,7 @@ fn a_logged_evidence_entry_with_a_false_signature_is_refused() {
         roster_sequence: 1,
         witnesses,
     }));
-    let verifier = create_verifier(
-        &log,
-        &Policy::default(),
-        &ClientState::default(),
-        create_query("lib"),
-    );
+    let verifier = create_default_verifier(&log, "lib");
     assert!(matches!(
         verifier.verify_bundle(&assemble_bundle(&log, &verifier)),
         Err(EvidenceError::Signature(_))
@@ -117,12 +107,7 @@ fn a_logged_evidence_entry_with_a_false_signature_is_refused() {
 fn a_logged_delegation_or_roster_by_the_wrong_key_is_refused() {
     let (mut log, [lib, _]) = publish_pair(4, DrawPolicy::DEFAULT);
     let action = log.schedule_recipe(&lib);
-    let verifier = create_verifier(
-        &log,
-        &Policy::default(),
-        &ClientState::default(),
-        create_query("lib"),
-    );
+    let verifier = create_default_verifier(&log, "lib");
     let mut other_log = log.clone();
 
     log.root_keys[1] = log.root_keys[0].clone();
@@ -183,12 +168,7 @@ fn a_repeated_schedule_entry_gives_colluders_no_second_draw() {
 #[test]
 fn a_bundle_that_would_expand_in_memory_is_refused_while_it_is_decoded() {
     let (log, _) = build_pair(4);
-    let verifier = create_verifier(
-        &log,
-        &Policy::default(),
-        &ClientState::default(),
-        create_query("app"),
-    );
+    let verifier = create_default_verifier(&log, "app");
     let bundle = Bundle {
         trie_proof: Default::default(),
         ..assemble_bundle(&log, &verifier)
