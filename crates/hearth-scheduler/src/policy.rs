@@ -10,6 +10,8 @@ use crate::Millis;
 pub struct Policy {
     /// Share capacity equally between channels, and start small releases ahead of large ones.
     pub fair_sharing: bool,
+    /// Let a small release take the slot of a run of a large one that has only just started.
+    pub preemption: bool,
     /// Skip a drawn operator that is busy or would finish late, if that is worth the extra builds.
     pub skipping: bool,
     /// Build dependents against an output that trusted operators vouch for, before it is accepted.
@@ -41,6 +43,7 @@ impl Default for Policy {
     fn default() -> Self {
         Self {
             fair_sharing: true,
+            preemption: true,
             skipping: true,
             speculation: true,
             undrawn_leads: true,

@@ -14,9 +14,12 @@ use serde::Serialize;
 use super::builder::{compute_output, truncate_id};
 use crate::behaviour::OutputVariant;
 use crate::ground_truth::GroundTruth;
-use crate::report::RolloutMeasurements;
+use crate::report::{RolloutMeasurements, select_quantile};
 use crate::roster::PolicyName;
 use crate::workload::Workload;
+
+/// About the time to acceptance of an empty build on an idle network.
+const SLOWDOWN_OVERHEAD_MS: f64 = 25.0;
 
 /// Figures that only the simulator reports. All cover the timed interval unless they say otherwise.
 #[derive(Debug, Default, Serialize)]
@@ -24,6 +27,10 @@ pub struct Details {
     /// Real time in the ledger, the planner and the dispatchers. It varies between runs.
     pub scheduler_cpu_us_per_run: f64,
     pub fetched_input_bytes: u64,
+    pub background_accept_p50_ms: Option<f64>,
+    /// A background job's time to acceptance over its `cpu_ms` plus [`SLOWDOWN_OVERHEAD_MS`].
+    pub background_slowdown_p50: Option<f64>,
+    pub background_slowdown_p99: Option<f64>,
     /// Runs of actions that the final revision does not contain and that are no background jobs.
     pub abandoned_run_count: u64,
     /// Runs that an operator started again after an earlier attempt at the same action.
@@ -61,9 +68,10 @@ pub(super) struct Observer {
     pub is_timing: bool,
     target: Option<Target>,
     run_counts: HashMap<ActionId, RunCount>,
-    /// Submission times, by name until the first run starts and by action from then on.
-    pub submitted_jobs: HashMap<String, Millis>,
-    started_jobs: HashMap<ActionId, Millis>,
+    /// Submission times and `cpu_ms`, by name until the first run starts and by action from then on.
+    pub submitted_jobs: HashMap<String, (Millis, f64)>,
+    started_jobs: HashMap<ActionId, (Millis, f64)>,
+    slowdowns: Vec<f64>,
     /// Actions whose latest run found that no mirror holds an input.
     pub actions_without_input: HashSet<ActionId>,
     scheduler_time: Duration,
@@ -88,6 +96,7 @@ impl Observer {
             run_counts: HashMap::new(),
             submitted_jobs: HashMap::new(),
             started_jobs: HashMap::new(),
+            slowdowns: Vec::new(),
             actions_without_input: HashSet::new(),
             scheduler_time: Duration::ZERO,
         }
@@ -108,13 +117,13 @@ impl Observer {
     ) -> u32 {
         let count = self.run_counts.entry(action).or_default();
         if count.operators.is_empty()
-            && let Some(submitted_at) = self.submitted_jobs.remove(package_name)
+            && let Some((submitted_at, cpu_ms)) = self.submitted_jobs.remove(package_name)
         {
             count.is_background = true;
             self.measurements
                 .background_start_ms
                 .push((now - submitted_at) as f64);
-            self.started_jobs.insert(action, submitted_at);
+            self.started_jobs.insert(action, (submitted_at, cpu_ms));
         }
         let is_repeated = count.operators.contains(&operator);
         count.operators.push(operator);
@@ -212,10 +221,12 @@ impl Observer {
                     .map_or(0, |count| count.timed);
                 self.measurements.accepted_action_run_count += u64::from(run_count);
             }
-            let submitted_at = self.started_jobs.remove(&action.id);
-            self.measurements
-                .background_accept_ms
-                .extend(submitted_at.map(|time| (now - time) as f64));
+            if let Some((submitted_at, cpu_ms)) = self.started_jobs.remove(&action.id) {
+                let accept_ms = (now - submitted_at) as f64;
+                self.measurements.background_accept_ms.push(accept_ms);
+                self.slowdowns
+                    .push(accept_ms / (cpu_ms + SLOWDOWN_OVERHEAD_MS));
+            }
         }
         if let Some(target) = &mut self.target {
             let package = target.resolution.find_package(&action.id);
@@ -316,6 +327,12 @@ impl Observer {
                 "P4: {pending_job_count} background jobs were never accepted"
             ));
         }
+        self.details.background_accept_p50_ms =
+            select_quantile(&mut self.measurements.background_accept_ms, 0.5);
+        [
+            self.details.background_slowdown_p50,
+            self.details.background_slowdown_p99,
+        ] = [0.5, 0.99].map(|quantile| select_quantile(&mut self.slowdowns, quantile));
         let run_count = self.measurements.run_count.max(1);
         self.details.scheduler_cpu_us_per_run =
             self.scheduler_time.as_secs_f64() * 1e6 / run_count as f64;

@@ -183,7 +183,7 @@ impl Script<'_, '_> {
                 world
                     .observer
                     .submitted_jobs
-                    .insert(name.clone(), world.now);
+                    .insert(name.clone(), (world.now, *cpu_ms));
                 let recipes = [Arc::new(create_recipe(name, *output_bytes)?)];
                 for entry in
                     create_release_entries(&world.ledger, submitter, &recipes, false, None)?

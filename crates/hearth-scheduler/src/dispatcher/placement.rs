@@ -6,7 +6,7 @@ use super::machine::Machine;
 use super::queue::QueuedRun;
 use super::{Machines, Operator};
 use crate::Millis;
-use crate::protocol::{SpeedKey, estimate_remaining_ms};
+use crate::protocol::{Class, SpeedKey, estimate_remaining_ms};
 
 /// How many machines that can run the task one decision compares.
 const CANDIDATE_COUNT: usize = 8;
@@ -118,5 +118,5 @@ pub(super) fn choose_machine(
                     < limit_ms
             })
         });
-    (!is_waiting_better).then_some(key)
+    (!is_waiting_better || run.ticket.class == Class::Express).then_some(key)
 }

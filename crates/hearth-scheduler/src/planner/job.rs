@@ -188,6 +188,8 @@ pub(super) struct Job {
     pub is_inherited: bool,
     /// Whether an older release of another channel has work.
     pub is_latecomer: bool,
+    /// The number of its runs that gave their slot to a small release.
+    pub preemption_count: u32,
     pub is_disputed: bool,
     /// Until when a provisional output waits for the reference operator.
     pub reference_deadline: Option<Millis>,
@@ -226,6 +228,7 @@ impl Job {
             spare_count: 0,
             is_inherited: false,
             is_latecomer: false,
+            preemption_count: 0,
             is_disputed: false,
             reference_deadline: None,
             provisional_requested_at: None,

@@ -13,6 +13,7 @@ mod learning;
 mod orphans;
 mod plan;
 mod pool;
+mod preemption;
 mod priority;
 mod releases;
 mod reports;

@@ -13,6 +13,8 @@ pub(super) struct Occupant {
     pub action: ActionId,
     pub started_at: Millis,
     pub expected_ms: f32,
+    /// Whether a small release may take its slot.
+    pub is_preemptible: bool,
 }
 
 #[derive(Debug)]
@@ -34,6 +36,14 @@ pub(super) struct Machine {
 impl Machine {
     pub(super) fn count_idle_slots(&self) -> usize {
         (self.offer.slot_count as usize).saturating_sub(self.occupants.len())
+    }
+
+    /// Returns the run that loses the least if it is preempted.
+    pub(super) fn find_victim(&self) -> Option<&Occupant> {
+        self.occupants
+            .iter()
+            .filter(|each| each.is_preemptible)
+            .max_by_key(|each| each.started_at)
     }
 
     pub(super) fn summarize(&self, key: KeyIndex) -> MachineSummary {

@@ -8,7 +8,7 @@ use super::Planner;
 use super::job::{Owner, RunState, double_duration};
 use super::pool::{Machine, Occupant};
 use crate::Millis;
-use crate::protocol::{NodeIndex, Offer, Order, Report};
+use crate::protocol::{Class, NodeIndex, Offer, Order, Report};
 
 /// From this many failed attempts on, the cause is probably the action or its inputs, so the job
 /// waits before it tries further operators.
@@ -17,6 +17,8 @@ const FIRST_PAUSE_MS: Millis = 250;
 const MAX_PAUSE_MS: Millis = 30_000;
 /// After more failed attempts, a run that the builder reports unasked is not counted on.
 const MAX_ADOPTED_FAILURE_COUNT: u32 = 2;
+/// Runs that start after this many of their action were preempted keep their slots.
+const MAX_PREEMPTION_COUNT: u32 = 2;
 const MAX_ERROR_LENGTH: usize = 200;
 
 impl Planner {
@@ -177,7 +179,10 @@ impl Planner {
             return self.fleet.cancel_run(key, action);
         };
         let (expected_ms, is_latecomer) = (job.work_ms / speed, job.is_latecomer);
+        let can_yield = job.preemption_count < MAX_PREEMPTION_COUNT;
         let run = job.get_or_add_run(operator);
+        let is_preemptible =
+            can_yield && matches!(run.state, RunState::Queued(entry) if entry.class >= Class::Bulk);
         let state = RunState::Running { machine: key };
         let was_planned = run.is_queued() || run.state == state;
         match run.state {
@@ -200,6 +205,7 @@ impl Planner {
             action,
             started_at: run.started_at,
             expected_ms,
+            is_preemptible,
         };
         self.fleet.update_machine(key, |machine| {
             machine.occupants.retain(|other| other.action != action);

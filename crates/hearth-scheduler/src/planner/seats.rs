@@ -22,6 +22,10 @@ use crate::protocol::{Class, NodeIndex, Ticket, estimate_remaining_ms};
 /// A run that fails delays its action by about this multiple of the build time.
 const FAILURE_DELAY_FACTOR: f32 = 4.0;
 
+/// A small release counts its wait for a slot this many more times, because its build may be far
+/// shorter than expected.
+const EXPRESS_WAIT_PENALTY: f32 = 8.0;
+
 /// One run to queue.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Request {
@@ -60,7 +64,12 @@ impl Planner {
             _ => (class, f32::INFINITY),
         };
         let (_, pool) = self.fleet.find_pool(operator, job.platform, &job.recipe)?;
-        Some(pool.estimate_timing(now, class, job.work_ms, max_queue_ms))
+        let timing = pool.estimate_timing(now, class, job.work_ms, max_queue_ms);
+        let is_new = job.find_run(operator).is_none_or(|run| !run.is_queued());
+        let preemption = (class == Class::Express && is_new)
+            .then(|| self.find_preemption(now, job, operator))
+            .flatten();
+        Some(preemption.map_or(timing, |preemption| preemption.timing))
     }
 
     pub(super) fn choose_operators(
@@ -81,6 +90,11 @@ impl Planner {
             * tuning::CONGESTION_PRICE
             * (job.work_ms / mean_work_ms).powf(tuning::CONGESTION_EXPONENT)
             / typical_wait_ms;
+        let wait_penalty = if priority.class == Class::Express {
+            EXPRESS_WAIT_PENALTY
+        } else {
+            0.0
+        };
         let get_seat = |operator| {
             let run = job.find_run(operator);
             match tally.classify_vote(operator) {
@@ -120,7 +134,9 @@ impl Planner {
                 } else {
                     price
                 },
-                finish_ms: timing.finish_ms + FAILURE_DELAY_FACTOR * failure_rate * job.work_ms,
+                finish_ms: timing.finish_ms
+                    + wait_penalty * timing.wait_ms
+                    + FAILURE_DELAY_FACTOR * failure_rate * job.work_ms,
             }
         };
         let seats =
@@ -227,6 +243,9 @@ impl Planner {
             self.fleet.find_pool(operator, job.platform, &job.recipe)?,
         );
         let wait_ms = self.estimate_run(now, job, operator, class)?.wait_ms;
+        if class == Class::Express && previous.is_none() {
+            self.preempt_run(now, job, operator);
+        }
         let entry = QueueEntry {
             node,
             class,

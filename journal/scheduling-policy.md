@@ -1,0 +1,75 @@
+# Scheduling policy
+
+**Problem.** With runs queued first in, first out in draw order, and dependents waiting for acceptance, `deep` took 3.1
+times its lower bound under `default` and 3.7 times under `three`. The simulator's trace showed why: fewer than half of
+the slots were busy, because every level waited for its slowest drawn operator.
+
+All figures are from `hearth-bench simulate` at scale 1 unless marked. Tuning used workload seeds 1 to 4; the tables use
+seeds 11 to 20. They were taken at 4b97866, before orphans were built and before preemption; seeds 11 and 12 under
+`default` and seed 11 under `three` were rerun afterwards and moved by at most 3% and 6%.
+
+## Result
+
+| Workload | Seeds | p99 / bound | p100 / bound | Builds per action | Baseline p99 / bound (3 seeds) |
+|---|---|---|---|---|---|
+| `deep`, `default` | 10 | 1.23 to 1.45, mean 1.32 | 1.32 to 1.80 | 12.4 | 3.00 to 3.34 |
+| `deep`, `three` | 10 | 1.15 to 1.57, mean 1.33 | 1.15 to 1.53 | 4.0 | 3.01 to 4.04 |
+| `flat`, `default` | 3 | 1.19 to 1.21 | 1.43 to 2.46 | 12.2 | 2.04 to 2.16 |
+| `deep` at scale 10, `default` | 1 | 1.27 | 1.42 | 13.7 | |
+| `deep` at scale 10, `three` | 1 | 1.32 | 1.45 | 4.1 | |
+
+Over the ten seeds, no forged output was accepted under `default`, and 305 under `three`. The planner, the dispatchers
+and the ledger took 46 to 90 µs for each run at scale 1 and 97 to 109 µs at scale 10, on a machine whose load varied
+between 30 and 120, so the ratio is between 1.1 and 2.1 and not known better.
+
+`three` misses its target of 1.3 on six seeds of ten. There the path bound (101 s on seed 1) and the work bound (85 s)
+are close, and the bound takes only the larger. The fleet is saturated until about 120 s, and the rest is libraries of
+100 s and more that need three fast, drawn, surviving machines. p100 is noisy for the same reason: one later run of seed
+12 gave 3.4.
+
+## Each change by itself
+
+Mean p99 in seconds over seeds 11 to 13, `default` / `three`. Everything on: 405 / 205. Everything off: 958 / 531.
+Repeats differ by about 1% / 8% with everything on, and by 10% or more with most switches off.
+
+| Switch | Only this on | Only this off | Other effects |
+|---|---|---|---|
+| `skipping` | 714 / 529 | 754 / 296 | costs 1.8 / 0.55 builds per action |
+| `speculation` | 1075 / 375 | 500 / 261 | saves 2.3 / 1.0 builds, because nothing else must hurry |
+| `spares` (alone: with `skipping`) | 556 / 408 | 487 / 225 | without it p100 is 1111 s instead of 591 s |
+| `tail_share` (alone: with `critical_path`) | 987 / 565 | 459 / 277 | |
+| `critical_path` | 1045 / 467 | 449 / 208 | without it p100 is 844 s |
+| `speed_matching` | 963 / 393 | 420 / 262 | |
+| `defer_unreproducible` | 962 / 562 | 423 / 198 | |
+| `undrawn_leads` (alone: with `speculation`) | 1014 / 506 | 406 / 195 | no gain at p99; without it p100 is 641 s |
+| `locality` | 1004 / 590 | 408 / 208 | 5% fewer bytes fetched; no time at this size factor |
+| `fair_sharing` | 1125 / 567 | 405 / 187 | alone, a small job's p99 falls from 126 s to 28 s |
+
+Few changes help alone. Without skipping, one busy operator still holds up each action, whatever the order.
+
+`preemption` (seeds 11 and 12): a small job's time over its own `cpu_ms` falls from 2.1 to 0.8 or 1.0 at p50 and from 8
+or 10 to 2.5 or 3.1 at p99, against 0.65 and 1.3 on an idle network. The rebuild's p99 does not move. Planning an unknown
+job as very short instead sent it to slow machines and doubled its idle time.
+
+## What failed
+
+- **Longest first.** It packs well, but left every short build for the last 20 s: p50 was 308 s, and the rate of records
+  peaked at five times its mean. Alternating with the shortest build gave 206 s at no cost.
+- **Choosing the tail by finish time.** Short dependents of one long library used up its budget. Choosing the longest
+  leaves gave 373 s to 359 s. A later change let those leaves turn urgent near the end, and cost 60 s until it was found.
+- **Deadlines alone.** A deadline from a forecast slides when work is late, so an idle network relaxed. Slack now
+  shrinks with the queues.
+- **Deferred work whenever the longest chain left room.** It took 20% of the fleet under `three`.
+- **Two fastest machines as lead runs.** Colluders with fast machines won both, and 37% of all runs were poisoned. The
+  draw now picks the second.
+- **A fixed price for failures.** A hoarder has no queue, so it stayed cheaper than busy honest operators and got twice
+  their runs. The price is now that of the expected replacements.
+- **Chasing the leading output.** Colluders agree on every nondeterministic action, which drew the whole dispute budget.
+- **Abandoning actions whose speculative input lost.** It broke P4. They are now built on idle capacity.
+- **Skipping on `noop`.** On real processes it added 24% to the runs of a path that the nodes' CPU limits. Builds that
+  are shorter than their overhead now get no extra runs.
+
+## Tuning
+
+Two rounds of about 330 random parameter sets each (`planner/tuning.rs`). In the second, no parameter correlated with
+the result by more than 0.31, and the median under `default` was within 3% of the best set, so the search stopped.
