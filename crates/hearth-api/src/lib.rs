@@ -9,6 +9,7 @@ pub mod scheduler;
 pub mod status;
 
 mod log_client;
+mod replica_set;
 mod trust_file;
 
 pub use log_client::{LogClient, LogError, UrlOverrides};

@@ -12,24 +12,21 @@ use hearth_core::{
     MultiSigned, ObjectId, PublicKey, Roster, RosterError, Submission,
 };
 use hearth_io::RequestError;
-use hearth_io::wire::{check_status, encode, read_body};
-use parking_lot::RwLock;
+use hearth_io::wire::encode;
 use reqwest::RequestBuilder;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use crate::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH,
-    ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LEADER_HEADER, LogState, MAX_BODY_BYTES,
-    MAX_RECORD_QUERY_LENGTH, RECORDS_PATH, REVOKED_KEYS_PATH, Receipt, Rejection, STATE_PATH,
+    ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState, MAX_RECORD_QUERY_LENGTH, RECORDS_PATH,
+    REVOKED_KEYS_PATH, Receipt, Rejection, STATE_PATH,
 };
+use crate::replica_set::ReplicaSet;
 
 /// How long one call retries across replicas by default.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-/// The first attempt's timeout. It doubles with each round over the replicas, so a paused leader
-/// is left quickly and a slow link still succeeds.
-const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+/// An append is expected to take as long as its body does at this rate.
+const UPLOAD_BYTES_PER_SECOND: f64 = 1e6;
 
 /// Maps a URL in the charter to the URL that this node dials instead.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,8 +71,7 @@ impl From<Rejection> for LogError {
 #[derive(Debug)]
 struct Replicas {
     overrides: UrlOverrides,
-    /// Each replica's id and URL.
-    endpoints: RwLock<Vec<(u64, String)>>,
+    set: ReplicaSet,
     /// The replicas to try first, as indexes modulo the number of endpoints.
     leader_index: AtomicUsize,
     reader_index: AtomicUsize,
@@ -93,7 +89,7 @@ impl LogClient {
     pub fn new(http: reqwest::Client, charter: &Charter, overrides: UrlOverrides) -> Self {
         let replicas = Replicas {
             overrides,
-            endpoints: RwLock::default(),
+            set: ReplicaSet::default(),
             leader_index: AtomicUsize::new(0),
             reader_index: AtomicUsize::new(rand::random::<u16>().into()),
         };
@@ -115,7 +111,7 @@ impl LogClient {
     /// Dials the replicas of `charter` from now on.
     pub fn update_replicas(&self, charter: &Charter) {
         let overrides = &self.replicas.overrides;
-        *self.replicas.endpoints.write() = (charter.replicas.iter())
+        *self.replicas.set.endpoints.write() = (charter.replicas.iter())
             .map(|replica| (replica.id, overrides.resolve_url(&replica.url)))
             .collect();
     }
@@ -123,6 +119,7 @@ impl LogClient {
     /// Returns the URLs that this client dials.
     pub fn list_urls(&self) -> Vec<String> {
         self.replicas
+            .set
             .endpoints
             .read()
             .iter()
@@ -143,7 +140,11 @@ impl LogClient {
                 .body(body.clone())
         };
         let response = self
-            .send(leader_index, Duration::ZERO, create_request)
+            .send(
+                leader_index,
+                Duration::from_secs_f64(body.len() as f64 / UPLOAD_BYTES_PER_SECOND),
+                create_request,
+            )
             .await?;
         // The leader is the first replica to have each entry.
         self.replicas
@@ -290,74 +291,17 @@ impl LogClient {
             .await
     }
 
-    /// Tries the replicas from `preferred_index` on until one succeeds or the timeout passes, and
-    /// leaves `preferred_index` at the one that succeeded.
     async fn send(
         &self,
         preferred_index: &AtomicUsize,
         wait: Duration,
         create_request: impl Fn(&str) -> RequestBuilder,
     ) -> Result<Bytes, LogError> {
-        let deadline = Instant::now() + self.timeout;
-        let mut index = preferred_index.load(Relaxed);
-        // Replicas that did not answer in this round. Hints that name them are stale.
-        let mut silent_indexes = Vec::new();
-        let (mut attempt_count, mut round_count) = (0, 0);
-        loop {
-            let (url, replica_count) = {
-                let endpoints = self.replicas.endpoints.read();
-                index %= endpoints.len();
-                (endpoints[index].1.clone(), endpoints.len())
-            };
-            let timeout = (FIRST_ATTEMPT_TIMEOUT * (1 << round_count.min(4))).min(self.timeout);
-            let (leader_id, result) = send_once(create_request(&url).timeout(timeout + wait)).await;
-            let source = match result {
-                Ok(body) => {
-                    preferred_index.store(index, Relaxed);
-                    return Ok(body);
-                }
-                Err(error) => error,
-            };
-            if Instant::now() >= deadline {
-                preferred_index.store(index + 1, Relaxed);
-                return Err(LogError::Unavailable { url, source });
-            }
-            if source.get_status().is_none() {
-                silent_indexes.push(index);
-            }
-            index = leader_id
-                .and_then(|id| {
-                    self.replicas
-                        .endpoints
-                        .read()
-                        .iter()
-                        .position(|each| each.0 == id)
-                })
-                .filter(|hint| *hint != index && !silent_indexes.contains(hint))
-                .unwrap_or(index + 1);
-            attempt_count += 1;
-            if attempt_count % replica_count == 0 {
-                round_count += 1;
-                silent_indexes.clear();
-                let delay = (Duration::from_millis(25) * round_count).min(MAX_RETRY_DELAY);
-                tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            }
-        }
+        self.replicas
+            .set
+            .send(preferred_index, self.timeout, wait, create_request)
+            .await
     }
-}
-
-/// Returns the leader that the replica names, if any, and the response body.
-async fn send_once(request: RequestBuilder) -> (Option<u64>, Result<Bytes, RequestError>) {
-    let response = match request.send().await {
-        Ok(response) => response,
-        Err(error) => return (None, Err(error.into())),
-    };
-    let leader_id = response
-        .headers()
-        .get(LEADER_HEADER)
-        .and_then(|value| value.to_str().ok()?.parse().ok());
-    let body = async { read_body(check_status(response).await?, 2 * MAX_BODY_BYTES).await };
-    (leader_id, body.await)
 }
 
 fn decode_body<T: BorshDeserialize>(body: &[u8]) -> Result<T, LogError> {

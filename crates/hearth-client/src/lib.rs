@@ -31,4 +31,5 @@ pub use profile::{Generation, Profile, ProfileName};
 pub use report::{InstallReport, PackageChange, ReleaseReport};
 pub use settings::{Settings, load_policy};
 pub use share::{ShareOptions, ShareReport};
+pub use state::{read_verified_state, record_fork};
 pub use store::Store;

@@ -96,3 +96,22 @@ impl StateDirectory {
         Ok(path)
     }
 }
+
+/// Returns what a client in `directories` has verified about `network`, which may be nothing.
+pub fn read_verified_state(
+    directories: &Directories,
+    network: &NetworkId,
+) -> Result<ClientState, ClientError> {
+    Ok(read_state(&get_state_directory(directories, network))?.verified)
+}
+
+/// Saves a fork that was found outside a query, which stops the client, and returns the error.
+pub fn record_fork(
+    directories: &Directories,
+    network: &NetworkId,
+    proof: &ForkProof,
+) -> ClientError {
+    StateDirectory::lock(get_state_directory(directories, network))
+        .and_then(|directory| directory.write_fork_proof(proof))
+        .map_or_else(ClientError::from, ClientError::InconsistentLog)
+}

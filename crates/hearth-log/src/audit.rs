@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use hearth_api::{LogClient, LogError};
 use hearth_core::{ActionId, Charter, Entry, OperatorId, OperatorName, Signed, Submission};
-use hearth_tlog::SignedCheckpoint;
+use hearth_tlog::{SignedCheckpoint, prove_consistency};
+use hearth_verify::{Consistency, ForkProof};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::{DiskStore, LogMachine, Operation, Store, StoreError, verify_operations};
+use crate::{DiskStore, LeafFiles, LogMachine, Operation, Store, StoreError, verify_operations};
 
 /// Pages that are fetched ahead of the replay.
 const PREFETCH_PAGE_COUNT: usize = 4;
@@ -28,6 +29,10 @@ pub enum AuditError {
     InvalidLeaf { index: u64, cause: String },
     #[error("the log's checkpoint is invalid: {0}")]
     InvalidCheckpoint(String),
+    #[error("the log does not extend the checkpoint of size {} that was verified earlier", .0.known.checkpoint.size)]
+    Fork(Box<ForkProof>),
+    #[error("the log has size {size}, but a checkpoint of size {known_size} was verified earlier")]
+    RolledBack { size: u64, known_size: u64 },
     #[error("no replica serves leaf {0}, which the checkpoint covers")]
     MissingLeaf(u64),
     #[error(transparent)]
@@ -233,11 +238,13 @@ impl<S: Store + Send> Auditor<S> {
 
 /// Audits every leaf under the log's current checkpoint, and returns that checkpoint too.
 ///
+/// The log must extend `known`, a checkpoint that the caller verified earlier.
 /// The empty `scratch_directory` receives a copy of the index. `visit` gets each page of entries
 /// and the checkpoint's size, on a blocking thread.
 pub async fn audit_log(
     log: &LogClient,
     genesis: &Charter,
+    known: Option<SignedCheckpoint>,
     scratch_directory: &Path,
     mut visit: impl FnMut(Vec<Entry>, u64) + Send + 'static,
 ) -> Result<(LogAudit, SignedCheckpoint), AuditError> {
@@ -260,6 +267,9 @@ pub async fn audit_log(
         let charter = auditor.machine.get_registry().get_charter();
         hearth_verify::verify_checkpoint(&signed, charter, &Default::default())
             .map_err(|error| refuse(&error))?;
+        if let Some(known) = known {
+            check_extension(auditor.machine.get_store().get_files(), known, &signed)?;
+        }
         Ok((audit, signed))
     });
     let fetch = async move {
@@ -282,4 +292,27 @@ pub async fn audit_log(
     };
     let (fetched, replayed) = tokio::join!(fetch, replay);
     fetched.and(replayed)
+}
+
+/// `received` was read linearizably after `known`, so it cannot be merely stale.
+fn check_extension(
+    files: &LeafFiles,
+    known: SignedCheckpoint,
+    received: &SignedCheckpoint,
+) -> Result<(), AuditError> {
+    let (known_size, size) = (known.checkpoint.size, received.checkpoint.size);
+    if size < known_size {
+        return Err(AuditError::RolledBack { size, known_size });
+    }
+    let prefix_root = files.compute_root(known_size)?;
+    if prefix_root == known.checkpoint.root {
+        return Ok(());
+    }
+    let proof = files.read_tree(size, |reader| prove_consistency(reader, known_size, size))?;
+    let consistency = Consistency { prefix_root, proof };
+    Err(AuditError::Fork(Box::new(ForkProof {
+        known,
+        received: received.clone(),
+        consistency,
+    })))
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use hearth_core::*;
-use hearth_log::{CosignerConfig, Options, audit_log, check_directory, describe_replica};
+use hearth_log::{
+    AuditError, CosignerConfig, Options, audit_log, check_directory, describe_replica,
+};
 use hearth_tlog::{KeyType, NoteSigner, SignedCheckpoint};
 use support::cluster::{Cluster, wait_until};
 use support::*;
@@ -105,6 +107,7 @@ async fn an_index_that_outlived_its_raft_log_is_rebuilt() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replacement_replica_gives_shares_and_signatures() {
     let mut cluster = start_cluster(Options::default()).await;
+    let old_checkpoint = cluster.fetch_checkpoint(0).await;
     cluster.stop_replica(0).await;
     cluster.start_replica(3);
     let genesis = cluster.network.genesis.clone();
@@ -134,10 +137,37 @@ async fn a_replacement_replica_gives_shares_and_signatures() {
     cluster.accept_actions(80..81).await;
     cluster.wait_for_verdict(3, 80, "accepted").await;
     let scratch_directory = tempfile::tempdir().unwrap();
-    let (audit, _) = audit_log(&cluster.log, &genesis, scratch_directory.path(), |_, _| {})
-        .await
-        .unwrap();
+    let (audit, signed) = audit_log(
+        &cluster.log,
+        &genesis,
+        Some(old_checkpoint.clone()),
+        scratch_directory.path(),
+        |_, _| {},
+    )
+    .await
+    .unwrap();
     assert_eq!((audit.seed_count, audit.evidence_count), (2, 81));
+    let (mut forked, mut larger) = (old_checkpoint, signed);
+    forked.checkpoint.root[0] ^= 1;
+    larger.checkpoint.size += 1;
+    let audit_against = async |known| {
+        audit_log(
+            &cluster.log,
+            &genesis,
+            Some(known),
+            tempfile::tempdir().unwrap().path(),
+            |_, _| {},
+        )
+        .await
+    };
+    assert!(matches!(
+        audit_against(forked).await,
+        Err(AuditError::Fork(_))
+    ));
+    assert!(matches!(
+        audit_against(larger).await,
+        Err(AuditError::RolledBack { .. })
+    ));
     cluster.stop().await;
 }
 

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use hearth_client::{read_verified_state, record_fork};
 use hearth_core::{ActionId, Entry};
 use hearth_io::hint::add_hint;
 use hearth_ledger::{Ledger, Resolution};
@@ -10,6 +11,7 @@ use hearth_log::{AuditError, LogAudit, audit_log};
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use crate::client::convert_client_error;
 use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::{format_count, format_table};
@@ -35,6 +37,13 @@ pub(crate) fn run(
     context: &Context,
 ) -> anyhow::Result<()> {
     let network = network.connect(context)?;
+    let (directories, network_id) = (
+        context.get_directories()?,
+        network.genesis.compute_network_id(),
+    );
+    let known = read_verified_state(&directories, &network_id)
+        .map_err(convert_client_error)?
+        .checkpoint;
     let scratch_directory = tempfile::Builder::new().prefix("hearth-audit-").tempdir()?;
     let ledger = Arc::new(Mutex::new(
         resolves_releases.then(|| Ledger::new(&network.genesis)),
@@ -58,11 +67,18 @@ pub(crate) fn run(
     let replay = audit_log(
         &network.log,
         &network.genesis,
+        known,
         scratch_directory.path(),
         visit,
     );
-    let (audit, checkpoint) =
-        context.block_on(async { replay.await.map_err(convert_audit_error) })?;
+    let (audit, checkpoint) = context
+        .block_on(async { Ok(replay.await) })?
+        .map_err(|error| match error {
+            AuditError::Fork(proof) => {
+                convert_client_error(record_fork(&directories, &network_id, &proof))
+            }
+            error => convert_audit_error(error),
+        })?;
     let unexplained_actions = ledger.lock().as_ref().map(list_unexplained_actions);
     context.print_report(
         &Report {
@@ -105,6 +121,10 @@ fn convert_audit_error(error: AuditError) -> anyhow::Error {
         AuditError::InvalidLeaf { .. } | AuditError::InvalidCheckpoint(_) => (
             ExitStatus::Refused,
             "at least one replica is faulty; report this message to the network's curators",
+        ),
+        AuditError::Fork(_) | AuditError::RolledBack { .. } => (
+            ExitStatus::InconsistentLog,
+            "the replicas lost or rewrote history; report this message to the network's curators",
         ),
         AuditError::MissingLeaf(_) => (ExitStatus::Unavailable, "retry later"),
         AuditError::Store(_) => (

@@ -224,7 +224,7 @@ async fn audit_records(
     };
     let start_time = Instant::now();
     let (audit, _) =
-        hearth_log::audit_log(&cluster.log, &cluster.genesis, directory, visit).await?;
+        hearth_log::audit_log(&cluster.log, &cluster.genesis, None, directory, visit).await?;
     report.audit_records_per_second =
         Some(audit.record_count as f64 / start_time.elapsed().as_secs_f64());
     if *found.lock() != *expected {
