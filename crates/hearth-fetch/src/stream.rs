@@ -74,7 +74,7 @@ pub(crate) struct ByteStream {
     pub(crate) offset: u64,
     /// False if the body is the whole file, whatever range was requested.
     pub(crate) is_partial: bool,
-    /// How long the source may still stay silent. Received bytes earn time back.
+    /// How long the source may still send nothing. Received bytes extend it.
     stall_allowance: Duration,
 }
 
@@ -135,7 +135,7 @@ impl ByteStream {
             StatusCode::OK | StatusCode::PARTIAL_CONTENT => {}
             StatusCode::NOT_FOUND | StatusCode::GONE => return Err(Failure::Missing),
             StatusCode::ACCEPTED => return Err(Failure::Pending),
-            StatusCode::RANGE_NOT_SATISFIABLE => return Err(report_truncation()),
+            StatusCode::RANGE_NOT_SATISFIABLE => return Err(create_truncation_failure()),
             _ => return Err(Failure::Unavailable(format!("HTTP {status}"))),
         }
         check_size(response.content_length().unwrap_or(0), max_size)?;
@@ -199,7 +199,7 @@ impl ByteStream {
         self.pending = chunk.await.map_err(|_| Failure::Slow)??;
         let size = self.pending.len() as u64;
         if size == 0 {
-            return Err(report_truncation());
+            return Err(create_truncation_failure());
         }
         let RequestContext {
             engine,
@@ -253,6 +253,6 @@ fn check_size(size: u64, max_size: u64) -> Result<(), Failure> {
     Ok(())
 }
 
-fn report_truncation() -> Failure {
+fn create_truncation_failure() -> Failure {
     Failure::Corrupt("it is truncated".into())
 }

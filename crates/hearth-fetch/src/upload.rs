@@ -37,9 +37,9 @@ const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const HEDGE_BYTES_PER_SECOND: f64 = 1e6;
 /// For how long a mirror that failed or was overtaken is asked last.
-const DEMOTION: Duration = Duration::from_secs(30);
+const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 /// For how long replicas beyond the majority get to finish.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
+const MINORITY_TIMEOUT: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const REPLICA_RETRY_WINDOW: Duration = Duration::from_secs(20);
 
@@ -108,8 +108,8 @@ impl Uploader {
     /// Makes one mirror hold the output or the failure log that `record` names. Each mirror is
     /// asked at most once.
     ///
-    /// The first is a random one of the blob's holders, so a mirror that lies about what it
-    /// stores cannot swallow every builder's copy.
+    /// The first is a random one of the blob's holders, so a mirror that misreports what it
+    /// stores cannot discard every builder's copy.
     pub async fn upload_output(
         &self,
         record: &Signed<Record>,
@@ -141,7 +141,7 @@ impl Uploader {
             match tokio::time::timeout(hedge_delay, attempts.next()).await {
                 Ok(Some((position, result))) => match result? {
                     Ok(()) => {
-                        let end = Instant::now() + DEMOTION;
+                        let end = Instant::now() + DEMOTION_DURATION;
                         demoted_until
                             .lock()
                             .extend(order[..position].iter().map(|&index| (index, end)));
@@ -219,7 +219,7 @@ impl Uploader {
             });
         }
         // Replicas copy from each other what they miss here.
-        let _ = tokio::time::timeout(STRAGGLER_TIMEOUT, attempts.count()).await;
+        let _ = tokio::time::timeout(MINORITY_TIMEOUT, attempts.count()).await;
         Ok(())
     }
 }

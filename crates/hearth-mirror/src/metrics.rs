@@ -27,7 +27,7 @@ impl Metrics {
             ),
             (
                 "blobs_evicted",
-                "Unbound blobs deleted to make room",
+                "Unbound blobs deleted to free space",
                 &self.evicted_count,
             ),
             (

@@ -54,20 +54,20 @@ impl PeerTable {
         }
     }
 
-    /// Returns false if there is no room.
+    /// Returns false if the table is full.
     fn add_peer(&mut self, address: SocketAddr, now: Instant) -> bool {
         self.remove_expired(now);
         let network = self.hash_network(address.ip());
         let key = (network, self.hasher.hash_one(address));
-        let has_room = self.peers.contains_key(&key)
+        let has_capacity = self.peers.contains_key(&key)
             || self.peers.len() < MAX_PEER_COUNT
                 && self.peers.range((network, 0)..=(network, u64::MAX)).count()
                     < MAX_PEERS_PER_NETWORK;
-        if has_room {
+        if has_capacity {
             self.peers
                 .insert(key, (address, now + ANNOUNCEMENT_LIFETIME));
         }
-        has_room
+        has_capacity
     }
 
     /// Picks peers in the client's own network first, and then in random networks.
@@ -146,7 +146,7 @@ mod tests {
         assert_eq!(added_count, MAX_PEERS_PER_NETWORK);
         assert!(
             table.add_peer(create_address(1, 0), now),
-            "a renewal needs no room"
+            "a renewal needs no free slot"
         );
         assert!(table.add_peer(create_address(2, 0), now));
         assert_eq!(

@@ -10,7 +10,7 @@ use hearth_core::{BlobId, OperatorId};
 /// The least that a file is charged, which bounds the inodes and the memory that tiny ones take.
 const MIN_CHARGE_BYTES: u64 = 64 << 10;
 
-/// `None` answers for the files that were found on disk at startup.
+/// `None` owns the files that were found on disk at startup.
 pub(crate) type Owner = Option<OperatorId>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -83,7 +83,7 @@ impl Quota {
         evicted
     }
 
-    /// Lets `owner` answer for `item` too, so that its uploader alone cannot get it evicted.
+    /// Charges `item` to `owner` too, so that its uploader alone cannot get it evicted.
     pub(crate) fn add_claim(&mut self, owner: Owner, item: Item) {
         if let Some(allocation) = self.allocations.get_mut(&item)
             && !allocation.claims.contains_key(&owner)

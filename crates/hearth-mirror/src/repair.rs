@@ -132,7 +132,7 @@ impl ServerHooks for RepairQueue {
 }
 
 impl Mirror {
-    /// Works through the repair queue for ever.
+    /// Works through the repair queue forever.
     pub(crate) async fn run_repairs(self: &Arc<Self>) {
         let mut copies = JoinSet::new();
         loop {
@@ -183,7 +183,7 @@ impl Mirror {
         self.repairs.record_success(id);
     }
 
-    /// Looks for missing files for ever. This also applies a change to the set of mirrors.
+    /// Looks for missing files forever. This also applies a change to the set of mirrors.
     pub(crate) async fn run_scans(self: &Arc<Self>) {
         let mut pause = MIN_SCAN_INTERVAL;
         loop {
@@ -202,7 +202,7 @@ impl Mirror {
         }
     }
 
-    /// Hashes every bound blob again, for ever, at `rate` bytes per second.
+    /// Hashes every bound blob again, forever, at `rate` bytes per second.
     pub(crate) async fn run_scrubber(self: &Arc<Self>, rate: NonZeroU64) {
         loop {
             tokio::time::sleep(SCRUB_PAUSE).await;

@@ -33,7 +33,7 @@ pub struct Unpacker {
     destination: PathBuf,
     directories: Vec<OwnedFd>,
     file: Option<File>,
-    /// False once the root directory has shown that the umask leaves our modes alone.
+    /// False once the root directory has shown that the umask does not change these modes.
     needs_chmod: bool,
 }
 

@@ -22,7 +22,7 @@ static IDLE_BUFFERS: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
 pub struct FrameBuffer(Vec<u8>);
 
 impl FrameBuffer {
-    /// Returns an empty buffer with room for at least `size` bytes.
+    /// Returns an empty buffer with a capacity of at least `size` bytes.
     pub fn with_capacity(size: usize) -> Self {
         if !(MIN_POOLED_BYTES..=POOLED_CAPACITY).contains(&size) {
             return Self(Vec::with_capacity(size));

@@ -93,6 +93,15 @@ enum OpenBlob {
     Disk(Arc<LocalCopy>),
 }
 
+impl OpenBlob {
+    fn get_size(&self) -> u64 {
+        match self {
+            Self::Memory(stored) => stored.len() as u64,
+            Self::Disk(copy) => copy.get_size(),
+        }
+    }
+}
+
 /// Serves a [`BlobDirectory`]. Each frame passes its checksum before any byte of it is sent.
 pub struct BlobServer {
     directory: BlobDirectory,

@@ -38,10 +38,7 @@ pub(super) async fn get_blob(
     let get_text = |name| headers.get(name).and_then(|value| value.to_str().ok());
     let nar_size = get_text(SIZE_HEADER).and_then(|text| text.parse().ok());
     let blob = server.find_blob(id, nar_size).await?;
-    let size = match &blob {
-        OpenBlob::Memory(stored) => stored.len() as u64,
-        OpenBlob::Disk(copy) => copy.get_size(),
-    };
+    let size = blob.get_size();
     let requested_range = get_text("range").and_then(|text| parse_range(text, size));
     let range = requested_range.clone().unwrap_or(0..size);
     if range.is_empty() {
@@ -74,12 +71,11 @@ pub(super) async fn probe_blob(
     State(server): State<Arc<BlobServer>>,
     BlobPath(id): BlobPath,
 ) -> Result<Response, HttpError> {
-    let size = match server.open_blob(id).await? {
-        Some(OpenBlob::Memory(stored)) => stored.len() as u64,
-        Some(OpenBlob::Disk(copy)) => copy.get_size(),
-        None => return Err(HttpError::not_found("")),
-    };
-    Ok(create_response(size, Body::empty()))
+    let blob = server
+        .open_blob(id)
+        .await?
+        .ok_or_else(|| HttpError::not_found(""))?;
+    Ok(create_response(blob.get_size(), Body::empty()))
 }
 
 pub(super) async fn get_batch(

@@ -131,7 +131,7 @@ impl CacheStore {
         );
     }
 
-    /// Accounts for a new file and deletes others to make room. This blocks.
+    /// Accounts for a new file and deletes others to free space. This blocks.
     fn admit_blob(&self, id: BlobId) {
         let Ok(metadata) = self.directory.get_path(id).metadata() else {
             return;
