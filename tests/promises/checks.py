@@ -28,6 +28,7 @@ class FinalLog:
         self.network_id = formats.compute_network_id(leaves[0])
         self.delegations: dict[int, tuple[int, bytes]] = {}
         self.records: dict[str, list[LoggedRecord]] = defaultdict(list)
+        self.scheduled_actions: set[str] = set()
         self.bindings: dict[str, tuple[int, str]] = {}
         # The `BlobRef` that dependents are built against, bound or else provisional.
         self.input_outputs: dict[str, bytes] = {}
@@ -36,6 +37,8 @@ class FinalLog:
             if leaf[1] == formats.DELEGATION:
                 key_index = Reader(leaf[-4:]).read_integer(4)
                 self.delegations[key_index] = (Reader(leaf, 2).read_integer(4), leaf[6:38])
+            elif leaf[1] == formats.SCHEDULE:
+                self.scheduled_actions.update(formats.decode_scheduled_actions(leaf))
             elif leaf[1] == formats.RECORD:
                 self.records[leaf[2:34].hex()].append(LoggedRecord.decode_leaf(index, leaf))
             elif leaf[1] == formats.EVIDENCE:

@@ -98,6 +98,7 @@ def inject_faults(
         if stop.wait(generator.uniform(0.5, 3 if role == "log" else 6)):
             return
         inject_fault(network, history, role, fault, generator)
+        history.healed_at = time.monotonic()
         # A disk counts as lost until its replica has recovered.
         if role == "log" and not wait_until(
             lambda: all(node.is_healthy() for node in network.get_nodes("log")), RECOVERY_TIMEOUT_SECONDS

@@ -100,6 +100,8 @@ class History:
     leaves: set[tuple[str, int, bytes]] = field(default_factory=set)
     # The name and NAR of each distinct tree seen in a client's store.
     trees: set[tuple[str, bytes]] = field(default_factory=set)
+    # When the latest fault ended.
+    healed_at: float = 0
     # Seconds from healing until each node answered with the newest acknowledged entry.
     catch_up_seconds: dict[str, float] = field(default_factory=dict)
     unsettled_actions: list[str] = field(default_factory=list)
@@ -107,7 +109,9 @@ class History:
     errors: list[str] = field(default_factory=list)
 
     def count_events(self) -> dict[str, int]:
-        return {item.name: len(getattr(self, item.name)) for item in dataclasses.fields(self)}
+        return {
+            item.name: len(getattr(self, item.name)) for item in dataclasses.fields(self) if item.name != "healed_at"
+        }
 
     def write_json(self, path: Path) -> None:
         with path.open("w") as file:

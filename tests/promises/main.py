@@ -35,7 +35,6 @@ class Run:
         self.network, self.seed, self.history = network, seed, History()
         self.generator = random.Random(seed)
         self.workload = LogWorkload(network, self.history, self.generator)
-        self.sample_actions = set(self.workload.actions)
         self.publishers = [Publisher(network, self.history, channel) for channel in CHANNELS]
         for publisher in self.publishers:
             publisher.publish_change(self.generator)
@@ -87,15 +86,16 @@ class Run:
         ]
         time.sleep(duration)
         stop_faults.set()
+        stopped_at = time.monotonic()
         for thread in fault_threads:
             thread.join()
-        self.measure_catch_up()
+        self.measure_catch_up(max(stopped_at, self.history.healed_at))
         stop_load.set()
         for thread in load_threads:
             thread.join()
 
-    def measure_catch_up(self) -> None:
-        start, size = time.monotonic(), max(append.index for append in self.history.appends) + 1
+    def measure_catch_up(self, start: float) -> None:
+        size = max(append.index for append in self.history.appends) + 1
 
         def is_current(node: Node) -> bool:
             if node.role == "log":
@@ -107,9 +107,10 @@ class Run:
             wait_until(partial(is_current, node), CATCH_UP_LIMIT_SECONDS)
             self.history.catch_up_seconds[node.name] = time.monotonic() - start
 
-    def is_on_mirror(self, blob: bytes) -> bool:
+    def is_on_no_mirror(self, blob: bytes) -> bool:
+        """Only status 404 counts: a mirror that fails to answer may hold `blob`."""
         path = f"/blobs/{blob[:1].hex()}/{blob[:32].hex()}"
-        return any(send_request(node.url + path)[0] == 200 for node in self.network.get_nodes("mirror"))
+        return all(send_request(node.url + path)[0] == 404 for node in self.network.get_nodes("mirror"))
 
     def list_unbuildable_actions(self, log: FinalLog, actions: set[str]) -> set[str]:
         """Returns the speculative `actions` with an input that is neither accepted nor on a mirror."""
@@ -118,29 +119,30 @@ class Run:
         for packages in self.history.collections:
             release_actions.update(resolve_actions(packages, log.input_outputs).values())
             for _, action, inputs in walk_actions(packages, log.list_vouched_outputs):
-                if action in actions and not all(map(self.is_on_mirror, inputs - accepted_outputs)):
+                if action in actions and any(map(self.is_on_no_mirror, inputs - accepted_outputs)):
                     unbuildable_actions.add(action)
         return unbuildable_actions - release_actions
 
     def wait_for_verdicts(self) -> None:
+        deadline = self.history.healed_at + COMPLETION_TIMEOUT_SECONDS
         self.wait_for_releases()
         settled_actions: set[str] = set()
+        pending_actions: set[str] = set()
 
         def are_actions_settled() -> bool:
+            nonlocal pending_actions
             log = self.read_final_log()
-            self.workload.follow_log(self.generator)
-            actions = set(self.workload.actions) - self.sample_actions
-            for action in actions - settled_actions:
+            for action in log.scheduled_actions - settled_actions:
                 query = self.workload.query_action(self.generator.choice(self.workload.replicas), action)
                 if query and query.verdict in ("accepted", "disputed", "inconclusive"):
                     settled_actions.add(action)
-            actions -= settled_actions
-            self.history.unsettled_actions = sorted(actions - self.list_unbuildable_actions(log, actions))
+            pending_actions = log.scheduled_actions - settled_actions
+            unbuildable_actions = self.list_unbuildable_actions(log, pending_actions)
+            self.history.unsettled_actions = sorted(pending_actions - unbuildable_actions)
             return not self.history.unsettled_actions
 
-        wait_until(are_actions_settled, COMPLETION_TIMEOUT_SECONDS)
-        pending_count = len(set(self.workload.actions) - self.sample_actions - settled_actions)
-        unbuildable_count = pending_count - len(self.history.unsettled_actions)
+        wait_until(are_actions_settled, deadline - time.monotonic())
+        unbuildable_count = len(pending_actions) - len(self.history.unsettled_actions)
         print(f"settled actions: {len(settled_actions)}; pending on an input that no mirror holds: {unbuildable_count}")
 
     def install_through_source(self, source: str) -> None:

@@ -218,6 +218,9 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
             forge_all_nondeterministic: false,
         };
     }
+    // Forgers that answer at once are too fast to be speculated on.
+    let report = simulate(&workload);
+    assert!(report.details.abandoned_run_count < report.rollout.run_count / 5);
     let options = SimulateOptions {
         slow_forgers: true,
         setup_time_factor: 1.0,

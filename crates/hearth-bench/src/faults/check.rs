@@ -292,10 +292,14 @@ pub(super) fn list_scheduled_actions(entries: &[Entry]) -> BTreeSet<ActionId> {
 
 /// Returns the scheduled actions that are neither accepted nor, if they cannot be, built by enough
 /// operators. Only a speculative action whose input no mirror holds is exempt.
-pub(super) fn list_unfinished_actions(truth: &Truth, entries: &[Entry]) -> BTreeSet<ActionId> {
+pub(super) fn list_unfinished_actions(
+    truth: &Truth,
+    entries: &[Entry],
+    unbuildable_actions: &BTreeSet<ActionId>,
+) -> BTreeSet<ActionId> {
     let (signers, mut unfinished) = (collect_signers(entries), list_scheduled_actions(entries));
     unfinished.retain(|action| {
-        truth.actions.contains_key(action) || !truth.actions_without_input.lock().contains(action)
+        truth.actions.contains_key(action) || !unbuildable_actions.contains(action)
     });
     for entry in entries {
         if let Entry::Evidence(bound) = entry {
@@ -317,7 +321,10 @@ pub(super) fn list_unfinished_actions(truth: &Truth, entries: &[Entry]) -> BTree
 
 /// P4: every scheduled action gets its builds, and the last release installs.
 fn check_completion(evidence: &Evidence<'_>, violations: &mut Vec<String>) {
-    for action in list_unfinished_actions(evidence.truth, evidence.state.get_longest_log()) {
+    let Evidence { truth, state, .. } = evidence;
+    for action in
+        list_unfinished_actions(truth, state.get_longest_log(), &state.unbuildable_actions)
+    {
         let name = evidence
             .truth
             .actions

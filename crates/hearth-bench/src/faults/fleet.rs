@@ -74,10 +74,10 @@ impl Executor for ScriptedExecutor {
         }
         let verification = run.verify_inputs().await;
         match verification {
-            Err(RunError::InputUnavailable(_)) => {
-                self.truth.actions_without_input.lock().insert(run.action)
+            Err(RunError::InputUnavailable(blob)) => {
+                self.truth.missing_inputs.lock().insert(run.action, blob)
             }
-            _ => self.truth.actions_without_input.lock().remove(&run.action),
+            _ => self.truth.missing_inputs.lock().remove(&run.action),
         };
         verification?;
         tokio::time::sleep(Duration::from_millis(rand::random_range(BUILD_MS))).await;

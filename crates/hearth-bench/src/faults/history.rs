@@ -150,6 +150,8 @@ pub(super) struct FinalState {
     pub replicas: BTreeMap<usize, ReplicaState>,
     /// For each node, the time from healing until it answered with everything shown before, or why it did not.
     pub catch_ups: BTreeMap<String, Result<u64, String>>,
+    /// The actions with an input for which every mirror answered 404 after healing.
+    pub unbuildable_actions: std::collections::BTreeSet<ActionId>,
     /// The outcome of installing the last release from the mirrors.
     pub install_error: Option<String>,
     /// The outcome of fetching its outputs with the bad sources listed first.

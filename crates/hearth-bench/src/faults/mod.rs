@@ -46,7 +46,7 @@ const INSTALLING_CLIENT_COUNT: usize = 2;
 const THREAD_COUNT: usize = 4;
 /// Load before the backups that a rollback returns to.
 const WARM_UP_DURATION: Duration = Duration::from_millis(700);
-/// Load after every node has caught up.
+/// The least load after every node has caught up.
 const COOL_DOWN_DURATION: Duration = Duration::from_secs(1);
 /// Lets a hung run's lease expire within a short run.
 const MIN_LEASE_MS: i64 = 2_000;
@@ -87,6 +87,8 @@ struct Report {
     scheduled_action_count: usize,
     /// Scheduled on a speculative input that was not accepted.
     unexplained_action_count: usize,
+    /// Unexplained, and exempt from P4 because no mirror holds an input.
+    unbuildable_action_count: usize,
     catch_up_max_ms: Option<u64>,
     catch_up_ms: BTreeMap<String, Option<u64>>,
     /// From healing until all work was complete and the last release was installed.
@@ -271,7 +273,7 @@ impl FaultsCommand {
         Ok((devnet, links, builder_overrides))
     }
 
-    /// Runs the clients until every node has caught up after `faults`, then waits for the work.
+    /// Runs the clients while `faults` lasts and until the work is complete.
     async fn drive_load(
         &self,
         load: &Load,
@@ -311,20 +313,18 @@ impl FaultsCommand {
             };
             let ((healed, catch_ups), ()) = tokio::try_join!(heal, publish)?;
             tokio::time::sleep(COOL_DOWN_DURATION).await;
-            anyhow::Ok((healed, catch_ups))
+            let state = load
+                .wait_for_completion(&bad_sources, healed + completion_timeout)
+                .await;
+            anyhow::Ok((FinalState { catch_ups, ..state }, healed.elapsed()))
         };
-        let (healed, catch_ups) = tokio::select! {
+        let (state, completion) = tokio::select! {
             result = phases => result?,
             _ = clients => anyhow::bail!("the clients stopped"),
         };
-        let state = load
-            .wait_for_completion(&bad_sources, healed + completion_timeout)
-            .await;
-        let completion = healed.elapsed();
         Ok((
             FinalState {
                 replicas: load.read_replicas().await,
-                catch_ups,
                 ..state
             },
             completion,
@@ -378,6 +378,9 @@ fn create_report(seed: u64, evidence: &Evidence<'_>, completion: Duration) -> Re
         scheduled_action_count: scheduled.len(),
         unexplained_action_count: scheduled
             .iter()
+            .filter(|action| !evidence.truth.actions.contains_key(action))
+            .count(),
+        unbuildable_action_count: (evidence.state.unbuildable_actions.iter())
             .filter(|action| !evidence.truth.actions.contains_key(action))
             .count(),
         catch_up_max_ms: catch_up_ms

@@ -10,8 +10,8 @@ use hearth_blob::Tree;
 use hearth_builder::synthetic::{CANONICAL_VARIANT, create_output};
 use hearth_collection::{Collection, Source};
 use hearth_core::{
-    ActionDigest, ActionId, BlobRef, ClosureId, ClosureNode, DependencyKind, Job, PackageName,
-    Recipe,
+    ActionDigest, ActionId, BlobId, BlobRef, ClosureId, ClosureNode, DependencyKind, Job,
+    PackageName, Recipe,
 };
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -117,8 +117,8 @@ impl Release {
 pub(super) struct Truth {
     pub releases: Vec<Release>,
     pub actions: HashMap<ActionId, Package>,
-    /// The actions whose latest run found an input on no mirror.
-    pub actions_without_input: parking_lot::Mutex<std::collections::HashSet<ActionId>>,
+    /// The input that each action's latest run could not fetch. A mirror may still hold it.
+    pub missing_inputs: parking_lot::Mutex<HashMap<ActionId, BlobId>>,
 }
 
 impl Truth {
@@ -183,7 +183,7 @@ impl Truth {
         Ok(Self {
             releases,
             actions,
-            actions_without_input: Default::default(),
+            missing_inputs: Default::default(),
         })
     }
 

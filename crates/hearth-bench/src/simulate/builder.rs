@@ -220,8 +220,8 @@ impl World<'_> {
             }
         }
         match missing_input {
-            Some(_) => self.observer.actions_without_input.insert(action),
-            None => self.observer.actions_without_input.remove(&action),
+            Some(blob) => self.observer.missing_inputs.insert(action, blob),
+            None => self.observer.missing_inputs.remove(&action),
         };
         let fetch_ms = match fetched_bytes {
             0 => 0.0,

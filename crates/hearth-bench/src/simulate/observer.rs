@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use hearth_core::{ActionId, OperatorId};
+use hearth_core::{ActionId, BlobId, OperatorId};
 use hearth_ledger::{Change, Ledger, PackageStatus, Resolution};
 use hearth_scheduler::Millis;
 use hearth_verify::Verdict;
@@ -72,8 +72,8 @@ pub(super) struct Observer {
     pub submitted_jobs: HashMap<String, (Millis, f64)>,
     started_jobs: HashMap<ActionId, (Millis, f64)>,
     slowdowns: Vec<f64>,
-    /// Actions whose latest run found that no mirror holds an input.
-    pub actions_without_input: HashSet<ActionId>,
+    /// The input that each action's latest run found on no mirror. It may have been uploaded since.
+    pub missing_inputs: HashMap<ActionId, BlobId>,
     scheduler_time: Duration,
 }
 
@@ -97,7 +97,7 @@ impl Observer {
             submitted_jobs: HashMap::new(),
             started_jobs: HashMap::new(),
             slowdowns: Vec::new(),
-            actions_without_input: HashSet::new(),
+            missing_inputs: HashMap::new(),
             scheduler_time: Duration::ZERO,
         }
     }
@@ -315,9 +315,9 @@ impl Observer {
             .iter()
             .filter(|action| action.binding.is_none())
         {
-            if ledger.judge_action(action) == Verdict::Pending
-                && !self.actions_without_input.contains(&action.id)
-            {
+            let is_unbuildable = (self.missing_inputs.get(&action.id))
+                .is_some_and(|blob| !mirrored_blobs.contains(&truncate_id(blob)));
+            if ledger.judge_action(action) == Verdict::Pending && !is_unbuildable {
                 violations.add(format!("P4: scheduled action {} has no verdict", action.id));
             }
         }
