@@ -6,7 +6,7 @@ the slots were busy, because every level waited for its slowest drawn operator.
 
 All figures are from `hearth-bench simulate` at scale 1 unless marked. Tuning used workload seeds 1 to 4; the tables use
 seeds 11 to 20. They were taken at 4b97866, before orphans were built and before preemption; seeds 11 and 12 under
-`default` and seed 11 under `three` were rerun afterwards and moved by at most 3% and 6%.
+`default` and seed 11 under `three` were rerun afterwards and moved by at most 3% and 7%.
 
 ## Result
 
@@ -22,7 +22,7 @@ Over the ten seeds, no forged output was accepted under `default`, and 305 under
 and the ledger took 46 to 90 µs for each run at scale 1 and 97 to 109 µs at scale 10, on a machine whose load varied
 between 30 and 120, so the ratio is between 1.1 and 2.1 and not known better.
 
-`three` misses its target of 1.3 on six seeds of ten. There the path bound (101 s on seed 1) and the work bound (85 s)
+`three` misses its target of 1.3 on five seeds of ten. There the path bound (101 s on seed 1) and the work bound (85 s)
 are close, and the bound takes only the larger. The fleet is saturated until about 120 s, and the rest is libraries of
 100 s and more that need three fast, drawn, surviving machines. p100 is noisy for the same reason: one later run of seed
 12 gave 3.4.
@@ -54,9 +54,9 @@ job as very short instead sent it to slow machines and doubled its idle time.
 ## What failed
 
 - **Longest first.** It packs well, but left every short build for the last 20 s: p50 was 308 s, and the rate of records
-  peaked at five times its mean. Alternating with the shortest build gave 206 s at no cost.
+  peaked at four times its mean. Alternating with the shortest build gave 206 s at no cost.
 - **Choosing the tail by finish time.** Short dependents of one long library used up its budget. Choosing the longest
-  leaves gave 373 s to 359 s. A later change let those leaves turn urgent near the end, and cost 60 s until it was found.
+  leaves, together with the alternation and spare runs for long builds, gave 373 s to 359 s. A later change let those leaves turn urgent near the end, and cost 60 s until it was found.
 - **Deadlines alone.** A deadline from a forecast slides when work is late, so an idle network relaxed. Slack now
   shrinks with the queues.
 - **Deferred work whenever the longest chain left room.** It took 20% of the fleet under `three`.

@@ -311,11 +311,6 @@ impl Ledger {
         &self.subscriptions
     }
 
-    /// Returns every recipe and trie node, as a [`hearth_core::ObjectSource`].
-    pub fn get_objects(&self) -> &HashMap<ObjectId, Object> {
-        &self.objects
-    }
-
     /// Returns the releases of all channels in log order.
     pub fn get_releases(&self) -> &[LoggedRelease] {
         &self.releases
