@@ -25,6 +25,8 @@ use crate::workload::Behaviour;
 
 /// A host exits when the driver is unreachable for this long.
 const DRIVER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Spreads the downloads of the cost table, which is megabytes for each of thousands of hosts.
+const START_INTERVAL: Duration = Duration::from_millis(25);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
@@ -55,6 +57,7 @@ impl HostCommand {
         let script =
             retry_request(|| fetch_bytes(http.get(&script_url), MAX_MESSAGE_BYTES)).await?;
         let script: HostScript = serde_json::from_slice(&script)?;
+        tokio::time::sleep(START_INTERVAL * self.host_index).await;
         let costs_url = format!("{}{COSTS_PATH}", self.driver_url);
         let (state_sender, state) = watch::channel(DriverState::default());
         let host = Arc::new(HostContext {
@@ -103,10 +106,12 @@ pub(crate) async fn retry_request<T, F>(send: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<T, hearth_io::RequestError>>,
 {
-    let deadline = Instant::now() + DRIVER_TIMEOUT;
+    let mut first_failure = None;
     loop {
         match send().await {
-            Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_DELAY).await,
+            Err(_) if first_failure.get_or_insert_with(Instant::now).elapsed() < DRIVER_TIMEOUT => {
+                tokio::time::sleep(RETRY_DELAY).await
+            }
             result => return result.context("cannot reach the driver"),
         }
     }

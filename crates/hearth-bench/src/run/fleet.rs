@@ -24,6 +24,7 @@ use crate::workload::{EventKind, NondeterminismKind, Workload};
 /// The driver receives about this many reports per second from a large number of hosts.
 const MAX_REPORTS_PER_SECOND: u64 = 2_000;
 const MIN_REPORT_INTERVAL_MS: u64 = 50;
+const HOST_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) struct FleetDriver {
     /// Each machine's script with the index of its operator. Machine `i` runs on host `i % n`.
@@ -148,12 +149,20 @@ impl FleetDriver {
     }
 
     /// Makes every host report once more, and waits until each has applied the current state.
-    pub(super) async fn synchronize_hosts(&self) {
+    pub(super) async fn synchronize_hosts(&self) -> Result<()> {
         self.update_state(|_| {});
         let version = self.state.lock().common.version;
-        while (self.state.lock().applied_versions.iter()).any(|&applied| applied < version) {
+        let deadline = Instant::now() + HOST_TIMEOUT;
+        let find_lagging_host =
+            || (self.state.lock().applied_versions.iter()).position(|&applied| applied < version);
+        while let Some(host_index) = find_lagging_host() {
+            anyhow::ensure!(
+                Instant::now() < deadline,
+                "builder host {host_index} did not report within {HOST_TIMEOUT:?}"
+            );
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
+        Ok(())
     }
 
     pub(super) fn get_run_count(&self) -> u64 {

@@ -118,7 +118,7 @@ impl Driver {
     /// Returns when revision `base` has nothing left to run.
     pub(super) async fn run_setup(self: &Arc<Self>) -> Result<()> {
         self.observe_revision(0)?;
-        self.fleet.synchronize_hosts().await;
+        self.fleet.synchronize_hosts().await?;
         self.play_phase(Phase::Setup, Instant::now()).await?;
         let mut monitor = ProgressMonitor::new();
         loop {
@@ -151,7 +151,7 @@ impl Driver {
         self.observer.observations.lock().is_probing = true;
         self.fleet
             .update_state(|state| state.is_setup_complete = true);
-        self.fleet.synchronize_hosts().await;
+        self.fleet.synchronize_hosts().await?;
         Ok(())
     }
 
@@ -226,7 +226,7 @@ impl Driver {
     pub(super) async fn run_after_rebuild(self: &Arc<Self>) -> Result<()> {
         self.play_phase(Phase::AfterRebuild, Instant::now()).await?;
         self.wait_until_jobs_accepted(&self.background_jobs).await?;
-        self.fleet.synchronize_hosts().await;
+        self.fleet.synchronize_hosts().await?;
         Ok(())
     }
 
