@@ -11,12 +11,14 @@ from history import History
 from network import Network, Node, wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 30
+# Long enough for an election and for new entries.
+STAGE_SECONDS = 3
 # Each fault is an action and the nodes that it applies to.
 FAULTS = {
     "log": [
         ("kill", "minority"), ("kill", "all"), ("pause", "minority"), ("pause", "majority"),
         ("wipe", "minority"), ("wipe", "all"), ("roll_back", "minority"), ("roll_back", "all"),
-        ("corrupt", "minority"),
+        ("corrupt", "minority"), ("isolate_leader", "all"), ("wipe_latest_copies", "all"),
     ],
     "scheduler": [("kill", "minority"), ("pause", "minority"), ("wipe", "all"), ("pause", "all")],
     "mirror": [
@@ -45,19 +47,44 @@ def corrupt_disk(node: Node, generator: random.Random) -> None:
             flip_bit(path, generator)
 
 
+def swap_replicas(survivors: list[Node], others: list[Node], wiped_count: int) -> None:
+    """Runs only `survivors`, and then only `others` and the first `wiped_count` survivors, with empty disks.
+
+    The second group is a majority that has none of the entries which the first group acknowledged.
+    """
+    for node in others:
+        node.kill_process()
+    time.sleep(STAGE_SECONDS)
+    for node in survivors:
+        node.kill_process()
+    for node in survivors[:wiped_count]:
+        node.wipe_disk()
+    for node in others + survivors[:wiped_count]:
+        node.start_process()
+    time.sleep(STAGE_SECONDS)
+    for node in survivors[wiped_count:]:
+        node.start_process()
+
+
 def inject_fault(
     network: Network, history: History, role: str, fault: tuple[str, str], generator: random.Random
 ) -> None:
     action, scope = fault
     nodes = network.get_nodes(role)
     generator.shuffle(nodes)
-    if generator.random() < 0.7 and role == "log":
+    if (generator.random() < 0.7 or action == "isolate_leader") and role == "log":
         leader = network.find_leader()
         nodes.sort(key=lambda node: node is not leader)
     minority_count = max(1, (len(nodes) - 1) // 2)
     targets = nodes[: {"minority": minority_count, "majority": minority_count + 1, "all": len(nodes)}[scope]]
     history.faults.append((time.monotonic(), f"{action} {' '.join(node.name for node in targets)}"))
     duration = generator.uniform(0.2, 3)
+    if action == "isolate_leader":
+        swap_replicas(nodes[:1], nodes[1:], wiped_count=1)
+        return
+    if action == "wipe_latest_copies":
+        swap_replicas(nodes[: minority_count + 1], nodes[minority_count + 1 :], wiped_count=minority_count)
+        return
     if action == "pause":
         for node in targets:
             node.send_signal(signal.SIGSTOP)
