@@ -50,7 +50,7 @@ def corrupt_disk(node: Node, generator: random.Random) -> None:
 def swap_replicas(survivors: list[Node], others: list[Node], wiped_count: int) -> None:
     """Runs only `survivors`, and then only `others` and the first `wiped_count` survivors, with empty disks.
 
-    The second group is a majority that has none of the entries which the first group acknowledged.
+    The second group is a majority that has none of the entries which only the first group stored.
     """
     for node in others:
         node.kill_process()

@@ -234,6 +234,11 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
         poisoned_run_count > 0 && poisoned_run_count < run_count / 3,
         "{poisoned_run_count} of {run_count}"
     );
+    let idle_run_count = report.details.idle_abandoned_run_count;
+    assert!(
+        poisoned_run_count - idle_run_count < (run_count - idle_run_count) / 5,
+        "{poisoned_run_count} of {run_count}, {idle_run_count} of them on idle capacity"
+    );
     let cautious_options = SimulateOptions {
         settings: vec!["speculation=false".to_owned()],
         ..options.clone()

@@ -8,6 +8,7 @@ use anyhow::Result;
 use hearth_core::{ActionId, BlobId, OperatorId};
 use hearth_ledger::{Change, Ledger, PackageStatus, Resolution};
 use hearth_scheduler::Millis;
+use hearth_scheduler::protocol::{Class, Order};
 use hearth_verify::Verdict;
 use serde::Serialize;
 
@@ -33,6 +34,8 @@ pub struct Details {
     pub background_slowdown_p99: Option<f64>,
     /// Runs of actions that the final revision does not contain and that are no background jobs.
     pub abandoned_run_count: u64,
+    /// Those of them that were queued for idle capacity only.
+    pub idle_abandoned_run_count: u64,
     /// Runs that an operator started again after an earlier attempt at the same action.
     pub repeated_run_count: u64,
     /// Indexed by operator.
@@ -48,6 +51,8 @@ pub struct Details {
 struct RunCount {
     operators: Vec<OperatorId>,
     timed: u32,
+    /// The timed runs of class [`Class::Idle`].
+    timed_idle: u32,
     is_background: bool,
 }
 
@@ -68,6 +73,8 @@ pub(super) struct Observer {
     pub is_timing: bool,
     target: Option<Target>,
     run_counts: HashMap<ActionId, RunCount>,
+    /// The runs whose latest ticket has class [`Class::Idle`].
+    idle_tickets: HashSet<(ActionId, OperatorId)>,
     /// Submission times and `cpu_ms`, by name until the first run starts and by action from then on.
     pub submitted_jobs: HashMap<String, (Millis, f64)>,
     started_jobs: HashMap<ActionId, (Millis, f64)>,
@@ -94,6 +101,7 @@ impl Observer {
             is_timing: false,
             target: None,
             run_counts: HashMap::new(),
+            idle_tickets: HashSet::new(),
             submitted_jobs: HashMap::new(),
             started_jobs: HashMap::new(),
             slowdowns: Vec::new(),
@@ -104,6 +112,17 @@ impl Observer {
 
     pub(super) fn add_scheduler_time(&mut self, duration: Duration) {
         self.scheduler_time += duration * u32::from(self.is_timing);
+    }
+
+    pub(super) fn observe_order(&mut self, order: &Order) {
+        if let Order::Enqueue { task, tickets } = order {
+            for ticket in tickets {
+                match ticket.class {
+                    Class::Idle => self.idle_tickets.insert((task.action, ticket.operator)),
+                    _ => self.idle_tickets.remove(&(task.action, ticket.operator)),
+                };
+            }
+        }
     }
 
     /// Returns the number of runs of the action so far.
@@ -133,6 +152,7 @@ impl Observer {
             self.details.repeated_run_count += u64::from(is_repeated);
             self.details.operator_run_counts[operator.0 as usize] += 1;
             count.timed += 1;
+            count.timed_idle += u32::from(self.idle_tickets.contains(&(action, operator)));
             self.measurements.run_count += 1;
             self.details.fetched_input_bytes += fetched_bytes;
         }
@@ -306,9 +326,10 @@ impl Observer {
                 .iter()
                 .map(|(id, count)| (*id, count))
                 .filter(is_abandoned);
-            self.details.abandoned_run_count = abandoned_counts
-                .map(|(_, count)| u64::from(count.timed))
-                .sum();
+            for (_, count) in abandoned_counts {
+                self.details.abandoned_run_count += u64::from(count.timed);
+                self.details.idle_abandoned_run_count += u64::from(count.timed_idle);
+            }
         }
         for action in ledger
             .get_actions()

@@ -158,7 +158,10 @@ impl World<'_> {
         let mut orders = vec![Vec::new(); self.nodes.len()];
         for effect in effects {
             match effect {
-                Effect::Order(node, order) => orders[usize::from(node)].push(order),
+                Effect::Order(node, order) => {
+                    self.observer.observe_order(&order);
+                    orders[usize::from(node)].push(order)
+                }
                 Effect::Schedule(schedule) => {
                     self.append(0, Event::AppendSchedule(Box::new(schedule)))
                 }
