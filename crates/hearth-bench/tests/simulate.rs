@@ -119,7 +119,7 @@ fn the_same_seed_gives_the_same_figures() {
 
 #[test]
 fn dependents_of_a_nondeterministic_core_library_are_built_against_the_reference_output() {
-    for operator_count in [3, 4, 8, 100] {
+    for operator_count in [3, 4, 8, 100, 400] {
         let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
         let core = &mut workload.packages[0];
         (core.nondeterminism_kind, core.nondeterminism_probability) =
@@ -141,12 +141,54 @@ fn dependents_of_a_nondeterministic_core_library_are_built_against_the_reference
 
 #[test]
 fn a_two_valued_core_library_is_accepted_once_enough_operators_agree() {
-    for operator_count in [8, 100] {
+    for operator_count in [8, 100, 400] {
         let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
         let core = &mut workload.packages[0];
         (core.nondeterminism_kind, core.nondeterminism_probability) =
             (NondeterminismKind::TwoValued, 0.5);
         assert_eq!(simulate(&workload).rollout.disputed_count, 0);
+    }
+}
+
+#[test]
+fn nondeterminism_of_either_kind_settles_and_disputes_no_other_package() {
+    for operator_count in [3, 4, 8, 400] {
+        let plain_workload = create_plain_workload(Shape::Deep, operator_count, 4);
+        let leaf_index = plain_workload.packages.len() - 1;
+        for index in [0, leaf_index] {
+            for (kind, probability) in [
+                (NondeterminismKind::TwoValued, 0.5),
+                (NondeterminismKind::Unique, 1.0),
+            ] {
+                let mut workload = plain_workload.clone();
+                let package = &mut workload.packages[index];
+                (
+                    package.nondeterminism_kind,
+                    package.nondeterminism_probability,
+                ) = (kind, probability);
+                let report = simulate_workload(&workload, &SimulateOptions::default()).unwrap();
+                let case = format!("{operator_count} operators, package {index}, {kind:?}");
+                // Three or four operators can split so that neither value passes. The workload
+                // still scores the dependents, which are then built but blocked.
+                let can_split = operator_count <= 4 && kind == NondeterminismKind::TwoValued;
+                let blocked_count = if can_split {
+                    report.rollout.unfinished_scored_count
+                } else {
+                    0
+                };
+                let violations = &report.rollout.violations;
+                assert_eq!(violations.violation_count, blocked_count, "{case}");
+                assert!(
+                    violations
+                        .violations
+                        .iter()
+                        .all(|text| text.ends_with("is Blocked")),
+                    "{case}"
+                );
+                assert!(report.details.settled_ms.is_some(), "{case}");
+                assert!(report.rollout.disputed_count <= 1, "{case}");
+            }
+        }
     }
 }
 
