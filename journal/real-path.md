@@ -56,7 +56,8 @@ queued runs.
 
 A small job during the rebuild starts within 1.2 s at p99. It is accepted in 3.4 times its idle time
 at the median and 46 times at p99 (7 s), which misses the target of 3. The likely cause is that each
-of about 12 drawn operators must first free a slot; it has not been isolated.
+of about 12 drawn operators must first free a slot. With preemption for small jobs, `flat` at scale 0.1
+gives 1.0 and 3.9 times; scale 1 was not repeated.
 
 ## Node faults at peak
 
@@ -74,7 +75,7 @@ ran on its own 8-core machine.
 | Planner paused, after (three machines) | 53.8, 53.8, 58.9 |
 
 Paused replicas delayed a publication by 12 s, because a client waited 3 s for each silent replica,
-once for reads and again for appends.
+once for reads and again for appends. Asking the next replica after 500 ms cut that to 1 s.
 
 ## Separate machines
 
@@ -85,6 +86,7 @@ in each site, and 2,500 builder processes. No run had a violation or a forged ou
 |---|---|---|
 | Time factor 0.05 | 410 s (1.36x) | 1.82x |
 | The leader's site, with a third of the builders, cut off for 45 s; then the planner loses power | 470 s (1.56x) | 2.58x |
+| No fault, time factor 0.005, where round trips dominate | 75 s (2.47x) | 3.36x |
 
 The site's replicas and mirror caught up within 6 s of healing. The first publication of 60,000
 recipes took 28 s there, about one 64 KiB entry per round trip; the one-package change took 0.9 s.
@@ -101,4 +103,4 @@ no longer accepted even a health check.
 
 Simulated `deep` at scale 1, with 40 colluders forging every action, on ten seeds (eight where they
 build honestly until the change): none accepted under `default`, and 41 to 364 under `three`. The
-real runs, where a quarter are forged: none in five runs under `default`, and 17 under `three`.
+real runs, where a quarter are forged: none in six runs under `default`, and 17 under `three`.
