@@ -431,3 +431,47 @@ fn outputs_that_every_mirror_lost_are_rebuilt() {
     );
     assert!(report.details.settled_ms.unwrap() as f64 > get_duration_ms(&report) + 10_000.0);
 }
+
+#[test]
+fn idle_operators_soon_replace_stalled_runs_of_an_action_without_an_answer() {
+    let mut workload = create_plain_workload(Shape::Flat, 9, 8);
+    // After builds this short, the planner adds no run merely because an action is late.
+    for package in &mut workload.packages {
+        package.cpu_ms = 1.0;
+    }
+    // The job runs alone, before the rebuild.
+    for event in &mut workload.events {
+        if event.phase == Phase::Rebuild {
+            event.at_ms += 200_000.0;
+        }
+    }
+    // The stalling operators miss the setup phase, so the planner knows no failure rate for them.
+    for index in 0..6 {
+        let operator = &mut workload.fleet.operators[index];
+        operator.behaviour = Behaviour::Stall { probability: 1.0 };
+        let operator = operator.name.clone();
+        let offline = Event {
+            phase: Phase::Setup,
+            at_ms: 0.0,
+            kind: EventKind::OperatorOffline {
+                operator: operator.clone(),
+            },
+        };
+        workload.events.insert(0, offline);
+        add_events(
+            &mut workload,
+            [(0.0, EventKind::OperatorOnline { operator })],
+        );
+    }
+    add_events(&mut workload, create_background_jobs(5_000.0, 1));
+    // The seed decides how many stalling operators precede the first honest one in the draw.
+    for seed in 1..=8 {
+        let options = SimulateOptions {
+            seed,
+            ..SimulateOptions::default()
+        };
+        let rollout = simulate_with(&workload, &options).rollout;
+        let accept_ms = rollout.background_accept_p99_ms.unwrap();
+        assert!(accept_ms < 40_000.0, "seed {seed}: {accept_ms}");
+    }
+}

@@ -2,7 +2,7 @@
 //! long the action's other runs took.
 //!
 //! Until half of them or one of a trusted operator have finished, only one run becomes overdue each
-//! time that the age doubles, or three after any credible answer.
+//! time that the age doubles, or three after any credible answer or while machines are idle.
 //! An overdue run is replaced but keeps running. Every limit doubles when it is hit, so a long
 //! honest build finishes even if the first answers were instant forgeries.
 
@@ -25,8 +25,9 @@ const PLAUSIBILITY_FACTOR: f32 = 10.0;
 /// A run that is still queued this long after its expected start is chosen and sent anew, so no
 /// lost report stalls an action.
 pub(super) const QUEUE_TIMEOUT_MS: Millis = 30_000;
-/// The runs that are replaced before the limit doubles, once an unproven run has finished. With one,
-/// five hung runs take 310 s. An instant forgery still costs only a logarithmic number of builds.
+/// The runs that are replaced before the limit doubles, once an unproven run has finished or while
+/// machines are idle. With one, five hung runs take 310 s. An instant forgery or a long build still
+/// costs only a logarithmic number of builds.
 const SPARES_PER_DOUBLING: u32 = 3;
 /// An overdue run is cancelled at this multiple of the age at which it became overdue.
 const EXPIRY_FACTOR: u64 = 2;
@@ -83,6 +84,8 @@ pub(super) fn review_runs(
         || action
             .list_votes()
             .any(|vote| estimates.is_trusted(vote.operator));
+    let load = fleet.get_load(job.platform);
+    let has_idle_machine = load.idle_machines.len() > load.count_live_runs() as usize;
     // With no operator left for a spare run, only a new attempt can help.
     let can_expire =
         finished_count > 0 || (job.stage == Stage::Starved && action.list_votes().next().is_some());
@@ -110,7 +113,7 @@ pub(super) fn review_runs(
             } else {
                 job.spare_count
             };
-            let divisor = if has_answer && !has_reference {
+            let divisor = if (has_answer || has_idle_machine) && !has_reference {
                 SPARES_PER_DOUBLING
             } else {
                 1
