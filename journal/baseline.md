@@ -24,3 +24,56 @@ which 2,312 are blocked.
 3,803 ms with 50 ms per request, 3,985 ms with bad sources, and 2.8 GB of memory.
 
 `hearth demo` took 8.1 s in a debug build.
+
+## The baseline against `6122ace`, alternately
+
+The baseline here is `80c6f82`, which is the tag plus only the install benchmark. The two commits ran alternately, the
+baseline first, three times each and without a warm-up, on a virtual machine with 32 AMD EPYC cores that ran nothing else.
+Its host had other tenants. Both read the same files, generated once with `6122ace`'s generator. Every run exited 0.
+
+```sh
+cargo build --release -p hearth-bench -p hearth
+target/release/hearth-bench generate noop --seed 9107 --output-directory noop
+# Each run is these two commands:
+target/release/hearth-bench run noop --policy three
+target/release/hearth-bench install closure --scenario cold,delayed --client-cpus 16-31
+```
+
+`closure` is a synthetic Nix closure sampled from the files of `/usr` with seed 9107: 1,500 packages, 60,034 files and
+1.79 GB, or 749 MB compressed.
+
+### `noop` at scale 1 under `three`
+
+| Run | Commit | `p100_ms` | `runs_per_second` | `run_count` | `violation_count` | CPU-seconds | `level_p50_ms` |
+|---|---|---|---|---|---|---|---|
+| 1 | `80c6f82` | 14,819 | 8,113 | 120,231 | 0 | 385 | |
+| 2 | `6122ace` | 8,999 | 13,519 | 121,653 | 0 | 219 | 313 |
+| 3 | `80c6f82` | 27,788 | 4,400 | 122,271 | 0 | 565 | |
+| 4 | `6122ace` | 11,529 | 10,792 | 124,423 | 0 | 252 | 397 |
+| 5 | `80c6f82` | 32,335 | 3,838 | 124,098 | 0 | 650 | |
+| 6 | `6122ace` | 9,332 | 13,017 | 121,474 | 0 | 226 | 293 |
+
+The median p100 fell from 27.8 s to 9.3 s, a factor of 3.0. The baseline's runs vary by a factor of 2.2, for a reason that
+was not investigated; against its best run the factor is 1.6. In runs 3 and 4 the virtual CPUs waited 94 s and 134 s in total for
+the host, over both commands, and in the others 17 to 28 s. `level_p50_ms` here is under full load, and the baseline does not
+report it.
+
+### `install`
+
+Each time is the median of a run's three rounds.
+
+| Run | Commit | `synced_wall_ms` | `delayed_synced_wall_ms` | `wall_ms` | `delayed_wall_ms` | `max_rss_bytes` |
+|---|---|---|---|---|---|---|
+| 1 | `80c6f82` | 2,152 | 2,747 | 1,210 | 1,862 | 2,622 MB |
+| 2 | `6122ace` | 1,605 | 1,853 | 1,571 | 1,819 | 298 MB |
+| 3 | `80c6f82` | 2,087 | 2,905 | 1,191 | 1,852 | 2,672 MB |
+| 4 | `6122ace` | 1,489 | 1,708 | 1,085 | 1,480 | 305 MB |
+| 5 | `80c6f82` | 2,185 | 2,903 | 1,211 | 1,890 | 2,947 MB |
+| 6 | `6122ace` | 1,514 | 1,725 | 1,132 | 1,528 | 304 MB |
+
+By the medians, a synced install is 1.42 times as fast, a delayed one 1.68 times, and memory is 8.8 times lower. The time
+before the final flush shows no clear gain in the cold scenario, and run 2 is slower than every baseline run. The
+benchmarks differ in one respect: `80c6f82` also publishes the 5,000 actions of the `graph` scenario, which are outside the
+installed closure, and `6122ace` omits them unless that scenario runs.
+
+`deep` was not part of this comparison.
