@@ -21,6 +21,7 @@ from typing import Any
 
 HEARTH = os.path.abspath(os.environ["HEARTH"])
 REPEAT_COUNT = 7
+IDLE_TIMEOUT_SECONDS = 300
 PACKAGES_PER_FILE = 100
 
 
@@ -71,6 +72,17 @@ def find_largest_graph(packages: list[dict[str, Any]]) -> tuple[str, int]:
     return largest, graphs[largest].bit_count()
 
 
+def wait_until_idle() -> None:
+    """Waits for the dependents of disputes, whose builds would take the commands' cores."""
+    nodes = json.loads(Path("network/devnet.json").read_text())["nodes"]
+    url = next(node["url"] for node in nodes if node["role"] == "scheduler")
+    deadline = time.monotonic() + IDLE_TIMEOUT_SECONDS
+    while json.loads(fetch_page(f"{url}/v1/status"))["open_action_count"] > 0:
+        if time.monotonic() > deadline:
+            sys.exit(f"the network is not idle after {IDLE_TIMEOUT_SECONDS} s")
+        time.sleep(0.5)
+
+
 def find_link(url: str, path: str, pattern: str) -> str:
     return str(re.findall(f'href="([^"]*{pattern}[^"]*)"', fetch_page(url + path))[0])
 
@@ -83,6 +95,7 @@ def time_interfaces(packages: list[dict[str, Any]], url: str) -> None:
     print_timing("publish everything", partial(run_hearth, publish), 1)
     print_timing("build everything", partial(run_hearth, "status --channel staging --wait"), 1)
     Path(os.environ.get("OVERVIEW_FILE", os.devnull)).write_text(fetch_page(url))
+    wait_until_idle()
     write_collection(packages, 2)
     print_timing("publish one change", partial(run_hearth, publish), 1)
     run_hearth("status --channel staging --wait")

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::routing::{get, post};
@@ -24,9 +24,11 @@ pub(super) const NOT_READY_MESSAGE: &str =
 const MAX_POLL_BYTES: usize = 1 << 20;
 /// A snapshot of 25,000 busy machines takes about 4 MB.
 const MAX_REPORT_BYTES: usize = 16 << 20;
-/// After a release report, the next waits this many times as long as it took. Anyone may ask for
-/// one, and this keeps them to a fifth of the state thread.
-const REPORT_PAUSE_FACTOR: u32 = 4;
+/// A release report is charged this many times as long as it took. Anyone may ask for one, and
+/// this keeps them to a fifth of the state thread.
+const REPORT_CHARGE_FACTOR: u32 = 5;
+/// Reports wait only for the charge beyond this, so a few in a row are not delayed.
+const REPORT_BURST: Duration = Duration::from_secs(4);
 
 pub(super) fn create_router(node: Arc<Node>) -> Router {
     let metrics = node.metrics.clone();
@@ -37,7 +39,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
             .then_some(())
             .ok_or_else(|| NOT_READY_MESSAGE.to_owned())
     });
-    let next_report_at = Extension(Arc::new(Mutex::new(Instant::now())));
+    let charged_until = Extension(Arc::new(Mutex::new(Instant::now())));
     Router::new()
         .route(
             POLL_PATH,
@@ -51,7 +53,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route(NODE_STATUS_PATH, get(get_node_status))
         .route(
             &format!("{RELEASES_PATH}/{{channel}}"),
-            get(get_release_status).layer(next_report_at),
+            get(get_release_status).layer(charged_until),
         )
         .with_state(node)
         .merge(monitoring)
@@ -140,12 +142,13 @@ async fn get_node_status(State(node): State<Arc<Node>>) -> Json<NodeStatus> {
 
 async fn get_release_status(
     State(node): State<Arc<Node>>,
-    Extension(next_report_at): Extension<Arc<Mutex<Instant>>>,
+    Extension(charged_until): Extension<Arc<Mutex<Instant>>>,
     Path(channel): Path<ChannelName>,
     Query(query): Query<ReleaseQuery>,
 ) -> Result<Json<ReleaseStatus>, HttpError> {
-    let mut next_report_at = next_report_at.lock_owned().await;
-    tokio::time::sleep_until((*next_report_at).into()).await;
+    let mut charged_until = charged_until.lock_owned().await;
+    let charge = charged_until.saturating_duration_since(Instant::now());
+    tokio::time::sleep(charge.saturating_sub(REPORT_BURST)).await;
     let report = node.call(move |state| {
         state.require_ready()?;
         let started_at = Instant::now();
@@ -156,7 +159,8 @@ async fn get_release_status(
             &channel,
             &query,
         );
-        *next_report_at = Instant::now() + started_at.elapsed() * REPORT_PAUSE_FACTOR;
+        *charged_until =
+            started_at.max(*charged_until) + started_at.elapsed() * REPORT_CHARGE_FACTOR;
         report
     });
     report.await.map(Json)
