@@ -16,10 +16,13 @@ Fifteen seconds per seed, on 8-core virtual machines that each ran 5 to 10 seeds
 | b93f456 | 1 to 240 | 240 | |
 | 2785bf7 | 1001 to 1240 | 236 | P4 |
 | e7f7851 | 1 to 240, 1001 to 1240 | 479 | P4, seed 1098 |
+| a95995a | 1 to 200, 1098, 1181, 1182, 1218 | 204 | |
 
-The last row has 6,743 faults and 2.4 million operations. Catch-up after healing took 0.4 to 0.5 s
-at the median and 2.6 s at most. No seed ever broke P1, P2, P3 or P5. The third row shows that 240
-passing seeds do not rule out a fault that hits one seed in a hundred.
+The row of e7f7851 has 6,743 faults and 2.4 million operations, and catch-up after healing took 2.6 s
+at most. The last row is the first with the stricter P4 exemption, which no action needed. It has
+2,920 faults and 2.1 million operations, and each seed ran once. Catch-up took 0.2 s at the median
+and 2.3 s at most. No seed ever broke P1, P2, P3 or P5. The third row shows that 240 passing seeds do
+not rule out a fault that hits one seed in a hundred.
 
 ## Findings
 
@@ -35,10 +38,25 @@ The last was first taken for a lost report between scheduler nodes. A trace show
 exponentially slow progress. Replacing runs sooner also cancelled them sooner, and a simulated 600 s
 build then took 744 s, so the lease now keeps its former length.
 
-**Still open.** In seed 1098 no honest run of the hanging package was ever recorded, and every other
-first attempt hangs. The scheduler cannot tell that from a long build, so it adds one spare per
-doubling and cancels nothing until it runs out of operators. That exceeds the checker's 120 s. The
-limit was not raised.
+In seed 1098 no honest run of the hanging package was ever recorded, and every other first attempt
+hangs. The scheduler cannot tell that from a long build, so it added one spare per doubling, which
+exceeded the checker's 120 s. It now adds three while idle machines outnumber queued runs. The
+checker's limit and the leases are unchanged.
+
+| Simulation | Before | After |
+|---|---|---|
+| One job, six of nine operators stall: the worst of 24 seeds | 92 s | 32 s |
+| `deep` at scale 0.25, mean of 7 seeds: p99 | 226.6 s | 226.1 s |
+| The same: p100, with its range | 555 s (544 to 576) | 558 s (529 to 603) |
+| The same: runs | 107,358 | 107,279 |
+
+The first regression test, a cold release of 300 packages, passed without the change too. The one
+that fails without it has a single job, very short builds and stalling operators without a history.
+
+Timing differs between runs, so one pass of seed 1098 proves little; the simulation is the evidence.
+**The margin is still thin.** Work finished 3.5 s after healing at the median, but seed 1182 took
+95 s of the 120 s, and the next slowest 41 s. A passing run keeps no history, so the cause is not
+confirmed. It fits an action that needs a retry by the third hung operator, whose lease is 80 s.
 
 ## Planted bugs
 
