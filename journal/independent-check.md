@@ -10,7 +10,7 @@ none of the product, from the docs and the wire types, and it uses only the rele
 | P1 | Every tree in a store hashes to its name, also after a kill. Each installed output has valid first votes of three operators under the install's checkpoint. The closure is that of the published recipes. A failed install changes no profile. |
 | P2 | Each acknowledged record and release is at its index. Every leaf, tile and checkpoint that was served agrees with the final log, and a majority signed each checkpoint. No query hides a record. |
 | P3 | Stateless reads never go back, on any replica. A verdict is `accepted` exactly if its checkpoint covers the evidence. A client never refuses what it accepted, or takes an older release as the latest. Replicas and mirrors catch up in 30 s. |
-| P4 | Every action scheduled during the run has a verdict 120 s after healing, unless no mirror holds its speculative input. Each binding has three operators, and no operator has two votes. |
+| P4 | Every scheduled action has a verdict 120 s after healing, unless no mirror holds its speculative input. Each binding has three operators, and no operator has two votes. |
 | P5 | A mirror serves no frame with a wrong checksum, and a store holds no unaccepted output. After healing, an install succeeds past each of eight bad sources. |
 
 These were tried once, by commands: disputes, failures, waivers, named rules, subscriptions, revocation, stale and
@@ -24,7 +24,7 @@ clients, a tile reader and a forger with four keys run while one thread for each
 corrupts nodes. BLAKE3, Ed25519, NAR, recipe and action ids and Merkle roots are recomputed in Python.
 
 One binary with the planted bugs `skip_hash_check`, `stale_pending` and `count_by_key` gave 2 violations of P1, 256 of P3,
-33 of P4 and 76 of P5. No planted bug was tried against the P2 check.
+33 of P4 and 76 of P5. The planted P2 bugs are [below](#planted-p2-bugs).
 
 Not covered: the draw (seven operators pass by the count clause), one-way partitions, power loss, replica replacement,
 TLS and peers.
@@ -35,21 +35,77 @@ TLS and peers.
 |---|---|
 | An action scheduled on a losing speculative input stayed pending for good, against P4: 10 in the first run | fixed; seeds 1 and 8 failed before and pass after |
 | A recipe could name a source outside the collection, so `publish` put private keys into the log | fixed and rechecked |
-| A replica without a majority answered `/health` with 200 | fixed for the leader; reported again for the remaining follower |
-| `audit --log` passed a fork of the checkpoint that the client had stored | reported |
+| A replica without a majority answered `/health` with 200 | fixed for the leader, then for the remaining follower; rechecked |
+| `audit --log` passed a fork of the checkpoint that the client had stored | fixed and rechecked |
 | A cache with a directory upstream served no evidence | fixed and rechecked |
 | A platform that no operator builds was published and waited forever | fixed and rechecked |
 | `status` exited with 4 for an unknown package | fixed and rechecked |
 | `fsck` gave a useless hint for a damaged `state` file | fixed and rechecked |
-| `status` explained a failed package as a dispute | fixed |
-| The docs lacked the draw's algorithm, and a table in `evidence.md` was garbled | fixed |
+| `status` explained a failed package as a dispute | fixed and rechecked |
+| The docs lacked the draw's algorithm, and a table in `evidence.md` was garbled | fixed and rechecked |
 
 A wrong turn: after the first finding, the P4 check exempted actions that no release resolves to, because the scheduler's
 page did. That weakened a fixed promise, so the scheduler changed instead and the check is strict again. Seeds 2 to 7 ran
 under the weaker check.
 
-## Outcome
+## Outcome of the first check
 
 Fourteen runs of 40 to 120 s on four builds, on a machine at a load of 20 to 125 on 32 cores, had 614 faults, 15,633
 acknowledged records, 102,037 queries and 12,741 installs. They showed no violation of P1, P2, P3 or P5, and the slowest
 catch-up took 0.9 s. Three showed the P4 finding. With its fix, seeds 1, 8 and 9 pass with no action exempted.
+
+## Review of the changed fault tests
+
+A second model, which wrote neither the product nor the checks, read every change up to 3669a9e to the checkers, limits,
+timing, workloads and seeds of `faults`, `run`, `simulate`, `tests/promises` and their scripts. No seed was replaced and no
+promise's time limit was raised. The scripts and the planted patches had not changed.
+
+| Change | Verdict |
+|---|---|
+| 2910f00 exempted every speculative action from P4. 9ea468f narrowed that to those whose latest run failed to fetch an input | Still too weak: a fetch also fails during an outage, or before the upload. Now every healed mirror must answer 404, and the simulator looks at its mirrors at the end |
+| 2910f00 let P1 accept a speculative action with its true output | Sound: installing one is a violation |
+| fe4196f stopped the clients 1 s after catch-up, not at completion | Weaker: nothing observed the late acceptances. Restored. Holding the last fault until the deadline is stricter |
+| a748b03 exempted the sample's actions, and took a mirror's timeout for a missing blob | Both removed. The scheduled actions now come from the final log |
+| `tests/promises` started its 30 s and 120 s clocks after other waits, from its first commit | Too lenient. Both now count from healing |
+| 4b97866 gave a simulator test slow forgers in place of instant ones | It now runs both |
+| 9ea468f raised that test's bound on poisoned runs from a fifth to a third | P4 needs the extra runs. The fifth is back for runs outside idle capacity: 123 of 1,878, and 602 of 2,357 in all |
+| 7c63a75 ends a settled `run` at once | Sound: the checker still excuses only dependents of a truly nondeterministic package |
+| 2785bf7 limits `run` to 12 installs at once, and 5ce1b78 starts builders after their delegation | Lighter load, to stay within descriptor and connection limits. The checks are the same |
+| e5d2448, 7120955, 8893654, d5adfc9, 632c703, e65b0c9, a95995a | Moved code, or more checks |
+
+The threat model did not state P4's one exemption, and now does. The corrections are 10218ea, 61dd5c0 and its parent, and
+a model that did not write them reviewed them. Results of `faults` from before 10218ea used the weaker exemption. With the
+strict one, seeds 1 to 32 pass. Seeds 13 to 32, whose reports were kept, scheduled no action on a losing input, so
+`tests/promises` and the simulator are what tests that path.
+
+## Planted P2 bugs
+
+The outside check at first passed both: none of its faults left an acknowledged entry on few replicas and then took those
+away. Two new faults do. The table gives the violations of P2 for seeds 1 and 2, at 90 s each.
+
+| Faults | `acknowledge_before_replication` | `vote_from_wiped_disk` | No bug |
+|---|---|---|---|
+| The first set | 0, 0 | 0, 0 | not run |
+| Also `wipe_latest_copies`, and `isolate_leader` with the leader's disk kept | 0, 0 | 245, 411 | 0, 0 |
+| The same, with the isolated leader's disk wiped | 320, 529 | not run | 0, 0 |
+
+## Rechecks
+
+The first two failed on 6122ace as reported. The three commands were rechecked on the release binary of 3669a9e.
+
+| Finding | Recheck |
+|---|---|
+| `/health` without a majority | With three of five replicas paused or killed, with or without the leader, both others answer 503 after about 3 s |
+| `audit --log` on a fork | After every node was rolled back, it exits with 5 for the shorter log. Once the log has grown, it exits with 5 and saves the proof |
+| `status` of a failed package | It prints `failed`, and "the operators report that it fails" |
+| The draw's documentation | A Python program that follows `policy.md` gives the example's order and its threshold of 12. The table in `evidence.md` is whole |
+
+## The repeat after the last fixes
+
+On 3669a9e, seeds 21 to 26 ran once each, side by side for 90 s, at a load of 35 to 82 on 32 cores.
+
+| Faults | Acknowledged records | Queries | Installs | Actions with a verdict | Exempt from P4 | Slowest catch-up | Violations |
+|---|---|---|---|---|---|---|---|
+| 380 | 9,372 | 51,160 | 8,015 | 3,500 | 11 | 1.3 s | 0 |
+
+Seeds 11 to 13 on 6122ace, without the two new faults, and 14 to 16 on 10218ea also had no violation.
