@@ -73,3 +73,9 @@ job as very short instead sent it to slow machines and doubled its idle time.
 
 Two rounds of about 330 random parameter sets each (`planner/tuning.rs`). In the second, no parameter correlated with
 the result by more than 0.31, and the median under `default` was within 3% of the best set, so the search stopped.
+
+## CPU at ten times the scale
+
+Seed 4242 at commit 60c6d6f, with the scale 1 runs repeated during the first half of the scale 10 run so that they shared
+its load: 39 to 57 µs per run at scale 1 (median 49) and 64 µs at scale 10, a ratio of 1.3 to the median. Scale 10 gave
+1.27x at p99, 1.38x at p100 and 13.7 builds per action.
