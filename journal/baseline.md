@@ -76,4 +76,33 @@ before the final flush shows no clear gain in the cold scenario, and run 2 is sl
 benchmarks differ in one respect: `80c6f82` also publishes the 5,000 actions of the `graph` scenario, which are outside the
 installed closure, and `6122ace` omits them unless that scenario runs.
 
-`deep` was not part of this comparison.
+## The baseline against `c66451c` on `deep`, alternately
+
+The method and the hardware are those of the previous section, with `c66451c` and its generator. Every run exited 0.
+
+```sh
+target/release/hearth-bench generate deep --scale 0.25 --time-factor 0.002 --seed 9107 --output-directory deep
+target/release/hearth-bench run deep --policy default
+```
+
+The workload has 625 machines and 10,000 invalidated actions, of which 7,324 are scored and 2,565 blocked. The time factor
+is a 25th of the default, so that six runs fit in 15 minutes. Overhead therefore weighs more against the bound than it does
+at the default. Scale 1 was not compared.
+
+| Field | `80c6f82`, runs 1, 3, 5 | `c66451c`, runs 2, 4, 6 |
+|---|---|---|
+| `p99_ms` | 54,321; 60,552; 59,189 | 30,834; 23,659; 27,567 |
+| `p99_bound_ratio` | 3.43; 3.83; 3.74 | 1.95; 1.50; 1.74 |
+| `p100_ms` | 61,880; 68,531; 71,656 | 33,384; 28,937; 46,417 |
+| `p100_bound_ratio` | 3.49; 3.87; 4.04 | 1.88; 1.63; 2.62 |
+| `builds_per_accepted_action` | 9.86; 9.85; 9.88 | 10.03; 10.06; 10.33 |
+| `forged_accepted_count` | 0; 0; 0 | 0; 0; 0 |
+| `violation_count` | 0; 0; 0 | 0; 0; 0 |
+| `background_start_p99_ms` | 60; 63; 53 | 78; 83; 82 |
+| `background_accept_p99_ms` | 2,584; 1,693; 1,629 | 707; 1,530; 396 |
+| `install_p99_ms` | 736; 733; 724 | 1,237; 1,281; 580 |
+| CPU-seconds | 602; 679; 660 | 347; 314; 374 |
+
+By the medians, p99 and p100 are both 2.1 times as fast, with 2% more builds per action. Two figures are worse: a background
+job's first run starts about 20 ms later at p99, and `install_p99_ms`, from only 19 installs, is higher in two runs of three.
+The causes were not investigated.
