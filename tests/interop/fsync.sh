@@ -19,7 +19,6 @@ trap clean_up EXIT
 export HEARTH_HOME=home HEARTH_TRUST_FILE=network/trust.toml
 export HEARTH_PUBLISHER_KEY_FILE=network/keys/publisher.key
 
-has_exited() { ! grep -q . "/proc/$1/cmdline"; }
 get_pid() { jq ".nodes[$1].pid" network/devnet.json; }
 
 "$HEARTH" devnet up --directory network >/dev/null

@@ -2,6 +2,8 @@
 # Follows docs/recovery.md on a running network: a replica is lost for good while all others
 # restart, is declared lost, and is replaced by one whose disk then fills up.
 set -euo pipefail
+# shellcheck source=tests/interop/lib/common.sh
+source "$(dirname "$0")/lib/common.sh"
 
 work_directory=$(mktemp -d)
 devnet=$work_directory/devnet
@@ -24,7 +26,6 @@ wait_until() {
   return 1
 }
 check_status() { "$HEARTH" replica status --json | jq -e "$1"; }
-has_exited() { ! grep -q . "/proc/$1/cmdline"; }
 start_replica() {
   "$HEARTH" node log --config "$devnet/nodes/log-$1/config.toml" 2>"$work_directory/log-$1.log" &
   pids[$1]=$!

@@ -25,3 +25,9 @@ wait_until() {
   done
   "$@" || report_failure "timed out waiting for: $*"
 }
+
+# Whether every thread of process "$1" has ended. Its command line empties earlier, while it can
+# still hold its directory lock and its port.
+has_exited() {
+  ! grep -qs '^State:[[:space:]]*[^[:space:]ZX]' "/proc/$1"/task/*/status
+}
