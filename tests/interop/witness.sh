@@ -49,7 +49,6 @@ if "$HEARTH" install hello 2>"$work_directory/error"; then
 fi
 grep -F "cosigners" "$work_directory/error"
 
-has_exited() { ! grep -qs . "/proc/$1/cmdline"; }
 restart_replicas() {
   kill "${replica_pids[@]}"
   for pid in "${replica_pids[@]}"; do wait_until has_exited "$pid"; done
