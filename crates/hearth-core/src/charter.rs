@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::id::define_bytes;
 use crate::{
-    ChannelName, MultiSigned, NetworkId, PublicKey, Quorum, QuorumError, Signable, hash_in_domain,
+    ChannelName, Format, MultiSigned, NetworkId, PublicKey, Quorum, QuorumError, Signable,
+    hash_in_domain,
 };
 
 /// The maximum number of log replicas.
@@ -47,7 +48,24 @@ pub struct DrawPolicy {
     pub threshold: Option<u32>,
 }
 
+/// The number of draws that a scheduler can obtain for one derivation: one for a speculative action
+/// and one for the final action.
+pub const MAX_DRAWS_PER_DERIVATION: u32 = 2;
+
 impl DrawPolicy {
+    /// Returns the policy for one draw of an action of `format`. The draws of a version 2
+    /// derivation share `max_forgery_risk`.
+    #[must_use]
+    pub fn to_single_draw(self, format: Format) -> Self {
+        match format {
+            Format::V1 => self,
+            Format::V2 => Self {
+                max_forgery_risk: self.max_forgery_risk / f64::from(MAX_DRAWS_PER_DERIVATION),
+                ..self
+            },
+        }
+    }
+
     /// The `default` policy.
     pub const DEFAULT: Self = Self {
         max_colluding_fraction: 0.1,

@@ -1,43 +1,24 @@
 //! What can be appended to the log, and the leaves that result.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::id::define_bytes;
 use crate::{
-    ActionDigest, ActionId, Amendment, BlobRef, Charter, Delegation, Evidence, KeyIndex,
-    LoggedRecord, MultiSigned, ObjectBatch, OperatorId, Platform, Record, Release, Revocation,
-    RosterUpdate, Seed, Signable, Signed, Subscription,
+    Advisory, Amendment, Binding, Charter, Delegation, KeyIndex, LoggedRecord, MultiSigned,
+    ObjectBatch, Record, Release, Revocation, RosterUpdate, Schedule, Seed, Signed, Subscription,
+    v1,
 };
 
 /// The maximum size of a leaf, set by the tlog-tiles entry bundle format.
 pub const MAX_ENTRY_BYTES: usize = 65_535;
-/// The maximum number of actions in one [`Schedule`].
-pub const MAX_SCHEDULE_LENGTH: usize = 2_000;
 
 define_bytes!(
     /// An ECVRF-RISTRETTO255-SHA512 proof.
     VrfProof, 80, "VRF proof"
 );
-
-/// Asks for a draw for each action. Only an action's first `Schedule` entry counts.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct Schedule {
-    pub platform: Platform,
-    pub digests: Vec<ActionDigest>,
-}
-
-impl Signable for Schedule {
-    const DOMAIN: &'static str = "schedule";
-}
-
-impl Schedule {
-    pub fn compute_action_ids(&self) -> impl Iterator<Item = ActionId> {
-        self.digests
-            .iter()
-            .map(|digest| ActionId::new(&self.platform, digest))
-    }
-}
 
 /// One replica's contribution to a seed.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -53,22 +34,6 @@ pub struct SeedEntry {
     /// Exactly a majority's shares, in order of replica id.
     pub shares: Vec<SeedShare>,
     pub seed: Seed,
-}
-
-/// Fixes the output that dependents of a disputed or inconclusive action are built against, until
-/// an `Evidence` entry binds one.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct Provisional {
-    pub action: ActionId,
-    pub output: BlobRef,
-    /// Vouched for `output`. The scheduler prefers the reference operator of the release at
-    /// `release_index`, then the order of the draw, and skips an operator that withholds its bytes.
-    pub operator: OperatorId,
-    pub release_index: u64,
-}
-
-impl Signable for Provisional {
-    const DOMAIN: &'static str = "provisional";
 }
 
 /// A request to append. Each variant states its admission rule. The signature must be valid, and
@@ -91,13 +56,16 @@ pub enum Submission {
     Objects(Signed<ObjectBatch>),
     /// A publisher of the channel signed it, its sequence is next, and its root is in the log.
     Release(Signed<Release>),
-    /// A scheduler signed it. It appends nothing if every action is already scheduled.
-    Schedule(Signed<Schedule>),
-    /// A delegated key signed it, and the action is scheduled.
+    /// Only replayed from the Raft log.
+    ScheduleV1(Signed<v1::Schedule>),
+    /// A delegated key signed it, the action is scheduled, and its recipe declares each output.
     Record(Signed<Record>),
-    /// A scheduler signed it, the action is disputed or inconclusive and has no provisional output
-    /// yet, the operator vouched for the output, and a majority of replicas holds the output.
-    Provisional(Signed<Provisional>),
+    /// Only replayed from the Raft log.
+    ProvisionalV1(Signed<v1::Provisional>),
+    /// A scheduler signed it. An item that does not apply has no effect.
+    Schedule(Signed<Schedule>),
+    /// A publisher of the channel signed it.
+    Advisory(Signed<Advisory>),
 }
 
 /// A leaf of the log. Its bytes are [`crate::encode`] of this value.
@@ -116,13 +84,33 @@ pub enum Entry {
     Subscription(Signed<Subscription>),
     Objects(Signed<ObjectBatch>),
     Release(Signed<Release>),
+    #[serde(rename = "schedule")]
+    ScheduleV1 {
+        schedule: Signed<v1::Schedule>,
+        roster_sequence: u32,
+    },
+    Seed(SeedEntry),
+    Record(LoggedRecord),
+    #[serde(rename = "evidence")]
+    EvidenceV1(v1::Evidence),
+    #[serde(rename = "provisional")]
+    ProvisionalV1(Signed<v1::Provisional>),
     Schedule {
         schedule: Signed<Schedule>,
         /// The latest roster when the entry was logged.
         roster_sequence: u32,
     },
-    Seed(SeedEntry),
-    Record(LoggedRecord),
-    Evidence(Evidence),
-    Provisional(Signed<Provisional>),
+    Binding(Binding),
+    Advisory(Signed<Advisory>),
+}
+
+impl Entry {
+    /// Returns the binding that this entry states, in either format.
+    pub fn to_binding(&self) -> Option<Cow<'_, Binding>> {
+        match self {
+            Self::Binding(binding) => Some(Cow::Borrowed(binding)),
+            Self::EvidenceV1(evidence) => Some(Cow::Owned(evidence.to_binding())),
+            _ => None,
+        }
+    }
 }

@@ -73,7 +73,7 @@ define_bytes!(
     BlobId, 32, "blob id"
 );
 define_bytes!(
-    /// The id of a recipe or of a trie node.
+    /// The id of a recipe, a package or a trie node.
     ObjectId, 32, "object id"
 );
 define_bytes!(
@@ -81,8 +81,8 @@ define_bytes!(
     ClosureId, 32, "closure id"
 );
 define_bytes!(
-    /// The hash of an action's recipe and inputs. With the platform it gives the [`ActionId`].
-    ActionDigest, 32, "action digest"
+    /// The id of a recipe together with the recipes of its whole build graph.
+    DerivationId, 32, "derivation id"
 );
 define_bytes!(
     /// The id of a recipe whose dependencies are resolved to content.

@@ -2,32 +2,42 @@
 //!
 //! This crate uses no runtime, clock, socket or file.
 
+pub mod v1;
+
 mod action;
+mod binding;
 mod charter;
 mod encoding;
 mod entry;
 mod id;
 mod key;
 mod name;
+mod output;
+mod package;
 mod profile;
 mod recipe;
 mod record;
 mod release;
 mod roster;
+mod schedule;
 mod signed;
 mod trie;
 
 pub use action::*;
+pub use binding::*;
 pub use charter::*;
 pub use encoding::*;
 pub use entry::*;
 pub use id::*;
 pub use key::*;
 pub use name::*;
+pub use output::*;
+pub use package::*;
 pub use profile::*;
 pub use recipe::*;
 pub use record::*;
 pub use release::*;
 pub use roster::*;
+pub use schedule::*;
 pub use signed::*;
 pub use trie::*;

@@ -1,7 +1,9 @@
 //! Validated names. A name is safe as one path component, URL segment, header value or terminal
 //! word.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The maximum length of a name in bytes.
 pub const MAX_NAME_LENGTH: usize = 128;
@@ -25,12 +27,13 @@ fn is_valid_name(text: &str) -> bool {
             .all(|byte| byte.is_ascii_alphanumeric() || b"._+-".contains(&byte))
 }
 
-macro_rules! define_name {
+/// Defines a name without a borsh encoding.
+macro_rules! define_text_name {
     ($(#[$attribute:meta])* $name:ident, $kind:literal) => {
         $(#[$attribute])*
         #[derive(
             Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash,
-            borsh::BorshSerialize, serde::Serialize, serde::Deserialize,
+            serde::Serialize, serde::Deserialize,
         )]
         #[serde(try_from = "String")]
         pub struct $name(Arc<str>);
@@ -72,8 +75,20 @@ macro_rules! define_name {
                 formatter.pad(&self.0)
             }
         }
+    };
+}
 
-        impl borsh::BorshDeserialize for $name {
+macro_rules! define_name {
+    ($(#[$attribute:meta])* $name:ident, $kind:literal) => {
+        define_text_name!($(#[$attribute])* $name, $kind);
+
+        impl BorshSerialize for $name {
+            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+                self.as_str().serialize(writer)
+            }
+        }
+
+        impl BorshDeserialize for $name {
             fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
                 String::deserialize_reader(reader)?.parse().map_err(std::io::Error::other)
             }
@@ -106,5 +121,47 @@ impl Platform {
     /// Returns the platform that this program was compiled for.
     pub fn get_host() -> Self {
         Self(format!("{}-{}", std::env::consts::ARCH, std::env::consts::OS).into())
+    }
+}
+
+define_text_name!(
+    /// The name of one part of what a build produces, such as `out` or `doc`.
+    OutputName, "output name"
+);
+
+impl OutputName {
+    /// Returns `out`, which every recipe has. It holds the files that no other output claims.
+    pub fn get_default() -> &'static Self {
+        static OUT: LazyLock<OutputName> = LazyLock::new(|| OutputName("out".into()));
+        &OUT
+    }
+
+    pub fn is_default(&self) -> bool {
+        self == Self::get_default()
+    }
+}
+
+/// One length byte and the text. `out`, which nearly every dependency and record names, is length 0.
+impl BorshSerialize for OutputName {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let text = if self.is_default() { "" } else { self.as_str() };
+        writer.write_all(&[text.len() as u8])?;
+        writer.write_all(text.as_bytes())
+    }
+}
+
+impl BorshDeserialize for OutputName {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let mut bytes = vec![0; u8::deserialize_reader(reader)?.into()];
+        if bytes.is_empty() {
+            return Ok(Self::get_default().clone());
+        }
+        reader.read_exact(&mut bytes)?;
+        match String::from_utf8_lossy(&bytes).parse::<Self>() {
+            Ok(name) if name.is_default() => Err(std::io::Error::other(
+                "the output name `out` must be encoded with length 0",
+            )),
+            result => result.map_err(std::io::Error::other),
+        }
     }
 }

@@ -1,66 +1,92 @@
 //! Recipes: how to build one package, with dependencies by name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
-use crate::{BlobRef, ObjectId, PackageName, Platform, SandboxProfile, SourceName, hash_in_domain};
+use crate::encoding::hash_in_v2_domain;
+use crate::{
+    BlobRef, Format, MAX_OUTPUT_COUNT, ObjectId, OutputName, OutputRef, PackageName, Platform,
+    SandboxProfile, SourceName, TriePath, hash_in_domain, v1,
+};
 
-/// The maximum encoded size of a recipe, so that it fits in one log entry.
-pub const MAX_RECIPE_BYTES: usize = 60_000;
-
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+/// Every field is part of the action id.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
 pub struct Recipe {
+    pub format: RecipeFormat,
     pub name: PackageName,
     /// Free text. Escape it before display.
     pub version: String,
-    /// Free text. Escape it before display.
-    pub description: String,
     pub platform: Platform,
     /// Raising it makes a new action, with a new draw, from an otherwise equal recipe.
     pub retry: u32,
-    pub dependencies: BTreeMap<PackageName, DependencyKind>,
+    /// Outputs of packages of the same platform. Those of one package are mounted together.
+    pub dependencies: BTreeMap<OutputRef, DependencyKind>,
+    /// The paths, relative to `/pkg/<name>`, of each output besides `out`.
+    pub outputs: BTreeMap<OutputName, BTreeSet<String>>,
+    /// Whether a disputed output becomes local without a round at [`crate::Level::Serial`].
+    pub skips_serial: bool,
     pub job: Job,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecipeFormat {
+    /// Only a decoder makes this variant. The id of a version 1 recipe covers its description.
+    V1 {
+        description: String,
+    },
+    V2,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DependencyKind {
     /// Mounted during the build.
     Build,
-    /// Mounted during the build, and installed with the output.
+    /// Mounted during the build, and installed with each output.
     Runtime,
+    /// Mounted only for the script with this index in [`CommandJob::root_scripts`].
+    Root(u8),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Job {
     Command(CommandJob),
-    /// The output is this source tree, unchanged. It bootstraps a toolchain.
+    /// The output `out` is this source tree, unchanged. It bootstraps a toolchain.
     Import(BlobRef),
     Synthetic(SyntheticJob),
 }
 
 /// A shell script that runs in the sandbox and fills `/pkg/<package name>`.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct CommandJob {
     pub script: String,
     pub environment: BTreeMap<String, String>,
     pub sources: BTreeMap<SourceName, BlobRef>,
-    /// The dependency that supplies the root file system, including `/bin/sh`.
+    /// The dependency whose output `out` supplies the root file system, including `/bin/sh`.
     pub root: PackageName,
+    /// Scripts that compose the root from many blobs before `script` runs. Each runs in the sandbox
+    /// on a writable copy of the root before it, with its [`DependencyKind::Root`] dependencies.
+    pub root_scripts: Vec<String>,
     pub profile: SandboxProfile,
 }
 
-/// A job for load tests, whose output is pseudorandom bytes derived from the action id.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+/// A job for load tests, whose outputs are pseudorandom bytes derived from its inputs' bytes.
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize,
+)]
 pub struct SyntheticJob {
     pub cpu_ms: u64,
     pub output_bytes: u64,
     /// How often a run differs from the canonical output, in parts per million.
     pub nondeterminism_ppm: u32,
     pub nondeterminism_kind: NondeterminismKind,
+    pub nondeterminism_cause: NondeterminismCause,
+    /// The dependencies whose differing bytes reach the output. `None` means all.
+    pub embedded_dependencies: Option<BTreeSet<PackageName>>,
 }
 
 #[derive(
@@ -72,8 +98,8 @@ pub struct SyntheticJob {
     Eq,
     BorshSerialize,
     BorshDeserialize,
-    Serialize,
-    Deserialize,
+    serde::Serialize,
+    serde::Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum NondeterminismKind {
@@ -86,15 +112,79 @@ pub enum NondeterminismKind {
     Unique,
 }
 
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum NondeterminismCause {
+    /// Runs differ at both levels.
+    #[default]
+    Irreducible,
+    /// Runs agree at [`crate::Level::Serial`].
+    Scheduling,
+    /// Runs agree at [`crate::Level::Serial`].
+    Processor,
+    /// Only the output `doc` differs, at both levels.
+    Documentation,
+}
+
 impl Recipe {
-    pub fn compute_id(&self) -> ObjectId {
-        ObjectId(hash_in_domain("recipe", self))
+    /// Returns a recipe for the host's platform, without dependencies and with only `out`.
+    pub fn new(name: PackageName, version: impl Into<String>, job: Job) -> Self {
+        Self {
+            format: RecipeFormat::V2,
+            name,
+            version: version.into(),
+            platform: Platform::get_host(),
+            retry: 0,
+            dependencies: BTreeMap::new(),
+            outputs: BTreeMap::new(),
+            skips_serial: false,
+            job,
+        }
     }
 
-    /// Returns the runtime dependencies in name order.
-    pub fn list_runtime_dependencies(&self) -> impl Iterator<Item = &PackageName> {
+    pub fn get_format(&self) -> Format {
+        match self.format {
+            RecipeFormat::V1 { .. } => Format::V1,
+            RecipeFormat::V2 => Format::V2,
+        }
+    }
+
+    pub fn compute_id(&self) -> ObjectId {
+        ObjectId(match self.get_format() {
+            Format::V1 => hash_in_domain("recipe", self),
+            Format::V2 => hash_in_v2_domain("recipe", self),
+        })
+    }
+
+    pub fn compute_path(&self) -> TriePath {
+        self.compute_dependency_path(&self.name)
+    }
+
+    /// Returns the path of the package that `name` means in this recipe.
+    pub fn compute_dependency_path(&self, name: &PackageName) -> TriePath {
+        TriePath::new(self.get_format(), name, &self.platform)
+    }
+
+    /// Returns the runtime dependencies in order.
+    pub fn list_runtime_dependencies(&self) -> impl Iterator<Item = &OutputRef> {
         (self.dependencies.iter())
-            .filter_map(|(name, kind)| (*kind == DependencyKind::Runtime).then_some(name))
+            .filter_map(|(output, kind)| (*kind == DependencyKind::Runtime).then_some(output))
+    }
+
+    /// Returns `out`, and then the other outputs in name order.
+    pub fn list_output_names(&self) -> impl Iterator<Item = &OutputName> + Clone {
+        std::iter::once(OutputName::get_default()).chain(self.outputs.keys())
     }
 
     /// Returns the blobs that the log must hold before it admits the recipe.
@@ -104,5 +194,75 @@ impl Recipe {
             Job::Import(source) => vec![*source],
             Job::Synthetic(_) => Vec::new(),
         }
+    }
+
+    /// Returns a message that names the first invalid output. A file belongs to the output with
+    /// the longest path that contains it, so two outputs cannot list one path.
+    pub fn validate_outputs(&self) -> Result<(), String> {
+        let output_count = self.list_output_names().count();
+        if output_count > MAX_OUTPUT_COUNT {
+            return Err(format!(
+                "the recipe has {output_count} outputs, and the limit is {MAX_OUTPUT_COUNT}"
+            ));
+        }
+        if output_count > 1 && matches!(self.job, Job::Import(_)) {
+            return Err("an import has only the output `out`".into());
+        }
+        let mut owners = BTreeMap::new();
+        for (name, paths) in &self.outputs {
+            if name.is_default() {
+                return Err("the output `out` takes no paths: it holds every other file".into());
+            }
+            for path in paths {
+                if path.contains('\0')
+                    || path.split('/').any(|part| matches!(part, "" | "." | ".."))
+                {
+                    return Err(format!(
+                        "output `{name}` has the path {path:?}: expected a relative path without empty, `.` or `..` components"
+                    ));
+                }
+                if let Some(owner) = owners.insert(path, name) {
+                    return Err(format!("outputs `{owner}` and `{name}` both list {path:?}"));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl BorshSerialize for Recipe {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let RecipeFormat::V1 { description } = &self.format {
+            return v1::write_recipe(self, description, writer);
+        }
+        Format::V2.write_prefix(writer)?;
+        (&self.name, &self.version, &self.platform, self.retry).serialize(writer)?;
+        (
+            &self.dependencies,
+            &self.outputs,
+            self.skips_serial,
+            &self.job,
+        )
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Recipe {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (format, ref mut reader) = Format::read_prefix(reader)?;
+        if format == Format::V1 {
+            return v1::read_recipe(reader);
+        }
+        Ok(Self {
+            format: RecipeFormat::V2,
+            name: BorshDeserialize::deserialize_reader(reader)?,
+            version: BorshDeserialize::deserialize_reader(reader)?,
+            platform: BorshDeserialize::deserialize_reader(reader)?,
+            retry: BorshDeserialize::deserialize_reader(reader)?,
+            dependencies: BorshDeserialize::deserialize_reader(reader)?,
+            outputs: BorshDeserialize::deserialize_reader(reader)?,
+            skips_serial: BorshDeserialize::deserialize_reader(reader)?,
+            job: BorshDeserialize::deserialize_reader(reader)?,
+        })
     }
 }

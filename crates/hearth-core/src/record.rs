@@ -1,16 +1,40 @@
-//! Witness records, and the `Evidence` entry that lists the records of one output.
+//! Records: what a builder signs about one run. A record that counts is a vote.
+
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
 
-use crate::{ActionId, BlobRef, KeyIndex, OperatorId, Seed, Signable, Signature};
+use crate::{ActionId, BlobRef, Format, KeyIndex, OperatorId, Outputs, Signable, Signature};
+
+/// The environment of a run. Both levels of an action share its draw.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Level {
+    /// The recipe's own profile.
+    Base,
+    /// The `serial` profile, to which a proved dispute escalates.
+    Serial,
+}
 
 /// How a run ended. Fetch errors, expired leases and host limits have no outcome.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Success {
-        output: BlobRef,
+        outputs: Outputs,
     },
     /// `log` is a NAR of one regular file.
     Failure {
@@ -19,33 +43,99 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// Returns the output or the log.
-    pub fn get_blob(&self) -> BlobRef {
-        match *self {
-            Self::Success { output } => output,
-            Self::Failure { log } => log,
+    pub fn get_outputs(&self) -> Option<&Outputs> {
+        match self {
+            Self::Success { outputs } => Some(outputs),
+            Self::Failure { .. } => None,
+        }
+    }
+
+    /// Returns the outputs or the log.
+    pub fn list_blobs(&self) -> Vec<BlobRef> {
+        match self {
+            Self::Success { outputs } => outputs.values().copied().collect(),
+            Self::Failure { log } => vec![*log],
         }
     }
 }
 
 /// What a builder key signs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, serde::Serialize)]
 pub struct Record {
+    /// That of the action's recipe. A version 1 record has level `Base` and only the output `out`.
+    pub format: Format,
     pub action: ActionId,
+    pub level: Level,
     pub outcome: Outcome,
+}
+
+impl Record {
+    pub fn new(action: ActionId, level: Level, outcome: Outcome) -> Self {
+        Self {
+            format: Format::V2,
+            action,
+            level,
+            outcome,
+        }
+    }
 }
 
 impl Signable for Record {
     const DOMAIN: &'static str = "record";
+
+    fn get_format(&self) -> Format {
+        self.format
+    }
 }
 
-/// What a record counts for. The replicas fix it when they log the record.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+/// What follows the action id in an encoded record.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum RecordBody {
+    SuccessV1(BlobRef),
+    FailureV1(BlobRef),
+    V2(Level, Outcome),
+}
+
+impl BorshSerialize for Record {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let output = self
+            .outcome
+            .get_outputs()
+            .filter(|outputs| outputs.len() == 1);
+        let output = output.and_then(Outputs::get_default);
+        let body = match (self.format, self.level, &self.outcome, output) {
+            (Format::V1, Level::Base, _, Some(output)) => RecordBody::SuccessV1(output),
+            (Format::V1, Level::Base, Outcome::Failure { log }, _) => RecordBody::FailureV1(*log),
+            _ => RecordBody::V2(self.level, self.outcome.clone()),
+        };
+        (self.action, body).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Record {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (action, body) = BorshDeserialize::deserialize_reader(reader)?;
+        let outcome = match body {
+            RecordBody::V2(level, outcome) => return Ok(Self::new(action, level, outcome)),
+            RecordBody::SuccessV1(output) => Outcome::Success {
+                outputs: output.into(),
+            },
+            RecordBody::FailureV1(log) => Outcome::Failure { log },
+        };
+        Ok(Self {
+            format: Format::V1,
+            ..Self::new(action, Level::Base, outcome)
+        })
+    }
+}
+
+/// What a record counts for at its level. The replicas fix it when they log the record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
-    /// The operator's first successful record for the action, by a valid key.
+pub enum VoteStatus {
+    /// The operator's first successful record, by a valid key.
     Vouches,
-    /// A failure that is the operator's first record for the action, by a valid key.
+    /// A failure that is the operator's first record, by a valid key.
     FirstFailure,
     /// Any other record by a valid key. It is visible and counts for nothing.
     Repeated,
@@ -53,51 +143,23 @@ pub enum Standing {
     RevokedKey,
 }
 
+impl VoteStatus {
+    /// Whether the record is a vote.
+    pub fn is_counted(self) -> bool {
+        matches!(self, Self::Vouches | Self::FirstFailure)
+    }
+}
+
 /// A record as it stands in the log.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct LoggedRecord {
     pub record: Record,
     pub key_index: KeyIndex,
     pub signature: Signature,
     pub operator: OperatorId,
-    pub standing: Standing,
-    /// The leaf index of the action's first `Schedule` entry. A later entry may list the action
-    /// again, so this is how a client knows which seed counts.
+    #[serde(rename = "standing")]
+    pub vote_status: VoteStatus,
+    /// The leaf index of the `Schedule` entry that gave the action its draw. Other entries may list
+    /// the action too, so this is how a client knows which seed counts.
     pub schedule_index: u64,
-}
-
-/// The signature of a vouching record inside [`Evidence`].
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct Witness {
-    pub key_index: KeyIndex,
-    pub signature: Signature,
-}
-
-/// Binds `output` as the one that dependents of `action` are built against.
-///
-/// The replicas derive this entry, once for each action, when an output first meets the target
-/// policy. It is an index and not a verdict: a client recomputes the draw and checks every
-/// signature under its own policy.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct Evidence {
-    pub action: ActionId,
-    pub output: BlobRef,
-    /// Copied from the action's `Seed` entry.
-    pub seed: Seed,
-    /// Copied from the action's `Schedule` entry.
-    pub roster_sequence: u32,
-    /// Records for `output` with [`Standing::Vouches`] that together pass the target policy.
-    pub witnesses: Vec<Witness>,
-}
-
-impl Evidence {
-    /// Returns the record that every witness signed.
-    pub fn to_record(&self) -> Record {
-        Record {
-            action: self.action,
-            outcome: Outcome::Success {
-                output: self.output,
-            },
-        }
-    }
 }

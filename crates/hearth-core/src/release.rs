@@ -1,18 +1,22 @@
 //! Releases, and the objects that they are made of.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
 
-use crate::{ChannelName, ObjectId, OperatorId, Recipe, Signable, TrieLink, TrieNode};
+use crate::{
+    ChannelName, Format, ObjectId, OperatorId, Package, PackageName, Signable, TrieLink, TrieNode,
+};
 
 /// The maximum total encoded size of the objects in an [`ObjectBatch`].
 pub const MAX_OBJECT_BATCH_BYTES: usize = 65_000;
 
-/// Says which recipe each package name means on a channel.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+/// Says which package each name and platform means on a channel.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
 pub struct Release {
+    /// The format of the trie and of every package in it.
+    pub format: Format,
     pub channel: ChannelName,
     /// One more than the channel's previous release. The first is 1.
     pub sequence: u64,
@@ -21,7 +25,7 @@ pub struct Release {
     pub root: TrieLink,
     /// Whether the scheduler stops resolving the channel's earlier releases.
     pub supersedes_previous: bool,
-    /// The operator whose output dependents of a disputed action are built against.
+    /// An operator that builds every disputed action, so that a waiver can name it.
     pub reference_operator: Option<OperatorId>,
     /// Free text. Escape it before display.
     pub message: String,
@@ -29,20 +33,83 @@ pub struct Release {
 
 impl Signable for Release {
     const DOMAIN: &'static str = "release";
+
+    fn get_format(&self) -> Format {
+        self.format
+    }
+}
+
+impl Release {
+    /// Returns the trie as [`crate::find_package`] takes it.
+    pub fn get_trie(&self) -> (Format, TrieLink) {
+        (self.format, self.root)
+    }
+}
+
+impl BorshSerialize for Release {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.format.write_prefix(writer)?;
+        (&self.channel, self.sequence, self.expires_at, self.root).serialize(writer)?;
+        (
+            self.supersedes_previous,
+            self.reference_operator,
+            &self.message,
+        )
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Release {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (format, ref mut reader) = Format::read_prefix(reader)?;
+        Ok(Self {
+            format,
+            channel: BorshDeserialize::deserialize_reader(reader)?,
+            sequence: BorshDeserialize::deserialize_reader(reader)?,
+            expires_at: BorshDeserialize::deserialize_reader(reader)?,
+            root: BorshDeserialize::deserialize_reader(reader)?,
+            supersedes_previous: BorshDeserialize::deserialize_reader(reader)?,
+            reference_operator: BorshDeserialize::deserialize_reader(reader)?,
+            message: BorshDeserialize::deserialize_reader(reader)?,
+        })
+    }
+}
+
+/// Yanks one version of a package on a channel, or withdraws a yank. The package stays accepted.
+/// The last advisory in the log for a version replaces the earlier ones.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct Advisory {
+    pub channel: ChannelName,
+    pub package: PackageName,
+    /// Free text. Escape it before display.
+    pub version: String,
+    pub is_yanked: bool,
+    /// Unix time in milliseconds. It distinguishes an advisory from an earlier, equal one.
+    pub issued_at_ms: u64,
+    /// Free text. Escape it before display.
+    pub message: String,
+}
+
+impl Signable for Advisory {
+    const DOMAIN: &'static str = "advisory";
+
+    fn get_format(&self) -> Format {
+        Format::V2
+    }
 }
 
 /// A content-addressed part of a release.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Object {
-    Recipe(Arc<Recipe>),
+    Package(Arc<Package>),
     Node(TrieNode),
 }
 
 impl Object {
     pub fn compute_id(&self) -> ObjectId {
         match self {
-            Self::Recipe(recipe) => recipe.compute_id(),
+            Self::Package(package) => package.compute_id(),
             Self::Node(node) => node.compute_id(),
         }
     }
@@ -50,7 +117,7 @@ impl Object {
 
 /// Objects that a publisher of `channel` adds to the log, children before parents. Any channel may
 /// then use them.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct ObjectBatch {
     pub channel: ChannelName,
     pub objects: Vec<Object>,

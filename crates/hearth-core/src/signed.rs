@@ -6,16 +6,21 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode_in_domain;
-use crate::{InvalidSignature, NetworkId, PublicKey, SecretKey, Signature};
+use crate::{Format, InvalidSignature, NetworkId, PublicKey, SecretKey, Signature};
 
 /// A value that can be signed.
 pub trait Signable: BorshSerialize {
     /// Separates this type's signatures from those of every other type.
     const DOMAIN: &'static str;
 
+    /// Returns the version of [`Self::DOMAIN`] that this value is signed in.
+    fn get_format(&self) -> Format {
+        Format::V1
+    }
+
     /// Returns the bytes that a signature covers.
     fn to_message(&self, network: &NetworkId) -> Vec<u8> {
-        encode_in_domain(Self::DOMAIN, &(network, self))
+        encode_in_domain(Self::DOMAIN, self.get_format(), &(network, self))
     }
 }
 

@@ -1,6 +1,6 @@
-//! The persistent binary Merkle trie from package name to recipe.
+//! The persistent binary Merkle trie from a name and a platform to a package.
 //!
-//! A name's path is the bits of its hash. A recipe sits at the shallowest depth where it is alone,
+//! A path is the bits of a hash. A package sits at the shallowest depth where it is alone,
 //! so a one-package change in 60,000 makes about 17 new nodes.
 
 use std::sync::Arc;
@@ -8,7 +8,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::{Object, ObjectId, PackageName, Recipe, hash_in_domain};
+use crate::encoding::hash_in_v2_domain;
+use crate::{Format, Object, ObjectId, Package, PackageName, Platform, hash_in_domain};
 
 /// The maximum depth. Two names share a path this long with probability 2^-128.
 const MAX_DEPTH: u32 = u128::BITS;
@@ -21,7 +22,7 @@ const MAX_PROOF_LENGTH: usize = 1 << 20;
 #[serde(rename_all = "snake_case")]
 pub enum TrieLink {
     Empty,
-    Recipe(ObjectId),
+    Package(ObjectId),
     Node(ObjectId),
 }
 
@@ -43,11 +44,11 @@ pub enum TrieError {
     MissingObject(ObjectId),
     #[error("the release has no package named {0}")]
     UnknownPackage(PackageName),
-    #[error("the release lists package {0} twice")]
-    DuplicatePackage(PackageName),
-    #[error("the release trie is too deep, or holds a recipe off the path of its name")]
+    #[error("the release lists one name and platform twice")]
+    DuplicatePackage,
+    #[error("the release trie is too deep, or holds a package off the path of its name")]
     Malformed,
-    #[error("the recipes and their proof do not hash to the root of the release")]
+    #[error("the packages and their proof do not hash to the root of the release")]
     InvalidProof,
 }
 
@@ -62,9 +63,9 @@ pub trait ObjectSource {
         }
     }
 
-    fn get_recipe(&self, id: &ObjectId) -> Result<Arc<Recipe>, TrieError> {
+    fn get_package(&self, id: &ObjectId) -> Result<Arc<Package>, TrieError> {
         match self.get_object(id) {
-            Some(Object::Recipe(recipe)) => Ok(recipe),
+            Some(Object::Package(package)) => Ok(package),
             _ => Err(TrieError::MissingObject(*id)),
         }
     }
@@ -76,54 +77,64 @@ impl<S: std::hash::BuildHasher> ObjectSource for std::collections::HashMap<Objec
     }
 }
 
-/// A package's path and recipe id.
-type Leaf = (u128, ObjectId);
+/// The position of a package in a trie.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct TriePath(u128);
 
-fn compute_path(name: &PackageName) -> u128 {
-    let hash = hash_in_domain("trie-path", name);
-    u128::from_be_bytes(std::array::from_fn(|index| hash[index]))
-}
-
-fn get_bit(path: u128, depth: u32) -> Result<usize, TrieError> {
-    if depth >= MAX_DEPTH {
-        return Err(TrieError::Malformed);
+impl TriePath {
+    /// A version 1 release has one package for each name, whatever its platform.
+    pub fn new(format: Format, name: &PackageName, platform: &Platform) -> Self {
+        let hash = match format {
+            Format::V1 => hash_in_domain("trie-path", name),
+            Format::V2 => hash_in_v2_domain("trie-path", &(name, platform)),
+        };
+        Self(u128::from_be_bytes(std::array::from_fn(|index| {
+            hash[index]
+        })))
     }
-    Ok((path >> (MAX_DEPTH - 1 - depth)) as usize & 1)
+
+    /// Returns the child of a node at `depth` that this path leads to.
+    pub fn get_bit(self, depth: u32) -> Result<usize, TrieError> {
+        if depth >= MAX_DEPTH {
+            return Err(TrieError::Malformed);
+        }
+        Ok((self.0 >> (MAX_DEPTH - 1 - depth)) as usize & 1)
+    }
 }
 
-fn sort_leaves<'a>(
-    packages: impl IntoIterator<Item = (&'a PackageName, ObjectId)>,
-) -> Result<Vec<Leaf>, TrieError> {
-    let mut leaves: Vec<_> = packages
-        .into_iter()
-        .map(|(name, id)| (compute_path(name), id, name))
-        .collect();
+/// A package's path and id, as [`Package::to_trie_leaf`] returns them.
+pub type TrieLeaf = (TriePath, ObjectId);
+
+fn sort_leaves(packages: impl IntoIterator<Item = TrieLeaf>) -> Result<Vec<TrieLeaf>, TrieError> {
+    let mut leaves: Vec<_> = packages.into_iter().collect();
     leaves.sort_unstable_by_key(|leaf| leaf.0);
-    if let Some(pair) = leaves.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-        return Err(TrieError::DuplicatePackage(pair[0].2.clone()));
+    if leaves.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+        return Err(TrieError::DuplicatePackage);
     }
-    Ok(leaves.into_iter().map(|(path, id, _)| (path, id)).collect())
+    Ok(leaves)
 }
 
 /// Splits sorted `leaves`, which agree on the bits before `depth`, by the bit at `depth`.
-fn split_leaves(leaves: &[Leaf], depth: u32) -> Result<[&[Leaf]; 2], TrieError> {
-    get_bit(0, depth)?;
-    let index = leaves.partition_point(|leaf| get_bit(leaf.0, depth) == Ok(0));
+fn split_leaves(leaves: &[TrieLeaf], depth: u32) -> Result<[&[TrieLeaf]; 2], TrieError> {
+    TriePath(0).get_bit(depth)?;
+    let index = leaves.partition_point(|leaf| leaf.0.get_bit(depth) == Ok(0));
     Ok(leaves.split_at(index).into())
 }
 
 /// Builds the trie of `packages`. Returns its root and its nodes, children before parents.
-pub fn build_trie<'a>(
-    packages: impl IntoIterator<Item = (&'a PackageName, ObjectId)>,
+pub fn build_trie(
+    packages: impl IntoIterator<Item = TrieLeaf>,
 ) -> Result<(TrieLink, Vec<(ObjectId, TrieNode)>), TrieError> {
     fn build_subtree(
-        leaves: &[Leaf],
+        leaves: &[TrieLeaf],
         depth: u32,
         nodes: &mut Vec<(ObjectId, TrieNode)>,
     ) -> Result<TrieLink, TrieError> {
         match leaves {
             [] => Ok(TrieLink::Empty),
-            [(_, id)] => Ok(TrieLink::Recipe(*id)),
+            [(_, id)] => Ok(TrieLink::Package(*id)),
             _ => {
                 let [left, right] = split_leaves(leaves, depth)?;
                 let left = build_subtree(left, depth + 1, nodes)?;
@@ -141,57 +152,93 @@ pub fn build_trie<'a>(
     Ok((root, nodes))
 }
 
-/// Returns the recipe that `name` means under `root`.
-pub fn find_recipe(
+/// Returns the package of `name` and `platform` under `root`, the root of a release of `format`.
+/// In version 1 the package may be another platform's.
+pub fn find_package(
     objects: &impl ObjectSource,
-    root: TrieLink,
+    (format, root): (Format, TrieLink),
     name: &PackageName,
-) -> Result<(ObjectId, Arc<Recipe>), TrieError> {
-    let (path, mut link, mut depth) = (compute_path(name), root, 0);
+    platform: &Platform,
+) -> Result<(ObjectId, Arc<Package>), TrieError> {
+    let (path, mut link, mut depth) = (TriePath::new(format, name, platform), root, 0);
     while let TrieLink::Node(id) = link {
-        link = objects.get_node(&id)?.children[get_bit(path, depth)?];
+        link = objects.get_node(&id)?.children[path.get_bit(depth)?];
         depth += 1;
     }
-    if let TrieLink::Recipe(id) = link {
-        let recipe = objects.get_recipe(&id)?;
-        if recipe.name == *name {
-            return Ok((id, recipe));
+    if let TrieLink::Package(id) = link {
+        let package = objects.get_package(&id)?;
+        if package.recipe.compute_path() == path {
+            return Ok((id, package));
         }
     }
     Err(TrieError::UnknownPackage(name.clone()))
 }
 
-/// Returns every recipe under `root`, in path order.
-///
-/// A recipe is valid at one position only and every node has a child, so a trie that shares
-/// subtrees fails early instead of taking exponential time.
-pub fn list_recipes(
+/// Returns every package under `root`, in path order.
+pub fn list_packages(
     objects: &impl ObjectSource,
     root: TrieLink,
-) -> Result<Vec<(ObjectId, Arc<Recipe>)>, TrieError> {
-    let mut recipes = Vec::new();
-    let mut stack = vec![(root, 0u128, 0u32)];
-    while let Some((link, prefix, depth)) = stack.pop() {
+) -> Result<Vec<(ObjectId, Arc<Package>)>, TrieError> {
+    list_added_packages(objects, TrieLink::Empty, root)
+}
+
+/// Returns the packages under `root` that the valid trie `parent` lacks, in path order. It skips
+/// the subtrees that both share.
+///
+/// A package is valid at one position only and every node has a child, so a trie that repeats
+/// subtrees fails early instead of taking exponential time.
+pub fn list_added_packages(
+    objects: &impl ObjectSource,
+    parent: TrieLink,
+    root: TrieLink,
+) -> Result<Vec<(ObjectId, Arc<Package>)>, TrieError> {
+    let mut packages = Vec::new();
+    let mut stack = vec![(parent, root, 0u128, 0u32)];
+    while let Some((parent, link, prefix, depth)) = stack.pop() {
         match link {
+            _ if link == parent => {}
             TrieLink::Empty => {}
-            TrieLink::Recipe(id) => {
-                let recipe = objects.get_recipe(&id)?;
-                if compute_path(&recipe.name).unbounded_shr(MAX_DEPTH - depth) != prefix {
+            TrieLink::Package(id) => {
+                let package = objects.get_package(&id)?;
+                let path = package.recipe.compute_path();
+                if path.0.unbounded_shr(MAX_DEPTH - depth) != prefix {
                     return Err(TrieError::Malformed);
                 }
-                recipes.push((id, recipe));
+                let (mut parent, mut depth) = (parent, depth);
+                while let TrieLink::Node(id) = parent {
+                    parent = objects.get_node(&id)?.children[path.get_bit(depth)?];
+                    depth += 1;
+                }
+                if parent != link {
+                    packages.push((id, package));
+                }
             }
             TrieLink::Node(id) => {
-                let [left, right] = objects.get_node(&id)?.children;
-                if depth >= MAX_DEPTH || (left == TrieLink::Empty && right == TrieLink::Empty) {
+                let children = objects.get_node(&id)?.children;
+                if depth >= MAX_DEPTH || children == [TrieLink::Empty; 2] {
                     return Err(TrieError::Malformed);
                 }
-                stack.push((right, prefix << 1 | 1, depth + 1));
-                stack.push((left, prefix << 1, depth + 1));
+                let mut parents = [TrieLink::Empty; 2];
+                match parent {
+                    TrieLink::Empty => {}
+                    TrieLink::Node(id) => parents = objects.get_node(&id)?.children,
+                    TrieLink::Package(id) => {
+                        let path = objects.get_package(&id)?.recipe.compute_path();
+                        parents[path.get_bit(depth)?] = parent;
+                    }
+                }
+                for bit in [1, 0] {
+                    stack.push((
+                        parents[bit],
+                        children[bit],
+                        prefix << 1 | bit as u128,
+                        depth + 1,
+                    ));
+                }
             }
         }
     }
-    Ok(recipes)
+    Ok(packages)
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -199,10 +246,10 @@ enum ProofStep {
     /// A subtree that holds none of the proved packages.
     Pruned(TrieLink),
     Node,
-    Recipe,
+    Package,
 }
 
-/// Proves that a set of names maps to given recipes: the paths to them, in preorder.
+/// Proves that a trie holds given packages: the paths to them, in preorder.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize)]
 pub struct TrieProof(Vec<ProofStep>);
 
@@ -214,11 +261,11 @@ impl BorshDeserialize for TrieProof {
 }
 
 impl TrieProof {
-    /// Proves `packages`, each of which [`find_recipe`] returned for `root`.
-    pub fn new<'a>(
+    /// Proves `packages`, each of which [`find_package`] returned for `root`.
+    pub fn new(
         objects: &impl ObjectSource,
         root: TrieLink,
-        packages: impl IntoIterator<Item = (&'a PackageName, ObjectId)>,
+        packages: impl IntoIterator<Item = TrieLeaf>,
     ) -> Result<Self, TrieError> {
         let leaves = sort_leaves(packages)?;
         let mut steps = Vec::new();
@@ -226,7 +273,7 @@ impl TrieProof {
         while let Some((link, leaves, depth)) = stack.pop() {
             match (link, leaves) {
                 (_, []) => steps.push(ProofStep::Pruned(link)),
-                (TrieLink::Recipe(id), [leaf]) if leaf.1 == id => steps.push(ProofStep::Recipe),
+                (TrieLink::Package(id), [leaf]) if leaf.1 == id => steps.push(ProofStep::Package),
                 (TrieLink::Node(id), _) => {
                     steps.push(ProofStep::Node);
                     let children = objects.get_node(&id)?.children;
@@ -239,21 +286,20 @@ impl TrieProof {
         Ok(Self(steps))
     }
 
-    /// Checks that each name of `packages` maps to its id under `root`. Take the name and the id
-    /// from the same recipe.
-    pub fn verify<'a>(
+    /// Checks that each path of `packages` maps to its id under `root`.
+    pub fn verify(
         &self,
         root: TrieLink,
-        packages: impl IntoIterator<Item = (&'a PackageName, ObjectId)>,
+        packages: impl IntoIterator<Item = TrieLeaf>,
     ) -> Result<(), TrieError> {
         fn compute_link(
             steps: &mut std::slice::Iter<'_, ProofStep>,
-            leaves: &[Leaf],
+            leaves: &[TrieLeaf],
             depth: u32,
         ) -> Result<TrieLink, TrieError> {
             match (steps.next(), leaves) {
                 (Some(ProofStep::Pruned(link)), []) => Ok(*link),
-                (Some(ProofStep::Recipe), [(_, id)]) => Ok(TrieLink::Recipe(*id)),
+                (Some(ProofStep::Package), [(_, id)]) => Ok(TrieLink::Package(*id)),
                 (Some(ProofStep::Node), [_, ..]) => {
                     let [left, right] = split_leaves(leaves, depth)?;
                     let left = compute_link(steps, left, depth + 1)?;

@@ -12,32 +12,40 @@ fn create_key(number: u8) -> SecretKey {
     SecretKey::from_seed([number; 32])
 }
 
-fn create_recipe(name: &str, version: String, dependencies: &[String]) -> Recipe {
+fn create_recipe(format: Format, name: &str, version: String, dependencies: &[String]) -> Recipe {
+    let source = BlobRef {
+        id: BlobId([1; 32]),
+        size: 96,
+    };
     Recipe {
-        name: name.parse().unwrap(),
-        version,
-        description: String::new(),
+        format: match format {
+            Format::V1 => RecipeFormat::V1 {
+                description: version.clone(),
+            },
+            Format::V2 => RecipeFormat::V2,
+        },
         platform: "x86_64-linux".parse().unwrap(),
-        retry: 0,
         dependencies: (dependencies.iter())
             .map(|name| (name.parse().unwrap(), DependencyKind::Runtime))
             .collect(),
-        job: Job::Import(BlobRef {
-            id: BlobId([1; 32]),
-            size: 96,
-        }),
+        ..Recipe::new(name.parse().unwrap(), version, Job::Import(source))
     }
 }
 
-fn create_record(action: [u8; 32], size: u64) -> Record {
-    let output = BlobRef {
+fn create_record(format: Format, action: [u8; 32], size: u64) -> Record {
+    let outputs = BlobRef {
         id: BlobId([2; 32]),
         size,
-    };
-    Record {
-        action: ActionId(action),
-        outcome: Outcome::Success { output },
     }
+    .into();
+    Record {
+        format,
+        ..Record::new(ActionId(action), Level::Base, Outcome::Success { outputs })
+    }
+}
+
+fn generate_format() -> impl Strategy<Value = Format> {
+    prop_oneof![Just(Format::V1), Just(Format::V2)]
 }
 
 fn create_charter() -> Charter {
@@ -79,24 +87,27 @@ fn create_charter() -> Charter {
 
 fn generate_entry() -> impl Strategy<Value = Entry> {
     let name = "[a-z][a-z0-9-]{0,8}";
-    let objects = (name, ".{0,12}", prop::collection::vec(name, 0..5)).prop_map(
-        |(name, version, dependencies)| {
-            let objects = vec![Object::Recipe(
-                create_recipe(&name, version, &dependencies).into(),
-            )];
+    let output = "[a-z]{1,3}(:(doc|ouu|o))?";
+    let dependencies = prop_oneof![
+        (Just(Format::V1), prop::collection::vec(name, 0..5)),
+        (Just(Format::V2), prop::collection::vec(output, 0..5)),
+    ];
+    let objects =
+        (name, ".{0,12}", dependencies).prop_map(|(name, version, (format, dependencies))| {
+            let package = Package::from(create_recipe(format, &name, version, &dependencies));
+            let objects = vec![Object::Package(package.into())];
             let batch = ObjectBatch {
                 channel: "stable".parse().unwrap(),
                 objects,
             };
             Entry::Objects(Signed::new(&NETWORK, &create_key(4), batch))
-        },
-    );
+        });
     let evidence = any::<([u8; 32], u64, Vec<u32>)>().prop_map(|(bytes, size, key_indexes)| {
         let create_witness = |index| Witness {
             key_index: KeyIndex(index),
             signature: Signature([3; 64]),
         };
-        Entry::Evidence(Evidence {
+        v1::Evidence {
             action: ActionId(bytes),
             output: BlobRef {
                 id: BlobId(bytes),
@@ -109,11 +120,37 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
                 .take(4)
                 .map(create_witness)
                 .collect(),
+        }
+    });
+    let record = (generate_format(), any::<u64>()).prop_map(|(format, size)| {
+        Entry::Record(LoggedRecord {
+            record: create_record(format, [9; 32], size),
+            key_index: KeyIndex(1),
+            signature: Signature([3; 64]),
+            operator: OperatorId(2),
+            vote_status: VoteStatus::Vouches,
+            schedule_index: 4,
         })
+    });
+    let release = (generate_format(), ".{0,12}").prop_map(|(format, message)| {
+        let release = Release {
+            format,
+            channel: "stable".parse().unwrap(),
+            sequence: 1,
+            expires_at: 2,
+            root: TrieLink::Empty,
+            supersedes_previous: true,
+            reference_operator: None,
+            message,
+        };
+        Entry::Release(Signed::new(&NETWORK, &create_key(4), release))
     });
     prop_oneof![
         objects,
-        evidence,
+        record,
+        release,
+        (evidence.clone()).prop_map(|evidence| Entry::Binding(evidence.to_binding())),
+        evidence.prop_map(Entry::EvidenceV1),
         Just(Entry::Genesis(Box::new(create_charter())))
     ]
 }
@@ -134,8 +171,8 @@ proptest! {
     }
 
     #[test]
-    fn single_and_batch_verification_refuse_any_changed_byte(action: [u8; 32], index: prop::sample::Index, mask in 1..=255u8) {
-        let mut bytes = encode(&Signed::new(&NETWORK, &create_key(1), create_record(action, 8)));
+    fn single_and_batch_verification_refuse_any_changed_byte(format in generate_format(), action: [u8; 32], index: prop::sample::Index, mask in 1..=255u8) {
+        let mut bytes = encode(&Signed::new(&NETWORK, &create_key(1), create_record(format, action, 8)));
         for is_expected_valid in [true, false] {
             if let Ok(signed) = decode::<Signed<Record>>(&bytes) {
                 let mut batch = SignatureBatch::default();
@@ -150,7 +187,7 @@ proptest! {
 
 /// The expected bytes are assembled from `docs/formats.md`, without the encoder.
 #[test]
-fn record_message_and_ids_match_the_specification() {
+fn version_1_record_message_and_ids_match_the_specification() {
     let message = [
         &b"hearth/record\0\x01"[..],
         &[7; 32],
@@ -160,13 +197,13 @@ fn record_message_and_ids_match_the_specification() {
         &8u64.to_le_bytes(),
     ];
     assert_eq!(
-        create_record([9; 32], 8).to_message(&NETWORK),
+        create_record(Format::V1, [9; 32], 8).to_message(&NETWORK),
         message.concat()
     );
 
     let hash = |parts: &[&[u8]]| *blake3::hash(&parts.concat()).as_bytes();
     let (empty, platform) = (&[0; 4], b"\x0c\0\0\0x86_64-linux");
-    let recipe = create_recipe("a", String::new(), &[]);
+    let recipe = create_recipe(Format::V1, "a", String::new(), &[]);
     let source = [&[1; 32][..], &96u64.to_le_bytes()].concat();
     let recipe_id = hash(&[
         b"hearth/recipe\0\x01",
@@ -186,9 +223,64 @@ fn record_message_and_ids_match_the_specification() {
         &[1, 0, 0, 0],
         &[5; 32],
     ]);
-    let computed_digest = ActionDigest::new(&recipe.compute_id(), &[ClosureId([5; 32])]);
-    let action = ActionId::new(&recipe.platform, &computed_digest);
+    let (action, _) = resolve_action(recipe.compute_id(), &recipe, |_| None).unwrap();
+    assert_ne!(action.0, hash(&[b"hearth/action\0\x01", platform, &digest]));
+    let spec = ActionSpec {
+        recipe: recipe.compute_id(),
+        inputs: vec![ClosureId([5; 32])],
+    };
+    let action = spec.compute_id(&recipe);
     assert_eq!(action.0, hash(&[b"hearth/action\0\x01", platform, &digest]));
+}
+
+#[test]
+fn version_2_record_message_and_ids_match_the_specification() {
+    let (one, zero) = (&1u32.to_le_bytes()[..], &[0; 4][..]);
+    let message = [
+        &b"hearth/record\0\x02"[..],
+        &[7; 32],
+        &[9; 32],
+        &[2, 0, 0],
+        one,
+        &[0],
+        &[2; 32],
+        &8u64.to_le_bytes(),
+    ];
+    assert_eq!(
+        create_record(Format::V2, [9; 32], 8).to_message(&NETWORK),
+        message.concat()
+    );
+
+    let hash = |parts: &[&[u8]]| *blake3::hash(&parts.concat()).as_bytes();
+    let recipe = create_recipe(Format::V2, "a", String::new(), &["b:doc".into()]);
+    let recipe_id = hash(&[
+        b"hearth/recipe\0\x02\x02\0\0\x80\x01\0\0\0a",
+        zero,
+        b"\x0c\0\0\0x86_64-linux",
+        zero,
+        one,
+        b"\x01\0\0\0b\x03doc\x01",
+        zero,
+        &[0, 1],
+        &[1; 32],
+        &96u64.to_le_bytes(),
+    ]);
+    assert_eq!(recipe.compute_id().0, recipe_id);
+    let get_closure = |_: &OutputRef| Some(ClosureId([5; 32]));
+    let (action, _) = resolve_action(recipe.compute_id(), &recipe, get_closure).unwrap();
+    assert_eq!(
+        action.0,
+        hash(&[b"hearth/action\0\x02", &recipe_id, one, &[5; 32]])
+    );
+}
+
+#[test]
+fn metadata_changes_the_package_id_and_not_the_recipe_id() {
+    let package = Package::from(create_recipe(Format::V2, "a", String::new(), &[]));
+    let mut described = package.clone();
+    described.metadata.description = "text".into();
+    assert_ne!(described.compute_id(), package.compute_id());
+    assert_eq!(described.recipe.compute_id(), package.recipe.compute_id());
 }
 
 #[test]

@@ -7,38 +7,28 @@ use hearth_core::*;
 struct Trie {
     root: TrieLink,
     objects: HashMap<ObjectId, Object>,
-    packages: Vec<(PackageName, ObjectId)>,
+    packages: Vec<TrieLeaf>,
 }
 
 /// Builds `package_count` packages, of which the first has `first_retry`.
 fn create_trie(package_count: usize, first_retry: u32) -> Trie {
     let (mut objects, mut packages) = (HashMap::new(), Vec::new());
     for index in 0..package_count {
-        let recipe = Recipe {
-            name: format!("package-{index}").parse().unwrap(),
-            version: String::new(),
-            description: String::new(),
-            platform: Platform::get_host(),
+        let name = format!("package-{index}").parse().unwrap();
+        let package = Package::from(Recipe {
             retry: if index == 0 { first_retry } else { 0 },
-            dependencies: Default::default(),
-            job: Job::Import(BlobRef::from_nar(b"")),
-        };
-        packages.push((recipe.name.clone(), recipe.compute_id()));
-        objects.insert(recipe.compute_id(), Object::Recipe(recipe.into()));
+            ..Recipe::new(name, "", Job::Import(BlobRef::from_nar(b"")))
+        });
+        packages.push(package.to_trie_leaf());
+        objects.insert(package.compute_id(), Object::Package(package.into()));
     }
-    let (root, nodes) = build_trie(borrow_names(&packages)).unwrap();
+    let (root, nodes) = build_trie(packages.clone()).unwrap();
     objects.extend(nodes.into_iter().map(|(id, node)| (id, Object::Node(node))));
     Trie {
         root,
         objects,
         packages,
     }
-}
-
-fn borrow_names(
-    packages: &[(PackageName, ObjectId)],
-) -> impl Iterator<Item = (&PackageName, ObjectId)> {
-    packages.iter().map(|(name, id)| (name, *id))
 }
 
 #[test]
@@ -49,14 +39,28 @@ fn every_package_is_found_listed_and_proved() {
             objects,
             packages,
         } = create_trie(package_count, 0);
-        assert_eq!(list_recipes(&objects, root).unwrap().len(), package_count);
-        assert!(find_recipe(&objects, root, &"absent".parse().unwrap()).is_err());
-        for (index, (name, id)) in packages.iter().enumerate() {
-            assert_eq!(find_recipe(&objects, root, name).unwrap().0, *id);
+        assert_eq!(list_packages(&objects, root).unwrap().len(), package_count);
+        let find = |name: &str, platform: &Platform| {
+            find_package(
+                &objects,
+                (Format::V2, root),
+                &name.parse().unwrap(),
+                platform,
+            )
+        };
+        assert!(find("absent", &Platform::get_host()).is_err());
+        assert!(find("package-0", &"other-platform".parse().unwrap()).is_err());
+        for (index, (_, id)) in packages.iter().enumerate() {
+            assert_eq!(
+                find(&format!("package-{index}"), &Platform::get_host())
+                    .unwrap()
+                    .0,
+                *id
+            );
             let subset = &packages[index..];
-            let proof = TrieProof::new(&objects, root, borrow_names(subset)).unwrap();
-            assert_eq!(proof.verify(root, borrow_names(subset)), Ok(()));
-            assert!(proof.verify(root, borrow_names(&subset[1..])).is_err());
+            let proof = TrieProof::new(&objects, root, subset.to_vec()).unwrap();
+            assert_eq!(proof.verify(root, subset.to_vec()), Ok(()));
+            assert!(proof.verify(root, subset[1..].to_vec()).is_err());
         }
     }
 }
@@ -70,16 +74,9 @@ fn one_change_makes_few_objects_and_invalidates_old_proofs() {
         .filter(|id| !old.objects.contains_key(id))
         .count();
     assert!((2..=24).contains(&new_object_count), "{new_object_count}");
-    let proof = TrieProof::new(&old.objects, old.root, borrow_names(&old.packages[..1])).unwrap();
-    assert!(
-        proof
-            .verify(new.root, borrow_names(&old.packages[..1]))
-            .is_err()
-    );
-    assert_eq!(
-        proof.verify(new.root, borrow_names(&new.packages[..1])),
-        Ok(())
-    );
+    let proof = TrieProof::new(&old.objects, old.root, old.packages[..1].to_vec()).unwrap();
+    assert!(proof.verify(new.root, old.packages[..1].to_vec()).is_err());
+    assert_eq!(proof.verify(new.root, new.packages[..1].to_vec()), Ok(()));
 }
 
 #[test]
@@ -96,5 +93,25 @@ fn shared_subtrees_are_refused_without_being_expanded() {
         objects.insert(node.compute_id(), Object::Node(node));
         root = TrieLink::Node(node.compute_id());
     }
-    assert_eq!(list_recipes(&objects, root), Err(TrieError::Malformed));
+    assert_eq!(list_packages(&objects, root), Err(TrieError::Malformed));
+}
+
+#[test]
+fn the_difference_of_two_tries_is_exactly_their_differing_packages() {
+    let sizes = [(0, 0), (1, 0), (1, 1), (2, 0), (3, 1), (50, 0), (51, 1)];
+    let tries = sizes.map(|(package_count, retry)| create_trie(package_count, retry));
+    let objects: HashMap<_, _> = tries.iter().flat_map(|trie| trie.objects.clone()).collect();
+    for parent in &tries {
+        for trie in &tries {
+            let added = list_added_packages(&objects, parent.root, trie.root).unwrap();
+            let added: Vec<_> = added
+                .iter()
+                .map(|(_, package)| package.to_trie_leaf())
+                .collect();
+            let mut expected = trie.packages.clone();
+            expected.retain(|leaf| !parent.packages.contains(leaf));
+            expected.sort();
+            assert_eq!(added, expected);
+        }
+    }
 }

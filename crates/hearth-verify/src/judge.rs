@@ -1,28 +1,30 @@
-//! The one function from an action's votes to its verdict. The log, the scheduler and the client
-//! all call it.
+//! What an action's votes prove. The log, the scheduler and the client all ask this one judge.
 
-use hearth_core::{ActionId, BlobRef, OperatorId, Seed};
+use std::collections::BTreeMap;
+
+use hearth_core::{ActionId, Content, Level, OperatorId, Outcome, OutputName, Outputs, Seed};
 
 use crate::rule::{DrawRule, Passage, get_half_points};
 
-/// What one record says, once its key has been resolved to an operator.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize)]
+/// A record that counts, with its key resolved to an operator.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
 pub struct Vote {
     pub operator: OperatorId,
-    /// `None` for a failed build.
-    pub output: Option<BlobRef>,
+    pub level: Level,
+    pub outcome: Outcome,
 }
 
-/// The state of an action. None is final except `Accepted`, which overrides the others.
+/// What the votes of one level prove about one output, whatever its siblings are. None is final
+/// except `Accepted`, which overrides the others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize)]
 #[serde(tag = "verdict", rename_all = "snake_case")]
 pub enum Verdict {
-    /// The vouchers of `output` pass the rule.
+    /// The vouchers of `content` pass the rule.
     Accepted {
-        output: BlobRef,
+        content: Content,
         passage: Passage,
     },
-    /// There are two outputs or more, and for each, the vouchers of the others pass the rule.
+    /// See [`Judge::is_disputed`].
     Disputed,
     /// The operators that report a failure pass the rule.
     Failed,
@@ -59,39 +61,47 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// Judges `votes`, given in log order. Only an operator's first successful vote vouches.
+    /// Judges `output` by the `votes` at `level`. Every method takes votes in log order, and counts
+    /// only an operator's first successful one at a level.
     ///
-    /// If two outputs pass, the verdict names the one with the earlier first vote; use
-    /// [`Judge::check_vouchers`] to ask about a particular output.
-    pub fn judge_votes(&self, votes: &[Vote]) -> Verdict {
-        let groups = group_vouchers(votes);
-        for (output, vouchers) in &groups {
-            if let Some(passage) = self.check_sorted(vouchers) {
-                return Verdict::Accepted {
-                    output: *output,
-                    passage,
-                };
+    /// If two contents pass, the verdict names the one with the earlier first vote; use
+    /// [`Judge::check_outputs`] to ask about a particular one.
+    pub fn judge_output(&self, votes: &[Vote], level: Level, output: &OutputName) -> Verdict {
+        let successes = list_successes(votes, level);
+        for (content, vouchers) in group_vouchers(&successes, |run| run.get_content(output)) {
+            if let Some(passage) = self.check_sorted(&vouchers) {
+                return Verdict::Accepted { content, passage };
             }
         }
-        if self.is_disputed(&groups) {
-            return Verdict::Disputed;
+        if self.has_dispute_proof(&successes, output) {
+            Verdict::Disputed
+        } else if self.has_failed(votes, level) {
+            Verdict::Failed
+        } else if self.has_every_answer(votes, level) {
+            Verdict::Inconclusive
+        } else {
+            Verdict::Pending
         }
-        let failures = votes.iter().filter(|vote| vote.output.is_none());
-        if self
-            .check_vouchers(failures.map(|vote| vote.operator))
-            .is_some()
-        {
-            return Verdict::Failed;
-        }
-        let current_rule = self.later_rule.unwrap_or(self.rule);
-        let operator_count = current_rule.table().operator_count();
-        if operator_count > 0 && votes.len() >= operator_count {
-            let answered = sort_distinct(votes.iter().map(|vote| vote.operator));
-            if current_rule.count_members(&answered) == operator_count {
-                return Verdict::Inconclusive;
-            }
-        }
-        Verdict::Pending
+    }
+
+    /// The clause by which the operators who vouch at `level` for all of `outputs` pass, if any.
+    /// Local outputs are ignored.
+    pub fn check_outputs(
+        &self,
+        votes: &[Vote],
+        level: Level,
+        outputs: &BTreeMap<OutputName, Content>,
+    ) -> Option<Passage> {
+        let successes = list_successes(votes, level).into_iter();
+        self.check_vouchers(
+            successes.filter_map(|(operator, run)| run.matches(outputs).then_some(operator)),
+        )
+    }
+
+    /// Whether `output` has two contents or more at `level`, and for each, the vouchers of the
+    /// others pass the rule. Then two honest runs differed. Further votes never undo this.
+    pub fn is_disputed(&self, votes: &[Vote], level: Level, output: &OutputName) -> bool {
+        self.has_dispute_proof(&list_successes(votes, level), output)
     }
 
     /// The clause by which `vouchers` pass, if any. An operator that is listed twice counts once.
@@ -103,21 +113,34 @@ impl<'a> Judge<'a> {
         self.check_sorted(&sort_distinct(vouchers))
     }
 
-    fn is_disputed(&self, groups: &[(BlobRef, Vec<OperatorId>)]) -> bool {
-        let all = sort_distinct(
-            groups
-                .iter()
-                .flat_map(|(_, vouchers)| vouchers.iter().copied()),
-        );
+    pub(crate) fn has_dispute_proof(&self, successes: &[Success<'_>], output: &OutputName) -> bool {
+        let groups = group_vouchers(successes, |run| run.get_content(output));
         groups.len() >= 2
             && groups.iter().all(|(_, vouchers)| {
-                let mut dissenters = all.clone();
-                dissenters.retain(|operator| vouchers.binary_search(operator).is_err());
-                self.check_sorted(&dissenters).is_some()
+                let operators = successes.iter().map(|(operator, _)| *operator);
+                let dissenters =
+                    operators.filter(|operator| vouchers.binary_search(operator).is_err());
+                self.check_vouchers(dissenters).is_some()
             })
     }
 
-    fn check_sorted(&self, vouchers: &[OperatorId]) -> Option<Passage> {
+    pub(crate) fn has_failed(&self, votes: &[Vote], level: Level) -> bool {
+        let failures = (votes.iter())
+            .filter(|vote| vote.level == level && vote.outcome.get_outputs().is_none());
+        self.check_vouchers(failures.map(|vote| vote.operator))
+            .is_some()
+    }
+
+    pub(crate) fn has_every_answer(&self, votes: &[Vote], level: Level) -> bool {
+        let current_rule = self.later_rule.unwrap_or(self.rule);
+        let operator_count = current_rule.table().operator_count();
+        let answers = votes.iter().filter(|vote| vote.level == level);
+        (1..=votes.len()).contains(&operator_count)
+            && current_rule.count_members(&sort_distinct(answers.map(|vote| vote.operator)))
+                == operator_count
+    }
+
+    pub(crate) fn check_sorted(&self, vouchers: &[OperatorId]) -> Option<Passage> {
         let member_count = self.rule.count_members(vouchers);
         if let Some(prefix_length) = self.find_passing_prefix(vouchers, member_count) {
             return Some(Passage::Draw { prefix_length });
@@ -165,27 +188,33 @@ fn sort_distinct(operators: impl IntoIterator<Item = OperatorId>) -> Vec<Operato
     operators
 }
 
-/// Each output with its sorted vouchers, in the order of the outputs' first vouching votes.
-fn group_vouchers(votes: &[Vote]) -> Vec<(BlobRef, Vec<OperatorId>)> {
-    let mut successes: Vec<(OperatorId, usize, BlobRef)> = votes
-        .iter()
-        .enumerate()
-        .filter_map(|(index, vote)| Some((vote.operator, index, vote.output?)))
+pub(crate) type Success<'a> = (OperatorId, &'a Outputs);
+
+/// Returns each operator's first successful vote at `level`, in log order.
+pub(crate) fn list_successes(votes: &[Vote], level: Level) -> Vec<Success<'_>> {
+    let mut successes: Vec<_> = (votes.iter().enumerate())
+        .filter(|(_, vote)| vote.level == level)
+        .filter_map(|(index, vote)| Some((index, (vote.operator, vote.outcome.get_outputs()?))))
         .collect();
-    successes.sort_unstable_by_key(|&(operator, index, _)| (operator, index));
-    successes.dedup_by_key(|&mut (operator, _, _)| operator);
-    successes.sort_unstable_by_key(|&(operator, _, output)| (output, operator));
-    let mut groups: Vec<_> = successes
-        .chunk_by(|left, right| left.2 == right.2)
-        .collect();
-    groups.sort_by_cached_key(|group| group.iter().map(|&(_, index, _)| index).min());
-    groups
-        .into_iter()
-        .map(|group| {
-            (
-                group[0].2,
-                group.iter().map(|&(operator, _, _)| operator).collect(),
-            )
-        })
+    successes.sort_unstable_by_key(|&(index, (operator, _))| (operator, index));
+    successes.dedup_by_key(|(_, (operator, _))| *operator);
+    successes.sort_unstable_by_key(|(index, _)| *index);
+    successes.into_iter().map(|(_, success)| success).collect()
+}
+
+/// Returns each value of `get_value` with its sorted vouchers, in the order of their first votes.
+pub(crate) fn group_vouchers<T: Ord>(
+    successes: &[Success<'_>],
+    get_value: impl Fn(&Outputs) -> T,
+) -> Vec<(T, Vec<OperatorId>)> {
+    let mut groups = BTreeMap::new();
+    for (index, (operator, run)) in successes.iter().enumerate() {
+        let (_, vouchers) = groups.entry(get_value(run)).or_insert((index, Vec::new()));
+        vouchers.push(*operator);
+    }
+    let mut groups = Vec::from_iter(groups);
+    groups.sort_unstable_by_key(|(_, (first_index, _))| *first_index);
+    (groups.into_iter())
+        .map(|(value, (_, vouchers))| (value, sort_distinct(vouchers)))
         .collect()
 }

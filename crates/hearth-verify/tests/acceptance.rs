@@ -1,8 +1,10 @@
 //! The draw, the risk model and the judge, against the published table and a naive reference.
 
-use hearth_core::{ActionId, BlobId, BlobRef, DrawPolicy, OperatorId, Seed};
+use hearth_core::{
+    ActionId, BlobId, BlobRef, Content, DrawPolicy, Level, OperatorId, Outcome, OutputName, Seed,
+};
 use hearth_verify::{
-    DrawRule, DrawTable, Passage, Verdict, Vote, compute_forgery_risk, count_colluders,
+    DrawRule, DrawTable, Judge, Passage, Verdict, Vote, compute_forgery_risk, count_colluders,
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -22,14 +24,28 @@ fn create_output(tag: u8) -> BlobRef {
     }
 }
 
+fn create_vote(operator: OperatorId, tag: Option<u8>) -> Vote {
+    let outcome = match tag {
+        Some(tag) => Outcome::Success {
+            outputs: create_output(tag).into(),
+        },
+        None => Outcome::Failure {
+            log: create_output(0),
+        },
+    };
+    Vote {
+        operator,
+        level: Level::Base,
+        outcome,
+    }
+}
+
 fn create_votes(operators: &[OperatorId], tag: Option<u8>) -> Vec<Vote> {
-    operators
-        .iter()
-        .map(|&operator| Vote {
-            operator,
-            output: tag.map(create_output),
-        })
-        .collect()
+    Vec::from_iter(operators.iter().map(|&operator| create_vote(operator, tag)))
+}
+
+fn judge_votes(judge: Judge<'_>, votes: &[Vote]) -> Verdict {
+    judge.judge_output(votes, Level::Base, OutputName::get_default())
 }
 
 fn list_operators(range: std::ops::Range<u32>) -> Vec<OperatorId> {
@@ -129,10 +145,10 @@ fn many_votes_of_one_operator_count_once() {
     let judge = rule.create_judge(SEED, create_action(0));
     let mut votes = create_votes(&[OperatorId(0); 1_000], Some(1));
     votes.extend(create_votes(&[OperatorId(1), OperatorId(77)], Some(1)));
-    assert_eq!(judge.judge_votes(&votes), Verdict::Pending);
+    assert_eq!(judge_votes(judge, &votes), Verdict::Pending);
     votes.extend(create_votes(&[OperatorId(2)], Some(1)));
     assert!(matches!(
-        judge.judge_votes(&votes),
+        judge_votes(judge, &votes),
         Verdict::Accepted { .. }
     ));
 }
@@ -143,8 +159,7 @@ fn a_later_vote_does_not_replace_the_first() {
     let mut votes = create_votes(&[OperatorId(0)], Some(2));
     votes.extend(create_votes(&list_operators(0..3), Some(1)));
     assert_eq!(
-        rule.create_judge(SEED, create_action(0))
-            .judge_votes(&votes),
+        judge_votes(rule.create_judge(SEED, create_action(0)), &votes),
         Verdict::Pending
     );
 }
@@ -156,20 +171,19 @@ fn colluders_who_answer_first_and_unasked_prove_nothing() {
     for number in 0..1_000 {
         let action = create_action(number);
         let judge = rule.create_judge(SEED, action);
-        let distinct_outputs = colluders.iter().map(|&operator| Vote {
-            operator,
-            output: Some(create_output(operator.0 as u8)),
-        });
+        let distinct_outputs = colluders
+            .iter()
+            .map(|&operator| create_vote(operator, Some(operator.0 as u8)));
         assert_eq!(
-            judge.judge_votes(&distinct_outputs.collect::<Vec<_>>()),
+            judge_votes(judge, &distinct_outputs.collect::<Vec<_>>()),
             Verdict::Pending
         );
         assert_eq!(
-            judge.judge_votes(&create_votes(&colluders, None)),
+            judge_votes(judge, &create_votes(&colluders, None)),
             Verdict::Pending
         );
         let mut votes = create_votes(&colluders, Some(66));
-        assert_eq!(judge.judge_votes(&votes), Verdict::Pending);
+        assert_eq!(judge_votes(judge, &votes), Verdict::Pending);
 
         let honest: Vec<_> = rule
             .draw(&SEED, &action)
@@ -177,8 +191,10 @@ fn colluders_who_answer_first_and_unasked_prove_nothing() {
             .take(30)
             .collect();
         votes.extend(create_votes(&honest, Some(1)));
-        let verdict = judge.judge_votes(&votes);
-        assert!(matches!(verdict, Verdict::Accepted { output, .. } if output == create_output(1)));
+        let verdict = judge_votes(judge, &votes);
+        assert!(
+            matches!(verdict, Verdict::Accepted { content, .. } if content == Content::Blob(create_output(1)))
+        );
     }
 }
 
@@ -188,13 +204,9 @@ fn disputes_failures_and_inconclusive_actions_are_distinguished() {
         let rule = DrawRule::new(vec![1; outputs.len()], &DEFAULT);
         let votes: Vec<_> = (0..)
             .zip(outputs)
-            .map(|(id, tag)| Vote {
-                operator: OperatorId(id),
-                output: tag.map(create_output),
-            })
+            .map(|(id, &tag)| create_vote(OperatorId(id), tag))
             .collect();
-        rule.create_judge(SEED, create_action(0))
-            .judge_votes(&votes)
+        judge_votes(rule.create_judge(SEED, create_action(0)), &votes)
     };
     assert_eq!(
         judge_outputs(&[Some(1), Some(2), Some(3)]),
@@ -302,11 +314,11 @@ proptest! {
         let judge = rule.create_judge(SEED, create_action(number));
         let votes: Vec<_> = records
             .iter()
-            .map(|&(id, tag)| Vote { operator: OperatorId(id), output: tag.map(create_output) })
+            .map(|&(id, tag)| create_vote(OperatorId(id), tag))
             .collect();
         let mut was_accepted = false;
         for length in 0..=votes.len() {
-            let is_accepted = matches!(judge.judge_votes(&votes[..length]), Verdict::Accepted { .. });
+            let is_accepted = matches!(judge_votes(judge, &votes[..length]), Verdict::Accepted { .. });
             prop_assert!(is_accepted || !was_accepted);
             was_accepted = is_accepted;
         }

@@ -16,7 +16,8 @@ const CACHE_BYTES: usize = 16 << 20;
 /// A file up to this size has every page checked when it is opened, in about a second.
 const MAX_CHECKED_FILE_BYTES: u64 = 1 << 30;
 
-pub(super) type RowMap = HashMap<RowKey, Vec<u8>>;
+/// `None` is a deleted row.
+pub(crate) type RowMap = HashMap<RowKey, Option<Vec<u8>>>;
 
 /// Runs a redb operation. redb can panic on a corrupt page.
 fn run_redb_operation<T>(
@@ -47,10 +48,10 @@ fn compute_checksum(key: &RowKey, value: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-pub(super) struct RowFile(Database);
+pub(crate) struct RowFile(Database);
 
 impl RowFile {
-    pub(super) fn open(path: &Path) -> Result<Self, StoreError> {
+    pub(crate) fn open(path: &Path) -> Result<Self, StoreError> {
         let file_bytes = path.metadata().map_or(0, |metadata| metadata.len());
         let mut database = run_redb_operation(|| {
             Ok(Database::builder()
@@ -71,7 +72,7 @@ impl RowFile {
     }
 
     /// Writes `rows` atomically and durably.
-    pub(super) fn commit(&self, rows: &RowMap) -> Result<(), StoreError> {
+    pub(crate) fn commit(&self, rows: &RowMap) -> Result<(), StoreError> {
         let mut rows: Vec<_> = rows.iter().collect();
         rows.sort_unstable_by_key(|(key, _)| *key);
         run_redb_operation(|| {
@@ -81,6 +82,10 @@ impl RowFile {
             let mut table = transaction.open_table(TABLE)?;
             let mut stored = Vec::new();
             for (key, value) in rows {
+                let Some(value) = value else {
+                    table.remove(key)?;
+                    continue;
+                };
                 stored.clear();
                 stored.extend_from_slice(&compute_checksum(key, value));
                 stored.extend_from_slice(value);
@@ -91,16 +96,16 @@ impl RowFile {
         })
     }
 
-    pub(super) fn begin_read(&self) -> Result<RowReader, StoreError> {
+    pub(crate) fn begin_read(&self) -> Result<RowReader, StoreError> {
         run_redb_operation(|| Ok(RowReader(self.0.begin_read()?.open_table(TABLE)?)))
     }
 }
 
 /// The rows as of one commit.
-pub(super) struct RowReader(ReadOnlyTable<&'static RowKey, &'static [u8]>);
+pub(crate) struct RowReader(ReadOnlyTable<&'static RowKey, &'static [u8]>);
 
 impl RowReader {
-    pub(super) fn hash_rows(&self) -> Result<[u8; 32], StoreError> {
+    pub(crate) fn hash_rows(&self) -> Result<[u8; 32], StoreError> {
         run_redb_operation(|| {
             let mut hasher = blake3::Hasher::new();
             for row in redb::ReadableTable::iter(&self.0)? {
@@ -114,7 +119,7 @@ impl RowReader {
         })
     }
 
-    pub(super) fn read_row<T>(
+    pub(crate) fn read_row<T>(
         &self,
         key: &RowKey,
         decode: impl FnOnce(&[u8]) -> T,
@@ -123,14 +128,26 @@ impl RowReader {
             let Some(stored) = redb::ReadableTable::get(&self.0, key)? else {
                 return Ok(None);
             };
-            match stored.value().split_first_chunk() {
-                Some((checksum, value)) if *checksum == compute_checksum(key, value) => {
-                    Ok(Some(decode(value)))
-                }
-                _ => Err(redb::Error::Corrupted(
-                    "a row does not match its checksum".into(),
-                )),
-            }
+            Ok(Some(decode(check_row(key, stored.value())?)))
         })
+    }
+
+    pub(crate) fn list_keys(&self, table: u8) -> Result<Vec<RowKey>, StoreError> {
+        let (mut first, mut last): (RowKey, RowKey) = ([0; _], [u8::MAX; _]);
+        (first[0], last[0]) = (table, table);
+        run_redb_operation(|| {
+            let rows = redb::ReadableTable::range(&self.0, &first..=&last)?;
+            rows.map(|row| Ok(*row?.0.value())).collect()
+        })
+    }
+}
+
+fn check_row<'a>(key: &RowKey, stored: &'a [u8]) -> Result<&'a [u8], redb::Error> {
+    match stored.split_first_chunk() {
+        Some((checksum, value)) if *checksum == compute_checksum(key, value) => Ok(value),
+        _ => Err(redb::Error::Corrupted(format!(
+            "a row of table {} does not match its checksum",
+            key[0]
+        ))),
     }
 }

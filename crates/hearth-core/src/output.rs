@@ -1,0 +1,172 @@
+//! Named outputs: the parts into which a recipe divides the tree that its build produces.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{ActionId, BlobRef, InvalidName, OutputName, PackageName};
+
+/// The maximum number of a recipe's outputs, so that a record or a binding fits in one log entry.
+pub const MAX_OUTPUT_COUNT: usize = 380;
+
+/// One output of a package. Its text form is `package` for `out`, and `package:output` otherwise.
+#[derive(
+    Debug,
+    Clone,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Deserialize,
+)]
+#[serde(try_from = "String")]
+pub struct OutputRef {
+    pub package: PackageName,
+    pub output: OutputName,
+}
+
+impl From<PackageName> for OutputRef {
+    fn from(package: PackageName) -> Self {
+        let output = OutputName::get_default().clone();
+        Self { package, output }
+    }
+}
+
+impl std::str::FromStr for OutputRef {
+    type Err = InvalidName;
+
+    fn from_str(text: &str) -> Result<Self, InvalidName> {
+        let Some((package, output)) = text.split_once(':') else {
+            return text.parse::<PackageName>().map(Self::from);
+        };
+        Ok(Self {
+            package: package.parse()?,
+            output: output.parse()?,
+        })
+    }
+}
+
+impl TryFrom<String> for OutputRef {
+    type Error = InvalidName;
+
+    fn try_from(text: String) -> Result<Self, InvalidName> {
+        text.parse()
+    }
+}
+
+impl std::fmt::Display for OutputRef {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.output.is_default() {
+            true => self.package.fmt(formatter),
+            false => formatter.pad(&format!("{}:{}", self.package, self.output)),
+        }
+    }
+}
+
+impl Serialize for OutputRef {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+/// What an output consists of.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Content {
+    /// A tree whose root is `/pkg/<package name>`.
+    Blob(BlobRef),
+    /// The build wrote nothing under the output's paths. There is no blob.
+    Empty,
+    /// The output does not reproduce. Whoever needs it runs this action, and never shares the bytes
+    /// with another operator.
+    Local(ActionId),
+}
+
+impl Content {
+    pub fn get_blob(&self) -> Option<BlobRef> {
+        match *self {
+            Self::Blob(blob) => Some(blob),
+            Self::Empty | Self::Local(_) => None,
+        }
+    }
+
+    pub fn is_local(&self) -> bool {
+        matches!(self, Self::Local(_))
+    }
+}
+
+/// The outputs of one run, without the empty ones. A clone shares the map.
+#[derive(
+    Debug,
+    Clone,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Outputs(Arc<BTreeMap<OutputName, BlobRef>>);
+
+impl Outputs {
+    /// Never returns [`Content::Local`].
+    pub fn get_content(&self, name: &OutputName) -> Content {
+        self.get(name)
+            .copied()
+            .map_or(Content::Empty, Content::Blob)
+    }
+
+    /// Returns the blob of `out`.
+    pub fn get_default(&self) -> Option<BlobRef> {
+        self.get(OutputName::get_default()).copied()
+    }
+
+    /// Whether this run produced each of `bound_outputs` that is not [`Content::Local`].
+    pub fn matches(&self, bound_outputs: &BTreeMap<OutputName, Content>) -> bool {
+        (bound_outputs.iter())
+            .all(|(name, content)| content.is_local() || self.get_content(name) == *content)
+    }
+}
+
+impl std::ops::Deref for Outputs {
+    type Target = BTreeMap<OutputName, BlobRef>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+/// A run whose only output is `out`.
+impl From<BlobRef> for Outputs {
+    fn from(blob: BlobRef) -> Self {
+        Self::from_iter([(OutputName::get_default().clone(), blob)])
+    }
+}
+
+impl FromIterator<(OutputName, BlobRef)> for Outputs {
+    fn from_iter<I: IntoIterator<Item = (OutputName, BlobRef)>>(outputs: I) -> Self {
+        Self(Arc::new(outputs.into_iter().collect()))
+    }
+}

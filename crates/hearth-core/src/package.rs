@@ -1,0 +1,117 @@
+//! Packages: the leaves of a release.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::hash_in_v2_domain;
+use crate::{Format, ObjectId, Recipe, RecipeFormat, TrieLeaf};
+
+/// The maximum encoded size of a package, so that it fits in one log entry.
+pub const MAX_PACKAGE_BYTES: usize = 64_000;
+
+/// A recipe, and what a release says about it without changing any action id.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
+pub struct Package {
+    pub recipe: Arc<Recipe>,
+    pub metadata: Metadata,
+}
+
+/// Each text is free. Escape it before display.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct Metadata {
+    pub description: String,
+    pub license: String,
+    pub homepage: String,
+    /// How often users ask for the package, relative to the others of its channel.
+    pub demand: u64,
+    pub resources: Resources,
+}
+
+impl Default for Metadata {
+    fn default() -> Self {
+        Self {
+            description: String::new(),
+            license: String::new(),
+            homepage: String::new(),
+            demand: 1,
+            resources: Resources::default(),
+        }
+    }
+}
+
+/// What one build needs, or what a machine gives to one build. A need of 0 is no requirement.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct Resources {
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    pub cpu_count: u32,
+}
+
+impl Resources {
+    pub fn covers(&self, needs: &Self) -> bool {
+        self.memory_bytes >= needs.memory_bytes
+            && self.disk_bytes >= needs.disk_bytes
+            && self.cpu_count >= needs.cpu_count
+    }
+}
+
+impl Package {
+    pub fn compute_id(&self) -> ObjectId {
+        let recipe_id = self.recipe.compute_id();
+        match self.recipe.get_format() {
+            Format::V1 => recipe_id,
+            Format::V2 => ObjectId(hash_in_v2_domain("package", &(recipe_id, &self.metadata))),
+        }
+    }
+
+    pub fn to_trie_leaf(&self) -> TrieLeaf {
+        (self.recipe.compute_path(), self.compute_id())
+    }
+}
+
+/// A package with the default metadata, or with the description of a version 1 recipe.
+impl From<Recipe> for Package {
+    fn from(recipe: Recipe) -> Self {
+        let mut metadata = Metadata::default();
+        if let RecipeFormat::V1 { description } = &recipe.format {
+            metadata.description.clone_from(description);
+        }
+        Self {
+            recipe: Arc::new(recipe),
+            metadata,
+        }
+    }
+}
+
+impl BorshSerialize for Package {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.recipe.get_format() {
+            Format::V1 => self.recipe.serialize(writer),
+            Format::V2 => (&self.recipe, &self.metadata).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Package {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut package = Self::from(Recipe::deserialize_reader(reader)?);
+        if package.recipe.get_format() == Format::V2 {
+            package.metadata = Metadata::deserialize_reader(reader)?;
+        }
+        Ok(package)
+    }
+}

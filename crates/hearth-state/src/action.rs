@@ -1,0 +1,203 @@
+//! What the log says about one action.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{
+    ActionId, ActionSpec, BlobId, BlobRef, ClosureId, ClosureNode, Content, DerivationId, Format,
+    KeyIndex, Level, ObjectId, OperatorId, Outcome, OutputName, Outputs, Platform, Record, Seed,
+    VoteStatus,
+};
+use hearth_store::{Key, Store, StoreError};
+use hearth_verify::{DrawRule, Judge, Vote};
+
+use crate::tables::{ActionKey, ClosureKey, ProducerKey, SpecKey};
+use crate::{BuilderKey, State};
+
+/// Only `Bound` is final.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ActionStatus {
+    /// The action needs a seed, or votes at this level.
+    Building(Level),
+    /// Every output is bound.
+    Bound,
+    /// Only a version 1 action stays disputed.
+    Disputed,
+    Failed,
+    Inconclusive,
+}
+
+/// What an action was first scheduled for. Other derivations may resolve to it too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ActionOrigin {
+    pub derivation: DerivationId,
+    pub package: ObjectId,
+}
+
+/// A record without its signature.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordSummary {
+    pub leaf_index: u64,
+    pub key_index: KeyIndex,
+    pub operator: OperatorId,
+    pub level: Level,
+    pub vote_status: VoteStatus,
+    /// An index into [`Action::outcomes`].
+    pub outcome_index: u32,
+}
+
+/// A scheduled action.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Action {
+    /// `None` for a version 1 action, of which the log knows only the id.
+    pub origin: Option<ActionOrigin>,
+    pub platform: Platform,
+    pub schedule_index: u64,
+    pub roster_sequence: u32,
+    /// The leaf index and the value of the `Seed` entry.
+    pub seed: Option<(u64, Seed)>,
+    pub status: ActionStatus,
+    pub bound_outputs: BTreeMap<OutputName, Content>,
+    pub unbound_outputs: Vec<OutputName>,
+    /// The leaf index and the level of each binding.
+    pub bindings: Vec<(u64, Level)>,
+    /// Whether the recipe skips [`Level::Serial`], or the scheduler abandoned it.
+    pub skips_serial: bool,
+    pub speculative_outputs: Option<Outputs>,
+    /// The leaf index and the output of a version 1 `Provisional` entry.
+    pub provisional: Option<(u64, BlobRef)>,
+    /// The distinct outcomes of `records`.
+    pub outcomes: Vec<Outcome>,
+    /// In log order, including those that count for nothing.
+    pub records: Vec<RecordSummary>,
+}
+
+impl Action {
+    pub fn get_format(&self) -> Format {
+        self.origin.map_or(Format::V1, |_| Format::V2)
+    }
+
+    pub fn get_outcome(&self, record: &RecordSummary) -> &Outcome {
+        &self.outcomes[record.outcome_index as usize]
+    }
+
+    pub fn to_vote(&self, record: &RecordSummary) -> Vote {
+        Vote {
+            operator: record.operator,
+            level: record.level,
+            outcome: self.get_outcome(record).clone(),
+        }
+    }
+
+    /// Returns the votes in log order.
+    pub fn list_votes(&self) -> Vec<Vote> {
+        let records = self
+            .records
+            .iter()
+            .filter(|record| record.vote_status.is_counted());
+        records.map(|record| self.to_vote(record)).collect()
+    }
+
+    /// Returns what `record`, signed by `key`, counts for if it is logged next.
+    pub fn derive_vote_status(&self, key: &BuilderKey, record: &Record) -> VoteStatus {
+        let has_earlier = |status| {
+            (self.records.iter()).any(|other| {
+                (other.operator, other.level, other.vote_status)
+                    == (key.operator, record.level, status)
+            })
+        };
+        match record.outcome {
+            _ if key.is_revoked() => VoteStatus::RevokedKey,
+            _ if has_earlier(VoteStatus::Vouches) => VoteStatus::Repeated,
+            Outcome::Success { .. } => VoteStatus::Vouches,
+            Outcome::Failure { .. } if has_earlier(VoteStatus::FirstFailure) => {
+                VoteStatus::Repeated
+            }
+            Outcome::Failure { .. } => VoteStatus::FirstFailure,
+        }
+    }
+
+    /// Returns the votes at `level` for all of `outputs`.
+    pub fn list_vouchers(
+        &self,
+        level: Level,
+        outputs: &BTreeMap<OutputName, Content>,
+    ) -> Vec<RecordSummary> {
+        let is_voucher = |record: &&RecordSummary| {
+            (record.vote_status, record.level) == (VoteStatus::Vouches, level)
+                && (self.get_outcome(record).get_outputs()).is_some_and(|run| run.matches(outputs))
+        };
+        self.records.iter().filter(is_voucher).copied().collect()
+    }
+}
+
+/// An action's draw under the target policy.
+#[derive(Debug, Clone)]
+pub struct Draw {
+    pub action: ActionId,
+    pub seed: Seed,
+    /// For the roster that the action was scheduled under.
+    pub rule: Arc<DrawRule>,
+    pub latest_rule: Arc<DrawRule>,
+}
+
+impl Draw {
+    pub fn create_judge(&self) -> Judge<'_> {
+        self.rule
+            .create_judge(self.seed, self.action)
+            .with_later_rule(&self.latest_rule)
+    }
+}
+
+impl<S: Store> State<S> {
+    /// Returns `None` for an action that is not scheduled.
+    pub fn get_action(&self, id: &ActionId) -> Result<Option<Action>, StoreError> {
+        ActionKey(*id).read_row(&self.store)
+    }
+
+    /// Returns the preimage of a scheduled version 2 action's id.
+    pub fn get_spec(&self, id: &ActionId) -> Result<Option<ActionSpec>, StoreError> {
+        SpecKey(*id).read_row(&self.store)
+    }
+
+    /// Returns the closure of a bound or speculative version 2 output, with an action that
+    /// produces it.
+    pub fn get_closure(
+        &self,
+        id: &ClosureId,
+    ) -> Result<Option<(ClosureNode, ActionId)>, StoreError> {
+        ClosureKey(*id).read_row(&self.store)
+    }
+
+    /// Returns the run that rebuilds a bound or speculative version 2 output.
+    pub fn find_producer(&self, blob: &BlobId) -> Result<Option<(ActionId, Level)>, StoreError> {
+        ProducerKey(*blob).read_row(&self.store)
+    }
+
+    /// Returns the version 2 actions with [`ActionStatus::Building`], including those that no live
+    /// release uses.
+    pub fn list_open_actions(&self) -> impl ExactSizeIterator<Item = &ActionId> {
+        self.open_actions.iter()
+    }
+
+    /// Returns the draw of an action that has a seed.
+    pub fn get_draw(&self, id: &ActionId, action: &Action) -> Option<Draw> {
+        self.get_draw_at(id, action, u64::MAX)
+    }
+
+    /// Returns the draw under the charter and the rosters of the first `log_size` leaves.
+    pub fn get_draw_at(&self, id: &ActionId, action: &Action, log_size: u64) -> Option<Draw> {
+        let (_, seed) = action.seed.filter(|(index, _)| *index < log_size)?;
+        let charter = self.registry.get_charter_at(log_size);
+        let get_rule = |sequence| {
+            (self.registry).get_rule(charter, sequence, &action.platform, action.get_format())
+        };
+        Some(Draw {
+            action: *id,
+            seed,
+            rule: get_rule(action.roster_sequence),
+            latest_rule: get_rule(self.registry.get_roster_sequence_at(log_size)),
+        })
+    }
+}

@@ -1,0 +1,257 @@
+//! Derivations: a package together with the recipes of its whole build graph. Releases and channels
+//! share them, so each is resolved once.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{
+    ActionId, ClosureId, Content, DependencyKind, DerivationId, Format, ObjectId, OutputName,
+    resolve_action,
+};
+use hearth_store::{Key, Store, StoreError};
+
+use crate::tables::DerivationKey;
+use crate::{ActionStatus, PackageStatus, State};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Phase {
+    /// An output waits for inputs or votes.
+    Open,
+    /// An output is unbound, and its action or one below it has ended without a binding. Later
+    /// votes or a new roster can change that.
+    Stalled,
+    /// Every output is bound. The row never changes again.
+    Final,
+}
+
+/// A derivation's one speculative action.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Speculation {
+    Unused,
+    /// The action is the final one, or can still become it.
+    Viable(ActionId),
+    /// An input turned out differently.
+    Refuted,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ResolvedOutput {
+    pub content: Content,
+    pub closure: ClosureId,
+    /// Whether the output or one in its runtime closure is [`Content::Local`].
+    pub needs_local_build: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Derivation {
+    pub format: Format,
+    /// The first package with this recipe and build graph. A channel's may have other metadata.
+    pub package: ObjectId,
+    pub recipe: ObjectId,
+    /// One id for each of the recipe's dependencies, in that order.
+    pub dependencies: Vec<DerivationId>,
+    pub status: PackageStatus,
+    pub phase: Phase,
+    /// The final action, once every input is bound.
+    pub action: Option<ActionId>,
+    pub speculation: Speculation,
+    /// The bound outputs of `action`. In version 1, a provisional output counts too.
+    pub outputs: BTreeMap<OutputName, ResolvedOutput>,
+}
+
+/// Current rows of derivations that are not tracked, and whose stored rows are therefore stale.
+pub(crate) type Evaluations = HashMap<DerivationId, Arc<Derivation>>;
+
+impl Derivation {
+    pub(crate) fn new(
+        format: Format,
+        package: ObjectId,
+        recipe: ObjectId,
+        dependencies: Vec<DerivationId>,
+    ) -> Self {
+        Self {
+            format,
+            package,
+            recipe,
+            dependencies,
+            status: PackageStatus::Waiting,
+            phase: Phase::Open,
+            action: None,
+            speculation: Speculation::Unused,
+            outputs: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the final action, or else the viable speculative one.
+    pub fn get_current_action(&self) -> Option<ActionId> {
+        match self.speculation {
+            Speculation::Viable(action) => self.action.or(Some(action)),
+            Speculation::Unused | Speculation::Refuted => self.action,
+        }
+    }
+
+    fn wait_for_inputs(&mut self, is_blocked: bool) {
+        (self.status, self.phase) = match is_blocked {
+            true => (PackageStatus::Blocked, Phase::Stalled),
+            false => (PackageStatus::Waiting, Phase::Open),
+        };
+    }
+}
+
+impl<S: Store> State<S> {
+    /// Returns the current row of a derivation that some release has held.
+    pub fn get_derivation(&self, id: &DerivationId) -> Result<Arc<Derivation>, StoreError> {
+        self.evaluate_graph(id, &mut Evaluations::new())
+    }
+
+    /// Returns the stored row, which is current if the derivation is tracked or final.
+    pub(crate) fn read_derivation(&self, id: &DerivationId) -> Result<Arc<Derivation>, StoreError> {
+        match self.tracker.get_derivation(id) {
+            Some(derivation) => Ok(derivation.clone()),
+            None => DerivationKey(*id).require_row(&self.store),
+        }
+    }
+
+    /// Returns the current row of `root`, and adds each stale row below it to `evaluations`.
+    pub(crate) fn evaluate_graph(
+        &self,
+        root: &DerivationId,
+        evaluations: &mut Evaluations,
+    ) -> Result<Arc<Derivation>, StoreError> {
+        let mut stack = vec![(*root, None)];
+        while let Some((id, stale)) = stack.pop() {
+            if evaluations.contains_key(&id) || self.tracker.get_derivation(&id).is_some() {
+                continue;
+            }
+            if let Some(stale) = stale.as_deref() {
+                evaluations.insert(id, Arc::new(self.evaluate_derivation(stale, evaluations)?));
+                continue;
+            }
+            let row = self.read_derivation(&id)?;
+            if row.phase == Phase::Final {
+                evaluations.insert(id, row);
+            } else {
+                stack.push((id, Some(row.clone())));
+                stack.extend(
+                    row.dependencies
+                        .iter()
+                        .map(|dependency| (*dependency, None)),
+                );
+            }
+        }
+        evaluations
+            .get(root)
+            .cloned()
+            .map_or_else(|| self.read_derivation(root), Ok)
+    }
+
+    /// Recomputes a row from the rows of its dependencies and of its action.
+    pub(crate) fn evaluate_derivation(
+        &self,
+        previous: &Derivation,
+        evaluations: &Evaluations,
+    ) -> Result<Derivation, StoreError> {
+        let mut derivation = Derivation {
+            action: None,
+            outputs: BTreeMap::new(),
+            ..previous.clone()
+        };
+        let find_in_memory = |id| {
+            evaluations
+                .get(id)
+                .or_else(|| self.tracker.get_derivation(id))
+        };
+        // This decides most evaluations, and reads no row.
+        let mut unresolved = (previous.dependencies.iter().filter_map(find_in_memory))
+            .filter(|dependency| dependency.outputs.is_empty())
+            .peekable();
+        if unresolved.peek().is_some() {
+            derivation
+                .wait_for_inputs(unresolved.any(|dependency| dependency.phase == Phase::Stalled));
+        } else {
+            let dependencies = (previous.dependencies.iter()).map(|id| {
+                find_in_memory(id)
+                    .cloned()
+                    .map_or_else(|| self.read_derivation(id), Ok)
+            });
+            self.resolve_derivation(
+                &mut derivation,
+                &dependencies.collect::<Result<Vec<_>, _>>()?,
+            )?;
+        }
+        if let Speculation::Viable(speculative_action) = derivation.speculation {
+            let action = match derivation.action {
+                None => (self.resolve_candidate(&derivation, &|_| None)?)
+                    .map(|candidate| candidate.action),
+                action => action,
+            };
+            if action != Some(speculative_action) {
+                derivation.speculation = Speculation::Refuted;
+            }
+        }
+        Ok(derivation)
+    }
+
+    fn resolve_derivation(
+        &self,
+        derivation: &mut Derivation,
+        dependencies: &[Arc<Derivation>],
+    ) -> Result<(), StoreError> {
+        let recipe = &self.get_package(&derivation.package)?.recipe;
+        let (mut is_waiting, mut is_blocked, mut has_local_input) = (false, false, false);
+        let mut inputs = Vec::with_capacity(dependencies.len());
+        for ((input, kind), dependency) in recipe.dependencies.iter().zip(dependencies) {
+            let output = dependency.outputs.get(&input.output);
+            // A version 1 output may be provisional, or built from a provisional one.
+            if output.is_none()
+                || (derivation.format == Format::V1 && dependency.phase != Phase::Final)
+            {
+                is_waiting = true;
+                is_blocked |= dependency.phase == Phase::Stalled;
+            }
+            has_local_input |= *kind == DependencyKind::Runtime
+                && output.is_some_and(|output| output.needs_local_build);
+            inputs.push(output.map(|output| output.closure));
+        }
+        derivation.wait_for_inputs(is_blocked);
+        let mut inputs = inputs.into_iter();
+        let Some((id, spec)) = resolve_action(derivation.recipe, recipe, |_| inputs.next()?) else {
+            return Ok(());
+        };
+        derivation.action = Some(id);
+        let action = self.get_action(&id)?;
+        if let Some(action) = &action {
+            let provisional = (action.provisional)
+                .map(|(_, blob)| (OutputName::get_default(), Content::Blob(blob)));
+            let bound = action
+                .bound_outputs
+                .iter()
+                .map(|(name, content)| (name, *content));
+            for (name, content) in provisional.into_iter().chain(bound) {
+                let output = ResolvedOutput {
+                    content,
+                    closure: spec.create_closure(recipe, name, content).compute_id(),
+                    needs_local_build: has_local_input || content.is_local(),
+                };
+                derivation.outputs.insert(name.clone(), output);
+            }
+        }
+        (derivation.status, derivation.phase) = match action.as_ref().map(|action| action.status) {
+            Some(ActionStatus::Disputed) => (PackageStatus::Disputed, Phase::Stalled),
+            Some(ActionStatus::Failed) => (PackageStatus::Failed, Phase::Stalled),
+            Some(ActionStatus::Inconclusive) => (PackageStatus::Inconclusive, Phase::Stalled),
+            _ if is_waiting => return Ok(()),
+            None | Some(ActionStatus::Building(_)) => (PackageStatus::Building, Phase::Open),
+            Some(ActionStatus::Bound) => (PackageStatus::Installable, Phase::Final),
+        };
+        let out = OutputName::get_default();
+        if !is_waiting && action.is_some_and(|action| action.bound_outputs.contains_key(out)) {
+            derivation.status = match derivation.outputs[out].needs_local_build {
+                true => PackageStatus::NeedsLocalBuild,
+                false => PackageStatus::Installable,
+            };
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,183 @@
+//! A log without replicas or signatures, for simulations and tests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hearth_core::{
+    ChannelName, Charter, Delegation, DrawPolicy, Entry, Format, KeyIndex, LoggedRecord,
+    MultiSigned, Object, ObjectBatch, Operator, OperatorId, Package, Platform, PublicKey, Quorum,
+    Record, Release, RosterHash, RosterUpdate, Schedule, SecretKey, Seed, SeedEntry, Services,
+    Signature, Signed, build_trie, hash_in_domain,
+};
+use hearth_store::{Key, MemoryStore, StoreError};
+
+use crate::tables::ActionKey;
+use crate::{Event, State};
+
+pub const NO_SIGNATURE: Signature = Signature([0; 64]);
+
+pub fn wrap_unsigned<T>(body: T) -> Signed<T> {
+    Signed {
+        body,
+        signer: PublicKey([0; 32]),
+        signature: NO_SIGNATURE,
+    }
+}
+
+/// Derives bindings as the replicas do, and checks no admission rule. Each method that appends
+/// returns the events of every entry that it appends.
+pub struct UnsignedLog {
+    pub genesis: Charter,
+    pub state: State<MemoryStore>,
+    /// For followers with their own state. The owner may drain it.
+    pub entries: Vec<Entry>,
+}
+
+impl UnsignedLog {
+    /// Returns a log with one operator for each of `weights`, on the host's platform, and one
+    /// builder key for each of `key_operators`.
+    pub fn new(
+        weights: &[u32],
+        key_operators: impl IntoIterator<Item = OperatorId>,
+        target_policy: DrawPolicy,
+    ) -> Result<Self, StoreError> {
+        let genesis = Charter {
+            origin: "simulation".to_owned(),
+            sequence: 0,
+            curators: Quorum {
+                threshold: 0,
+                keys: BTreeSet::new(),
+            },
+            channels: BTreeMap::new(),
+            replicas: Vec::new(),
+            services: Services {
+                mirror_urls: Vec::new(),
+                schedulers: Vec::new(),
+                target_policy,
+            },
+        };
+        let mut log = Self {
+            state: State::open(&genesis, MemoryStore::default())?,
+            genesis: genesis.clone(),
+            entries: Vec::new(),
+        };
+        log.append(Entry::Genesis(Box::new(genesis)))?;
+        let mut changes = BTreeMap::new();
+        for (index, &weight) in (0..).zip(weights) {
+            let operator = Operator {
+                name: format!("operator-{index}")
+                    .parse()
+                    .expect("the name is valid"),
+                root_key: SecretKey::from_seed(hash_in_domain("operator", &index)).public_key(),
+                weights: [(Platform::get_host(), weight)].into(),
+            };
+            changes.insert(OperatorId(index), operator);
+        }
+        let body = RosterUpdate {
+            previous: RosterHash([0; 32]),
+            changes,
+        };
+        log.append(Entry::Roster(MultiSigned {
+            body,
+            signatures: BTreeMap::new(),
+        }))?;
+        for (index, operator) in (0..).zip(key_operators) {
+            let key = PublicKey(hash_in_domain("machine", &index));
+            let delegation = wrap_unsigned(Delegation { operator, key });
+            log.append(Entry::Delegation {
+                delegation,
+                key_index: KeyIndex(index),
+            })?;
+        }
+        Ok(log)
+    }
+
+    /// Appends `entry` and the bindings that follow from it.
+    pub fn append(&mut self, entry: Entry) -> Result<Vec<Event>, StoreError> {
+        let mut events = self.state.apply_entry(&entry)?;
+        self.entries.push(entry);
+        for index in 0..events.len() {
+            if let Event::Bindable(action) = events[index]
+                && let Some((binding, _)) = self.state.derive_binding(&action)?
+            {
+                events.extend(self.append(Entry::Binding(binding))?);
+            }
+        }
+        Ok(events)
+    }
+
+    /// Appends the objects of `packages` that the log lacks, and the channel's next release.
+    pub fn append_release(
+        &mut self,
+        channel: &ChannelName,
+        packages: &[Arc<Package>],
+        supersedes_previous: bool,
+    ) -> Result<Vec<Event>, StoreError> {
+        let leaves = Vec::from_iter(packages.iter().map(|package| package.to_trie_leaf()));
+        let (root, nodes) = build_trie(leaves.clone()).map_err(std::io::Error::other)?;
+        let packages = (leaves.iter().zip(packages))
+            .map(|((_, id), package)| (*id, Object::Package(package.clone())));
+        let mut objects = Vec::new();
+        for (id, object) in
+            packages.chain(nodes.into_iter().map(|(id, node)| (id, Object::Node(node))))
+        {
+            if self.state.get_object(&id)?.is_none() {
+                objects.push(object);
+            }
+        }
+        self.append(Entry::Objects(wrap_unsigned(ObjectBatch {
+            channel: channel.clone(),
+            objects,
+        })))?;
+        let previous = self.state.get_channels().get(channel);
+        let release = Release {
+            format: Format::V2,
+            channel: channel.clone(),
+            sequence: previous.map_or(1, |previous| previous.release.body.sequence + 1),
+            expires_at: u64::MAX,
+            root,
+            supersedes_previous,
+            reference_operator: None,
+            message: String::new(),
+        };
+        self.append(Entry::Release(wrap_unsigned(release)))
+    }
+
+    /// The entry needs [`Self::append_seed`] exactly if an event is [`Event::Scheduled`].
+    pub fn append_schedule(&mut self, schedule: Schedule) -> Result<Vec<Event>, StoreError> {
+        self.append(Entry::Schedule {
+            schedule: wrap_unsigned(schedule),
+            roster_sequence: self.state.get_registry().get_roster().sequence,
+        })
+    }
+
+    pub fn append_seed(
+        &mut self,
+        schedule_index: u64,
+        seed: Seed,
+    ) -> Result<Vec<Event>, StoreError> {
+        self.append(Entry::Seed(SeedEntry {
+            schedule_index,
+            shares: Vec::new(),
+            seed,
+        }))
+    }
+
+    /// Appends the record of a scheduled action.
+    pub fn append_record(
+        &mut self,
+        key_index: KeyIndex,
+        record: Record,
+    ) -> Result<Vec<Event>, StoreError> {
+        let key = self.state.get_registry().get_keys()[key_index.0 as usize];
+        let action = ActionKey(record.action).require_row(self.state.get_store())?;
+        self.append(Entry::Record(LoggedRecord {
+            key_index,
+            signature: NO_SIGNATURE,
+            operator: key.operator,
+            vote_status: action.derive_vote_status(&key, &record),
+            schedule_index: action.schedule_index,
+            record,
+        }))
+    }
+}

@@ -1,0 +1,37 @@
+//! The one function from log entries to the registry, actions, releases and their status.
+//!
+//! Replicas, schedulers, mirrors and dashboards each apply the log to a [`State`]. Its rows are in a
+//! [`Store`]; memory holds only the registry and the unfinished work. This crate uses no runtime,
+//! clock, socket or file, and checks no signature, so it never decides an install.
+
+pub mod fixture;
+
+mod action;
+mod derivation;
+mod edges;
+mod event;
+mod graph;
+mod objects;
+mod progress;
+mod registry;
+mod release;
+mod release_difference;
+mod release_view;
+mod schedule;
+mod state;
+mod tables;
+mod tracker;
+mod votes;
+
+pub use action::{Action, ActionOrigin, ActionStatus, Draw, RecordSummary};
+pub use derivation::{Derivation, Phase, ResolvedOutput, Speculation};
+pub use event::Event;
+pub use graph::{GraphError, GraphPackage, PackageGraph, PackageIndex};
+pub use hearth_store::{Key, MemoryStore, Store, StoreError};
+pub use progress::{PackageStatus, Progress};
+pub use registry::{BuilderKey, Registry};
+pub use release::{Channel, LoggedRelease};
+pub use release_view::ReleaseView;
+pub use schedule::Candidate;
+pub use state::State;
+pub use tracker::DerivationUse;

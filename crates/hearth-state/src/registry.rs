@@ -1,0 +1,208 @@
+//! Charters, rosters, keys and subscriptions. They stay in memory, and grow with the number of
+//! parties and not with the number of records or releases.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use hearth_core::{
+    Amendment, Charter, Entry, Format, KeyIndex, MultiSigned, OperatorId, Platform, PublicKey,
+    Roster, RosterUpdate, Signed, Subscription,
+};
+use hearth_store::StoreError;
+use hearth_verify::DrawRule;
+use quick_cache::sync::Cache;
+
+use crate::Event;
+
+const MAX_CACHED_RULE_COUNT: usize = 256;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BuilderKey {
+    pub key: PublicKey,
+    pub index: KeyIndex,
+    pub operator: OperatorId,
+    pub delegation_index: u64,
+    pub revocation_index: Option<u64>,
+}
+
+impl BuilderKey {
+    pub fn is_revoked(&self) -> bool {
+        self.revocation_index.is_some()
+    }
+}
+
+/// A charter's sequence, a roster's sequence, a platform and an action's format.
+type RuleKey = (u32, u32, Platform, Format);
+
+pub struct Registry {
+    /// Each charter, with the index of the leaf that made it current.
+    charters: Vec<(u64, Arc<Charter>)>,
+    roster: Roster,
+    amendments: Vec<MultiSigned<Amendment>>,
+    roster_updates: Vec<(u64, MultiSigned<RosterUpdate>)>,
+    keys: Vec<BuilderKey>,
+    key_indexes: HashMap<PublicKey, KeyIndex>,
+    key_counts: HashMap<OperatorId, u32>,
+    revoked_keys: Vec<(KeyIndex, PublicKey)>,
+    subscriptions: BTreeMap<OperatorId, Subscription>,
+    rules: Cache<RuleKey, Arc<DrawRule>>,
+}
+
+impl Registry {
+    pub(crate) fn new(genesis: Charter) -> Self {
+        Self {
+            charters: vec![(0, Arc::new(genesis))],
+            roster: Roster::default(),
+            amendments: Vec::new(),
+            roster_updates: Vec::new(),
+            keys: Vec::new(),
+            key_indexes: HashMap::new(),
+            key_counts: HashMap::new(),
+            revoked_keys: Vec::new(),
+            subscriptions: BTreeMap::new(),
+            rules: Cache::new(MAX_CACHED_RULE_COUNT),
+        }
+    }
+
+    pub fn get_charter(&self) -> &Arc<Charter> {
+        self.get_charter_at(u64::MAX)
+    }
+
+    /// Returns the charter whose replicas sign the checkpoint of `log_size` leaves.
+    pub fn get_charter_at(&self, log_size: u64) -> &Arc<Charter> {
+        let count = self
+            .charters
+            .partition_point(|(index, _)| *index < log_size);
+        &self.charters[count.saturating_sub(1)].1
+    }
+
+    /// Returns every charter, from the genesis to the current one.
+    pub fn list_charters(&self) -> impl Iterator<Item = &Arc<Charter>> {
+        self.charters.iter().map(|(_, charter)| charter)
+    }
+
+    pub fn get_amendments(&self) -> &[MultiSigned<Amendment>] {
+        &self.amendments
+    }
+
+    pub fn get_roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Returns each roster update with its leaf index.
+    pub fn get_roster_updates(&self) -> &[(u64, MultiSigned<RosterUpdate>)] {
+        &self.roster_updates
+    }
+
+    pub(crate) fn get_roster_sequence_at(&self, log_size: u64) -> u32 {
+        self.roster_updates
+            .partition_point(|(index, _)| *index < log_size) as u32
+    }
+
+    /// Returns every builder key, indexed by [`KeyIndex`].
+    pub fn get_keys(&self) -> &[BuilderKey] {
+        &self.keys
+    }
+
+    pub fn find_key(&self, key: &PublicKey) -> Option<&BuilderKey> {
+        Some(&self.keys[self.key_indexes.get(key)?.0 as usize])
+    }
+
+    /// Returns the number of keys that `operator` ever delegated.
+    pub fn count_keys(&self, operator: OperatorId) -> u32 {
+        self.key_counts.get(&operator).copied().unwrap_or(0)
+    }
+
+    /// Returns the revoked keys in log order.
+    pub fn get_revoked_keys(&self) -> &[(KeyIndex, PublicKey)] {
+        &self.revoked_keys
+    }
+
+    pub fn get_subscriptions(&self) -> &BTreeMap<OperatorId, Subscription> {
+        &self.subscriptions
+    }
+
+    /// Returns the rule that an action of `platform` gets if it is scheduled now.
+    pub fn get_latest_rule(&self, platform: &Platform) -> Arc<DrawRule> {
+        self.get_rule(
+            self.get_charter(),
+            self.roster.sequence,
+            platform,
+            Format::V2,
+        )
+    }
+
+    /// Returns the target policy of `charter` applied to an existing roster.
+    pub(crate) fn get_rule(
+        &self,
+        charter: &Charter,
+        roster_sequence: u32,
+        platform: &Platform,
+        format: Format,
+    ) -> Arc<DrawRule> {
+        let key = (charter.sequence, roster_sequence, platform.clone(), format);
+        self.rules.get(&key).unwrap_or_else(|| {
+            let updates = self.roster_updates.iter().take(roster_sequence as usize);
+            let operators: BTreeMap<_, _> = updates
+                .flat_map(|(_, update)| &update.body.changes)
+                .collect();
+            let weights = (operators.values())
+                .map(|operator| operator.weights.get(platform).copied().unwrap_or(0));
+            let policy = charter.services.target_policy.to_single_draw(format);
+            let rule = Arc::new(DrawRule::new(weights.collect(), &policy));
+            self.rules.insert(key, rule.clone());
+            rule
+        })
+    }
+
+    pub(crate) fn apply_entry(&mut self, index: u64, entry: &Entry) -> Result<Event, StoreError> {
+        let refuse =
+            || StoreError::Corrupt(format!("leaf {index} does not follow its predecessors"));
+        Ok(match entry {
+            Entry::Amendment(amendment) => {
+                let charter = self
+                    .get_charter()
+                    .apply_change(amendment.body.change.clone());
+                self.charters
+                    .push((index, Arc::new(charter.map_err(|_| refuse())?)));
+                self.amendments.push(amendment.clone());
+                Event::Charter
+            }
+            Entry::Roster(update) => {
+                self.roster = self
+                    .roster
+                    .apply_update(&update.body)
+                    .map_err(|_| refuse())?;
+                self.roster_updates.push((index, update.clone()));
+                Event::Roster
+            }
+            Entry::Delegation {
+                delegation: Signed { body, .. },
+                key_index,
+            } => {
+                self.keys.push(BuilderKey {
+                    key: body.key,
+                    index: *key_index,
+                    operator: body.operator,
+                    delegation_index: index,
+                    revocation_index: None,
+                });
+                self.key_indexes
+                    .insert(body.key, KeyIndex(self.keys.len() as u32 - 1));
+                *self.key_counts.entry(body.operator).or_default() += 1;
+                Event::Key(*key_index)
+            }
+            Entry::Revocation(Signed { body, .. }) => {
+                let key_index = *self.key_indexes.get(&body.key).ok_or_else(refuse)?;
+                self.keys[key_index.0 as usize].revocation_index = Some(index);
+                self.revoked_keys.push((key_index, body.key));
+                Event::Key(key_index)
+            }
+            Entry::Subscription(Signed { body, .. }) => {
+                self.subscriptions.insert(body.operator, body.clone());
+                Event::Subscription(body.operator)
+            }
+            _ => return Err(refuse()),
+        })
+    }
+}

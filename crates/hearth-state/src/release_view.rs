@@ -1,0 +1,192 @@
+//! Queries about any release, live or superseded.
+
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use hearth_core::{
+    ChannelName, DerivationId, ObjectId, PackageName, Platform, Release, TriePath, find_package,
+    list_packages,
+};
+use hearth_store::{Key, Store, StoreError};
+
+use crate::derivation::Evaluations;
+use crate::edges::Edges;
+use crate::tables::{LocalBuildsKey, MemberKey, RemovedKey};
+use crate::{Derivation, GraphError, LoggedRelease, PackageGraph, Phase, Progress, State};
+
+/// The status of a release, or of one package's build graph.
+#[derive(Debug, Clone, Default)]
+pub struct ReleaseView {
+    pub progress: Progress,
+    /// The derivations that are not final, in no particular order.
+    pub unfinished: Vec<(DerivationId, Arc<Derivation>)>,
+}
+
+impl ReleaseView {
+    pub fn new(mut derivations: Vec<(DerivationId, Arc<Derivation>)>) -> Self {
+        let progress =
+            Progress::count_statuses(derivations.iter().map(|(_, derivation)| derivation.status));
+        derivations.retain(|(_, derivation)| derivation.phase != Phase::Final);
+        Self {
+            progress,
+            unfinished: derivations,
+        }
+    }
+
+    /// Returns the unfinished derivations that `filter` selects, each with the number of unfinished
+    /// derivations that depend on it directly or indirectly, the largest number first.
+    pub fn rank_by_dependents(
+        &self,
+        filter: impl Fn(&Derivation) -> bool,
+    ) -> Vec<(DerivationId, &Arc<Derivation>, u32)> {
+        let create_edges = |derivations: &[&(DerivationId, Arc<Derivation>)]| {
+            let indexes: HashMap<_, _> = derivations.iter().map(|(id, _)| id).zip(0..).collect();
+            let mut edges = Edges::new();
+            for (_, derivation) in derivations {
+                edges.push_node(
+                    derivation
+                        .dependencies
+                        .iter()
+                        .filter_map(|id| indexes.get(id).copied()),
+                );
+            }
+            edges
+        };
+        if !self
+            .unfinished
+            .iter()
+            .any(|(_, derivation)| filter(derivation))
+        {
+            return Vec::new();
+        }
+        // A derivation's id covers those of its dependencies, so there is no cycle.
+        let order = create_edges(&Vec::from_iter(&self.unfinished)).sort_topologically();
+        let sorted: Vec<_> = (order.iter().flatten())
+            .map(|&index| &self.unfinished[index as usize])
+            .collect();
+        let (roots, selected): (Vec<u32>, Vec<_>) = (0..)
+            .zip(sorted.iter().copied())
+            .filter(|(_, (_, derivation))| filter(derivation))
+            .unzip();
+        let counts = create_edges(&sorted).reverse().count_descendants(&roots);
+        let mut ranking: Vec<_> = (selected.into_iter().zip(counts))
+            .map(|((id, derivation), count): (&(_, _), _)| (*id, derivation, count))
+            .collect();
+        ranking.sort_unstable_by_key(|(id, _, count)| (Reverse(*count), *id));
+        ranking
+    }
+}
+
+impl<S: Store> State<S> {
+    /// Returns the status of `logged`, in time that depends on the unfinished work and on the number
+    /// of later releases, and not on the number of packages.
+    pub fn view_release(&self, logged: &LoggedRelease) -> Result<ReleaseView, StoreError> {
+        let Release {
+            channel: name,
+            sequence,
+            ..
+        } = &logged.release;
+        let Some(channel) = self.channels.get(name).filter(|_| logged.error.is_none()) else {
+            return Ok(ReleaseView::default());
+        };
+        let mut derivations = Vec::new();
+        for (id, derivation, uses) in self.list_tracked() {
+            if uses.iter().any(|each| {
+                each.last_sequence.is_none()
+                    && each.first_sequence <= *sequence
+                    && each.channel == *name
+            }) {
+                derivations.push((*id, derivation.clone()));
+            }
+        }
+        let (mut local_build_count, mut evaluations) =
+            (channel.local_build_count, Evaluations::new());
+        for later in sequence + 1..=channel.release.body.sequence {
+            local_build_count -= LocalBuildsKey(channel.index, later)
+                .read_row(&self.store)?
+                .unwrap_or(0);
+            for (id, first_sequence) in RemovedKey(channel.index, later)
+                .read_row(&self.store)?
+                .unwrap_or_default()
+            {
+                if first_sequence <= *sequence {
+                    derivations.push((id, self.evaluate_graph(&id, &mut evaluations)?));
+                }
+            }
+        }
+        let mut view = ReleaseView::new(derivations);
+        let progress = &mut view.progress;
+        progress.needs_local_build_count += local_build_count as u32;
+        progress.installable_count +=
+            logged.package_count - progress.package_count - local_build_count as u32;
+        progress.package_count = logged.package_count;
+        Ok(view)
+    }
+
+    /// Returns the package id and the derivation of `name` in the latest valid release of `channel`.
+    pub fn find_member(
+        &self,
+        channel: &ChannelName,
+        name: &PackageName,
+        platform: &Platform,
+    ) -> Result<Option<(ObjectId, DerivationId)>, StoreError> {
+        let Some(channel) = self.channels.get(channel) else {
+            return Ok(None);
+        };
+        MemberKey(
+            channel.index,
+            TriePath::new(channel.valid_trie.0, name, platform),
+        )
+        .read_row(&self.store)
+    }
+
+    /// Reads every package of `release`.
+    pub fn load_graph(
+        &self,
+        release: &Release,
+    ) -> Result<Result<PackageGraph, GraphError>, StoreError> {
+        self.read_trie(|objects| PackageGraph::new(list_packages(objects, release.root)?))
+    }
+
+    /// Reads the build graph of one package of `release`. That package is the last.
+    pub fn load_build_graph(
+        &self,
+        release: &Release,
+        name: &PackageName,
+        platform: &Platform,
+    ) -> Result<Result<PackageGraph, GraphError>, StoreError> {
+        self.read_trie(|objects| {
+            let (mut stack, mut visited, mut packages) =
+                (vec![name.clone()], HashSet::new(), Vec::new());
+            while let Some(name) = stack.pop() {
+                if visited.insert(name.clone()) {
+                    let (id, package) = find_package(objects, release.get_trie(), &name, platform)?;
+                    stack.extend(
+                        package
+                            .recipe
+                            .dependencies
+                            .keys()
+                            .map(|input| input.package.clone()),
+                    );
+                    packages.push((id, package));
+                }
+            }
+            PackageGraph::new(packages)
+        })
+    }
+
+    /// Returns the derivation of each package of `graph`, which comes from a release without an error.
+    pub fn list_derivations(
+        &self,
+        graph: &PackageGraph,
+    ) -> Result<Vec<(DerivationId, Arc<Derivation>)>, StoreError> {
+        let mut evaluations = Evaluations::new();
+        let evaluate = |id| Ok((id, self.evaluate_graph(&id, &mut evaluations)?));
+        graph
+            .compute_derivation_ids()
+            .into_iter()
+            .map(evaluate)
+            .collect()
+    }
+}

@@ -1,0 +1,67 @@
+//! The state's tables.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{
+    ActionId, ActionSpec, Advisory, BlobId, ClosureId, ClosureNode, DerivationId, Entry, Level,
+    NetworkId, Object, ObjectId, Signed, TriePath,
+};
+use hearth_store::Key;
+
+use crate::{Action, Channel, Derivation, DerivationUse, LoggedRelease};
+
+/// Raise it when a row's encoding or meaning changes. Every role then rebuilds its state from the log.
+pub(crate) const TABLES_VERSION: u32 = 1;
+
+macro_rules! define_tables {
+    ($($(#[$attribute:meta])* $table:literal: $name:ident($($field:ty),*) => $row:ty;)*) => {$(
+        $(#[$attribute])*
+        #[derive(BorshSerialize, BorshDeserialize)]
+        pub(crate) struct $name($(pub(crate) $field),*);
+
+        impl Key for $name {
+            const TABLE: u8 = $table;
+            type Row = $row;
+        }
+    )*};
+}
+
+/// The ordinal of a channel by its first release.
+pub(crate) type ChannelIndex = u32;
+
+define_tables! {
+    /// [`TABLES_VERSION`], the network and the number of applied entries.
+    1: HeaderKey() => (u32, NetworkId, u64);
+    /// Each entry that changed the registry, by leaf index.
+    2: RegistryEntryKey(u64) => Entry;
+    /// The object and the index of the last leaf that holds it.
+    3: ObjectKey(ObjectId) => (u64, Object);
+    4: ActionKey(ActionId) => Action;
+    5: SpecKey(ActionId) => ActionSpec;
+    /// The version 2 actions that need votes.
+    6: OpenActionKey(ActionId) => ();
+    /// The new actions of each `Schedule` entry without a seed, by leaf index.
+    7: UnseededKey(u64) => Vec<ActionId>;
+    /// The closure of each bound or speculative output, with an action that produces it.
+    8: ClosureKey(ClosureId) => (ClosureNode, ActionId);
+    /// The run that rebuilds a bound or speculative output.
+    9: ProducerKey(BlobId) => (ActionId, Level);
+    10: DerivationKey(DerivationId) => Arc<Derivation>;
+    /// The uses of each tracked derivation.
+    11: UsesKey(DerivationId) => Vec<DerivationUse>;
+    12: ChannelKey(ChannelIndex) => Channel;
+    13: ReleaseKey(ChannelIndex, u64) => LoggedRelease;
+    /// The derivations that a release removed before they were final, each with the sequence of the
+    /// release that added it.
+    14: RemovedKey(ChannelIndex, u64) => Vec<(DerivationId, u64)>;
+    /// The package id and the derivation at each path of a channel's latest valid release.
+    15: MemberKey(ChannelIndex, TriePath) => (ObjectId, DerivationId);
+    /// The sorted paths that have ever depended on a path, in any release.
+    16: DependentsKey(TriePath) => Vec<TriePath>;
+    /// The current advisories with their leaf indexes, by the hash of the channel's name.
+    17: AdvisoriesKey([u8; 32]) => Vec<(u64, Signed<Advisory>)>;
+    /// By how much a release's number of final derivations that need a local build exceeds its
+    /// parent's.
+    18: LocalBuildsKey(ChannelIndex, u64) => i64;
+}

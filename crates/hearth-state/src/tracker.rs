@@ -1,0 +1,248 @@
+//! The tracked derivations: those that a live release holds and that are not final. Their rows stay
+//! in memory, and each change of an action is propagated through them.
+
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{ActionId, ChannelName, DerivationId, Format, ObjectId};
+use hearth_store::{Key, Store, StoreError};
+
+use crate::derivation::Evaluations;
+use crate::tables::{DerivationKey, UsesKey};
+use crate::{Derivation, Event, PackageStatus, Phase, Speculation, State};
+
+/// Consecutive releases of one channel that hold a derivation.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DerivationUse {
+    pub channel: ChannelName,
+    /// The package, and so the metadata, in the last of those releases.
+    pub package: ObjectId,
+    pub first_sequence: u64,
+    /// `None` if the channel's latest valid release holds the derivation.
+    pub last_sequence: Option<u64>,
+}
+
+struct Tracked {
+    derivation: Arc<Derivation>,
+    uses: Vec<DerivationUse>,
+}
+
+#[derive(Default)]
+pub(crate) struct Tracker {
+    derivations: HashMap<DerivationId, Tracked>,
+    /// Each tracked dependency, paired with each of its tracked dependents.
+    dependents: BTreeSet<(DerivationId, DerivationId)>,
+    /// Each derivation's current action, paired with the derivation.
+    actions: BTreeSet<(ActionId, DerivationId)>,
+    /// The derivations that have a use with a `last_sequence`.
+    replaced: BTreeSet<DerivationId>,
+}
+
+fn list_paired<K: Ord + Copy>(pairs: &BTreeSet<(K, DerivationId)>, key: K) -> Vec<DerivationId> {
+    let range = (key, DerivationId([0; 32]))..=(key, DerivationId([u8::MAX; 32]));
+    pairs.range(range).map(|(_, id)| *id).collect()
+}
+
+/// Version 1 derivations are tracked for their status, and never built.
+fn is_open(derivation: &Derivation) -> bool {
+    (derivation.format, derivation.phase) == (Format::V2, Phase::Open)
+}
+
+impl Tracker {
+    pub(crate) fn load(store: &impl Store) -> Result<Self, StoreError> {
+        let mut tracker = Self::default();
+        let keys = UsesKey::list_keys(store)?;
+        for key in &keys {
+            let (derivation, uses) = (
+                DerivationKey(key.0).require_row(store)?,
+                key.require_row(store)?,
+            );
+            tracker.insert(key.0, Tracked { derivation, uses });
+        }
+        keys.iter().for_each(|key| tracker.link_dependencies(key.0));
+        Ok(tracker)
+    }
+
+    pub(crate) fn get_derivation(&self, id: &DerivationId) -> Option<&Arc<Derivation>> {
+        Some(&self.derivations.get(id)?.derivation)
+    }
+
+    pub(crate) fn list_actions(&self) -> impl Iterator<Item = ActionId> {
+        self.actions.iter().map(|(action, _)| *action)
+    }
+
+    pub(crate) fn list_replaced(&self) -> Vec<DerivationId> {
+        self.replaced.iter().copied().collect()
+    }
+
+    fn insert(&mut self, id: DerivationId, tracked: Tracked) {
+        self.actions.extend(
+            tracked
+                .derivation
+                .get_current_action()
+                .map(|action| (action, id)),
+        );
+        if tracked.uses.iter().any(|each| each.last_sequence.is_some()) {
+            self.replaced.insert(id);
+        }
+        self.derivations.insert(id, tracked);
+    }
+
+    fn remove(&mut self, id: DerivationId) -> Option<Tracked> {
+        let tracked = self.derivations.remove(&id)?;
+        if let Some(action) = tracked.derivation.get_current_action() {
+            self.actions.remove(&(action, id));
+        }
+        self.replaced.remove(&id);
+        Some(tracked)
+    }
+
+    fn link_dependencies(&mut self, id: DerivationId) {
+        let dependencies = self.derivations[&id].derivation.dependencies.iter();
+        let tracked = dependencies.filter(|dependency| self.derivations.contains_key(dependency));
+        self.dependents
+            .extend(tracked.map(|dependency| (*dependency, id)));
+    }
+
+    fn unlink_dependencies(&mut self, id: DerivationId, derivation: &Derivation) {
+        for dependency in &derivation.dependencies {
+            self.dependents.remove(&(*dependency, id));
+        }
+        if self.derivations.len() < self.derivations.capacity() / 8 {
+            self.derivations.shrink_to(2 * self.derivations.len());
+        }
+    }
+}
+
+impl<S: Store> State<S> {
+    /// Returns a version 2 derivation that is [`Phase::Open`] and in a live release.
+    pub fn get_open_derivation(&self, id: &DerivationId) -> Option<&Arc<Derivation>> {
+        self.tracker
+            .get_derivation(id)
+            .filter(|derivation| is_open(derivation))
+    }
+
+    /// Returns the open derivations in the order of their ids.
+    pub fn list_open_derivations(&self) -> Vec<DerivationId> {
+        let open = self
+            .list_tracked()
+            .filter(|(_, derivation, _)| is_open(derivation));
+        let mut ids: Vec<_> = open.map(|(id, ..)| *id).collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    /// Returns the live releases that hold a derivation that is not final.
+    pub fn get_uses(&self, id: &DerivationId) -> &[DerivationUse] {
+        self.tracker
+            .derivations
+            .get(id)
+            .map_or(&[], |tracked| &tracked.uses)
+    }
+
+    /// Returns the derivations, in live releases and not final, whose current action is `action`.
+    pub fn list_action_derivations(&self, action: &ActionId) -> Vec<DerivationId> {
+        list_paired(&self.tracker.actions, *action)
+    }
+
+    /// Returns the derivations, in live releases and not final, that have waited for `id`.
+    pub fn list_dependents(&self, id: &DerivationId) -> Vec<DerivationId> {
+        list_paired(&self.tracker.dependents, *id)
+    }
+
+    pub(crate) fn list_tracked(
+        &self,
+    ) -> impl Iterator<Item = (&DerivationId, &Arc<Derivation>, &[DerivationUse])> {
+        (self.tracker.derivations.iter())
+            .map(|(id, tracked)| (id, &tracked.derivation, &tracked.uses[..]))
+    }
+
+    /// Sets the row and the uses of a derivation whose tracked dependencies are current. It is
+    /// tracked from now on unless it is final or has no use.
+    pub(crate) fn write_derivation(
+        &mut self,
+        id: DerivationId,
+        derivation: Arc<Derivation>,
+        uses: Vec<DerivationUse>,
+    ) -> Result<(), StoreError> {
+        let previous = self.tracker.remove(id);
+        let was_open = previous
+            .as_ref()
+            .is_some_and(|previous| is_open(&previous.derivation));
+        let has_new_uses = previous
+            .as_ref()
+            .is_none_or(|previous| previous.uses != uses);
+        if previous
+            .as_ref()
+            .is_none_or(|previous| previous.derivation != derivation)
+        {
+            DerivationKey(id).write_row(&mut self.store, &derivation);
+            self.events
+                .extend(previous.is_some().then_some(Event::DerivationChanged(id)));
+        }
+        let is_open = is_open(&derivation) && !uses.is_empty();
+        if is_open && (!was_open || has_new_uses) {
+            self.events.push(Event::DerivationOpened(id));
+        } else if was_open && !is_open {
+            self.events.push(Event::DerivationClosed(id));
+        }
+        if derivation.phase != Phase::Final && !uses.is_empty() {
+            if has_new_uses {
+                UsesKey(id).write_row(&mut self.store, &uses);
+            }
+            self.tracker.insert(id, Tracked { derivation, uses });
+            if previous.is_none() {
+                self.tracker.link_dependencies(id);
+            }
+            return Ok(());
+        }
+        if previous.is_some() {
+            UsesKey(id).delete_row(&mut self.store);
+            self.tracker.unlink_dependencies(id, &derivation);
+        }
+        if derivation.status == PackageStatus::NeedsLocalBuild {
+            for each in uses.iter().filter(|each| each.last_sequence.is_none()) {
+                self.count_local_builds(&each.channel, each.first_sequence, 1)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn set_speculative_action(
+        &mut self,
+        id: &DerivationId,
+        action: ActionId,
+    ) -> Result<(), StoreError> {
+        let mut derivation = self.read_derivation(id)?;
+        Arc::make_mut(&mut derivation).speculation = Speculation::Viable(action);
+        self.write_derivation(*id, derivation, self.get_uses(id).to_vec())
+    }
+
+    /// Propagates a change of the status or the outputs of `action`.
+    pub(crate) fn update_derivations(&mut self, action: &ActionId) -> Result<(), StoreError> {
+        let roots = self.list_action_derivations(action);
+        let (mut queue, mut queued) = (VecDeque::from(roots.clone()), HashSet::new());
+        while let Some(id) = queue.pop_front() {
+            queued.remove(&id);
+            let Some(previous) = self.tracker.get_derivation(&id) else {
+                continue;
+            };
+            let derivation = self.evaluate_derivation(previous, &Evaluations::new())?;
+            let is_changed = derivation != **previous;
+            // The binding of a speculative action changes no row, and can refute a dependent's.
+            let affects_dependents = roots.contains(&id)
+                || (derivation.phase, derivation.speculation)
+                    != (previous.phase, previous.speculation)
+                || derivation.outputs != previous.outputs;
+            if affects_dependents {
+                let dependents = self.list_dependents(&id).into_iter();
+                queue.extend(dependents.filter(|dependent| queued.insert(*dependent)));
+            }
+            if is_changed {
+                self.write_derivation(id, Arc::new(derivation), self.get_uses(&id).to_vec())?;
+            }
+        }
+        Ok(())
+    }
+}

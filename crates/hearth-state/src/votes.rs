@@ -1,0 +1,238 @@
+//! Applies the entries that decide a scheduled action: its seed, records and bindings.
+
+use std::collections::BTreeMap;
+
+use hearth_core::{
+    ActionId, Binding, Content, Format, Level, LoggedRecord, OutputName, SeedEntry, v1,
+};
+use hearth_store::{Key, Store, StoreError};
+use hearth_verify::{ActionVotes, Decision, Passage, Verdict};
+
+use crate::tables::{ActionKey, ClosureKey, OpenActionKey, ProducerKey, SpecKey, UnseededKey};
+use crate::{Action, ActionStatus, Draw, Event, RecordSummary, State};
+
+impl Draw {
+    fn decide_action(&self, action: &Action) -> Decision {
+        self.create_judge().decide_action(&ActionVotes {
+            action: self.action,
+            votes: &action.list_votes(),
+            bound_outputs: &action.bound_outputs,
+            unbound_outputs: &action.unbound_outputs,
+            skips_serial: action.skips_serial,
+        })
+    }
+
+    /// Returns a binding without witnesses, and the votes whose signatures are its witnesses.
+    pub fn create_binding(
+        &self,
+        action: &Action,
+        level: Level,
+        outputs: BTreeMap<OutputName, Content>,
+        passage: Option<Passage>,
+    ) -> (Binding, Vec<RecordSummary>) {
+        let output_count = action.bound_outputs.len() + action.unbound_outputs.len();
+        let mut witnesses = Vec::new();
+        if passage.is_some() && level == Level::Base && outputs.len() == output_count {
+            witnesses = action.list_vouchers(level, &outputs);
+        }
+        if let Some(Passage::Draw { prefix_length }) = passage {
+            let prefix =
+                Vec::from_iter(self.rule.draw(&self.seed, &self.action).take(prefix_length));
+            witnesses.retain(|record| prefix.contains(&record.operator));
+        }
+        let binding = Binding {
+            action: self.action,
+            seed: self.seed,
+            roster_sequence: action.roster_sequence,
+            level,
+            outputs,
+            witnesses: Vec::new(),
+        };
+        (binding, witnesses)
+    }
+}
+
+impl<S: Store> State<S> {
+    /// Returns what [`Draw::create_binding`] does for the next binding of a version 2 action, if
+    /// its votes prove one.
+    pub fn derive_binding(
+        &self,
+        id: &ActionId,
+    ) -> Result<Option<(Binding, Vec<RecordSummary>)>, StoreError> {
+        let action = ActionKey(*id).require_row(&self.store)?;
+        let draw = self
+            .get_draw(id, &action)
+            .filter(|_| action.status != ActionStatus::Bound);
+        Ok(draw.and_then(|draw| match draw.decide_action(&action) {
+            Decision::Bind {
+                level,
+                outputs,
+                passage,
+            } => Some(draw.create_binding(&action, level, outputs, passage)),
+            _ => None,
+        }))
+    }
+
+    pub(crate) fn apply_seed(&mut self, entry: &SeedEntry) -> Result<(), StoreError> {
+        let key = UnseededKey(entry.schedule_index);
+        for id in key.require_row(&self.store)? {
+            let mut action = ActionKey(id).require_row(&self.store)?;
+            action.seed = Some((self.get_size(), entry.seed));
+            self.events.push(Event::Drawn(id));
+            self.update_action(id, action)?;
+        }
+        key.delete_row(&mut self.store);
+        Ok(())
+    }
+
+    pub(crate) fn apply_record(&mut self, logged: &LoggedRecord) -> Result<(), StoreError> {
+        let record = &logged.record;
+        let mut action = ActionKey(record.action).require_row(&self.store)?;
+        let outcome_index = (action
+            .outcomes
+            .iter()
+            .position(|known| *known == record.outcome))
+        .unwrap_or_else(|| {
+            action.outcomes.push(record.outcome.clone());
+            action.outcomes.len() - 1
+        });
+        action.records.push(RecordSummary {
+            leaf_index: self.get_size(),
+            key_index: logged.key_index,
+            operator: logged.operator,
+            level: record.level,
+            vote_status: logged.vote_status,
+            outcome_index: outcome_index as u32,
+        });
+        self.events.push(Event::Record(logged.clone()));
+        self.update_action(record.action, action)
+    }
+
+    pub(crate) fn apply_binding(&mut self, binding: &Binding) -> Result<(), StoreError> {
+        let id = binding.action;
+        let mut action = ActionKey(id).require_row(&self.store)?;
+        let mut outputs = binding.outputs.clone();
+        outputs.retain(|name, _| !action.bound_outputs.contains_key(name));
+        self.index_outputs(id, &action, binding.level, &outputs, true)?;
+        action
+            .unbound_outputs
+            .retain(|name| !outputs.contains_key(name));
+        action.bound_outputs.append(&mut outputs);
+        action.bindings.push((self.get_size(), binding.level));
+        self.events.push(Event::Bound(id));
+        self.write_action(id, action);
+        self.update_derivations(&id)
+    }
+
+    pub(crate) fn apply_provisional(
+        &mut self,
+        provisional: &v1::Provisional,
+    ) -> Result<(), StoreError> {
+        let mut action = ActionKey(provisional.action).require_row(&self.store)?;
+        action.provisional = Some((self.get_size(), provisional.output));
+        self.write_action(provisional.action, action);
+        self.update_derivations(&provisional.action)
+    }
+
+    /// Writes the closure and the producer of each of `outputs`. A speculative output is only a
+    /// scheduler's claim, so it never replaces a row.
+    pub(crate) fn index_outputs(
+        &mut self,
+        id: ActionId,
+        action: &Action,
+        level: Level,
+        outputs: &BTreeMap<OutputName, Content>,
+        is_bound: bool,
+    ) -> Result<(), StoreError> {
+        let Some(origin) = action.origin else {
+            return Ok(());
+        };
+        let (package, spec) = (
+            self.get_package(&origin.package)?,
+            SpecKey(id).require_row(&self.store)?,
+        );
+        for (name, content) in outputs {
+            let node = spec.create_closure(&package.recipe, name, *content);
+            let key = ClosureKey(node.compute_id());
+            if is_bound || key.read_row(&self.store)?.is_none() {
+                key.write_row(&mut self.store, &(node, id));
+            }
+            if let Some(blob) = content.get_blob()
+                && (is_bound || self.find_producer(&blob.id)?.is_none())
+            {
+                ProducerKey(blob.id).write_row(&mut self.store, &(id, level));
+            }
+        }
+        Ok(())
+    }
+
+    /// A new roster or target policy can complete a proof, or reopen an inconclusive action.
+    pub(crate) fn judge_unbound_actions(&mut self) -> Result<(), StoreError> {
+        let mut ids = self.open_actions.clone();
+        ids.extend(self.tracker.list_actions());
+        for id in ids {
+            if let Some(action) = self.get_action(&id)? {
+                self.update_action(id, action)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes `action`, and updates its derivations if its status changes.
+    pub(crate) fn update_action(&mut self, id: ActionId, action: Action) -> Result<(), StoreError> {
+        match self.write_action(id, action) {
+            true => self.update_derivations(&id),
+            false => Ok(()),
+        }
+    }
+
+    /// Judges and writes `action`. Returns whether its status changed.
+    fn write_action(&mut self, id: ActionId, mut action: Action) -> bool {
+        let status = self.judge_action(id, &action);
+        let is_changed = std::mem::replace(&mut action.status, status) != status;
+        ActionKey(id).write_row(&mut self.store, &action);
+        if action.get_format() == Format::V2 && matches!(status, ActionStatus::Building(_)) {
+            if self.open_actions.insert(id) {
+                OpenActionKey(id).write_row(&mut self.store, &());
+            }
+        } else if self.open_actions.remove(&id) {
+            OpenActionKey(id).delete_row(&mut self.store);
+        }
+        if is_changed {
+            self.events.push(Event::StatusChanged(id, status));
+        }
+        is_changed
+    }
+
+    /// An action keeps its status between a proof and the binding that the replicas derive from it.
+    fn judge_action(&mut self, id: ActionId, action: &Action) -> ActionStatus {
+        if action.unbound_outputs.is_empty() {
+            return ActionStatus::Bound;
+        }
+        let Some(draw) = self.get_draw(&id, action) else {
+            return action.status;
+        };
+        if action.get_format() == Format::V1 {
+            let (votes, output) = (action.list_votes(), OutputName::get_default());
+            return match draw
+                .create_judge()
+                .judge_output(&votes, Level::Base, output)
+            {
+                Verdict::Accepted { .. } => action.status,
+                Verdict::Pending => ActionStatus::Building(Level::Base),
+                Verdict::Disputed => ActionStatus::Disputed,
+                Verdict::Failed => ActionStatus::Failed,
+                Verdict::Inconclusive => ActionStatus::Inconclusive,
+            };
+        }
+        match draw.decide_action(action) {
+            Decision::Bind { .. } => {
+                self.events.push(Event::Bindable(id));
+                action.status
+            }
+            Decision::Build(level) => ActionStatus::Building(level),
+            Decision::Failed => ActionStatus::Failed,
+            Decision::Inconclusive => ActionStatus::Inconclusive,
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! The state against logs of a few packages, and against a model that recomputes everything.
+
+mod model;
+mod network;
+mod redraws;
+mod releases;
+mod stages;

@@ -1,0 +1,75 @@
+//! The number of draws that a scheduler can obtain.
+
+use hearth_core::{ActionId, Level, Platform, Schedule};
+use hearth_state::{PackageStatus, Speculation};
+
+use crate::network::{Network, create_outputs, create_package};
+
+fn publish_chain() -> Network {
+    let mut network = Network::new(10);
+    network.publish(&[
+        create_package("a", 1, &[]),
+        create_package("b", 1, &[]),
+        create_package("c", 1, &["+a", "+b"]),
+        create_package("d", 1, &["c"]),
+    ]);
+    network
+}
+
+#[test]
+fn a_derivation_gets_one_speculative_draw_and_one_final_draw() {
+    let mut network = publish_chain();
+    let [a, b] = ["a", "b"].map(|name| network.schedule_package(name).unwrap());
+    let invented = vec![(network.find_id("c"), ActionId([1; 32]))];
+    assert!(!network.append_schedule(Schedule {
+        actions: invented,
+        ..Schedule::default()
+    }));
+    network.declare_outputs(a, create_outputs(1, 0));
+    assert_eq!(network.schedule_package("c"), None);
+    network.declare_outputs(b, create_outputs(1, 0));
+    let speculative = network.schedule_package("c").unwrap();
+    network.declare_outputs(speculative, create_outputs(1, 0));
+    network.schedule_package("d").unwrap();
+
+    network.declare_outputs(a, create_outputs(2, 0));
+    assert_eq!(
+        network.get_action(a).speculative_outputs,
+        Some(create_outputs(1, 0))
+    );
+    network.append_votes(a, Level::Base, 0..3, |_| Some((2, 0)));
+    for name in ["c", "d"] {
+        assert_eq!(
+            network.get_derivation(name).speculation,
+            Speculation::Refuted
+        );
+        assert_eq!(network.schedule_package(name), None);
+    }
+    network.append_votes(b, Level::Base, 0..3, |_| Some((2, 0)));
+    assert_ne!(network.schedule_package("c").unwrap(), speculative);
+}
+
+#[test]
+fn a_speculative_action_counts_only_once_its_inputs_are_bound() {
+    let mut network = publish_chain();
+    network.build_package("b", 1);
+    let a = network.schedule_package("a").unwrap();
+    network.declare_outputs(a, create_outputs(1, 0));
+    network.build_package("c", 1);
+    network.build_package("d", 1);
+    assert_eq!(network.get_derivation("d").status, PackageStatus::Waiting);
+    network.append_votes(a, Level::Base, 0..3, |_| Some((1, 0)));
+    assert_eq!(network.get_progress(1).installable_count, 4);
+}
+
+#[test]
+fn both_draws_together_stay_within_the_policy_risk() {
+    let network = Network::new(400);
+    let rule = network
+        .log
+        .state
+        .get_registry()
+        .get_latest_rule(&Platform::get_host());
+    assert_eq!(rule.threshold(), 9);
+    assert!(2.0 * rule.forgery_risk() <= 1e-7);
+}

@@ -1,0 +1,71 @@
+//! Releases as differences from their parents.
+
+use hearth_core::Package;
+use hearth_state::Event;
+
+use crate::network::{Network, create_package};
+
+fn create_packages(version: u32) -> Vec<Package> {
+    vec![
+        create_package("a", version, &[]),
+        create_package("b", 1, &["+a"]),
+        create_package("c", 1, &["b"]),
+        create_package("unrelated", 1, &[]),
+    ]
+}
+
+#[test]
+fn a_change_opens_only_its_dependents_and_an_equal_output_rebuilds_none() {
+    let mut network = Network::new(10);
+    network.publish(&create_packages(1));
+    for name in ["a", "b", "c", "unrelated"] {
+        network.build_package(name, 1);
+    }
+    let mut packages = create_packages(2);
+    packages[1].metadata.demand = 5;
+    packages[3].metadata.demand = 5;
+    let mut events = network.publish(&packages);
+    events.retain(|event| matches!(event, Event::DerivationOpened(_)));
+    assert_eq!(
+        events,
+        ["a", "b", "c"].map(|name| Event::DerivationOpened(network.find_id(name)))
+    );
+    network.build_package("a", 1);
+    assert_eq!(network.get_progress(2).installable_count, 4);
+    assert!(network.log.state.list_open_derivations().is_empty());
+}
+
+#[test]
+fn an_invalid_release_names_its_cause_and_does_not_affect_the_next() {
+    let mut network = Network::new(10);
+    network.publish(&create_packages(1));
+    let mut cyclic = create_packages(1);
+    cyclic[0] = create_package("a", 1, &["c"]);
+    for (packages, expected) in [
+        (&create_packages(1)[1..], "package b depends on a"),
+        (&cyclic[..], "dependency cycle"),
+    ] {
+        network.publish(packages);
+        let release = network
+            .log
+            .state
+            .get_release(&network.channel, None)
+            .unwrap()
+            .unwrap();
+        assert!(
+            release.error.as_ref().unwrap().contains(expected),
+            "{release:?}"
+        );
+    }
+    network.publish(&create_packages(2));
+    let progress = network.get_progress(4);
+    assert_eq!(
+        (
+            progress.package_count,
+            progress.building_count,
+            progress.waiting_count
+        ),
+        (4, 2, 2)
+    );
+    assert_eq!(network.log.state.list_open_derivations().len(), 4);
+}

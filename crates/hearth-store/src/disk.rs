@@ -1,0 +1,208 @@
+//! A store that keeps changed rows in memory and commits them in the background, as a snapshot.
+//! After a crash it holds the last snapshot.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use crate::file::{RowFile, RowMap, RowReader};
+use crate::{RowKey, Store, StoreError};
+
+/// Bounds the work that a restart repeats.
+const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
+/// Changed rows above this size make the writer wait for the running snapshot.
+const MAX_DIRTY_BYTES: usize = 64 << 20;
+const ROW_OVERHEAD_BYTES: usize = 100;
+
+struct RunningSnapshot {
+    rows: Arc<RowMap>,
+    thread: JoinHandle<Result<RowReader, StoreError>>,
+}
+
+pub struct DiskStore {
+    dirty_rows: RowMap,
+    dirty_bytes: usize,
+    snapshot: Option<RunningSnapshot>,
+    /// The rows of the last finished snapshot. An action's records arrive close together.
+    recent_rows: Arc<RowMap>,
+    last_snapshot_time: Instant,
+    reader: RowReader,
+    file: Arc<RowFile>,
+}
+
+fn count_bytes(value: &Option<Vec<u8>>) -> usize {
+    value.as_ref().map_or(0, Vec::capacity) + ROW_OVERHEAD_BYTES
+}
+
+impl DiskStore {
+    /// Opens the last snapshot in the file at `path`, or an empty store.
+    pub fn open(path: &Path) -> Result<Self, StoreError> {
+        let file = Arc::new(RowFile::open(path)?);
+        Ok(Self {
+            dirty_rows: RowMap::new(),
+            dirty_bytes: 0,
+            snapshot: None,
+            recent_rows: Arc::default(),
+            last_snapshot_time: Instant::now(),
+            reader: file.begin_read()?,
+            file,
+        })
+    }
+
+    /// Returns a hash of every row of the last finished snapshot.
+    pub fn hash_rows(&self) -> Result<[u8; 32], StoreError> {
+        self.reader.hash_rows()
+    }
+
+    /// Starts a snapshot if one is due. Call it often, whenever the rows are consistent.
+    pub fn flush(&mut self) -> Result<(), StoreError> {
+        if self.is_snapshot_due()? {
+            self.start_snapshot(|| Ok(()))?;
+        }
+        Ok(())
+    }
+
+    /// Takes a snapshot and waits until it is durable.
+    pub fn sync(&mut self) -> Result<(), StoreError> {
+        self.start_snapshot(|| Ok(()))?;
+        self.finish_snapshot()
+    }
+
+    /// Waits for the running snapshot if too many rows have changed since it started.
+    pub fn is_snapshot_due(&mut self) -> Result<bool, StoreError> {
+        let is_full = self.dirty_bytes > MAX_DIRTY_BYTES;
+        if is_full || (self.snapshot.as_ref()).is_some_and(|snapshot| snapshot.thread.is_finished())
+        {
+            self.finish_snapshot()?;
+        }
+        let is_old = self.last_snapshot_time.elapsed() > SNAPSHOT_INTERVAL;
+        Ok(self.snapshot.is_none() && !self.dirty_rows.is_empty() && (is_full || is_old))
+    }
+
+    /// Commits the rows in the background, after `sync_files` has made durable what they refer to.
+    pub fn start_snapshot(
+        &mut self,
+        sync_files: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<(), StoreError> {
+        self.finish_snapshot()?;
+        let rows = Arc::new(std::mem::take(&mut self.dirty_rows));
+        (self.dirty_bytes, self.last_snapshot_time) = (0, Instant::now());
+        let (file, written_rows) = (self.file.clone(), rows.clone());
+        let commit = move || {
+            sync_files()?;
+            file.commit(&written_rows)?;
+            file.begin_read()
+        };
+        let thread = std::thread::Builder::new()
+            .name("snapshot".into())
+            .spawn(commit)?;
+        self.snapshot = Some(RunningSnapshot { rows, thread });
+        Ok(())
+    }
+
+    /// Waits until the running snapshot, if any, is durable.
+    pub fn finish_snapshot(&mut self) -> Result<(), StoreError> {
+        let Some(RunningSnapshot { rows, thread }) = self.snapshot.take() else {
+            return Ok(());
+        };
+        let panic_error = |_| Err(std::io::Error::other("the snapshot thread panicked").into());
+        match thread.join().unwrap_or_else(panic_error) {
+            Ok(reader) => self.reader = reader,
+            Err(error) => {
+                // Reads stay correct until the owner has stopped.
+                for (key, value) in Arc::unwrap_or_clone(rows) {
+                    self.dirty_rows.entry(key).or_insert(value);
+                }
+                return Err(error);
+            }
+        }
+        // Freeing many rows takes milliseconds.
+        let old_rows = std::mem::replace(&mut self.recent_rows, rows);
+        rayon::spawn(move || drop(old_rows));
+        Ok(())
+    }
+
+    fn find_changed_row(&self, key: &RowKey) -> Option<&Option<Vec<u8>>> {
+        (self.dirty_rows.get(key))
+            .or_else(|| self.snapshot.as_ref()?.rows.get(key))
+            .or_else(|| self.recent_rows.get(key))
+    }
+}
+
+impl Drop for DiskStore {
+    fn drop(&mut self) {
+        if let Err(error) = self.finish_snapshot() {
+            tracing::warn!(%error, "the last index snapshot failed");
+        }
+    }
+}
+
+impl Store for DiskStore {
+    fn read_row<T>(
+        &self,
+        key: &RowKey,
+        decode: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>, StoreError> {
+        match self.find_changed_row(key) {
+            Some(value) => Ok(value.as_deref().map(decode)),
+            None => self.reader.read_row(key, decode),
+        }
+    }
+
+    fn write_row(&mut self, key: RowKey, value: Option<Vec<u8>>) {
+        self.dirty_bytes += count_bytes(&value);
+        if let Some(old_value) = self.dirty_rows.insert(key, value) {
+            self.dirty_bytes = self.dirty_bytes.saturating_sub(count_bytes(&old_value));
+        }
+    }
+
+    fn list_keys(&self, table: u8) -> Result<Vec<RowKey>, StoreError> {
+        let mut keys = BTreeSet::from_iter(self.reader.list_keys(table)?);
+        let committing = self
+            .snapshot
+            .iter()
+            .flat_map(|snapshot| snapshot.rows.keys());
+        keys.extend(
+            committing
+                .chain(self.dirty_rows.keys())
+                .filter(|key| key[0] == table),
+        );
+        keys.retain(|key| self.find_changed_row(key) != Some(&None));
+        Ok(keys.into_iter().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reopened_store_holds_exactly_the_last_snapshot() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("rows.redb");
+        let create_key =
+            |table, byte| std::array::from_fn(|index| if index == 0 { table } else { byte });
+        let [first, second, third] = [0, 1, u8::MAX].map(|byte| create_key(1, byte));
+        let mut store = DiskStore::open(&path).unwrap();
+        for key in [first, second, create_key(2, 0)] {
+            store.write_row(key, Some(vec![7]));
+        }
+        store.sync().unwrap();
+        store.write_row(second, None);
+        store.write_row(third, Some(vec![8]));
+        assert_eq!(store.list_keys(1).unwrap(), [first, third]);
+        store.sync().unwrap();
+        store.write_row(first, None);
+        drop(store);
+
+        let store = DiskStore::open(&path).unwrap();
+        assert_eq!(store.list_keys(1).unwrap(), [first, third]);
+        assert_eq!(store.read_row(&second, <[u8]>::to_vec).unwrap(), None);
+        assert_eq!(
+            store.read_row(&third, <[u8]>::to_vec).unwrap(),
+            Some(vec![8])
+        );
+    }
+}
