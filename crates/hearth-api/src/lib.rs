@@ -8,9 +8,11 @@ pub mod mirror;
 pub mod scheduler;
 pub mod status;
 
+mod backoff;
 mod log_client;
 mod replica_set;
 mod trust_file;
 
+pub use backoff::Backoff;
 pub use log_client::{LogClient, LogError, UrlOverrides};
 pub use trust_file::{format_trust_file, read_trust_file};
