@@ -9,10 +9,14 @@ pub mod scheduler;
 pub mod status;
 
 mod backoff;
+mod follower;
 mod log_client;
+mod release_report;
 mod replica_set;
 mod trust_file;
 
 pub use backoff::Backoff;
+pub use follower::{LogFollower, LogPage, open_state};
 pub use log_client::{LogClient, LogError, UrlOverrides};
+pub use release_report::{UnknownName, report_package, report_release};
 pub use trust_file::{format_trust_file, read_trust_file};

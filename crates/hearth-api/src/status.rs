@@ -2,7 +2,7 @@
 //! depends on them.
 
 use hearth_core::{ActionId, BlobRef, ChannelName, OperatorName, PackageName};
-pub use hearth_ledger::{PackageStatus, Progress};
+pub use hearth_state::{PackageStatus, Progress};
 use serde::{Deserialize, Serialize};
 
 /// `GET <path>/<channel>` with [`ReleaseQuery`]: a [`ReleaseStatus`]. The answer is 404 for a

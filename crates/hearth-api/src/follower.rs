@@ -1,0 +1,113 @@
+//! Follows the log from any index, and keeps a follower's state on disk.
+
+use std::error::Error;
+use std::path::Path;
+use std::time::Duration;
+
+use hearth_core::{Charter, Entry};
+use hearth_state::State;
+use hearth_store::{DiskStore, StoreError};
+
+use crate::{Backoff, LogClient, LogError};
+
+/// How long one replica is asked for a new entry before another is.
+const POLL_WAIT: Duration = Duration::from_secs(1);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Consecutive committed entries.
+#[derive(Debug)]
+pub struct LogPage {
+    /// The index of the first entry.
+    pub start: u64,
+    pub entries: Vec<Entry>,
+    /// The encoding of each entry.
+    pub leaves: Vec<Vec<u8>>,
+    /// The number of entries that the answering replica has.
+    pub log_size: u64,
+}
+
+impl LogPage {
+    /// Whether the page ends at the answering replica's last entry.
+    pub fn is_last(&self) -> bool {
+        self.start + self.entries.len() as u64 >= self.log_size
+    }
+}
+
+#[derive(Debug)]
+pub struct LogFollower {
+    log: LogClient,
+    charter: Charter,
+    next_index: u64,
+}
+
+impl LogFollower {
+    /// `charter` is the one in force after `next_index` entries.
+    pub fn new(log: LogClient, charter: &Charter, next_index: u64) -> Self {
+        log.update_replicas(charter);
+        Self {
+            log,
+            charter: charter.clone(),
+            next_index,
+        }
+    }
+
+    /// Continues after the last entry that `state` has applied.
+    pub fn resume(log: LogClient, state: &State<impl hearth_store::Store>) -> Self {
+        Self::new(log, state.get_registry().get_charter(), state.get_size())
+    }
+
+    /// Returns the next entries, or an empty page after a second without any. Cancelling the call
+    /// loses nothing.
+    pub async fn try_fetch_page(&mut self) -> Result<LogPage, LogError> {
+        let page = self.log.fetch_leaves(self.next_index, POLL_WAIT).await?;
+        let entries = page.leaves.iter().map(|leaf| hearth_core::decode(leaf));
+        let entries: Vec<Entry> = entries.collect::<Result<_, _>>()?;
+        for entry in &entries {
+            if let Entry::Amendment(amendment) = entry {
+                self.charter = self.charter.apply_change(amendment.body.change.clone())?;
+                self.log.update_replicas(&self.charter);
+            }
+        }
+        let start = self.next_index;
+        self.next_index += entries.len() as u64;
+        Ok(LogPage {
+            start,
+            entries,
+            leaves: page.leaves,
+            log_size: page.log_size,
+        })
+    }
+
+    /// [`Self::try_fetch_page`], with failures logged and retried for ever.
+    pub async fn fetch_page(&mut self) -> LogPage {
+        let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+        loop {
+            match self.try_fetch_page().await {
+                Ok(page) => return page,
+                Err(error) => {
+                    tracing::warn!(
+                        error = &error as &dyn Error,
+                        index = self.next_index,
+                        "cannot read the log"
+                    );
+                }
+            }
+            backoff.wait().await;
+        }
+    }
+}
+
+/// Opens the state in the file at `path`. A corrupt or outdated file is replaced by an empty one,
+/// which the follower fills from the log again.
+pub fn open_state(path: &Path, genesis: &Charter) -> Result<State<DiskStore>, StoreError> {
+    let open = || State::open(genesis, DiskStore::open(path)?);
+    match open() {
+        Err(error @ StoreError::Corrupt(_)) => {
+            tracing::warn!(path = %path.display(), "rebuilding the state from the log: {error}");
+            std::fs::remove_file(path)?;
+            open()
+        }
+        result => result,
+    }
+}

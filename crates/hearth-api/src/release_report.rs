@@ -1,0 +1,134 @@
+//! Builds a [`ReleaseStatus`] from the log's state.
+
+use std::cmp::Reverse;
+
+use hearth_core::{BlobRef, ChannelName, OutputName, PackageName, Platform, VoteStatus};
+use hearth_state::{Action, Derivation, PackageStatus, ReleaseView, State, Store, StoreError};
+
+use crate::status::{
+    MAX_LISTED_PACKAGE_COUNT, OutputReport, PackageReport, ReleaseQuery, ReleaseStatus,
+};
+
+/// A query that names something that the state lacks.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum UnknownName {
+    #[error("channel {0} has no such release")]
+    Release(ChannelName),
+    #[error("the release has no package named {0} for {1}")]
+    Package(PackageName, Platform),
+}
+
+/// Returns everything but a scheduler's estimate and reasons for waiting. `platform` is that of the
+/// package in `query`.
+pub fn report_release(
+    state: &State<impl Store>,
+    channel: &ChannelName,
+    query: &ReleaseQuery,
+    platform: &Platform,
+) -> Result<Result<ReleaseStatus, UnknownName>, StoreError> {
+    let Some(logged) = state.get_release(channel, query.sequence)? else {
+        return Ok(Err(UnknownName::Release(channel.clone())));
+    };
+    let (mut view, mut package) = (state.view_release(&logged)?, None);
+    if let Some(name) = query.package.as_ref().filter(|_| logged.error.is_none()) {
+        let Ok(graph) = state.load_build_graph(&logged.release, name, platform)? else {
+            return Ok(Err(UnknownName::Package(name.clone(), platform.clone())));
+        };
+        let derivations = state.list_derivations(&graph)?;
+        if let Some((_, root)) = derivations.last() {
+            let ranking = view.rank_by_dependents(|derivation| derivation.recipe == root.recipe);
+            package = Some(report_package(
+                state,
+                root,
+                ranking.first().map_or(0, |(.., count)| *count),
+            )?);
+        }
+        view = ReleaseView::new(derivations);
+    }
+    let report_packages = |filter: fn(PackageStatus) -> bool| {
+        (view
+            .rank_by_dependents(|derivation| filter(derivation.status))
+            .into_iter())
+        .take(MAX_LISTED_PACKAGE_COUNT)
+        .map(|(_, derivation, count)| report_package(state, derivation, count))
+        .collect::<Result<_, _>>()
+    };
+    Ok(Ok(ReleaseStatus {
+        channel: channel.clone(),
+        sequence: logged.release.sequence,
+        is_superseded: state.is_superseded(&logged.release),
+        error: logged.error,
+        progress: view.progress,
+        package,
+        blockers: report_packages(PackageStatus::is_blocker)?,
+        building: report_packages(|status| status == PackageStatus::Building)?,
+        estimated_remaining_ms: None,
+    }))
+}
+
+/// `dependent_count` is copied into the report.
+pub fn report_package(
+    state: &State<impl Store>,
+    derivation: &Derivation,
+    dependent_count: u32,
+) -> Result<PackageReport, StoreError> {
+    let action = derivation
+        .action
+        .map(|id| state.get_action(&id))
+        .transpose()?
+        .flatten();
+    let list_groups = |status| {
+        action
+            .as_ref()
+            .map_or_else(Vec::new, |action| group_votes(state, action, status))
+    };
+    let output = derivation
+        .outputs
+        .get(OutputName::get_default())
+        .filter(|_| !derivation.status.is_blocker());
+    Ok(PackageReport {
+        name: state.get_package(&derivation.package)?.recipe.name.clone(),
+        status: derivation.status,
+        action: derivation.action,
+        output: output.and_then(|output| output.content.get_blob()),
+        dependent_count,
+        outputs: list_groups(VoteStatus::Vouches),
+        failures: list_groups(VoteStatus::FirstFailure),
+        detail: None,
+    })
+}
+
+/// Groups the votes that have `status` by their outcome, the largest group first.
+fn group_votes(
+    state: &State<impl Store>,
+    action: &Action,
+    status: VoteStatus,
+) -> Vec<OutputReport> {
+    let mut operators = vec![Vec::new(); action.outcomes.len()];
+    for record in action
+        .records
+        .iter()
+        .filter(|record| record.vote_status == status)
+    {
+        let operator = state
+            .get_registry()
+            .get_roster()
+            .get_operator(record.operator);
+        operators[record.outcome_index as usize]
+            .extend(operator.map(|operator| operator.name.clone()));
+    }
+    let groups = action
+        .outcomes
+        .iter()
+        .zip(operators)
+        .filter_map(|(outcome, operators)| {
+            let out: Option<BlobRef> = outcome
+                .get_outputs()
+                .and_then(|outputs| outputs.get_default());
+            let blob = out.or_else(|| outcome.list_blobs().pop())?;
+            (!operators.is_empty()).then_some(OutputReport { blob, operators })
+        });
+    let mut groups = Vec::from_iter(groups);
+    groups.sort_by_key(|group| Reverse(group.operators.len()));
+    groups
+}
