@@ -4,12 +4,13 @@
 //! A builder sends a new poll whenever a run ends, without cancelling the one in flight; the
 //! scheduler then answers the older poll at once.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    ActionDigest, ActionId, BlobId, ClosureId, ClosureNode, Outcome, Platform, Recipe,
-    SandboxProfile, Signable,
+    ActionId, ActionSpec, BlobId, BlobRef, ClosureId, ClosureNode, Content, Level, Outcome,
+    OutputName, Platform, Recipe, Resources, SandboxProfile, Signable,
 };
 
 /// `POST`: `Signed<Poll>`, by a delegated builder key, to [`PollResponse`].
@@ -36,6 +37,10 @@ pub struct Poll {
     /// The profiles in which this builder can run commands. Every builder runs the other jobs.
     pub profiles: Vec<SandboxProfile>,
     pub slot_count: u32,
+    /// The most that one run may use. It follows the configuration, not the current load.
+    pub capacity: Resources,
+    /// While this is false, the machine gets no new run.
+    pub is_accepting_runs: bool,
     /// Runs that hold a slot or wait for one.
     pub active_runs: Vec<ActiveRun>,
     /// Runs that ended, repeated until a poll that lists them is answered.
@@ -47,16 +52,29 @@ impl Signable for Poll {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RunPhase {
+    /// The run waits for a slot, fetches its inputs or builds its local inputs.
+    Fetching,
+    Building,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ActiveRun {
     pub lease: LeaseId,
     pub action: ActionId,
-    pub elapsed_ms: u64,
+    pub level: Level,
+    pub phase: RunPhase,
+    /// The time in [`RunPhase::Building`] so far.
+    pub build_ms: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FinishedRun {
     pub lease: LeaseId,
     pub action: ActionId,
+    pub level: Level,
+    /// The time in [`RunPhase::Building`].
+    pub build_ms: u64,
     pub result: RunResult,
 }
 
@@ -67,9 +85,11 @@ pub enum RunResult {
     Completed(Outcome),
     /// No source gave valid bytes for this input.
     InputUnavailable(BlobId),
-    /// A limit or a fault of the machine ended the run.
+    /// A fault or a temporary shortage of the machine ended the run.
     HostError(String),
-    /// The scheduler cancelled the run, or its timeout passed.
+    /// The build exceeded its timeout or a configured limit, and would do so again on this machine.
+    LimitExceeded(String),
+    /// The scheduler cancelled the run.
     Cancelled,
 }
 
@@ -87,18 +107,52 @@ pub struct PollResponse {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Assignment {
     pub lease: LeaseId,
-    /// The builder cancels the run this long after it receives the assignment.
+    /// The builder ends the run after this long in [`RunPhase::Building`].
     pub timeout_ms: u64,
-    pub recipe: Arc<Recipe>,
-    /// One id for each of the recipe's dependencies, in name order.
-    pub inputs: Vec<ClosureId>,
-    /// The nodes of `inputs` and, for a command job, of their runtime closures, in any order.
-    pub closure: Vec<ClosureNode>,
+    pub task: Arc<Task>,
 }
 
-impl Assignment {
-    pub fn compute_action_id(&self) -> ActionId {
-        let digest = ActionDigest::new(&self.recipe.compute_id(), &self.inputs);
-        ActionId::new(&self.recipe.platform, &digest)
+/// Everything that a builder needs to run one level of an action.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Task {
+    pub build: Build,
+    /// The nodes of the inputs of `build` and `local_builds`, and of their runtime closures, in any
+    /// order.
+    pub closure: Vec<Arc<ClosureNode>>,
+    /// The actions that `closure` names as `Content::Local`, each after those that it needs.
+    pub local_builds: Vec<LocalBuild>,
+}
+
+impl Task {
+    pub fn list_input_blobs(&self) -> impl Iterator<Item = BlobRef> {
+        (self.closure.iter()).filter_map(|node| node.content.get_blob())
     }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Build {
+    pub recipe: Arc<Recipe>,
+    /// One id for each of the recipe's dependencies, in that order.
+    pub inputs: Vec<ClosureId>,
+    pub level: Level,
+    /// What the package's metadata says that the build needs.
+    pub resources: Resources,
+}
+
+impl Build {
+    pub fn compute_action_id(&self) -> ActionId {
+        let spec = ActionSpec {
+            recipe: self.recipe.compute_id(),
+            inputs: self.inputs.clone(),
+        };
+        spec.compute_id(&self.recipe)
+    }
+}
+
+/// An action whose outputs the builder must produce itself. It signs and uploads nothing for it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LocalBuild {
+    pub build: Build,
+    /// The builder's copy is usable only if `Outputs::matches` these.
+    pub bound_outputs: BTreeMap<OutputName, Content>,
 }
