@@ -1,0 +1,95 @@
+//! One polling machine and its leases.
+
+use std::sync::Arc;
+
+use hearth_api::scheduler::{Assignment, LeaseId, POLL_WAIT_MS, PollResponse, Task};
+use hearth_core::{KeyIndex, OperatorId};
+
+use super::placement::RecentBlobs;
+use crate::Millis;
+use crate::protocol::{JobId, Offer, Report, SpeedKey};
+
+/// How long a machine may have no poll in flight before it is offline.
+pub(super) const OFFLINE_TIMEOUT_MS: Millis = 2_500;
+
+#[derive(Debug)]
+pub(super) struct Lease {
+    pub id: LeaseId,
+    pub job: JobId,
+    /// When the build started or, before that, when the lease was granted.
+    pub started_at: Millis,
+    pub is_building: bool,
+    pub expected_ms: f32,
+    /// The task and its timeout, until a poll lists the lease.
+    pub undelivered: Option<(Arc<Task>, Millis)>,
+    /// A cancelled lease holds its slot until the builder stops listing it.
+    pub is_cancelled: bool,
+}
+
+impl Lease {
+    pub(super) fn get_build_ms(&self, now: Millis) -> Option<Millis> {
+        self.is_building.then_some(now - self.started_at)
+    }
+
+    pub(super) fn create_report(&self, now: Millis, machine: KeyIndex) -> Report {
+        Report::Running {
+            machine,
+            job: self.job,
+            build_ms: self.get_build_ms(now),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Machine {
+    pub operator: OperatorId,
+    pub offer: Offer,
+    pub speed: f32,
+    pub recent_blobs: RecentBlobs,
+    pub sequence: u64,
+    pub leases: Vec<Lease>,
+    pub is_accepting_runs: bool,
+    pub has_held_poll: bool,
+    /// When to answer the held poll or, without one, when the machine is offline.
+    pub deadline: Millis,
+    /// Whether the next poll is answered at once.
+    pub has_news: bool,
+}
+
+impl Machine {
+    pub(super) fn get_sort_key(&self, key: KeyIndex) -> (SpeedKey, KeyIndex) {
+        (SpeedKey::new(self.speed), key)
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.is_accepting_runs && self.leases.len() < self.offer.slot_count as usize
+    }
+
+    pub(super) fn hold_poll(&mut self, now: Millis) {
+        self.has_held_poll = true;
+        self.deadline = now + POLL_WAIT_MS;
+    }
+
+    pub(super) fn release_poll(&mut self, now: Millis) {
+        self.has_held_poll = false;
+        self.deadline = now + OFFLINE_TIMEOUT_MS;
+    }
+
+    pub(super) fn answer_poll(&mut self, now: Millis) -> PollResponse {
+        self.release_poll(now);
+        self.has_news = false;
+        let mut response = PollResponse::default();
+        for lease in &self.leases {
+            match &lease.undelivered {
+                _ if lease.is_cancelled => response.cancelled_leases.push(lease.id),
+                Some((task, timeout_ms)) => response.assignments.push(Assignment {
+                    lease: lease.id,
+                    timeout_ms: *timeout_ms,
+                    task: task.clone(),
+                }),
+                None => {}
+            }
+        }
+        response
+    }
+}

@@ -1,0 +1,405 @@
+//! The dispatcher: one node's operator queues, builder polls and leases. It keeps starting queued
+//! runs while it has no planner. No step's cost grows faster than the logarithm of a queue's length.
+
+mod leases;
+mod machine;
+mod placement;
+mod queue;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use hearth_api::scheduler::{LeaseId, Poll, PollResponse};
+use hearth_core::{KeyIndex, OperatorId};
+
+use self::leases::reconcile_leases;
+use self::machine::{Lease, Machine, OFFLINE_TIMEOUT_MS};
+use self::placement::{RecentBlobs, choose_machine};
+use self::queue::{Queue, QueuedRun};
+use crate::Millis;
+use crate::protocol::{JobId, NodeIndex, Offer, Order, Report, SpeedKey, choose_node};
+
+/// The most slots that count for one machine, and the most runs of one poll that are read.
+const MAX_SLOT_COUNT: usize = 1024;
+/// The most profiles that count for one machine.
+const MAX_PROFILE_COUNT: usize = 16;
+/// A machine that returns this soon after a redirect cannot reach that node, and is served here.
+const REDIRECT_INTERVAL_MS: Millis = 20_000;
+
+/// How far past runs that wait for a faster machine a dispatcher looks for one that can start.
+const LOOKAHEAD_COUNT: usize = 8;
+
+type Machines = BTreeMap<KeyIndex, Machine>;
+
+#[derive(Debug, Default)]
+struct Operator {
+    queue: Queue,
+    /// The machine that holds each lease that is not cancelled.
+    leased_jobs: HashMap<JobId, KeyIndex>,
+    machines: BTreeSet<(SpeedKey, KeyIndex)>,
+    idle_machines: BTreeSet<(SpeedKey, KeyIndex)>,
+    /// The node that serves the operator, once computed for the current set of nodes.
+    home_node: Option<NodeIndex>,
+}
+
+#[derive(Debug)]
+pub struct Dispatcher {
+    node: NodeIndex,
+    nodes: Vec<NodeIndex>,
+    next_lease_id: u64,
+    granted_lease_count: u64,
+    machines: Machines,
+    operators: BTreeMap<OperatorId, Operator>,
+    redirect_times: BTreeMap<KeyIndex, Millis>,
+    dirty_operators: BTreeSet<OperatorId>,
+    dirty_machines: Vec<KeyIndex>,
+    reports: Vec<Report>,
+}
+
+impl Dispatcher {
+    /// `first_lease_id` is random, so that the leases of different processes do not collide.
+    pub fn new(node: NodeIndex, first_lease_id: u64) -> Self {
+        Self {
+            node,
+            nodes: Vec::new(),
+            next_lease_id: first_lease_id,
+            granted_lease_count: 0,
+            machines: BTreeMap::new(),
+            operators: BTreeMap::new(),
+            redirect_times: BTreeMap::new(),
+            dirty_operators: BTreeSet::new(),
+            dirty_machines: Vec::new(),
+            reports: Vec::new(),
+        }
+    }
+
+    /// Returns the node that the machine should poll instead of this one, if any.
+    pub fn redirect_poll(
+        &mut self,
+        now: Millis,
+        key: KeyIndex,
+        operator: OperatorId,
+    ) -> Option<NodeIndex> {
+        let state = self.operators.entry(operator).or_default();
+        state.home_node = state
+            .home_node
+            .or_else(|| choose_node(operator, &self.nodes));
+        let home_node = state.home_node.filter(|node| *node != self.node)?;
+        if self.redirect_times.contains_key(&key) {
+            return None;
+        }
+        self.redirect_times.insert(key, now);
+        // The planner keeps the machine's runs until the other node reports them.
+        if self.remove_machine(key) {
+            self.reports.push(Report::Moved { machine: key });
+        }
+        Some(home_node)
+    }
+
+    /// Holds `poll` until [`Self::flush`] answers it. The caller answers the machine's previous
+    /// poll with an empty response. Returns false, and changes nothing, for an outdated poll.
+    pub fn handle_poll(
+        &mut self,
+        now: Millis,
+        key: KeyIndex,
+        operator: OperatorId,
+        poll: &Poll,
+    ) -> bool {
+        if self
+            .machines
+            .get(&key)
+            .is_some_and(|machine| poll.sequence <= machine.sequence)
+        {
+            return false;
+        }
+        let offer = Offer {
+            platform: poll.platform.clone(),
+            profiles: poll
+                .profiles
+                .iter()
+                .take(MAX_PROFILE_COUNT)
+                .cloned()
+                .collect(),
+            slot_count: poll.slot_count.min(MAX_SLOT_COUNT as u32),
+            capacity: poll.capacity,
+        };
+        let is_new = self
+            .machines
+            .get(&key)
+            .is_none_or(|machine| machine.offer != offer);
+        let machine = self.machines.entry(key).or_insert_with(|| Machine {
+            operator,
+            offer: offer.clone(),
+            speed: 1.0,
+            recent_blobs: RecentBlobs::default(),
+            sequence: 0,
+            leases: Vec::new(),
+            is_accepting_runs: true,
+            has_held_poll: false,
+            deadline: now,
+            has_news: false,
+        });
+        (machine.offer, machine.sequence) = (offer, poll.sequence);
+        machine.is_accepting_runs = poll.is_accepting_runs;
+        machine.hold_poll(now);
+        let state = self.operators.entry(operator).or_default();
+        let report_count = self.reports.len();
+        reconcile_leases(now, key, machine, state, poll, &mut self.reports);
+        if is_new {
+            state.machines.insert(machine.get_sort_key(key));
+            self.reports
+                .insert(report_count, describe_machine(now, key, machine));
+        }
+        if machine.is_idle() {
+            state.idle_machines.insert(machine.get_sort_key(key));
+            self.dirty_operators.insert(operator);
+        } else {
+            state.idle_machines.remove(&machine.get_sort_key(key));
+        }
+        self.dirty_machines.push(key);
+        true
+    }
+
+    /// Notes that the connection of the machine's held poll closed.
+    pub fn handle_disconnect(&mut self, now: Millis, key: KeyIndex) {
+        if let Some(machine) = self
+            .machines
+            .get_mut(&key)
+            .filter(|machine| machine.has_held_poll)
+        {
+            machine.release_poll(now);
+            if let Some(state) = self.operators.get_mut(&machine.operator) {
+                state.idle_machines.remove(&machine.get_sort_key(key));
+            }
+        }
+    }
+
+    pub fn handle_order(&mut self, now: Millis, order: Order) {
+        match order {
+            Order::Enqueue { job, task, tickets } => {
+                for ticket in tickets {
+                    let state = self.operators.entry(ticket.operator).or_default();
+                    let report = state.leased_jobs.get(&job).and_then(|key| {
+                        let mut leases = self.machines.get(key)?.leases.iter();
+                        let lease = leases.find(|lease| lease.job == job && !lease.is_cancelled)?;
+                        Some(lease.create_report(now, *key))
+                    });
+                    if let Some(report) = report {
+                        self.reports.push(report);
+                    } else {
+                        self.dirty_operators.insert(ticket.operator);
+                        state.queue.insert(QueuedRun {
+                            job,
+                            task: task.clone(),
+                            deadline: now.saturating_add(ticket.deadline_ms),
+                            ticket,
+                        });
+                    }
+                }
+            }
+            Order::Dequeue { job, operator } => {
+                self.operators
+                    .entry(operator)
+                    .or_default()
+                    .queue
+                    .remove(&job);
+            }
+            Order::Cancel { job, operator } => self.cancel_run(job, operator),
+            Order::Describe { machine: key } => self.reports.extend(
+                self.machines
+                    .get(&key)
+                    .map(|machine| describe_machine(now, key, machine)),
+            ),
+            Order::SetSpeed { machine, speed } => self.set_speed(machine, speed),
+            Order::ClearQueues => {
+                for state in self.operators.values_mut() {
+                    state.queue = Queue::default();
+                }
+            }
+            Order::SetNodes(nodes) => self.set_nodes(nodes),
+        }
+    }
+
+    /// Serves every machine here until a planner names the nodes again. Call it when the session
+    /// with the planner ends: a machine that is redirected to a silent node loses a poll timeout.
+    pub fn stop_redirecting(&mut self) {
+        self.set_nodes(Vec::new());
+    }
+
+    fn set_nodes(&mut self, nodes: Vec<NodeIndex>) {
+        for state in self.operators.values_mut() {
+            state.home_node = None;
+        }
+        self.redirect_times.clear();
+        self.nodes = nodes;
+    }
+
+    fn set_speed(&mut self, key: KeyIndex, speed: f32) {
+        let Some(machine) = self.machines.get_mut(&key) else {
+            return;
+        };
+        let (state, previous_key) = (
+            self.operators.entry(machine.operator).or_default(),
+            machine.get_sort_key(key),
+        );
+        machine.speed = speed;
+        for machines in [&mut state.machines, &mut state.idle_machines] {
+            if machines.remove(&previous_key) {
+                machines.insert(machine.get_sort_key(key));
+            }
+        }
+    }
+
+    fn cancel_run(&mut self, job: JobId, operator: OperatorId) {
+        let state = self.operators.entry(operator).or_default();
+        state.queue.remove(&job);
+        let Some(key) = state.leased_jobs.remove(&job) else {
+            return;
+        };
+        let Some(machine) = self.machines.get_mut(&key) else {
+            return;
+        };
+        for lease in machine.leases.iter_mut().filter(|lease| lease.job == job) {
+            lease.is_cancelled = true;
+        }
+        machine.has_news = true;
+        self.dirty_machines.push(key);
+    }
+
+    /// Answers polls that have waited long enough, and drops machines that stopped polling.
+    pub fn handle_tick(&mut self, now: Millis) {
+        self.remove_moved_machines(now);
+        self.redirect_times
+            .retain(|_, time| now < *time + REDIRECT_INTERVAL_MS);
+        // A run that waits for a faster machine reconsiders as that machine overruns.
+        let is_waiting =
+            |state: &Operator| !state.queue.is_empty() && !state.idle_machines.is_empty();
+        self.dirty_operators.extend(
+            self.operators
+                .iter()
+                .filter(|(_, state)| is_waiting(state))
+                .map(|(id, _)| *id),
+        );
+        let mut offline_keys = Vec::new();
+        for (&key, machine) in self
+            .machines
+            .iter_mut()
+            .filter(|(_, machine)| machine.deadline <= now)
+        {
+            if machine.has_held_poll {
+                machine.has_news = true;
+                self.dirty_machines.push(key);
+            } else {
+                offline_keys.push(key);
+            }
+        }
+        for key in offline_keys {
+            self.remove_machine(key);
+            self.reports.push(Report::Offline { machine: key });
+        }
+    }
+
+    /// Drops the machines whose polls timed out while this process was paused. They poll another
+    /// node now, and reporting them would replace that node's current state with an outdated one.
+    fn remove_moved_machines(&mut self, now: Millis) {
+        let moved_keys: Vec<_> = (self.machines.iter())
+            .filter(|(_, machine)| machine.deadline + OFFLINE_TIMEOUT_MS <= now)
+            .map(|(key, _)| *key)
+            .collect();
+        for key in moved_keys {
+            self.remove_machine(key);
+            self.reports.push(Report::Moved { machine: key });
+        }
+    }
+
+    /// Returns whether the machine was known.
+    fn remove_machine(&mut self, key: KeyIndex) -> bool {
+        let Some(machine) = self.machines.remove(&key) else {
+            return false;
+        };
+        let state = self.operators.entry(machine.operator).or_default();
+        state.idle_machines.remove(&machine.get_sort_key(key));
+        state.machines.remove(&machine.get_sort_key(key));
+        for lease in machine.leases.iter().filter(|lease| !lease.is_cancelled) {
+            state.leased_jobs.remove(&lease.job);
+        }
+        true
+    }
+
+    /// Starts queued runs on idle machines, and returns the answers to held polls.
+    pub fn flush(&mut self, now: Millis) -> Vec<(KeyIndex, PollResponse)> {
+        while let Some(operator) = self.dirty_operators.pop_first() {
+            while self.start_run(now, operator).is_some() {}
+        }
+        let answer_poll = |key| {
+            let machine = self.machines.get_mut(&key)?;
+            (machine.has_held_poll && machine.has_news).then(|| (key, machine.answer_poll(now)))
+        };
+        self.dirty_machines
+            .drain(..)
+            .filter_map(answer_poll)
+            .collect()
+    }
+
+    fn start_run(&mut self, now: Millis, operator: OperatorId) -> Option<()> {
+        let state = self.operators.get_mut(&operator)?;
+        if state.queue.is_empty() || state.idle_machines.is_empty() {
+            return None;
+        }
+        let (job, key) = state.queue.find_first(LOOKAHEAD_COUNT, |run| {
+            choose_machine(now, &self.machines, state, run)
+        })?;
+        let (run, machine) = (state.queue.remove(&job)?, self.machines.get_mut(&key)?);
+        machine.recent_blobs.extend(run.task.list_input_blobs());
+        self.next_lease_id = self.next_lease_id.wrapping_add(1);
+        self.granted_lease_count += 1;
+        let lease = Lease {
+            id: LeaseId(self.next_lease_id),
+            job,
+            started_at: now,
+            is_building: false,
+            expected_ms: run.ticket.work_ms as f32 / machine.speed,
+            undelivered: Some((run.task, run.ticket.timeout_ms)),
+            is_cancelled: false,
+        };
+        self.reports.push(lease.create_report(now, key));
+        machine.leases.push(lease);
+        machine.has_news = true;
+        if !machine.is_idle() {
+            state.idle_machines.remove(&machine.get_sort_key(key));
+        }
+        state.leased_jobs.insert(job, key);
+        self.dirty_machines.push(key);
+        Some(())
+    }
+
+    /// Returns the number of leases granted since the last call.
+    pub fn take_granted_lease_count(&mut self) -> u64 {
+        std::mem::take(&mut self.granted_lease_count)
+    }
+
+    /// Returns the reports for the planner since the last call.
+    pub fn take_reports(&mut self) -> Vec<Report> {
+        std::mem::take(&mut self.reports)
+    }
+
+    /// Replaces the pending reports with the whole state, for a planner that this node attaches to.
+    pub fn report_snapshot(&mut self, now: Millis) {
+        self.remove_moved_machines(now);
+        let machines = self.machines.iter();
+        self.reports = machines
+            .map(|(&key, machine)| describe_machine(now, key, machine))
+            .collect();
+    }
+}
+
+fn describe_machine(now: Millis, key: KeyIndex, machine: &Machine) -> Report {
+    let leases = machine.leases.iter().filter(|lease| !lease.is_cancelled);
+    let runs = leases
+        .map(|lease| (lease.job, lease.get_build_ms(now)))
+        .collect();
+    Report::Online {
+        machine: key,
+        offer: machine.offer.clone(),
+        runs,
+    }
+}

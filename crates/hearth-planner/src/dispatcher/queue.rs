@@ -1,0 +1,73 @@
+//! One operator's queued runs.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use hearth_api::scheduler::Task;
+
+use crate::protocol::{Class, JobId, Ticket};
+
+/// The class, the rank and the order of arrival.
+pub(super) type QueueKey = (Class, u64, u64);
+
+#[derive(Debug)]
+pub(super) struct QueuedRun {
+    pub job: JobId,
+    pub task: Arc<Task>,
+    pub ticket: Ticket,
+    /// The ticket's deadline on the local clock.
+    pub deadline: crate::Millis,
+}
+
+/// Runs are grouped by their requirements, so those that no idle machine can take hide no other.
+#[derive(Debug, Default)]
+pub(super) struct Queue {
+    groups: Vec<BTreeMap<QueueKey, QueuedRun>>,
+    positions: HashMap<JobId, (usize, QueueKey)>,
+    arrival_count: u64,
+}
+
+impl Queue {
+    pub(super) fn insert(&mut self, run: QueuedRun) {
+        self.remove(&run.job);
+        let is_match = |group: &BTreeMap<QueueKey, QueuedRun>| {
+            (group.values().next())
+                .is_some_and(|other| other.ticket.requirements == run.ticket.requirements)
+        };
+        let index = (self.groups.iter().position(is_match))
+            .or_else(|| self.groups.iter().position(BTreeMap::is_empty))
+            .unwrap_or_else(|| {
+                self.groups.push(BTreeMap::new());
+                self.groups.len() - 1
+            });
+        self.arrival_count += 1;
+        let key = (run.ticket.class, run.ticket.rank, self.arrival_count);
+        self.positions.insert(run.job, (index, key));
+        self.groups[index].insert(key, run);
+    }
+
+    pub(super) fn remove(&mut self, job: &JobId) -> Option<QueuedRun> {
+        let (index, key) = self.positions.remove(job)?;
+        self.groups[index].remove(&key)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.positions.is_empty()
+    }
+
+    /// Returns the first run in priority order for which `choose` returns a value, looking at no
+    /// more than `lookahead_count` runs of each group.
+    pub(super) fn find_first<T>(
+        &self,
+        lookahead_count: usize,
+        choose: impl Fn(&QueuedRun) -> Option<T>,
+    ) -> Option<(JobId, T)> {
+        let heads = self.groups.iter().filter_map(|group| {
+            (group.iter().take(lookahead_count))
+                .find_map(|(key, run)| Some((key, run.job, choose(run)?)))
+        });
+        heads
+            .min_by_key(|head| head.0)
+            .map(|(_, job, value)| (job, value))
+    }
+}

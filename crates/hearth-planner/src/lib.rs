@@ -1,0 +1,41 @@
+//! Scheduling decisions: one active [`Planner`], and one [`Dispatcher`] on each scheduler node.
+//!
+//! Both are state machines that are handed the time and events and return effects. They use no
+//! runtime, clock, socket or randomness, so the node and the simulator drive the same code. All of
+//! their state is soft: a scheduler can only delay an action, never decide it.
+
+mod dispatcher;
+mod planner;
+
+pub mod protocol;
+
+pub use dispatcher::Dispatcher;
+pub use planner::{Effects, Estimates, Planner, PlannerCounts, Replication, WaitReason};
+
+/// Milliseconds on a monotonic clock that is local to one node.
+pub type Millis = u64;
+
+/// How often a driver calls `handle_tick` on each state machine.
+pub const TICK_INTERVAL_MS: Millis = 100;
+
+/// What a scheduler's operator can configure. Nothing here affects what a client accepts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
+pub struct Limits {
+    /// The most operators that build a disputed action before it is escalated.
+    pub dispute_budget: u32,
+    /// The shortest time after which an overdue run is restarted. It doubles with each attempt.
+    pub min_lease_ms: Millis,
+    /// The longest time that a build may take.
+    pub max_lease_ms: Millis,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            dispute_budget: 400,
+            min_lease_ms: 10_000,
+            max_lease_ms: 48 * 3_600_000,
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! Fair queueing with preemption.
+//!
+//! Runs are queued only a short way ahead of the machines, and the flow with the fewest runs is
+//! admitted next. A flow with fewer runs than its share of the slots goes ahead of the queues. The
+//! measure is the runs that a flow holds now, so no estimate of a duration can distort it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use hearth_core::ChannelName;
+
+use super::Planner;
+use super::constants::{
+    BACKGROUND_SHARE, BLOCKED_TIMEOUT_MS, CRITICAL_PATH_SHARE, GRACE_MS, MAX_VICTIM_AGE_FACTOR,
+    QUEUED_RUNS_PER_SLOT,
+};
+use super::fleet::PlatformFleet;
+use super::job::{Job, Run, RunState, Stage};
+use super::pool::Occupant;
+use super::priority::Priority;
+use crate::Millis;
+use crate::protocol::{Class, JobId};
+
+/// Work that gets one share of the fleet.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Flow {
+    Channel(ChannelName),
+    /// Rebuilds of outputs that no mirror holds.
+    Repair,
+    /// Actions that no release needs, and the parts of a large release that need local builds. It
+    /// gets [`BACKGROUND_SHARE`] and the idle slots.
+    Background,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) struct Admission {
+    pub admitted_at: Millis,
+    /// Whether the flow had less than its share.
+    pub is_within_share: bool,
+}
+
+impl Admission {
+    pub(super) fn choose_class(&self, priority: &Priority) -> Class {
+        match (&priority.flow, self.is_within_share) {
+            (Flow::Background, true) => Class::Bulk,
+            (Flow::Background, false) => Class::Idle,
+            (_, true) if priority.is_small => Class::Express,
+            _ if self.is_within_share || priority.is_urgent => Class::Urgent,
+            _ => Class::Bulk,
+        }
+    }
+}
+
+/// Each waiting job is in both heaps. The caller skips the entries of jobs that no longer wait.
+#[derive(Debug, Default)]
+struct FlowQueue {
+    /// The queued and running runs, without those of [`Class::Idle`].
+    run_count: i32,
+    by_latest_start: BinaryHeap<Reverse<(Millis, JobId)>>,
+    /// The bits of non-negative floats are ordered like their values.
+    by_demand: BinaryHeap<(u32, JobId)>,
+    /// How much work the critical path is owed.
+    critical_path_credit_ms: f32,
+}
+
+impl FlowQueue {
+    fn has_jobs(&self) -> bool {
+        !self.by_latest_start.is_empty() && !self.by_demand.is_empty()
+    }
+
+    fn pop_job(&mut self, now: Millis, get_work: impl Fn(&JobId) -> Option<f32>) -> Option<JobId> {
+        let is_urgent = self.by_latest_start.peek()?.0.0 <= now;
+        let is_critical = is_urgent || self.critical_path_credit_ms >= 0.0;
+        let id = if is_critical {
+            self.by_latest_start.pop()?.0.1
+        } else {
+            self.by_demand.pop()?.1
+        };
+        let work_ms = get_work(&id)?;
+        if !is_urgent {
+            self.critical_path_credit_ms +=
+                work_ms * (CRITICAL_PATH_SHARE - f32::from(is_critical));
+        }
+        Some(id)
+    }
+}
+
+/// One platform's waiting jobs.
+#[derive(Debug, Default)]
+pub(super) struct FairQueue(BTreeMap<Flow, FlowQueue>);
+
+impl FairQueue {
+    fn push_job(&mut self, id: JobId, priority: &Priority) {
+        let queue = self.0.entry(priority.flow.clone()).or_default();
+        queue
+            .by_latest_start
+            .push(Reverse((priority.latest_start_at, id)));
+        queue.by_demand.push((priority.demand_per_ms.to_bits(), id));
+    }
+
+    /// Removes every job, before they are pushed with new priorities.
+    fn clear_jobs(&mut self) {
+        self.0.retain(|_, queue| {
+            let was_active = queue.run_count != 0 || queue.has_jobs();
+            queue.by_latest_start.clear();
+            queue.by_demand.clear();
+            was_active
+        });
+    }
+
+    fn add_runs(&mut self, flow: &Flow, run_count: i32) {
+        self.0.entry(flow.clone()).or_default().run_count += run_count;
+    }
+
+    /// Removes the next job to admit. `get_work` returns `None` for a job that no longer waits.
+    fn pop_job(
+        &mut self,
+        now: Millis,
+        fleet: &PlatformFleet,
+        get_work: impl Fn(&JobId) -> Option<f32>,
+    ) -> Option<(JobId, Admission)> {
+        loop {
+            let is_active = |(flow, queue): &(&Flow, &FlowQueue)| {
+                **flow != Flow::Background && (queue.run_count > 0 || queue.has_jobs())
+            };
+            let fair_share = fleet.slot_count / self.0.iter().filter(is_active).count() as f32;
+            let admissible = self.0.iter_mut().filter_map(|(flow, queue)| {
+                let (share, class) = match flow {
+                    Flow::Background => {
+                        ((BACKGROUND_SHARE * fleet.slot_count).floor(), Class::Idle)
+                    }
+                    _ => (fair_share, Class::Bulk),
+                };
+                let is_within_share = (queue.run_count as f32) < share;
+                (queue.has_jobs() && (is_within_share || fleet.get_queue_fill(class) < 1.0))
+                    .then_some((is_within_share, class, queue))
+            });
+            let (is_within_share, _, queue) =
+                admissible.min_by_key(|(is_within_share, class, queue)| {
+                    (!is_within_share, *class, queue.run_count)
+                })?;
+            if let Some(id) = queue.pop_job(now, &get_work) {
+                return Some((
+                    id,
+                    Admission {
+                        admitted_at: now,
+                        is_within_share,
+                    },
+                ));
+            }
+        }
+    }
+}
+
+impl PlatformFleet {
+    /// Returns the queued runs of `class` and of earlier classes, as a share of their limit.
+    pub(super) fn get_queue_fill(&self, class: Class) -> f32 {
+        // Without slots the quotient is not a number, and `min` returns 1.
+        (self.backlog.sum_through(class).0 as f32 / (QUEUED_RUNS_PER_SLOT * self.slot_count))
+            .min(1.0)
+    }
+}
+
+/// Whether a new run of `class` takes the slot of `occupant` at once.
+pub(super) fn can_preempt(
+    now: Millis,
+    class: Class,
+    occupant: &Occupant,
+    has_free_slot: bool,
+    mean_work_ms: f32,
+) -> bool {
+    match (class, occupant.class) {
+        (Class::Express | Class::Urgent, Class::Idle) => true,
+        (Class::Bulk, Class::Idle) => !has_free_slot,
+        (Class::Express, Class::Bulk) => {
+            !has_free_slot
+                && now.saturating_sub(occupant.times.leased_at) as f32
+                    <= MAX_VICTIM_AGE_FACTOR * mean_work_ms
+        }
+        _ => false,
+    }
+}
+
+impl Planner {
+    /// Counts the job's runs toward its flow, or toward `new_flow` from now on.
+    pub(super) fn charge_flow(&mut self, job: &mut Job, new_flow: Option<&Flow>) {
+        let run_count = job.count_runs(|run| match run.state {
+            RunState::Queued { entry, .. } => entry.class != Class::Idle,
+            state => state == RunState::Running && run.class != Class::Idle,
+        }) as i32;
+        if run_count != job.charge.1 || new_flow.is_some() {
+            let queue = self.queues.entry(job.platform).or_default();
+            queue.add_runs(&job.charge.0, -job.charge.1);
+            job.charge = (new_flow.unwrap_or(&job.charge.0).clone(), run_count);
+            queue.add_runs(&job.charge.0, run_count);
+        }
+    }
+
+    /// Returns the job's admission. Without one, the job waits for [`Self::admit_job`].
+    pub(super) fn request_admission(
+        &mut self,
+        now: Millis,
+        job: &mut Job,
+        priority: &Priority,
+    ) -> Option<Admission> {
+        let has_new_flow = job.charge.0 != priority.flow;
+        if has_new_flow {
+            self.charge_flow(job, Some(&priority.flow));
+        }
+        let admission = match job.stage {
+            Stage::Admitted(admission) => Admission {
+                is_within_share: admission.is_within_share && !has_new_flow,
+                ..admission
+            },
+            // An earlier planner admitted it.
+            _ if job.runs.iter().any(Run::is_started) => Admission {
+                admitted_at: now,
+                is_within_share: false,
+            },
+            Stage::Waiting => return None,
+            _ => {
+                job.stage = Stage::Waiting;
+                self.queues
+                    .entry(job.platform)
+                    .or_default()
+                    .push_job(job.id, priority);
+                return None;
+            }
+        };
+        job.stage = Stage::Admitted(admission);
+        Some(admission)
+    }
+
+    /// Admits the next job, if some platform's queues have room.
+    pub(super) fn admit_job(&mut self, now: Millis) -> Option<JobId> {
+        let get_work = |id: &JobId| {
+            let job = self
+                .jobs
+                .get_job(id)
+                .filter(|job| job.stage == Stage::Waiting)?;
+            Some(self.estimates.get_expected_work(job.prior))
+        };
+        let (id, admission) = self.queues.iter_mut().find_map(|(&platform, queue)| {
+            queue.pop_job(now, &self.fleet.platforms[platform], get_work)
+        })?;
+        self.jobs.reselect_job(id)?.stage = Stage::Admitted(admission);
+        self.jobs.pop_dirty_id()
+    }
+
+    /// Applies a new forecast to the waiting jobs.
+    pub(super) fn reorder_queues(&mut self, now: Millis) {
+        self.queues.values_mut().for_each(FairQueue::clear_jobs);
+        for job in self
+            .jobs
+            .list_jobs()
+            .filter(|job| job.stage == Stage::Waiting)
+        {
+            let priority = self.compute_priority(now, job);
+            self.queues
+                .entry(job.platform)
+                .or_default()
+                .push_job(job.id, &priority);
+        }
+    }
+
+    /// Frees one slot for each queued run of `job` whose operator has only overdue runs.
+    pub(super) fn unblock_runs(&mut self, now: Millis, job: &mut Job) {
+        let Some(requirements) = job.requirements.as_ref().filter(|_| !job.is_demoted(now)) else {
+            return;
+        };
+        for run in &job.runs {
+            let RunState::Queued { queued_at, .. } = run.state else {
+                continue;
+            };
+            let Some(pool) = self.fleet.get_pool(job.platform, run.operator) else {
+                continue;
+            };
+            let occupants = pool
+                .list_capable_machines(&self.fleet.machines, requirements)
+                .flat_map(|machine| &machine.occupants);
+            let victims = occupants.map(|occupant| {
+                let other = self.jobs.get_job(&occupant.job)?;
+                let index = other
+                    .runs
+                    .iter()
+                    .position(|each| each.operator == run.operator)?;
+                let is_same_release = self.graph.get_release(other) == self.graph.get_release(job);
+                let preempt_at = queued_at
+                    + if is_same_release {
+                        BLOCKED_TIMEOUT_MS
+                    } else {
+                        GRACE_MS
+                    };
+                (other.is_stalled() || other.runs[index].is_overdue).then_some((
+                    preempt_at,
+                    Reverse(occupant.times.leased_at),
+                    other.id,
+                    index,
+                ))
+            });
+            if let Some(victims) = victims.collect::<Option<Vec<_>>>()
+                && let Some((preempt_at, _, id, index)) = victims.into_iter().min()
+                && pool
+                    .list_capable_machines(&self.fleet.machines, requirements)
+                    .all(|machine| machine.count_idle_slots() == 0)
+            {
+                if now < preempt_at {
+                    job.reselect_at = job.reselect_at.min(preempt_at);
+                } else if let Some(victim) = self.jobs.reselect_job(id) {
+                    victim.preempt_overdue_run(now, index, &mut self.fleet);
+                }
+            }
+        }
+    }
+}

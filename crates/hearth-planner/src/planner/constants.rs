@@ -1,0 +1,102 @@
+//! Every constant of the planner, by mechanism. `journal/planner.md` has the measurements.
+
+use crate::Millis;
+
+// Fair queueing and preemption
+
+/// Admission stops at this many queued runs for each slot. The queues outlast a failover, and are
+/// short enough that operators are selected on recent estimates.
+pub(super) const QUEUED_RUNS_PER_SLOT: f32 = 2.5;
+/// A release that changes at most this many packages preempts larger ones. Its maintainer waits
+/// for it, and it is too small to delay them.
+pub(super) const MAX_EXPRESS_PACKAGE_COUNT: usize = 32;
+/// Background work gets this share of a saturated fleet, so that it too reaches a verdict.
+pub(super) const BACKGROUND_SHARE: f32 = 1.0 / 64.0;
+/// A small release preempts a run only up to this multiple of the mean build time, which bounds
+/// the lost work and lets every longer build finish.
+pub(super) const MAX_VICTIM_AGE_FACTOR: f32 = 2.0;
+/// How long a run waits behind overdue runs of its own release before it preempts one. They may be
+/// long builds without a history, and restarting those delays the same release.
+pub(super) const BLOCKED_TIMEOUT_MS: Millis = 300_000;
+/// An operator counts with at most this multiple of the median operator's slots. It votes once for
+/// each action, so further slots add little throughput, and they may be a false claim.
+pub(super) const MAX_POOL_FACTOR: f32 = 3.0;
+
+// Priority
+
+/// The share of a flow's work that is admitted by critical path and not by demand. Long chains then
+/// start before they are urgent, and do not all compete for fast machines at the end.
+pub(super) const CRITICAL_PATH_SHARE: f32 = 0.5;
+/// An action is urgent once it is due within this multiple of its chain's duration: there is no
+/// time left to wait in a queue or to repeat a lost run.
+pub(super) const URGENCY_FACTOR: f32 = 1.75;
+/// The share of its slack that an action may use. The rest covers errors of the forecast.
+pub(super) const SLACK_SHARE: f32 = 0.75;
+
+/// A forecast is repeated after one millisecond for this many open derivations, which keeps it to
+/// about 1% of the planner's time.
+pub(super) const VERTICES_PER_FORECAST_MS: usize = 50;
+
+// Selection
+
+/// The cost, in builds, of a run of mean length behind a queue of typical length. It moves load to
+/// the operators with idle machines.
+pub(super) const CONGESTION_COST: f32 = 4.0;
+/// The cost, in builds, of doubling a release's duration, for the square root of its size. A larger
+/// release is worth more, but each of its actions is less likely to be the last.
+pub(super) const LATENESS_COST: f32 = 80.0;
+/// A queued run counts with this share of its cost, so that small changes move no run.
+pub(super) const QUEUED_COST_FACTOR: f32 = 0.65;
+/// Selection reads this multiple of the threshold beyond the shortest passing prefix of the draw.
+/// A quorum from the whole window takes twice the builds, which no delay has been worth.
+pub(super) const DRAW_WINDOW_FACTOR: usize = 3;
+/// An estimate reads at most this many of an operator's machines, which bounds its CPU time.
+pub(super) const MAX_SCANNED_MACHINE_COUNT: usize = 32;
+/// A level is given up once its leading output is this many standard deviations below half of the
+/// votes. That takes 18 runs that all differ, which happens to fewer than one in ten million
+/// actions of a package whose runs agree 70% of the time.
+pub(super) const DISPUTE_DEVIATIONS: f32 = 3.75;
+
+// Hedging
+
+/// A run is overdue at this multiple of its expected duration. Machines whose speed is not learned
+/// yet differ by about that much.
+pub(super) const OVERDUE_FACTOR: f32 = 4.0;
+/// Added to each timeout, for a lost poll or an election in the log. It is also the first backoff.
+pub(super) const GRACE_MS: Millis = 2_000;
+/// Until a run finishes, this many are hedged each time that their age doubles. A long build then
+/// costs a logarithmic number of runs, and a few stalling operators are passed in one step.
+pub(super) const HEDGES_PER_DOUBLING: u32 = 3;
+/// A build that is too long to repeat starts with enough hedged runs for this multiple of its
+/// expected losses, because each lost run takes more than one to replace.
+pub(super) const LOSS_MARGIN: f32 = 2.4;
+/// Fetching counts toward a run's age only beyond the time that its inputs take at this rate. That
+/// is 4 Mbit/s: a slow home link that several slots share.
+pub(super) const MIN_LINK_BYTES_PER_MS: u64 = 500;
+/// The longest wait before a failed run or a lost message is tried again, which bounds the time to
+/// recover from an outage.
+pub(super) const MAX_BACKOFF_MS: Millis = 30_000;
+/// A build that exceeded a machine's limit is tried there again after this long, in case the report
+/// was false or the limit was raised.
+pub(super) const OVER_LIMIT_RETRY_MS: Millis = 3_600_000;
+
+// Speculation
+
+/// Dependents start once this share of the threshold agrees. Fewer votes would let the colluders'
+/// fast machines choose the one speculative output that the log allows.
+pub(super) const SPECULATION_VOTE_SHARE: f32 = 0.2;
+/// A run that took less than this share of the expected time may be a forgery. It starts no
+/// dependent and sets no timeout.
+pub(super) const MIN_PLAUSIBLE_SHARE: f32 = 0.2;
+
+// Estimates
+
+/// A moving mean follows this many samples, and this many confirmed votes clear one contradicted
+/// vote. The error is a seventh of one sample's, and a change shows within seconds of a rebuild.
+pub(super) const SAMPLE_WINDOW: f32 = 50.0;
+/// What a run costs beyond its build and its record: polls, a fetch and an upload. Additional runs
+/// of shorter builds only load the log and the mirrors.
+pub(super) const RUN_OVERHEAD_MS: f32 = 100.0;
+/// The shortest interval between two forecasts, or two selections for one action, when nothing has
+/// happened. Estimates barely change in less.
+pub(super) const REVIEW_INTERVAL_MS: Millis = 400;

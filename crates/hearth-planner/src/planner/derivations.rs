@@ -1,0 +1,243 @@
+//! Keeps the graph in step with the log, and asks for the draw of each action whose inputs are stored.
+
+use hearth_core::{DerivationId, Level};
+use hearth_state::{ActionStatus, DerivationUse, PackageStatus, State, Store, StoreError};
+
+use super::graph::{OpenRelease, ReleaseIndex, Vertex};
+use super::storage::{Replication, Waiter};
+use super::{LEVELS, Planner, Result};
+use crate::Millis;
+use crate::protocol::JobId;
+
+impl Planner {
+    /// Adds the derivation after its open dependencies, or updates its release and its metadata.
+    pub(super) fn open_derivation(
+        &mut self,
+        now: Millis,
+        state: &State<impl Store>,
+        root: DerivationId,
+    ) -> Result {
+        if self.graph.get_index(&root).is_some() {
+            return self.update_uses(now, state, root);
+        }
+        let mut stack = vec![root];
+        while let Some(id) = stack.pop() {
+            let (Some(derivation), Some(usage)) =
+                (state.get_open_derivation(&id), state.get_uses(&id).last())
+            else {
+                continue;
+            };
+            let is_missing = |id: &&DerivationId| {
+                self.graph.get_index(id).is_none() && state.get_open_derivation(id).is_some()
+            };
+            if let Some(dependency) = derivation.dependencies.iter().find(is_missing) {
+                stack.extend([id, *dependency]);
+                continue;
+            }
+            let (mut dependencies, mut has_local_input) = (Vec::new(), false);
+            for dependency in &derivation.dependencies {
+                match self.graph.get_index(dependency) {
+                    Some(index) => dependencies.push(index),
+                    None => {
+                        has_local_input |= state.get_derivation(dependency)?.status
+                            == PackageStatus::NeedsLocalBuild
+                    }
+                }
+            }
+            let package = state.get_package(&usage.package)?;
+            let vertex = Vertex {
+                id,
+                release: self.join_release(now, state, usage)?,
+                platform: self.fleet.add_platform(&package.recipe.platform),
+                prior: self
+                    .estimates
+                    .get_prior(&package.recipe.name, &derivation.recipe),
+                demand: package.metadata.demand as f32,
+                dependencies,
+                dependents: Vec::new(),
+                action: None,
+                requested_action: None,
+                has_output: false,
+                has_local_input,
+                forecast: Default::default(),
+            };
+            self.graph.add_vertex(vertex);
+            self.dirty_derivations.insert(id);
+        }
+        Ok(())
+    }
+
+    fn join_release(
+        &mut self,
+        now: Millis,
+        state: &State<impl Store>,
+        usage: &DerivationUse,
+    ) -> Result<ReleaseIndex> {
+        let DerivationUse {
+            channel,
+            first_sequence,
+            ..
+        } = usage;
+        let logged = (state.get_release(channel, Some(*first_sequence))?).ok_or_else(|| {
+            StoreError::Corrupt(format!(
+                "release {first_sequence} of channel {channel} is missing"
+            ))
+        })?;
+        let release = self
+            .graph
+            .releases
+            .entry(logged.leaf_index)
+            .or_insert_with(|| OpenRelease {
+                channel: channel.clone(),
+                reference_operator: logged.release.reference_operator,
+                opened_at: now,
+                package_count: 0,
+                due_times: [now; 2],
+            });
+        release.package_count += 1;
+        if !release.is_small() {
+            self.estimates.reset_scale_weight();
+        }
+        Ok(logged.leaf_index)
+    }
+
+    /// The vertex moves to the latest release that needs it, unless a small one still does.
+    fn update_uses(&mut self, now: Millis, state: &State<impl Store>, id: DerivationId) -> Result {
+        let uses = state.get_uses(&id);
+        let (Some(vertex), Some(usage)) = (self.graph.get_vertex(&id), uses.last()) else {
+            return Ok(());
+        };
+        let current = &self.graph.releases[&vertex.release];
+        let is_kept = usage.channel == current.channel
+            || (current.is_small() && uses.iter().any(|each| each.channel == current.channel));
+        let release = if is_kept {
+            vertex.release
+        } else {
+            self.join_release(now, state, usage)?
+        };
+        if let Some(vertex) = self.graph.get_vertex_mut(&id) {
+            vertex.release = release;
+            vertex.demand = state.get_package(&usage.package)?.metadata.demand as f32;
+            // The resource needs may have changed.
+            for (action, level) in vertex.action.into_iter().cycle().zip(LEVELS) {
+                if let Some(job) = self.jobs.reselect_job(JobId { action, level }) {
+                    job.task = None;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn close_derivation(
+        &mut self,
+        state: &State<impl Store>,
+        id: &DerivationId,
+    ) -> Result {
+        let Some(vertex) = self.graph.remove_vertex(id) else {
+            return Ok(());
+        };
+        vertex
+            .action
+            .inspect(|action| self.jobs.reselect_action(*action));
+        let mut dependents: Vec<_> = self
+            .graph
+            .list_vertices(&vertex.dependents)
+            .map(|each| each.id)
+            .collect();
+        dependents.retain(|id| state.get_open_derivation(id).is_some());
+        if !dependents.is_empty()
+            && state.get_derivation(id)?.status == PackageStatus::NeedsLocalBuild
+        {
+            for id in &dependents {
+                self.graph
+                    .get_vertex_mut(id)
+                    .into_iter()
+                    .for_each(|each| each.has_local_input = true);
+            }
+        }
+        self.dirty_derivations.extend(dependents);
+        Ok(())
+    }
+
+    pub(super) fn update_derivation(
+        &mut self,
+        state: &State<impl Store>,
+        id: DerivationId,
+    ) -> Result {
+        let (Some(derivation), Some(vertex)) = (
+            state.get_open_derivation(&id),
+            self.graph.get_vertex_mut(&id),
+        ) else {
+            return Ok(());
+        };
+        let current = derivation.get_current_action();
+        let previous = std::mem::replace(&mut vertex.action, current);
+        let row = current
+            .map(|action| state.get_action(&action))
+            .transpose()?
+            .flatten();
+        let has_output = row
+            .as_ref()
+            .is_some_and(|row| row.speculative_outputs.is_some() || !row.bound_outputs.is_empty());
+        if std::mem::replace(&mut vertex.has_output, has_output) != has_output {
+            let dependents = vertex.dependents.clone();
+            self.dirty_derivations
+                .extend(self.graph.list_vertices(&dependents).map(|each| each.id));
+        }
+        if previous != current {
+            previous
+                .into_iter()
+                .chain(current)
+                .for_each(|action| self.jobs.reselect_action(action));
+        }
+        match current.zip(row) {
+            None => self.request_draw(state, id),
+            Some((action, row)) => {
+                let has_job = self
+                    .graph
+                    .get_vertex(&id)
+                    .is_some_and(|vertex| self.find_job(vertex).is_some());
+                if matches!(row.status, ActionStatus::Building(_)) && !has_job {
+                    self.open_job(
+                        state,
+                        JobId {
+                            action,
+                            level: Level::Base,
+                        },
+                    )?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn request_draw(&mut self, state: &State<impl Store>, id: DerivationId) -> Result {
+        let vertex = self.graph.get_vertex(&id);
+        let Some(vertex) = vertex.filter(|vertex| {
+            self.graph
+                .list_vertices(&vertex.dependencies)
+                .all(|each| each.has_output)
+        }) else {
+            return Ok(());
+        };
+        let candidate = state.find_candidate(&id, |_| None)?;
+        let Some(candidate) =
+            candidate.filter(|candidate| vertex.requested_action != Some(candidate.action))
+        else {
+            return Ok(());
+        };
+        let mut blobs = Vec::new();
+        for input in &candidate.spec.inputs {
+            blobs.extend(self.tasks.get_closure(state, input)?.content.get_blob());
+        }
+        if self
+            .storage
+            .require_blobs(blobs, Replication::Available, Waiter::Derivation(id))
+            && let Some(vertex) = self.graph.get_vertex_mut(&id)
+        {
+            vertex.requested_action = Some(candidate.action);
+            self.schedule.actions.push((id, candidate.action));
+        }
+        Ok(())
+    }
+}

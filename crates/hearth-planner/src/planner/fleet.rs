@@ -1,0 +1,309 @@
+//! The planner's view of the machines and of the queues, and its orders to the dispatchers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_api::scheduler::POLL_WAIT_MS;
+use hearth_core::{KeyIndex, OperatorId, Platform};
+
+use super::constants::{MAX_POOL_FACTOR, SAMPLE_WINDOW};
+use super::estimates::select_median;
+use super::pool::{Backlog, Machine, Occupant, Pool};
+use crate::Millis;
+use crate::protocol::{Class, JobId, NodeIndex, Order};
+
+/// An index into [`Fleet::platforms`].
+pub(super) type PlatformIndex = usize;
+
+/// A queued run's part of its pool's backlog.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) struct QueueEntry {
+    pub node: NodeIndex,
+    pub platform: PlatformIndex,
+    pub class: Class,
+    pub work_ms: f32,
+}
+
+/// One platform's pools, and their totals under [`MAX_POOL_FACTOR`].
+#[derive(Debug, Default)]
+pub(super) struct PlatformFleet {
+    /// Indexed by operator.
+    pools: Vec<Pool>,
+    pub backlog: Backlog,
+    /// The threshold of the platform's latest draw rule.
+    pub threshold: u32,
+    pub slot_count: f32,
+    pub total_speed: f32,
+    /// The speed of the median operator's fastest machine: what a quorum reaches without skipping.
+    pub quorum_speed: f32,
+}
+
+impl PlatformFleet {
+    fn update_totals(&mut self, machines: &[Option<Machine>]) {
+        let pools = || self.pools.iter().filter(|pool| pool.slot_count > 0);
+        let sum_capped = |get_value: fn(&Pool) -> f32| {
+            let cap = MAX_POOL_FACTOR * select_median(pools().map(get_value)).unwrap_or(0.0);
+            pools().map(|pool| get_value(pool).min(cap)).sum()
+        };
+        self.slot_count = sum_capped(|pool| pool.slot_count as f32);
+        self.total_speed = sum_capped(|pool| pool.total_speed);
+        let fastest = pools().filter_map(|pool| machines[pool.machines[0].0 as usize].as_ref());
+        self.quorum_speed = select_median(fastest.map(|machine| machine.speed)).unwrap_or(1.0);
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Fleet {
+    pub nodes: BTreeSet<NodeIndex>,
+    /// Indexed by key.
+    pub machines: Vec<Option<Machine>>,
+    pub platforms: Vec<PlatformFleet>,
+    platform_indexes: BTreeMap<Platform, PlatformIndex>,
+    operator_machines: BTreeMap<OperatorId, BTreeSet<KeyIndex>>,
+    /// The machines that are between nodes, and when each counts as offline.
+    move_deadlines: BTreeMap<KeyIndex, Millis>,
+    /// The operators whose pools are outdated, and whether a machine joined.
+    dirty_operators: BTreeMap<OperatorId, bool>,
+    /// Whether a machine has come online since the flag was last cleared.
+    pub has_new_machine: bool,
+    pub last_arrival_at: Millis,
+    pub last_departure_at: Millis,
+    pub orders: Vec<(NodeIndex, Order)>,
+}
+
+impl Fleet {
+    /// Builders name platforms freely, so only those of a roster or a recipe are added.
+    pub(super) fn add_platform(&mut self, platform: &Platform) -> PlatformIndex {
+        if let Some(&index) = self.platform_indexes.get(platform) {
+            return index;
+        }
+        self.platform_indexes
+            .insert(platform.clone(), self.platforms.len());
+        self.platforms.push(PlatformFleet {
+            quorum_speed: 1.0,
+            ..PlatformFleet::default()
+        });
+        (self.dirty_operators).extend(self.operator_machines.keys().map(|id| (*id, true)));
+        self.platforms.len() - 1
+    }
+
+    pub(super) fn get_machine(&self, key: KeyIndex) -> Option<&Machine> {
+        self.machines.get(key.0 as usize)?.as_ref()
+    }
+
+    pub(super) fn get_pool(&self, platform: PlatformIndex, operator: OperatorId) -> Option<&Pool> {
+        (self.platforms[platform].pools.get(operator.0 as usize)).filter(|pool| pool.slot_count > 0)
+    }
+
+    pub(super) fn is_online(&self, operator: OperatorId) -> bool {
+        self.list_machines(operator).next().is_some()
+    }
+
+    pub(super) fn list_machines(&self, operator: OperatorId) -> impl Iterator<Item = &Machine> {
+        (self.operator_machines.get(&operator).into_iter().flatten())
+            .filter_map(|key| self.get_machine(*key))
+    }
+
+    /// Returns the operators that are online.
+    pub(super) fn list_operators(&self) -> impl Iterator<Item = OperatorId> {
+        (self.operator_machines.iter()).filter_map(|(id, keys)| (!keys.is_empty()).then_some(*id))
+    }
+
+    /// Returns the machine's previous state.
+    pub(super) fn insert_machine(&mut self, key: KeyIndex, machine: Machine) -> Option<Machine> {
+        let previous = self.remove_machine(key);
+        self.operator_machines
+            .entry(machine.operator)
+            .or_default()
+            .insert(key);
+        self.dirty_operators.insert(machine.operator, true);
+        self.send_order(
+            machine.node,
+            Order::SetSpeed {
+                machine: key,
+                speed: machine.speed,
+            },
+        );
+        self.machines
+            .resize_with(self.machines.len().max(key.0 as usize + 1), || None);
+        self.machines[key.0 as usize] = Some(machine);
+        previous
+    }
+
+    pub(super) fn remove_machine(&mut self, key: KeyIndex) -> Option<Machine> {
+        let machine = self.machines.get_mut(key.0 as usize)?.take()?;
+        self.operator_machines
+            .entry(machine.operator)
+            .or_default()
+            .remove(&key);
+        self.move_deadlines.remove(&key);
+        self.dirty_operators.entry(machine.operator).or_default();
+        Some(machine)
+    }
+
+    /// Ignores a change that is within the error of the estimate.
+    pub(super) fn set_speed(&mut self, key: KeyIndex, speed: f32) {
+        if let Some(Some(machine)) = self.machines.get_mut(key.0 as usize)
+            && (speed / machine.speed).ln().abs() > 2.0 / SAMPLE_WINDOW
+        {
+            machine.speed = speed;
+            self.dirty_operators.entry(machine.operator).or_default();
+            let node = machine.node;
+            self.send_order(
+                node,
+                Order::SetSpeed {
+                    machine: key,
+                    speed,
+                },
+            );
+        }
+    }
+
+    /// The machine keeps its runs for one poll that times out and one to another node.
+    pub(super) fn start_move(&mut self, now: Millis, key: KeyIndex) {
+        if let Some(operator) = self.get_machine(key).map(|machine| machine.operator) {
+            self.move_deadlines
+                .entry(key)
+                .or_insert(now + 2 * POLL_WAIT_MS);
+            self.dirty_operators.entry(operator).or_default();
+        }
+    }
+
+    pub(super) fn start_moves_from(&mut self, now: Millis, node: NodeIndex) {
+        for key in (0..self.machines.len() as u32).map(KeyIndex) {
+            if self
+                .get_machine(key)
+                .is_some_and(|machine| machine.node == node)
+            {
+                self.start_move(now, key);
+            }
+        }
+    }
+
+    pub(super) fn list_expired_moves(&self, now: Millis) -> Vec<KeyIndex> {
+        (self.move_deadlines.iter())
+            .filter_map(|(key, deadline)| (*deadline <= now).then_some(*key))
+            .collect()
+    }
+
+    /// Recomputes the pools of each operator whose machines changed. Returns the operators whose
+    /// queue is on a node that they left.
+    pub(super) fn refresh_pools(&mut self, now: Millis) -> BTreeSet<OperatorId> {
+        let (mut moved_operators, mut has_new_size) = (BTreeSet::new(), false);
+        while let Some((operator, has_new_machine)) = self.dirty_operators.pop_first() {
+            self.has_new_machine |= has_new_machine;
+            for (platform, &index) in &self.platform_indexes {
+                let current = self.create_pool(operator, platform);
+                let pools = &mut self.platforms[index].pools;
+                pools.resize_with(pools.len().max(operator.0 as usize + 1), Pool::default);
+                let pool = &mut pools[operator.0 as usize];
+                if pool.node.is_some() && pool.node != current.node {
+                    moved_operators.insert(operator);
+                }
+                has_new_size |= pool.slot_count != current.slot_count;
+                let joined_at = if has_new_machine { now } else { pool.joined_at };
+                *pool = Pool {
+                    backlog: pool.backlog,
+                    joined_at,
+                    ..current
+                };
+            }
+        }
+        if has_new_size {
+            self.update_totals();
+        }
+        moved_operators
+    }
+
+    pub(super) fn update_totals(&mut self) {
+        for platform in &mut self.platforms {
+            platform.update_totals(&self.machines);
+        }
+    }
+
+    fn create_pool(&self, operator: OperatorId, platform: &Platform) -> Pool {
+        let keys = self.operator_machines[&operator].iter();
+        let mut machines: Vec<_> = (keys.filter(|key| !self.move_deadlines.contains_key(key)))
+            .filter_map(|&key| Some((key, self.get_machine(key)?)))
+            .filter(|(_, machine)| {
+                machine.offer.platform == *platform && machine.offer.slot_count > 0
+            })
+            .collect();
+        let mut slot_counts = BTreeMap::<NodeIndex, u32>::new();
+        for (_, machine) in &machines {
+            *slot_counts.entry(machine.node).or_default() += machine.offer.slot_count;
+        }
+        let node = slot_counts
+            .into_iter()
+            .max_by_key(|each| each.1)
+            .map(|each| each.0);
+        machines.retain(|(_, machine)| Some(machine.node) == node);
+        machines.sort_by(|left, right| right.1.speed.total_cmp(&left.1.speed));
+        let mut pool = Pool {
+            node,
+            ..Pool::default()
+        };
+        for (key, machine) in machines {
+            pool.machines.push(key);
+            pool.slot_count += machine.offer.slot_count;
+            pool.idle_slot_count += machine.count_idle_slots();
+            pool.total_speed += machine.offer.slot_count as f32 * machine.speed;
+        }
+        pool
+    }
+
+    /// `run_count` is 1 to add the entry and -1 to remove it.
+    pub(super) fn count_queue_entry(
+        &mut self,
+        operator: OperatorId,
+        entry: &QueueEntry,
+        run_count: i32,
+    ) {
+        let platform = &mut self.platforms[entry.platform];
+        for backlog in [
+            &mut platform.backlog,
+            &mut platform.pools[operator.0 as usize].backlog,
+        ] {
+            backlog.add_runs(entry.class, run_count, entry.work_ms);
+        }
+    }
+
+    pub(super) fn send_order(&mut self, node: NodeIndex, order: Order) {
+        if self.nodes.contains(&node) {
+            self.orders.push((node, order));
+        }
+    }
+
+    pub(super) fn broadcast_order(&mut self, order: &Order) {
+        self.orders
+            .extend(self.nodes.iter().map(|node| (*node, order.clone())));
+    }
+
+    /// Replaces or removes the machine's occupant for `job`.
+    pub(super) fn set_occupant(&mut self, key: KeyIndex, job: JobId, occupant: Option<Occupant>) {
+        let Some(Some(machine)) = self.machines.get_mut(key.0 as usize) else {
+            return;
+        };
+        let previous_count = machine.count_idle_slots();
+        machine.occupants.retain(|other| other.job != job);
+        machine.occupants.extend(occupant);
+        if machine.count_idle_slots() != previous_count
+            && !self.move_deadlines.contains_key(&key)
+            && !self.dirty_operators.contains_key(&machine.operator)
+            && let Some(&platform) = self.platform_indexes.get(&machine.offer.platform)
+        {
+            let pool = &mut self.platforms[platform].pools[machine.operator.0 as usize];
+            if pool.node == Some(machine.node) {
+                pool.idle_slot_count =
+                    pool.idle_slot_count + machine.count_idle_slots() - previous_count;
+            }
+        }
+    }
+
+    /// Stops the run of `job` on the machine.
+    pub(super) fn cancel_run(&mut self, key: KeyIndex, job: JobId) {
+        self.set_occupant(key, job, None);
+        if let Some(&Machine { node, operator, .. }) = self.get_machine(key) {
+            self.send_order(node, Order::Cancel { job, operator });
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The open derivations: those that a live release needs and that have no verdict.
+
+use std::collections::{BTreeMap, HashMap};
+
+use hearth_core::{ActionId, ChannelName, DerivationId, OperatorId};
+
+use super::constants::MAX_EXPRESS_PACKAGE_COUNT;
+use super::estimates::Prior;
+use super::fleet::PlatformIndex;
+use super::job::Job;
+use super::priority::VertexForecast;
+use crate::Millis;
+
+/// The index of a release's log entry.
+pub(super) type ReleaseIndex = u64;
+
+/// A release, with the derivations that it was the first to need.
+#[derive(Debug)]
+pub(super) struct OpenRelease {
+    pub channel: ChannelName,
+    pub reference_operator: Option<OperatorId>,
+    pub opened_at: Millis,
+    /// The number of derivations that it opened, including those that have finished since.
+    pub package_count: usize,
+    /// When the forecast expects its main part and its deferred part to finish.
+    pub due_times: [Millis; 2],
+}
+
+impl OpenRelease {
+    pub(super) fn is_small(&self) -> bool {
+        self.package_count <= MAX_EXPRESS_PACKAGE_COUNT
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Vertex {
+    pub id: DerivationId,
+    pub release: ReleaseIndex,
+    pub platform: PlatformIndex,
+    pub prior: Prior,
+    pub demand: f32,
+    /// Indexes into [`Graph::vertices`].
+    pub dependencies: Vec<u32>,
+    pub dependents: Vec<u32>,
+    /// The action that it resolves to now, on bound or speculative inputs.
+    pub action: Option<ActionId>,
+    /// The action whose draw was last requested.
+    pub requested_action: Option<ActionId>,
+    /// Whether `action` has a bound or a speculative output.
+    pub has_output: bool,
+    pub has_local_input: bool,
+    pub forecast: VertexForecast,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Graph {
+    /// Each comes after its dependencies. A closed one is `None` until the next compaction.
+    pub vertices: Vec<Option<Vertex>>,
+    indexes: HashMap<DerivationId, u32>,
+    pub releases: BTreeMap<ReleaseIndex, OpenRelease>,
+    /// The number of vertices that the last forecast did not see.
+    pub added_count: usize,
+}
+
+impl Graph {
+    pub(super) fn count_vertices(&self) -> usize {
+        self.indexes.len()
+    }
+
+    pub(super) fn get_index(&self, id: &DerivationId) -> Option<u32> {
+        self.indexes.get(id).copied()
+    }
+
+    pub(super) fn get_vertex(&self, id: &DerivationId) -> Option<&Vertex> {
+        self.vertices[self.get_index(id)? as usize].as_ref()
+    }
+
+    pub(super) fn get_vertex_mut(&mut self, id: &DerivationId) -> Option<&mut Vertex> {
+        self.vertices[*self.indexes.get(id)? as usize].as_mut()
+    }
+
+    /// Returns those of `indexes` that are open.
+    pub(super) fn list_vertices<'a>(
+        &'a self,
+        indexes: &'a [u32],
+    ) -> impl Iterator<Item = &'a Vertex> {
+        indexes
+            .iter()
+            .filter_map(|&index| self.vertices[index as usize].as_ref())
+    }
+
+    /// Returns the vertex that needs the job, if any.
+    pub(super) fn find_owner(&self, job: &Job) -> Option<&Vertex> {
+        self.get_vertex(&job.derivation)
+            .filter(|vertex| vertex.action == Some(job.id.action))
+    }
+
+    pub(super) fn get_release(&self, job: &Job) -> Option<ReleaseIndex> {
+        Some(self.find_owner(job)?.release)
+    }
+
+    pub(super) fn add_vertex(&mut self, vertex: Vertex) {
+        let index = self.vertices.len() as u32;
+        for &dependency in &vertex.dependencies {
+            if let Some(dependency) = &mut self.vertices[dependency as usize] {
+                dependency.dependents.push(index);
+            }
+        }
+        self.indexes.insert(vertex.id, index);
+        self.vertices.push(Some(vertex));
+        self.added_count += 1;
+    }
+
+    pub(super) fn remove_vertex(&mut self, id: &DerivationId) -> Option<Vertex> {
+        self.vertices[self.indexes.remove(id)? as usize].take()
+    }
+
+    /// Drops the closed vertices once they are the majority.
+    pub(super) fn compact(&mut self) {
+        if 2 * self.indexes.len() >= self.vertices.len() {
+            return;
+        }
+        let mut new_indexes = Vec::with_capacity(self.vertices.len());
+        self.indexes = HashMap::new();
+        for vertex in std::mem::take(&mut self.vertices) {
+            new_indexes.push(vertex.is_some().then_some(self.vertices.len() as u32));
+            if let Some(vertex) = vertex {
+                let dependencies = vertex
+                    .dependencies
+                    .iter()
+                    .filter_map(|&index| new_indexes[index as usize])
+                    .collect();
+                self.add_vertex(Vertex {
+                    dependencies,
+                    dependents: Vec::new(),
+                    ..vertex
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The open jobs, and when each is planned next.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap, VecDeque};
+
+use hearth_core::ActionId;
+
+use super::LEVELS;
+use super::job::Job;
+use crate::Millis;
+use crate::protocol::JobId;
+
+#[derive(Debug, Default)]
+pub(super) struct JobTable {
+    jobs: HashMap<JobId, Box<Job>>,
+    dirty_ids: VecDeque<JobId>,
+    /// An entry is outdated unless its time is the job's `review_at`.
+    timers: BinaryHeap<Reverse<(Millis, JobId)>>,
+}
+
+impl JobTable {
+    pub(super) fn get_job(&self, id: &JobId) -> Option<&Job> {
+        self.jobs.get(id).map(Box::as_ref)
+    }
+
+    /// The order is arbitrary, so it must not reach an effect.
+    pub(super) fn list_jobs(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.values().map(Box::as_ref)
+    }
+
+    pub(super) fn list_ids(&self, predicate: impl Fn(&Job) -> bool) -> Vec<JobId> {
+        let mut ids: Vec<_> = self
+            .list_jobs()
+            .filter(|job| predicate(job))
+            .map(|job| job.id)
+            .collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    /// Returns the job, and plans it at the next flush.
+    pub(super) fn edit_job(&mut self, id: JobId) -> Option<&mut Job> {
+        let job = self.jobs.get_mut(&id)?;
+        if !std::mem::replace(&mut job.is_dirty, true) {
+            self.dirty_ids.push_back(id);
+        }
+        Some(job)
+    }
+
+    /// Like [`Self::edit_job`], and selects the job's quorum again.
+    pub(super) fn reselect_job(&mut self, id: JobId) -> Option<&mut Job> {
+        let job = self.edit_job(id)?;
+        job.reselect_at = 0;
+        Some(job)
+    }
+
+    pub(super) fn reselect_action(&mut self, action: ActionId) {
+        for level in LEVELS {
+            self.reselect_job(JobId { action, level });
+        }
+    }
+
+    pub(super) fn reselect_jobs(&mut self, predicate: impl Fn(&Job) -> bool) {
+        for id in self.list_ids(predicate) {
+            self.reselect_job(id);
+        }
+    }
+
+    pub(super) fn pop_dirty_id(&mut self) -> Option<JobId> {
+        self.dirty_ids.pop_front()
+    }
+
+    pub(super) fn take_job(&mut self, id: &JobId) -> Option<Box<Job>> {
+        let mut job = self.jobs.remove(id)?;
+        job.is_dirty = false;
+        Some(job)
+    }
+
+    /// Plans the job again at `review_at` at the latest.
+    pub(super) fn insert_job(&mut self, mut job: Box<Job>, review_at: Millis) {
+        if review_at < job.review_at {
+            job.review_at = review_at;
+            self.timers.push(Reverse((review_at, job.id)));
+        }
+        self.jobs.insert(job.id, job);
+    }
+
+    pub(super) fn expire_timers(&mut self, now: Millis) {
+        while let Some(&Reverse((time, id))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.timers.pop();
+            if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.review_at == time) {
+                job.review_at = Millis::MAX;
+                self.edit_job(id);
+            }
+        }
+    }
+
+    /// Returns the memory of closed jobs.
+    pub(super) fn shrink(&mut self) {
+        self.timers
+            .retain(|timer| self.jobs.contains_key(&timer.0.1));
+        self.timers.shrink_to_fit();
+        self.dirty_ids.shrink_to_fit();
+        self.jobs.shrink_to(2 * self.jobs.len());
+    }
+}

@@ -1,0 +1,148 @@
+//! Matches votes with runs, and turns a finished job into samples for the [`super::Estimates`].
+
+use hearth_core::{Level, OperatorId, OutputName};
+use hearth_state::{Action, ActionStatus, RecordSummary};
+
+use super::Planner;
+use super::constants::{MIN_PLAUSIBLE_SHARE, URGENCY_FACTOR};
+use super::estimates::Agreement;
+use super::job::{Job, Run, RunState};
+use super::tally::list_votes;
+use crate::Millis;
+
+impl Planner {
+    /// Ends the runs whose votes are logged, and asks for a selection unless all went as planned.
+    pub(super) fn record_votes(&mut self, now: Millis, job: &mut Job, action: &Action) {
+        // An operator that rebuilds a lost output may have voted long ago.
+        if !job.is_voting && self.storage.get_repair_index(&job.id).is_some() {
+            return;
+        }
+        let min_work_ms = (self.estimates.get_known_work(job.prior)).map_or(0.0, |work_ms| {
+            MIN_PLAUSIBLE_SHARE * (work_ms - self.estimates.get_overhead_ms())
+        });
+        let (mut planned_outcome, mut is_as_planned, mut answer_count) = (None, true, 0);
+        for vote in list_votes(action, job.id.level) {
+            let mut is_credible = action.get_outcome(vote).get_outputs().is_some()
+                && !self.estimates.is_suspected(vote.operator);
+            if let Some(run) = job
+                .runs
+                .iter_mut()
+                .find(|run| run.operator == vote.operator)
+            {
+                if run.state != RunState::Recorded {
+                    if let RunState::Completed { completed_at } = run.state {
+                        self.estimates.add_record_latency(now - completed_at);
+                    }
+                    let duration_ms = run.build_ms.unwrap_or(now - run.times.leased_at) as f32;
+                    let speed = run
+                        .machine
+                        .filter(|_| run.is_started())
+                        .map(|machine| self.estimates.get_speed(machine));
+                    run.is_credible = is_credible
+                        && speed.is_some_and(|speed| duration_ms * speed >= min_work_ms);
+                    run.stop(job.id, &mut self.fleet, RunState::Recorded);
+                    is_as_planned &= run.is_credible;
+                }
+                is_as_planned &=
+                    *planned_outcome.get_or_insert(vote.outcome_index) == vote.outcome_index;
+                is_credible = run.is_credible;
+            }
+            answer_count += usize::from(is_credible);
+        }
+        // The first answer shows how long the build takes.
+        is_as_planned &=
+            std::mem::replace(&mut job.hedging.answer_count, answer_count) > 0 || answer_count == 0;
+        if !is_as_planned || !job.runs.iter().any(Run::is_pending) {
+            job.reselect_at = 0;
+        }
+    }
+
+    pub(super) fn learn_from_job(&mut self, now: Millis, job: &Job, action: &Action) {
+        let is_accepted = (action.status, job.id.level) == (ActionStatus::Bound, Level::Base)
+            && !action
+                .bound_outputs
+                .values()
+                .any(|content| content.is_local());
+        let is_voucher = |vote: &RecordSummary| {
+            action
+                .get_outcome(vote)
+                .get_outputs()
+                .is_some_and(|outputs| outputs.matches(&action.bound_outputs))
+        };
+        let votes = list_votes(action, job.id.level);
+        let dissenters: Vec<_> = votes
+            .clone()
+            .filter(|vote| !is_voucher(vote))
+            .map(|vote| vote.operator)
+            .collect();
+        // Unassigned votes are left out, or colluders could make any action look nondeterministic.
+        let is_honest = |operator: &&OperatorId| {
+            self.estimates.is_trusted(**operator)
+                && job.find_run(**operator).is_some_and(|run| run.is_credible)
+        };
+        let dissent_count = dissenters.iter().filter(is_honest).count()
+            + usize::from(job.prior.agreement != Agreement::Unanimous);
+        let agreement = match (
+            action.status,
+            action.bound_outputs.get(OutputName::get_default()),
+        ) {
+            _ if is_accepted && dissent_count >= 2 => Agreement::Contested,
+            _ if is_accepted => Agreement::Unanimous,
+            (ActionStatus::Bound, Some(content)) if content.is_local() => Agreement::Unreproducible,
+            (ActionStatus::Bound, _) => Agreement::Escalated,
+            _ => job.prior.agreement,
+        };
+        if is_accepted {
+            let is_excused = |operator| {
+                agreement == Agreement::Contested
+                    && job.find_run(operator).is_some_and(|run| run.is_credible)
+            };
+            let is_action_at_fault =
+                2 * job.count_runs(|run| run.failure_count > 0) > job.runs.len();
+            for run in &job.runs {
+                let has_lapsed = !is_action_at_fault
+                    && (run.failure_count > 0 || self.is_straggling(now, job, run));
+                let has_dissented = dissenters.contains(&run.operator) && !is_excused(run.operator);
+                if run.state == RunState::Recorded || has_lapsed {
+                    self.estimates
+                        .add_delivery(run.operator, has_lapsed || has_dissented);
+                }
+            }
+            for vote in votes.filter(|vote| is_voucher(vote) || !is_excused(vote.operator)) {
+                self.estimates.add_vote(vote.operator, is_voucher(vote));
+            }
+        }
+        let runs = job
+            .runs
+            .iter()
+            .filter(|run| run.is_credible && !dissenters.contains(&run.operator));
+        let durations: Vec<_> = runs
+            .filter_map(|run| run.machine.zip(run.build_ms))
+            .collect();
+        // The serial level has one CPU, so its durations say nothing about the base level.
+        let work_ms = (job.id.level == Level::Base)
+            .then(|| self.estimates.add_durations(&durations))
+            .flatten();
+        self.estimates.add_history(
+            &job.recipe.name,
+            &job.recipe.compute_id(),
+            work_ms,
+            agreement,
+        );
+        for (machine, _) in durations {
+            self.fleet
+                .set_speed(machine, self.estimates.get_speed(machine));
+        }
+    }
+
+    fn is_straggling(&self, now: Millis, job: &Job, run: &Run) -> bool {
+        let expected_ms = job.work_ms
+            / run
+                .machine
+                .map_or(1.0, |machine| self.estimates.get_speed(machine));
+        let build_ms = run.times.get_build_ms(now);
+        let is_slow = run.state == RunState::Running
+            && build_ms > URGENCY_FACTOR * (expected_ms + self.estimates.get_overhead_ms());
+        is_slow || (run.is_started() && run.is_overdue)
+    }
+}

@@ -1,0 +1,325 @@
+//! The planner: asks the log for the draws of open derivations, and decides which operators run each
+//! action. It is built from a [`State`] alone, and learns of runs in progress from the dispatchers.
+//!
+//! Its five mechanisms are [`admission`], [`priority`], [`selection`] with [`cost`], [`hedging`] and
+//! [`speculation`]. [`plan`] applies them to one job.
+
+mod admission;
+mod constants;
+mod cost;
+mod derivations;
+mod estimates;
+mod fleet;
+mod graph;
+mod hedging;
+mod job;
+mod job_table;
+mod learning;
+mod plan;
+mod pool;
+mod priority;
+mod reports;
+mod selection;
+mod speculation;
+mod status;
+mod storage;
+mod subscriptions;
+mod tally;
+mod task;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_core::{BlobId, BlobRef, DerivationId, KeyIndex, Level, Schedule};
+use hearth_state::{Event, Registry, State, Store, StoreError};
+
+use self::admission::FairQueue;
+use self::constants::{GRACE_MS, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS, VERTICES_PER_FORECAST_MS};
+pub use self::estimates::Estimates;
+use self::fleet::{Fleet, PlatformIndex};
+use self::graph::Graph;
+use self::job::Job;
+use self::job_table::JobTable;
+pub use self::status::{PlannerCounts, WaitReason};
+pub use self::storage::Replication;
+use self::storage::{Storage, Waiter};
+use self::subscriptions::Subscriptions;
+use self::task::TaskFactory;
+use crate::protocol::{JobId, NodeIndex, Order};
+use crate::{Limits, Millis};
+
+type Result<T = ()> = std::result::Result<T, StoreError>;
+
+const LEVELS: [Level; 2] = [Level::Base, Level::Serial];
+
+/// What the planner's driver must do. The planner repeats a query or an item that has no result.
+#[derive(Debug, Default)]
+pub struct Effects {
+    /// Deliver each order to the dispatcher of that node.
+    pub orders: Vec<(NodeIndex, Order)>,
+    /// Append the items, if there are any, in as many entries as they need.
+    pub schedule: Schedule,
+    /// Ask the mirrors for these blobs, and call [`Planner::confirm_blob`] for those that they hold.
+    pub blob_queries: Vec<(BlobRef, Replication)>,
+}
+
+#[derive(Debug, Default)]
+pub struct Planner {
+    limits: Limits,
+    is_speculation_disabled: bool,
+    /// A new planner waits for the builders to report, or it would skip operators that are online
+    /// and repeat runs that are in progress. The dispatchers work through their queues meanwhile.
+    warm_up_deadline: Option<Millis>,
+
+    graph: Graph,
+    /// The vertices that may have a new action.
+    dirty_derivations: BTreeSet<DerivationId>,
+    jobs: JobTable,
+    queues: BTreeMap<PlatformIndex, FairQueue>,
+    fleet: Fleet,
+    /// Reported machines whose delegation is not in the state yet.
+    unknown_machines: BTreeSet<KeyIndex>,
+    estimates: Estimates,
+    storage: Storage,
+    subscriptions: Subscriptions,
+    tasks: TaskFactory,
+    schedule: Schedule,
+
+    next_forecast_at: Millis,
+    next_review_at: Millis,
+    next_sweep_at: Millis,
+}
+
+impl Planner {
+    /// Takes over from whatever planner came before. `state` should be caught up with the log.
+    pub fn new(
+        now: Millis,
+        state: &State<impl Store>,
+        limits: Limits,
+        estimates: Estimates,
+    ) -> Result<Self> {
+        let mut planner = Self {
+            limits,
+            estimates,
+            warm_up_deadline: Some(now + GRACE_MS),
+            next_sweep_at: now + MAX_BACKOFF_MS,
+            ..Self::default()
+        };
+        planner.update_thresholds(state.get_registry());
+        for id in state.list_open_derivations() {
+            planner.open_derivation(now, state, id)?;
+        }
+        for &action in state.list_open_actions() {
+            planner.open_job(
+                state,
+                JobId {
+                    action,
+                    level: Level::Base,
+                },
+            )?;
+        }
+        Ok(planner)
+    }
+
+    /// For measurements: dependents then wait for their inputs' bindings.
+    pub fn disable_speculation(&mut self) {
+        self.is_speculation_disabled = true;
+    }
+
+    /// Returns what the planner has learned, for its successor.
+    pub fn get_estimates(&self) -> &Estimates {
+        &self.estimates
+    }
+
+    fn update_thresholds(&mut self, registry: &Registry) {
+        let operators = registry.get_roster().operators.iter();
+        for platform in BTreeSet::from_iter(operators.flat_map(|operator| operator.weights.keys()))
+        {
+            let index = self.fleet.add_platform(platform);
+            self.fleet.platforms[index].threshold = registry.get_latest_rule(platform).threshold();
+        }
+    }
+
+    /// Returns the job, which is planned at the next flush, if its action is scheduled.
+    fn open_job(&mut self, state: &State<impl Store>, id: JobId) -> Result<Option<&mut Job>> {
+        if self.jobs.get_job(&id).is_none()
+            && let Some(origin) = state
+                .get_action(&id.action)?
+                .and_then(|action| action.origin)
+        {
+            let recipe = state.get_package(&origin.package)?.recipe.clone();
+            let platform = self.fleet.add_platform(&recipe.platform);
+            let prior = self.estimates.get_prior(&recipe.name, &recipe.compute_id());
+            let mut job = Job::new(id, origin.derivation, recipe, platform, prior);
+            job.is_inherited = self.warm_up_deadline.is_some();
+            self.jobs.insert_job(Box::new(job), Millis::MAX);
+        }
+        Ok(self.jobs.reselect_job(id))
+    }
+
+    /// Call it with each result of [`State::apply_entry`].
+    pub fn handle_event(
+        &mut self,
+        now: Millis,
+        state: &State<impl Store>,
+        event: &Event,
+    ) -> Result {
+        match *event {
+            Event::Charter | Event::Roster => {
+                self.update_thresholds(state.get_registry());
+                self.jobs.reselect_jobs(|_| true);
+            }
+            Event::Key(machine) => {
+                if self.unknown_machines.remove(&machine) {
+                    self.fleet.broadcast_order(&Order::Describe { machine });
+                }
+            }
+            Event::Subscription(operator) => self.subscriptions.remove_operator(operator),
+            Event::Release {
+                ref channel,
+                ref added,
+                ref removed,
+                ..
+            } => self.subscriptions.apply_release(channel, added, removed),
+            Event::DerivationOpened(id) => self.open_derivation(now, state, id)?,
+            Event::DerivationChanged(id) => drop(self.dirty_derivations.insert(id)),
+            Event::DerivationClosed(id) => self.close_derivation(state, &id)?,
+            Event::Scheduled(action) | Event::Drawn(action) => {
+                self.open_job(
+                    state,
+                    JobId {
+                        action,
+                        level: Level::Base,
+                    },
+                )?;
+            }
+            Event::Speculated(action) | Event::Bound(action) | Event::StatusChanged(action, _) => {
+                self.dirty_derivations
+                    .extend(state.list_action_derivations(&action));
+                self.jobs.reselect_action(action);
+            }
+            Event::Record(ref logged) => {
+                let id = JobId {
+                    action: logged.record.action,
+                    level: logged.record.level,
+                };
+                if let Some(job) = self.jobs.edit_job(id) {
+                    job.has_new_vote = true;
+                }
+            }
+            Event::Bindable(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Reports the result of one of [`Effects::blob_queries`].
+    pub fn confirm_blob(&mut self, blob: BlobRef, replication: Replication) {
+        let waiters = self.storage.confirm_blob(blob, replication);
+        self.wake_waiters(waiters);
+    }
+
+    fn wake_waiters(&mut self, waiters: Vec<Waiter>) {
+        for waiter in waiters {
+            match waiter {
+                Waiter::Derivation(id) => drop(self.dirty_derivations.insert(id)),
+                Waiter::Job(id) => drop(self.jobs.reselect_job(id)),
+            }
+        }
+    }
+
+    /// Replaces the outputs to rebuild, the most urgent first. Returns the number of new rebuilds.
+    pub fn set_lost_outputs(
+        &mut self,
+        state: &State<impl Store>,
+        blobs: &[BlobId],
+    ) -> Result<usize> {
+        let mut ids = Vec::new();
+        for blob in blobs {
+            self.storage.forget_blob(blob);
+            ids.extend(
+                state
+                    .find_producer(blob)?
+                    .map(|(action, level)| JobId { action, level }),
+            );
+        }
+        let mut added_count = 0;
+        for id in self.storage.set_repairs(&ids) {
+            added_count += usize::from(self.storage.get_repair_index(&id).is_some());
+            self.open_job(state, id)?;
+        }
+        Ok(added_count)
+    }
+
+    pub fn handle_tick(&mut self, now: Millis, state: &State<impl Store>) -> Result {
+        let has_majority = 2 * self.fleet.list_operators().count()
+            > state.get_registry().get_roster().operators.len();
+        let is_fleet_known = has_majority && now >= self.fleet.last_arrival_at + REVIEW_INTERVAL_MS;
+        if self
+            .warm_up_deadline
+            .take_if(|deadline| now >= *deadline || is_fleet_known)
+            .is_some()
+        {
+            self.fleet.broadcast_order(&Order::ClearQueues);
+            self.broadcast_nodes();
+            self.next_forecast_at = now;
+        }
+        for key in self.fleet.list_expired_moves(now) {
+            self.remove_machine(now, key);
+        }
+        self.jobs.expire_timers(now);
+        if now >= self.next_review_at {
+            self.next_review_at = now + REVIEW_INTERVAL_MS;
+            self.storage.repeat_queries();
+            if std::mem::take(&mut self.fleet.has_new_machine) {
+                self.jobs.reselect_jobs(|job| job.is_short_of_operators);
+            }
+        }
+        if now >= self.next_sweep_at {
+            self.next_sweep_at = now + MAX_BACKOFF_MS;
+            self.sweep_state();
+        }
+        self.feed_subscribers(state)
+    }
+
+    /// Drops every cache and repeats every request, so that neither grows stale.
+    fn sweep_state(&mut self) {
+        self.estimates.decay_failure_rates();
+        self.tasks = TaskFactory::default();
+        self.jobs.shrink();
+        let waiters = self.storage.clear_blobs();
+        self.wake_waiters(waiters);
+        for vertex in self.graph.vertices.iter_mut().flatten() {
+            if vertex.requested_action.take().is_some() {
+                self.dirty_derivations.insert(vertex.id);
+            }
+        }
+    }
+
+    /// Plans whatever the events since the last call affect.
+    pub fn flush(&mut self, now: Millis, state: &State<impl Store>) -> Result<Effects> {
+        self.refresh_pools(now);
+        while let Some(id) = self.dirty_derivations.pop_first() {
+            self.update_derivation(state, id)?;
+        }
+        // A new release has no priorities yet. It waits for them only if the graph is much larger.
+        if now >= self.next_forecast_at
+            || self.graph.added_count * VERTICES_PER_FORECAST_MS > self.graph.count_vertices()
+        {
+            let interval_ms = (self.graph.count_vertices() / VERTICES_PER_FORECAST_MS) as Millis;
+            self.next_forecast_at = now + REVIEW_INTERVAL_MS.max(interval_ms);
+            self.fleet.update_totals();
+            self.update_forecast(now);
+            self.reorder_queues(now);
+        }
+        while self.warm_up_deadline.is_none()
+            && let Some(id) = self.jobs.pop_dirty_id().or_else(|| self.admit_job(now))
+        {
+            self.plan_job(now, state, id)?;
+        }
+        self.schedule.log_size = state.get_size();
+        Ok(Effects {
+            orders: std::mem::take(&mut self.fleet.orders),
+            schedule: std::mem::take(&mut self.schedule),
+            blob_queries: std::mem::take(&mut self.storage.new_queries),
+        })
+    }
+}

@@ -1,0 +1,182 @@
+//! A pool is one operator's machines on one platform. This estimates when it would finish a run.
+
+use hearth_api::scheduler::POLL_WAIT_MS;
+use hearth_core::{KeyIndex, OperatorId};
+
+use super::constants::MAX_SCANNED_MACHINE_COUNT;
+use crate::Millis;
+use crate::protocol::{
+    CLASS_COUNT, Class, JobId, NodeIndex, Offer, Requirements, estimate_remaining_ms,
+};
+
+/// When a run got its slot, and when its inputs were ready.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct StartTimes {
+    pub leased_at: Millis,
+    pub build_started_at: Option<Millis>,
+}
+
+impl StartTimes {
+    /// Returns 0 until the start of the build is reported.
+    pub(super) fn get_build_ms(&self, now: Millis) -> f32 {
+        self.build_started_at.map_or(0, |time| now - time) as f32
+    }
+
+    pub(super) fn estimate_remaining_ms(&self, now: Millis, expected_ms: f32) -> f32 {
+        match self.build_started_at {
+            Some(time) => estimate_remaining_ms((now - time) as f32, expected_ms),
+            // The start is reported with the next poll, so it may be that far in the past.
+            None => (expected_ms - (now - self.leased_at).min(POLL_WAIT_MS) as f32).max(0.0),
+        }
+    }
+}
+
+/// A run that holds a slot.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Occupant {
+    pub job: JobId,
+    pub class: Class,
+    pub times: StartTimes,
+    pub expected_ms: f32,
+}
+
+#[derive(Debug)]
+pub(super) struct Machine {
+    pub operator: OperatorId,
+    pub offer: Offer,
+    pub node: NodeIndex,
+    /// The speed that its dispatcher was last told.
+    pub speed: f32,
+    pub occupants: Vec<Occupant>,
+}
+
+impl Machine {
+    pub(super) fn count_idle_slots(&self) -> u32 {
+        self.offer
+            .slot_count
+            .saturating_sub(self.occupants.len() as u32)
+    }
+}
+
+/// Queued runs.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Backlog([(u32, f64); CLASS_COUNT]);
+
+impl Backlog {
+    pub(super) fn add_runs(&mut self, class: Class, run_count: i32, work_ms: f32) {
+        let (total_count, total_ms) = &mut self.0[class as usize];
+        *total_count = total_count.saturating_add_signed(run_count);
+        *total_ms += f64::from(run_count) * f64::from(work_ms);
+    }
+
+    /// Returns the number and the work of the runs of `class` and of every earlier class.
+    pub(super) fn sum_through(&self, class: Class) -> (u32, f32) {
+        (self.0[..=class as usize].iter()).fold((0, 0.0), |sum, each| {
+            (sum.0 + each.0, sum.1 + each.1.max(0.0) as f32)
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Pool {
+    /// The node that has the queue: the one that most of the slots poll.
+    pub node: Option<NodeIndex>,
+    /// The machines that poll that node, the fastest first.
+    pub machines: Vec<KeyIndex>,
+    pub slot_count: u32,
+    pub idle_slot_count: u32,
+    /// The sum of the slots' speeds.
+    pub total_speed: f32,
+    pub backlog: Backlog,
+    /// When a machine last came online or changed its offer.
+    pub joined_at: Millis,
+}
+
+/// A run whose timing is estimated.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Request<'a> {
+    pub class: Class,
+    pub work_ms: f32,
+    pub requirements: &'a Requirements,
+    /// The most queued work that is ahead of it.
+    pub max_queue_ms: f32,
+}
+
+/// Times from now.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Timing {
+    /// Until the pool would have a slot for the run.
+    pub wait_ms: f32,
+    /// Until the run would end, on the machine where that is soonest.
+    pub finish_ms: f32,
+    /// The run that it would preempt.
+    pub victim: Option<JobId>,
+}
+
+impl Pool {
+    /// `machines` is indexed by key.
+    pub(super) fn list_capable_machines<'a>(
+        &'a self,
+        machines: &'a [Option<Machine>],
+        requirements: &'a Requirements,
+    ) -> impl Iterator<Item = &'a Machine> {
+        (self
+            .machines
+            .iter()
+            .filter_map(|key| machines[key.0 as usize].as_ref()))
+        .filter(|machine| machine.offer.meets(requirements))
+    }
+
+    /// Returns `None` if no machine is capable. `can_preempt` is told whether a slot is free.
+    pub(super) fn estimate_timing(
+        &self,
+        now: Millis,
+        machines: &[Option<Machine>],
+        request: &Request,
+        can_preempt: impl Fn(&Occupant, bool) -> bool,
+    ) -> Option<Timing> {
+        let (queued_count, queued_ms) = self.backlog.sum_through(request.class);
+        let has_free_slot = queued_count < self.idle_slot_count;
+        let waiting_count = (queued_count + 1).saturating_sub(self.idle_slot_count);
+        let waiting_share = (waiting_count as f32 / queued_count.max(1) as f32).min(1.0);
+        let queue_ms = (queued_ms * waiting_share / self.total_speed).min(request.max_queue_ms);
+        let mut best = Timing {
+            wait_ms: f32::INFINITY,
+            finish_ms: f32::INFINITY,
+            victim: None,
+        };
+        let mut consider_slot = |wait_ms: f32, speed: f32, victim| {
+            best.wait_ms = best.wait_ms.min(wait_ms);
+            if wait_ms + request.work_ms / speed < best.finish_ms {
+                (best.finish_ms, best.victim) = (wait_ms + request.work_ms / speed, victim);
+            }
+        };
+        for (index, machine) in self
+            .list_capable_machines(machines, request.requirements)
+            .enumerate()
+        {
+            if machine.count_idle_slots() > 0 || index == MAX_SCANNED_MACHINE_COUNT {
+                consider_slot(queue_ms, machine.speed, None);
+                if has_free_slot || index == MAX_SCANNED_MACHINE_COUNT {
+                    break;
+                }
+            }
+            let victims = machine
+                .occupants
+                .iter()
+                .filter(|each| can_preempt(each, has_free_slot));
+            if let Some(victim) = victims.max_by_key(|each| (each.class, each.times.leased_at)) {
+                consider_slot(0.0, machine.speed, Some(victim.job));
+                break;
+            }
+            // A dispatcher starts an express run on any idle machine, however slow.
+            if !(request.class == Class::Express && has_free_slot) {
+                for each in &machine.occupants {
+                    let remaining_ms = each.times.estimate_remaining_ms(now, each.expected_ms);
+                    consider_slot(queue_ms + remaining_ms, machine.speed, None);
+                }
+            }
+        }
+        best.finish_ms.is_finite().then_some(best)
+    }
+}

@@ -1,0 +1,245 @@
+//! Priority by demand and critical path.
+//!
+//! A forecast says when each release can finish: after its longest chain, or after its work at a
+//! fair share of the fleet. From that follow each action's latest start, and the demand that waits
+//! for it. Admission orders jobs by both, and selection pays for meeting the due time.
+
+use std::collections::BTreeMap;
+
+use super::admission::Flow;
+use super::constants::{GRACE_MS, LATENESS_COST, SLACK_SHARE, URGENCY_FACTOR};
+use super::estimates::Agreement;
+use super::graph::{ReleaseIndex, Vertex};
+use super::job::{Job, Stage};
+use super::{LEVELS, Planner};
+use crate::Millis;
+use crate::protocol::{Class, JobId};
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct VertexForecast {
+    /// The remaining duration of its own build, and of the longest chain that waits for it.
+    duration_ms: f32,
+    chain_ms: f32,
+    /// The due time of the release that the chain belongs to.
+    due_at: Millis,
+    /// Its own demand, and an equal part of each dependent's.
+    demand: f32,
+    /// Whether it is expected to need a local build, of itself or of an input.
+    is_deferred: bool,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Priority {
+    pub flow: Flow,
+    pub is_small: bool,
+    pub is_urgent: bool,
+    /// When it becomes urgent.
+    pub latest_start_at: Millis,
+    pub demand_per_ms: f32,
+    /// The time until the action should be accepted.
+    pub due_ms: f32,
+    /// The time until its dependents should start, if speculation can start them.
+    pub output_due_ms: Option<f32>,
+    /// What one millisecond of lateness costs, in builds.
+    pub lateness_cost: f32,
+}
+
+/// What remains of the main or the deferred part of a release.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Remainder {
+    pub path_ms: f32,
+    /// How long it would occupy the whole fleet.
+    pub load_ms: f32,
+}
+
+impl Planner {
+    /// Returns the job that decides the vertex's action now.
+    pub(super) fn find_job(&self, vertex: &Vertex) -> Option<&Job> {
+        let action = vertex.action?;
+        (LEVELS.into_iter()).find_map(|level| {
+            self.jobs
+                .get_job(&JobId { action, level })
+                .filter(|job| job.stage != Stage::Decided)
+        })
+    }
+
+    pub(super) fn estimate_remainder(&self, now: Millis, vertex: &Vertex) -> Remainder {
+        let fleet = &self.fleet.platforms[vertex.platform];
+        let round_count = if vertex.prior.agreement == Agreement::Unanimous {
+            1.0
+        } else {
+            2.0
+        };
+        let build_ms = self.estimates.get_expected_work(vertex.prior) / fleet.quorum_speed;
+        let planned_ms = (self
+            .find_job(vertex)
+            .filter(|job| matches!(job.stage, Stage::Admitted(_))))
+        .and_then(|job| {
+            Some(
+                (job.expected_finish_at?.saturating_sub(now) as f32)
+                    .min(job.work_ms / fleet.quorum_speed),
+            )
+        });
+        let build_ms = planned_ms.unwrap_or(round_count * build_ms);
+        Remainder {
+            path_ms: build_ms + self.estimates.get_overhead_ms(),
+            load_ms: build_ms * fleet.quorum_speed * fleet.threshold as f32
+                / fleet.total_speed.max(1.0),
+        }
+    }
+
+    pub(super) fn update_forecast(&mut self, now: Millis) {
+        self.graph.compact();
+        self.graph.added_count = 0;
+        let mut remainders = BTreeMap::<(ReleaseIndex, bool), Remainder>::new();
+        let mut forecasts = vec![VertexForecast::default(); self.graph.vertices.len()];
+        // The time until each vertex's dependents can start.
+        let mut output_times = vec![0.0f32; forecasts.len()];
+        for (index, vertex) in self.graph.vertices.iter().enumerate() {
+            let Some(vertex) = vertex else { continue };
+            let dependencies = vertex.dependencies.iter().map(|&each| each as usize);
+            let is_deferred = (vertex.has_local_input
+                || vertex.prior.agreement == Agreement::Unreproducible
+                || dependencies.clone().any(|each| forecasts[each].is_deferred))
+                && !self.graph.releases[&vertex.release].is_small();
+            let own = self.estimate_remainder(now, vertex);
+            let finish_ms = dependencies
+                .map(|each| output_times[each])
+                .fold(0.0, f32::max)
+                + own.path_ms;
+            output_times[index] = if vertex.has_output { 0.0 } else { finish_ms };
+            let remainder = remainders.entry((vertex.release, is_deferred)).or_default();
+            remainder.path_ms = remainder.path_ms.max(finish_ms);
+            remainder.load_ms += own.load_ms;
+            forecasts[index] = VertexForecast {
+                duration_ms: own.path_ms,
+                chain_ms: 0.0,
+                due_at: Millis::MAX,
+                demand: vertex.demand,
+                is_deferred,
+            };
+        }
+        self.graph.releases.retain(|&index, _| {
+            remainders
+                .range((index, false)..=(index, true))
+                .next()
+                .is_some()
+        });
+        // With equal shares, each part finishes when every smaller one has. Deferred parts are last.
+        let mut parts: Vec<_> = remainders.into_iter().collect();
+        parts.sort_by(|left, right| {
+            (left.0.1.cmp(&right.0.1)).then(left.1.load_ms.total_cmp(&right.1.load_ms))
+        });
+        let mut finished_load_ms = 0.0;
+        for parts in parts.chunk_by(|left, right| left.0.1 == right.0.1) {
+            for (position, ((index, is_deferred), part)) in parts.iter().enumerate() {
+                let load_ms = finished_load_ms + (parts.len() - position) as f32 * part.load_ms;
+                finished_load_ms += part.load_ms;
+                (self.graph.releases.entry(*index)).and_modify(|release| {
+                    release.due_times[usize::from(*is_deferred)] =
+                        now.saturating_add(load_ms.max(part.path_ms) as Millis)
+                });
+            }
+        }
+        let get_start = |due_at: Millis, chain_ms: f32| due_at.saturating_sub(chain_ms as Millis);
+        for index in (0..forecasts.len()).rev() {
+            let Some(vertex) = &self.graph.vertices[index] else {
+                continue;
+            };
+            let own = &mut forecasts[index];
+            let own_due_at =
+                self.graph.releases[&vertex.release].due_times[usize::from(own.is_deferred)];
+            if own_due_at < get_start(own.due_at, own.chain_ms) {
+                (own.due_at, own.chain_ms) = (own_due_at, 0.0);
+            }
+            let (due_at, chain_ms) = (own.due_at, own.chain_ms + own.duration_ms);
+            let demand = own.demand / self.graph.list_vertices(&vertex.dependencies).count() as f32;
+            for &dependency in &vertex.dependencies {
+                let other = &mut forecasts[dependency as usize];
+                other.demand += demand;
+                if get_start(due_at, chain_ms) < get_start(other.due_at, other.chain_ms) {
+                    (other.due_at, other.chain_ms) = (due_at, chain_ms);
+                }
+            }
+        }
+        for (vertex, forecast) in self.graph.vertices.iter_mut().zip(forecasts) {
+            if let Some(vertex) = vertex {
+                vertex.forecast = forecast;
+            }
+        }
+    }
+
+    pub(super) fn compute_priority(&self, now: Millis, job: &Job) -> Priority {
+        let fleet = &self.fleet.platforms[job.platform];
+        let work_ms = if job.runs.is_empty() {
+            self.estimates.get_expected_work(job.prior)
+        } else {
+            job.work_ms
+        };
+        let build_ms = work_ms / fleet.quorum_speed;
+        let Some(vertex) = self
+            .graph
+            .find_owner(job)
+            .filter(|_| job.stage != Stage::Decided)
+        else {
+            // Mirrors list the outputs that readers wait for first.
+            let repair_index = self.storage.get_repair_index(&job.id);
+            return Priority {
+                flow: if repair_index.is_some() {
+                    Flow::Repair
+                } else {
+                    Flow::Background
+                },
+                is_small: false,
+                is_urgent: false,
+                latest_start_at: repair_index.map_or(Millis::MAX, |index| index as Millis),
+                demand_per_ms: 0.0,
+                due_ms: URGENCY_FACTOR * build_ms,
+                output_due_ms: None,
+                lateness_cost: 0.0,
+            };
+        };
+        let (release, forecast) = (&self.graph.releases[&vertex.release], vertex.forecast);
+        let height_ms = build_ms + forecast.chain_ms;
+        let available_ms = SLACK_SHARE * forecast.due_at.saturating_sub(now) as f32;
+        // While machines are idle, any delay wastes capacity, so nothing has slack.
+        let fill = fleet.get_queue_fill(if forecast.is_deferred {
+            Class::Idle
+        } else {
+            Class::Bulk
+        });
+        let due_ms = build_ms + fill * (available_ms - build_ms).max(0.0);
+        // Each build of a chain gets a part of the chain's slack, in proportion to its length.
+        let output_due_ms =
+            build_ms + fill * (available_ms - height_ms).max(0.0) * build_ms / height_ms;
+        let has_dependents = !vertex.dependents.is_empty() && !vertex.has_output;
+        let is_overhead_bound = self.estimates.is_overhead_bound(work_ms);
+        let can_speculate = self.can_speculate(job) && !is_overhead_bound;
+        let latest_start_at = forecast
+            .due_at
+            .max(now)
+            .saturating_sub((URGENCY_FACTOR * height_ms) as Millis);
+        let release_ms = (now - release.opened_at + GRACE_MS) as f32 + due_ms;
+        Priority {
+            flow: if forecast.is_deferred {
+                Flow::Background
+            } else {
+                Flow::Channel(release.channel.clone())
+            },
+            is_small: release.is_small(),
+            is_urgent: latest_start_at <= now,
+            latest_start_at,
+            demand_per_ms: forecast.demand / (work_ms + self.estimates.get_overhead_ms()),
+            due_ms: if has_dependents && !can_speculate {
+                output_due_ms
+            } else {
+                due_ms
+            },
+            output_due_ms: (has_dependents && can_speculate).then_some(output_due_ms),
+            lateness_cost: f32::from(!is_overhead_bound)
+                * LATENESS_COST
+                * (release.package_count as f32).sqrt()
+                / release_ms,
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The speculation rule: dependents start once [`SPECULATION_VOTE_SHARE`] of the threshold agrees.
+//!
+//! A vote counts if the planner assigned it to a trusted operator and it took a plausible time, and
+//! each such vote against the outputs cancels one for them. The quorum's first runs to finish are
+//! its *leads*, which go ahead of the queues. An operator whose outputs lose is no longer trusted.
+
+use hearth_core::{Level, OperatorId};
+use hearth_state::Action;
+
+use super::Planner;
+use super::constants::SPECULATION_VOTE_SHARE;
+use super::estimates::Agreement;
+use super::job::{Job, RunState};
+use super::selection::Quorum;
+use super::storage::{Replication, Waiter};
+use super::tally::list_votes;
+use crate::Millis;
+
+impl Planner {
+    pub(super) fn can_speculate(&self, job: &Job) -> bool {
+        !self.is_speculation_disabled
+            && job.id.level == Level::Base
+            && job.prior.agreement == Agreement::Unanimous
+    }
+
+    fn count_required_votes(&self, job: &Job) -> usize {
+        (SPECULATION_VOTE_SHARE * self.fleet.platforms[job.platform].threshold as f32)
+            .round()
+            .max(1.0) as usize
+    }
+
+    /// Returns the members of `quorum` that become leads.
+    pub(super) fn choose_leads(&self, job: &Job, quorum: &Quorum) -> Vec<OperatorId> {
+        let lead_count = job.count_runs(|run| {
+            self.estimates.is_trusted(run.operator)
+                && (run.is_credible
+                    || (run.is_lead && run.is_pending() && quorum.contains(run.operator)))
+        });
+        let mut members = quorum.members.clone();
+        members.retain(|&(operator, _)| {
+            self.estimates.is_trusted(operator)
+                && job.find_run(operator).is_none_or(|run| !run.is_lead)
+        });
+        members.sort_by(|left, right| left.1.total_cmp(&right.1));
+        members.truncate(self.count_required_votes(job).saturating_sub(lead_count));
+        members.into_iter().map(|member| member.0).collect()
+    }
+
+    /// Declares the action's speculative outputs once the rule holds and the mirrors have synced them.
+    pub(super) fn speculate(&mut self, now: Millis, job: &mut Job, action: &Action) {
+        let gain_ms = job
+            .expected_finish_at
+            .map_or(0, |time| time.saturating_sub(now));
+        if job.is_declared
+            || !self.can_speculate(job)
+            || (gain_ms as f32) < self.estimates.get_overhead_ms()
+            || self
+                .graph
+                .find_owner(job)
+                .is_none_or(|vertex| vertex.has_output || vertex.dependents.is_empty())
+        {
+            return;
+        }
+        let votes = list_votes(action, Level::Base).filter(|vote| {
+            self.estimates.is_trusted(vote.operator)
+                && job
+                    .find_run(vote.operator)
+                    .is_some_and(|run| run.state == RunState::Recorded && run.is_credible)
+        });
+        let outcomes: Vec<_> = votes.map(|vote| vote.outcome_index).collect();
+        let count_votes = |outcome: &&u32| outcomes.iter().filter(|other| other == outcome).count();
+        if let Some(leader) = outcomes.iter().max_by_key(count_votes)
+            && 2 * count_votes(&leader) >= outcomes.len() + self.count_required_votes(job)
+            && let Some(outputs) = action.outcomes[*leader as usize].get_outputs()
+            && self.storage.require_blobs(
+                outputs.values().copied(),
+                Replication::Complete,
+                Waiter::Job(job.id),
+            )
+        {
+            job.is_declared = true;
+            self.schedule
+                .speculative_outputs
+                .push((job.id.action, outputs.clone()));
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Runs for operators that build every action of a channel. They come after the verdict and use only
+//! idle slots, so a subscriber of any size delays nothing.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_core::{ChannelName, DerivationId, OperatorId};
+use hearth_state::{State, Store};
+
+use super::constants::QUEUED_RUNS_PER_SLOT;
+use super::tally::list_votes;
+use super::{LEVELS, Planner, Result};
+use crate::protocol::JobId;
+
+/// How many derivations a subscription reads at each tick, which bounds the pause of the planner.
+const SCANNED_DERIVATION_COUNT: usize = 1_000;
+
+/// What one operator has yet to build of one channel's latest release.
+#[derive(Debug, Default)]
+struct Subscription {
+    derivations: BTreeSet<DerivationId>,
+    /// Where the next scan starts.
+    cursor: Option<DerivationId>,
+    requested_jobs: Vec<JobId>,
+}
+
+/// It has only the subscribers that are online.
+#[derive(Debug, Default)]
+pub(super) struct Subscriptions(BTreeMap<(OperatorId, ChannelName), Subscription>);
+
+impl Subscriptions {
+    pub(super) fn remove_operator(&mut self, operator: OperatorId) {
+        self.0.retain(|key, _| key.0 != operator);
+    }
+
+    pub(super) fn apply_release(
+        &mut self,
+        channel: &ChannelName,
+        added: &[DerivationId],
+        removed: &[DerivationId],
+    ) {
+        for (_, subscription) in self.0.iter_mut().filter(|(key, _)| key.1 == *channel) {
+            for id in removed {
+                subscription.derivations.remove(id);
+            }
+            subscription.derivations.extend(added);
+        }
+    }
+
+    /// Counts the subscriptions that have a finished derivation left.
+    pub(super) fn count_busy(&self, state: &State<impl Store>) -> usize {
+        let is_busy = |each: &&Subscription| {
+            each.derivations
+                .iter()
+                .any(|id| state.get_uses(id).is_empty())
+        };
+        self.0.values().filter(is_busy).count()
+    }
+}
+
+impl Planner {
+    pub(super) fn feed_subscribers(&mut self, state: &State<impl Store>) -> Result {
+        let mut subscriptions = std::mem::take(&mut self.subscriptions);
+        subscriptions.0.retain(|key, _| self.fleet.is_online(key.0));
+        let mut has_loaded_release = false;
+        for (&operator, subscription) in state.get_registry().get_subscriptions() {
+            for name in &subscription.channels {
+                match (
+                    subscriptions.0.entry((operator, name.clone())),
+                    state.get_channels().get(name),
+                ) {
+                    (Entry::Occupied(entry), _) => {
+                        self.feed_subscriber(state, operator, entry.into_mut())?
+                    }
+                    (Entry::Vacant(entry), Some(channel))
+                        if self.fleet.is_online(operator) && !has_loaded_release =>
+                    {
+                        let graph = state.load_graph(&channel.release.body)?;
+                        let derivations = graph
+                            .iter()
+                            .flat_map(|graph| graph.compute_derivation_ids())
+                            .collect();
+                        entry.insert(Subscription {
+                            derivations,
+                            ..Subscription::default()
+                        });
+                        has_loaded_release = true;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        self.subscriptions = subscriptions;
+        Ok(())
+    }
+
+    fn feed_subscriber(
+        &mut self,
+        state: &State<impl Store>,
+        operator: OperatorId,
+        subscription: &mut Subscription,
+    ) -> Result {
+        let Subscription {
+            derivations,
+            cursor,
+            requested_jobs,
+        } = subscription;
+        requested_jobs.retain(|id| {
+            self.jobs
+                .get_job(id)
+                .is_some_and(|job| job.extra_operators.contains(&operator))
+        });
+        let pools = (0..self.fleet.platforms.len())
+            .filter_map(|platform| self.fleet.get_pool(platform, operator));
+        let max_job_count =
+            (1.0 + QUEUED_RUNS_PER_SLOT) * pools.map(|pool| pool.slot_count as f32).sum::<f32>();
+        let start = cursor.take().unwrap_or(DerivationId([0; 32]));
+        let ids: Vec<_> = derivations
+            .range(start..)
+            .take(SCANNED_DERIVATION_COUNT + 1)
+            .copied()
+            .collect();
+        for (index, id) in ids.into_iter().enumerate() {
+            if index == SCANNED_DERIVATION_COUNT || requested_jobs.len() as f32 >= max_job_count {
+                *cursor = Some(id);
+                break;
+            }
+            if state.get_open_derivation(&id).is_some() {
+                continue;
+            }
+            let Some(action) = state.get_derivation(&id)?.action else {
+                continue;
+            };
+            derivations.remove(&id);
+            for (row, level) in state.get_action(&action)?.iter().cycle().zip(LEVELS) {
+                let mut votes = list_votes(row, level).peekable();
+                if votes.peek().is_some()
+                    && votes.all(|vote| vote.operator != operator)
+                    && let Some(job) = self.open_job(state, JobId { action, level })?
+                {
+                    job.extra_operators.push(operator);
+                    requested_jobs.push(job.id);
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! Collects what a builder needs to run a job, and what that requires of its machine.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use hearth_api::scheduler::{Build, LocalBuild, Task};
+use hearth_core::{ActionId, ClosureId, ClosureNode, Content, Job, Level};
+use hearth_state::{Action, State, Store, StoreError};
+
+use super::Result;
+use crate::protocol::{JobId, Requirements};
+
+/// Caches closure nodes, which most tasks of a release share.
+#[derive(Debug, Default)]
+pub(super) struct TaskFactory(HashMap<ClosureId, Arc<ClosureNode>>);
+
+fn create_missing_error(action: &ActionId) -> StoreError {
+    StoreError::Corrupt(format!("a row of action {action} is missing"))
+}
+
+fn create_build(state: &State<impl Store>, id: JobId, action: &Action) -> Result<Build> {
+    let (origin, spec) = action
+        .origin
+        .zip(state.get_spec(&id.action)?)
+        .ok_or_else(|| create_missing_error(&id.action))?;
+    // A later release may have corrected the resource needs.
+    let derivations = state.list_action_derivations(&id.action);
+    let usage = derivations.iter().find_map(|id| state.get_uses(id).last());
+    let package = state.get_package(&usage.map_or(origin.package, |usage| usage.package))?;
+    Ok(Build {
+        recipe: package.recipe.clone(),
+        inputs: spec.inputs,
+        level: id.level,
+        resources: package.metadata.resources,
+    })
+}
+
+pub(super) fn compute_requirements(task: &Task) -> Requirements {
+    let mut requirements = Requirements {
+        platform: task.build.recipe.platform.clone(),
+        profiles: Vec::new(),
+        resources: task.build.resources,
+        exceeded_capacities: Vec::new(),
+    };
+    for build in task
+        .local_builds
+        .iter()
+        .map(|local| &local.build)
+        .chain([&task.build])
+    {
+        let total = &mut requirements.resources;
+        total.memory_bytes = total.memory_bytes.max(build.resources.memory_bytes);
+        total.disk_bytes = total.disk_bytes.max(build.resources.disk_bytes);
+        total.cpu_count = total.cpu_count.max(build.resources.cpu_count);
+        if let Job::Command(command) = &build.recipe.job {
+            let profile = match build.level {
+                Level::Base => command.profile.clone(),
+                Level::Serial => command.profile.to_serial(),
+            };
+            if !requirements
+                .profiles
+                .iter()
+                .any(|other| other.supports(&profile))
+            {
+                requirements.profiles.push(profile);
+            }
+        }
+    }
+    requirements
+}
+
+impl TaskFactory {
+    pub(super) fn get_closure(
+        &mut self,
+        state: &State<impl Store>,
+        id: &ClosureId,
+    ) -> Result<Arc<ClosureNode>> {
+        if let Some(node) = self.0.get(id) {
+            return Ok(node.clone());
+        }
+        let (node, _) = state
+            .get_closure(id)?
+            .ok_or_else(|| StoreError::Corrupt(format!("closure {id} is missing")))?;
+        Ok(self.0.entry(*id).or_insert(Arc::new(node)).clone())
+    }
+
+    pub(super) fn create_task(
+        &mut self,
+        state: &State<impl Store>,
+        id: JobId,
+        action: &Action,
+    ) -> Result<Task> {
+        let build = create_build(state, id, action)?;
+        let (mut closure, mut local_builds) = (Vec::new(), Vec::new());
+        let (mut stack, mut visited_closures, mut visited_actions) =
+            (build.inputs.clone(), HashSet::new(), HashSet::new());
+        while let Some(closure_id) = stack.pop() {
+            if !visited_closures.insert(closure_id) {
+                continue;
+            }
+            let node = self.get_closure(state, &closure_id)?;
+            stack.extend(&node.runtime_dependencies);
+            if let Content::Local(action) = node.content
+                && visited_actions.insert(action)
+            {
+                let row = state
+                    .get_action(&action)?
+                    .ok_or_else(|| create_missing_error(&action))?;
+                // Only the level that bound the other outputs reproduces them.
+                let level = row
+                    .bindings
+                    .iter()
+                    .map(|binding| binding.1)
+                    .max()
+                    .unwrap_or(Level::Base);
+                let build = create_build(state, JobId { action, level }, &row)?;
+                stack.extend(&build.inputs);
+                local_builds.push((
+                    row.schedule_index,
+                    LocalBuild {
+                        build,
+                        bound_outputs: row.bound_outputs,
+                    },
+                ));
+            }
+            closure.push(node);
+        }
+        // An action is scheduled after each action that it names as local.
+        local_builds.sort_by_key(|(schedule_index, _)| *schedule_index);
+        Ok(Task {
+            build,
+            closure,
+            local_builds: local_builds.into_iter().map(|(_, local)| local).collect(),
+        })
+    }
+}

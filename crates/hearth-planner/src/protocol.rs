@@ -1,0 +1,157 @@
+//! The messages between the planner and the dispatchers. Each direction is an ordered stream. If
+//! either loses a message, the dispatcher attaches again and reports its whole state.
+//!
+//! A job and an operator identify a run: an operator has one vote at each level of an action,
+//! however many keys and machines it has.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_api::scheduler::{RunResult, Task};
+use hearth_core::{ActionId, KeyIndex, Level, OperatorId, Platform, Resources, SandboxProfile};
+
+use crate::Millis;
+
+/// A scheduler node's index in the charter.
+pub type NodeIndex = u16;
+
+/// One level of an action.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct JobId {
+    pub action: ActionId,
+    pub level: Level,
+}
+
+/// What a machine must offer to take a run.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Requirements {
+    pub platform: Platform,
+    pub profiles: Vec<SandboxProfile>,
+    pub resources: Resources,
+    /// The capacities of machines on which the build exceeded a limit. A machine must have more of
+    /// some resource than each of them.
+    pub exceeded_capacities: Vec<Resources>,
+}
+
+/// What a machine says that it can run.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    pub platform: Platform,
+    pub profiles: Vec<SandboxProfile>,
+    pub slot_count: u32,
+    pub capacity: Resources,
+}
+
+impl Offer {
+    /// Whether the machine meets `requirements`, apart from the platform.
+    pub(crate) fn meets(&self, requirements: &Requirements) -> bool {
+        let has_profile = |profile| self.profiles.iter().any(|own| own.supports(profile));
+        self.capacity.covers(&requirements.resources)
+            && requirements.profiles.iter().all(has_profile)
+            && !(requirements.exceeded_capacities.iter()).any(|other| other.covers(&self.capacity))
+    }
+}
+
+/// A speed that can be a sort key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SpeedKey(u32);
+
+impl SpeedKey {
+    pub(crate) fn new(speed: f32) -> Self {
+        // The bits of non-negative floats are ordered like their values.
+        Self(speed.max(0.0).to_bits())
+    }
+}
+
+/// Returns how much longer a run is expected to take. One that has overrun is expected to overrun
+/// by as much again, because build times have a heavy tail.
+pub(crate) fn estimate_remaining_ms(elapsed_ms: f32, expected_ms: f32) -> f32 {
+    (expected_ms - elapsed_ms).abs()
+}
+
+pub(crate) const CLASS_COUNT: usize = Class::Idle as usize + 1;
+
+/// A priority class. A dispatcher starts a run of an earlier class first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Class {
+    /// A small release of a channel that has less than its fair share.
+    Express,
+    /// A run that has no slack, or whose flow has less than its fair share.
+    Urgent,
+    Bulk,
+    /// A run that any other class preempts.
+    Idle,
+}
+
+/// One operator's queued run of a task.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Ticket {
+    pub operator: OperatorId,
+    pub class: Class,
+    /// Orders the runs of one class, the smallest first.
+    pub rank: u64,
+    pub requirements: Arc<Requirements>,
+    /// The expected duration on a machine of speed 1.
+    pub work_ms: Millis,
+    /// How soon after its arrival the run should end.
+    pub deadline_ms: Millis,
+    /// The builder stops the build after this long, even if it hears from no scheduler.
+    pub timeout_ms: Millis,
+}
+
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Order {
+    /// Queues each ticket, replacing a queued one. A run in progress is reported again instead.
+    Enqueue {
+        job: JobId,
+        task: Arc<Task>,
+        tickets: Vec<Ticket>,
+    },
+    /// Removes the run from the queue. If it has started, it continues.
+    Dequeue { job: JobId, operator: OperatorId },
+    /// Removes the run from the queue, or stops it without a report.
+    Cancel { job: JobId, operator: OperatorId },
+    /// Asks for a [`Report::Online`] of the machine, if it polls this node.
+    Describe { machine: KeyIndex },
+    /// The learned speed of a machine.
+    SetSpeed { machine: KeyIndex, speed: f32 },
+    /// Removes every queued run.
+    ClearQueues,
+    /// The nodes among which operators are sharded.
+    SetNodes(Vec<NodeIndex>),
+}
+
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Report {
+    /// The machine polls this node, and has exactly these runs, as in [`Report::Running`].
+    Online {
+        machine: KeyIndex,
+        offer: Offer,
+        runs: Vec<(JobId, Option<Millis>)>,
+    },
+    /// The machine stopped polling this node.
+    Offline { machine: KeyIndex },
+    /// The machine was redirected, and another node will report it.
+    Moved { machine: KeyIndex },
+    /// The run holds a slot. `build_ms` is `None` while it fetches its inputs.
+    Running {
+        machine: KeyIndex,
+        job: JobId,
+        build_ms: Option<Millis>,
+    },
+    Ended {
+        machine: KeyIndex,
+        job: JobId,
+        build_ms: Millis,
+        result: RunResult,
+    },
+}
+
+/// Returns the node of `nodes` that serves `operator`. By rendezvous hashing, the loss of a node
+/// moves only that node's operators.
+pub(crate) fn choose_node(operator: OperatorId, nodes: &[NodeIndex]) -> Option<NodeIndex> {
+    (nodes.iter().copied())
+        .max_by_key(|node| hearth_core::hash_in_domain("shard", &(operator, node)))
+}

@@ -1,0 +1,288 @@
+//! The session between one node's dispatcher and another node's planner: two numbered streams of
+//! batches over HTTP. Any failure ends the session, and the next one starts from a snapshot.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{Signable, Signed};
+use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
+use hearth_io::{HttpError, RequestError};
+use hearth_planner::Millis;
+use hearth_planner::protocol::{NodeIndex, Order, Report};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::driver::Driver;
+use crate::node::Node;
+
+/// `POST`: `Signed<LinkRequest>`, by a scheduler key, to `Vec<Order>`.
+pub(crate) const LINK_PATH: &str = "/v1/link";
+/// `POST`: `Signed<EstimatesRequest>`, by a scheduler key, to the estimates file or to nothing.
+pub(crate) const ESTIMATES_PATH: &str = "/v1/estimates";
+const ESTIMATES_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const MAX_LINK_BODY_BYTES: usize = 128 << 20;
+/// How long the planner holds a request for orders.
+const ORDER_WAIT_MS: Millis = 400;
+/// Either end gives the session up after this much silence.
+const SESSION_TIMEOUT_MS: Millis = 2_000;
+/// A batch ends once its tasks hold this many closure nodes and orders.
+const MAX_BATCH_WEIGHT: usize = 50_000;
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+enum Message {
+    Attach,
+    Reports {
+        batch_index: u64,
+        reports: Vec<Report>,
+    },
+    FetchOrders {
+        batch_index: u64,
+    },
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LinkRequest {
+    /// Unix time in microseconds at the start of the session.
+    session: u64,
+    message: Message,
+}
+
+impl Signable for LinkRequest {
+    const DOMAIN: &'static str = "scheduler-link";
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct EstimatesRequest {
+    /// The checksum of the file that the sender has.
+    pub known_checksum: [u8; 32],
+}
+
+impl Signable for EstimatesRequest {
+    const DOMAIN: &'static str = "scheduler-estimates";
+}
+
+#[derive(Debug)]
+struct Session {
+    id: u64,
+    contact_at: Millis,
+    report_batch_count: u64,
+    order_batch_count: u64,
+    reports: Vec<Report>,
+    orders: VecDeque<Order>,
+    waiter: Option<(Millis, oneshot::Sender<Vec<Order>>)>,
+}
+
+impl Session {
+    fn answer_waiter(&mut self) {
+        let Some((_, sender)) = self.waiter.take() else {
+            return;
+        };
+        let mut weight = 0;
+        let is_within_limit = |order: &&Order| {
+            let was_within_limit = weight < MAX_BATCH_WEIGHT;
+            weight += if let Order::Enqueue { task, .. } = order {
+                4 + task.closure.len()
+            } else {
+                1
+            };
+            was_within_limit
+        };
+        let length = self.orders.iter().take_while(is_within_limit).count();
+        let _ = sender.send(self.orders.drain(..length).collect());
+    }
+}
+
+/// The planner's end of every session.
+#[derive(Debug, Default)]
+pub(crate) struct Sessions(BTreeMap<NodeIndex, Session>);
+
+impl Sessions {
+    pub(crate) fn take_reports(&mut self) -> impl Iterator<Item = (NodeIndex, Report)> {
+        (self.0.iter_mut()).flat_map(|(&node, session)| {
+            session.reports.drain(..).map(move |report| (node, report))
+        })
+    }
+
+    pub(crate) fn push_order(&mut self, node: NodeIndex, order: Order) {
+        if let Some(session) = self.0.get_mut(&node) {
+            session.orders.push_back(order);
+        }
+    }
+
+    pub(crate) fn send_orders(&mut self) {
+        self.0
+            .values_mut()
+            .filter(|session| !session.orders.is_empty())
+            .for_each(Session::answer_waiter);
+    }
+
+    /// Answers requests that have waited long enough, and returns the nodes that timed out.
+    pub(crate) fn expire_sessions(&mut self, now: Millis) -> Vec<NodeIndex> {
+        for session in self.0.values_mut() {
+            if session
+                .waiter
+                .as_ref()
+                .is_some_and(|waiter| waiter.0 <= now)
+            {
+                session.answer_waiter();
+                session.contact_at = now;
+            }
+        }
+        let is_expired =
+            |_: &_, session: &mut Session| session.contact_at + SESSION_TIMEOUT_MS <= now;
+        self.0
+            .extract_if(.., is_expired)
+            .map(|(node, _)| node)
+            .collect()
+    }
+}
+
+impl Driver {
+    /// The caller has verified the signature. Returns a receiver if the request is for orders.
+    pub(crate) fn handle_link_request(
+        &mut self,
+        request: Signed<LinkRequest>,
+    ) -> Result<Option<oneshot::Receiver<Vec<Order>>>, HttpError> {
+        let node = (self
+            .schedulers
+            .iter()
+            .position(|scheduler| scheduler.key == request.signer))
+        .and_then(|index| NodeIndex::try_from(index).ok())
+        .filter(|node| Some(*node) != self.node)
+        .ok_or_else(|| {
+            HttpError::forbidden(format!("key {} is not another scheduler", request.signer))
+        })?;
+        let planner = self
+            .planner
+            .as_mut()
+            .ok_or_else(|| HttpError::unavailable("this node is not the planner"))?;
+        let LinkRequest {
+            session: id,
+            message,
+        } = request.body;
+        let session = self
+            .sessions
+            .0
+            .get_mut(&node)
+            .filter(|session| session.id >= id);
+        match (message, session) {
+            (Message::Attach, None) => {
+                planner.attach_node(self.now, node);
+                let session = Session {
+                    id,
+                    contact_at: self.now,
+                    report_batch_count: 0,
+                    order_batch_count: 0,
+                    reports: Vec::new(),
+                    orders: VecDeque::new(),
+                    waiter: None,
+                };
+                self.sessions.0.insert(node, session);
+                Ok(None)
+            }
+            (
+                Message::Reports {
+                    batch_index,
+                    reports,
+                },
+                Some(session),
+            ) if (session.id, session.report_batch_count) == (id, batch_index) => {
+                (session.report_batch_count, session.contact_at) = (batch_index + 1, self.now);
+                session.reports.extend(reports);
+                Ok(None)
+            }
+            (Message::FetchOrders { batch_index }, Some(session))
+                if (session.id, session.order_batch_count) == (id, batch_index) =>
+            {
+                let (sender, receiver) = oneshot::channel();
+                (session.order_batch_count, session.contact_at) = (batch_index + 1, self.now);
+                session.waiter = Some((self.now + ORDER_WAIT_MS, sender));
+                Ok(Some(receiver))
+            }
+            _ => Err(HttpError::bad_request(format!(
+                "session {id} has ended, or a batch is out of order"
+            ))),
+        }
+    }
+}
+
+pub(crate) async fn fetch_estimates(
+    node: &Node,
+    url: &str,
+    known_checksum: [u8; 32],
+) -> Result<Vec<u8>, RequestError> {
+    let body = encode(&Signed::new(
+        &node.network,
+        &node.key,
+        EstimatesRequest { known_checksum },
+    ));
+    let request = node
+        .http
+        .post([url, ESTIMATES_PATH].concat())
+        .timeout(ESTIMATES_TIMEOUT);
+    Ok(fetch_bytes(request.body(body), MAX_LINK_BODY_BYTES)
+        .await?
+        .into())
+}
+
+/// Attaches this node's dispatcher to the planner at `url`, and returns why the session ended.
+pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
+    let session = SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_micros() as u64;
+    let send_message = async |message| {
+        let body = encode(&Signed::new(
+            &node.network,
+            &node.key,
+            LinkRequest { session, message },
+        ));
+        let request = node.http.post([url, LINK_PATH].concat()).body(body);
+        fetch_borsh::<Vec<Order>>(
+            request.timeout(Duration::from_millis(SESSION_TIMEOUT_MS)),
+            MAX_LINK_BODY_BYTES,
+        )
+        .await
+    };
+    send_message(Message::Attach).await?;
+    tracing::info!("attached to the planner at {url}");
+    node.planner_url.send_replace(Some(url.to_owned()));
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    node.send_command(|driver| {
+        driver.dispatcher.report_snapshot(driver.now);
+        driver.report_sender = Some(sender);
+    });
+    let send_reports = async {
+        for batch_index in 0.. {
+            let mut reports = receiver
+                .recv()
+                .await
+                .context("the set of schedulers changed")?;
+            while let Ok(more_reports) = receiver.try_recv() {
+                reports.extend(more_reports);
+            }
+            send_message(Message::Reports {
+                batch_index,
+                reports,
+            })
+            .await?;
+        }
+        anyhow::Ok(())
+    };
+    let fetch_orders = async {
+        for batch_index in 0.. {
+            let orders = send_message(Message::FetchOrders { batch_index }).await?;
+            node.send_command(|driver| {
+                orders
+                    .into_iter()
+                    .for_each(|order| driver.dispatcher.handle_order(driver.now, order));
+            });
+        }
+        anyhow::Ok(())
+    };
+    let result = tokio::try_join!(send_reports, fetch_orders);
+    node.planner_url.send_replace(None);
+    node.send_command(|driver| driver.dispatcher.stop_redirecting());
+    result.map(drop)
+}

@@ -1,0 +1,134 @@
+//! Reads the log into the state, and appends the planner's `Schedule` entries.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hearth_api::log::Rejection;
+use hearth_api::{Backoff, LogError, LogFollower};
+use hearth_core::{MAX_SCHEDULE_BYTES, Schedule, Signed, Submission};
+use tokio::sync::mpsc;
+
+use crate::node::Node;
+
+const STANDBY_DELAY: Duration = Duration::from_millis(50);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Further items join one entry while this many are in flight.
+const MAX_CONCURRENT_SCHEDULES: usize = 2;
+/// An entry costs the log two commits and a round of VRF shares, so each of those in flight is
+/// followed by the next no sooner than this.
+const MIN_SCHEDULE_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(crate) async fn follow_log_forever(node: &Node) -> Infallible {
+    let log = node.log.clone();
+    let mut follower = node
+        .call(|driver| LogFollower::resume(log, &driver.state))
+        .await;
+    let mut page = follower.fetch_page().await;
+    loop {
+        // A standby needs no entry at once, and larger pages cost it and the log less.
+        let is_delayed = page.is_last() && node.planner_url.borrow().is_some();
+        let fetch_next_page = async {
+            if is_delayed {
+                tokio::time::sleep(STANDBY_DELAY).await;
+            }
+            follower.fetch_page().await
+        };
+        ((), page) = tokio::join!(
+            node.try_call(move |driver| driver.apply_page(&page)),
+            fetch_next_page
+        );
+    }
+}
+
+/// Removes the first items of `pending` that fit in one entry.
+fn split_schedule(pending: &mut Schedule) -> Schedule {
+    fn take_items<T: BorshSerialize>(items: &mut Vec<T>, byte_count: &mut usize) -> Vec<T> {
+        let has_room = |item: &&T| {
+            *byte_count += borsh::object_length(item).unwrap_or(0);
+            *byte_count <= MAX_SCHEDULE_BYTES
+        };
+        items
+            .drain(..items.iter().take_while(has_room).count())
+            .collect()
+    }
+    let byte_count = &mut hearth_core::encode(&Schedule::default()).len();
+    Schedule {
+        log_size: pending.log_size,
+        speculative_outputs: take_items(&mut pending.speculative_outputs, byte_count),
+        abandoned_escalations: take_items(&mut pending.abandoned_escalations, byte_count),
+        actions: take_items(&mut pending.actions, byte_count),
+    }
+}
+
+pub(crate) async fn append_schedules_forever(
+    node: &Node,
+    mut schedules: mpsc::UnboundedReceiver<Schedule>,
+) -> Infallible {
+    let (mut pending, mut appends) = (Schedule::default(), FuturesUnordered::new());
+    loop {
+        tokio::select! {
+            Some(schedule) = schedules.recv() => {
+                pending.log_size = schedule.log_size;
+                pending.speculative_outputs.extend(schedule.speculative_outputs);
+                pending.actions.extend(schedule.actions);
+                pending.abandoned_escalations.extend(schedule.abandoned_escalations);
+            }
+            Some(((), ())) = appends.next() => {}
+            else => return std::future::pending().await,
+        }
+        while appends.len() < MAX_CONCURRENT_SCHEDULES && pending.count_items() > 0 {
+            let append = append_schedule(node, split_schedule(&mut pending));
+            appends.push(futures::future::join(
+                append,
+                tokio::time::sleep(MIN_SCHEDULE_INTERVAL),
+            ));
+        }
+    }
+}
+
+async fn append_schedule(node: &Node, schedule: Schedule) {
+    node.metrics
+        .scheduled_actions
+        .inc_by(schedule.actions.len() as u64);
+    let submission = Submission::Schedule(Signed::new(&node.network, &node.key, schedule));
+    let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+    while let Err(error) = node.log.append(submission.clone()).await {
+        if !matches!(error, LogError::Rejected(Rejection::RateLimited)) {
+            tracing::warn!("cannot append a schedule: {:#}", anyhow::Error::from(error));
+        }
+        // The next planner schedules these actions itself.
+        if node.call(|driver| driver.planner.is_none()).await {
+            return;
+        }
+        backoff.wait().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{ActionId, BlobRef, DerivationId};
+
+    use super::*;
+
+    #[test]
+    fn a_large_schedule_is_split_into_entries_that_fit() {
+        let action = ActionId([1; 32]);
+        let mut pending = Schedule {
+            log_size: 7,
+            speculative_outputs: vec![(action, BlobRef::from_nar(b"output").into()); 1_000],
+            actions: vec![(DerivationId([2; 32]), action); 3_000],
+            abandoned_escalations: vec![action],
+        };
+        let mut item_count = 0;
+        while pending.count_items() > 0 {
+            let schedule = split_schedule(&mut pending);
+            assert!(hearth_core::encode(&schedule).len() <= MAX_SCHEDULE_BYTES);
+            item_count += schedule.count_items();
+        }
+        assert_eq!(item_count, 4_001);
+    }
+}
