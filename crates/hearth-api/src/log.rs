@@ -125,7 +125,9 @@ pub struct LogState {
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ActionHistory {
     pub checkpoint_size: u64,
-    /// `Schedule`, `Seed`, `Record`, `Evidence` and `Provisional` entries with their leaf indexes,
+    /// The preimage of the id of a scheduled version 2 action.
+    pub spec: Option<hearth_core::ActionSpec>,
+    /// The action's schedule, seed, records and bindings with their leaf indexes,
     /// in log order. It is empty for an action that is not scheduled.
     pub entries: Vec<(u64, Entry)>,
 }

@@ -1,6 +1,7 @@
 //! Builds a [`ReleaseStatus`] from the log's state.
 
 use std::cmp::Reverse;
+use std::ops::Deref;
 
 use hearth_core::{BlobRef, ChannelName, OutputName, PackageName, Platform, VoteStatus};
 use hearth_state::{Action, Derivation, PackageStatus, ReleaseView, State, Store, StoreError};
@@ -19,26 +20,27 @@ pub enum UnknownName {
 }
 
 /// Returns everything but a scheduler's estimate and reasons for waiting. `platform` is that of the
-/// package in `query`.
-pub fn report_release(
-    state: &State<impl Store>,
+/// package in `query`. The state is not locked during the steps that take time linear in the
+/// unfinished work.
+pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
+    lock_state: impl Fn() -> G,
     channel: &ChannelName,
     query: &ReleaseQuery,
     platform: &Platform,
 ) -> Result<Result<ReleaseStatus, UnknownName>, StoreError> {
-    let Some(logged) = state.get_release(channel, query.sequence)? else {
+    let Some(logged) = lock_state().get_release(channel, query.sequence)? else {
         return Ok(Err(UnknownName::Release(channel.clone())));
     };
-    let (mut view, mut package) = (state.view_release(&logged)?, None);
+    let (mut view, mut package) = (lock_state().view_release(&logged)?, None);
     if let Some(name) = query.package.as_ref().filter(|_| logged.error.is_none()) {
-        let Ok(graph) = state.load_build_graph(&logged.release, name, platform)? else {
+        let Ok(graph) = lock_state().load_build_graph(&logged.release, name, platform)? else {
             return Ok(Err(UnknownName::Package(name.clone(), platform.clone())));
         };
-        let derivations = state.list_derivations(&graph)?;
+        let derivations = lock_state().list_derivations(&graph)?;
         if let Some((_, root)) = derivations.last() {
             let ranking = view.rank_by_dependents(|derivation| derivation.recipe == root.recipe);
             package = Some(report_package(
-                state,
+                &*lock_state(),
                 root,
                 ranking.first().map_or(0, |(.., count)| *count),
             )?);
@@ -50,13 +52,13 @@ pub fn report_release(
             .rank_by_dependents(|derivation| filter(derivation.status))
             .into_iter())
         .take(MAX_LISTED_PACKAGE_COUNT)
-        .map(|(_, derivation, count)| report_package(state, derivation, count))
+        .map(|(_, derivation, count)| report_package(&*lock_state(), derivation, count))
         .collect::<Result<_, _>>()
     };
     Ok(Ok(ReleaseStatus {
         channel: channel.clone(),
         sequence: logged.release.sequence,
-        is_superseded: state.is_superseded(&logged.release),
+        is_superseded: lock_state().is_superseded(&logged.release),
         error: logged.error,
         progress: view.progress,
         package,

@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use hearth_core::{
-    BlobId, MAX_RECIPE_BYTES, Object, ObjectId, ObjectSource, PackageName, Recipe, TrieLink,
+    BlobId, MAX_PACKAGE_BYTES, Object, ObjectId, ObjectSource, Package, PackageName, TrieLink,
     build_trie,
 };
-use hearth_ledger::{GraphError, PackageGraph};
+use hearth_state::{GraphError, PackageGraph};
 use rayon::prelude::*;
 
 use crate::Source;
@@ -15,7 +15,7 @@ use crate::Source;
 #[derive(Debug, thiserror::Error)]
 pub enum CollectionError {
     #[error(
-        "the recipe of {package} encodes to {size} bytes, above the limit of {MAX_RECIPE_BYTES}"
+        "the recipe of {package} encodes to {size} bytes, above the limit of {MAX_PACKAGE_BYTES}"
     )]
     RecipeTooLarge { package: PackageName, size: usize },
     #[error(transparent)]
@@ -32,32 +32,35 @@ pub struct Collection {
 }
 
 impl Collection {
-    /// Validates `recipes`. Each source that the log lacks needs a call to [`Self::add_source`].
-    pub fn from_recipes(
-        recipes: impl IntoIterator<Item = impl Into<Arc<Recipe>>>,
+    /// Validates `packages`. Each source that the log lacks needs a call to [`Self::add_source`].
+    pub fn from_packages(
+        packages: impl IntoIterator<Item = impl Into<Arc<Package>>>,
     ) -> Result<Self, CollectionError> {
-        let recipes: Vec<Arc<Recipe>> = recipes.into_iter().map(Into::into).collect();
-        let compute_id = |recipe: &Arc<Recipe>| match borsh::object_length(recipe) {
-            Ok(size) if size <= MAX_RECIPE_BYTES => Ok(recipe.compute_id()),
+        let packages: Vec<Arc<Package>> = packages.into_iter().map(Into::into).collect();
+        let add_id = |package: Arc<Package>| match borsh::object_length(&package) {
+            Ok(size) if size <= MAX_PACKAGE_BYTES => Ok((package.compute_id(), package)),
             size => Err(CollectionError::RecipeTooLarge {
-                package: recipe.name.clone(),
+                package: package.recipe.name.clone(),
                 size: size.unwrap_or(usize::MAX),
             }),
         };
-        let ids = recipes
-            .par_iter()
-            .map(compute_id)
-            .collect::<Result<Vec<_>, _>>()?;
-        let recipes: Vec<_> = ids.into_iter().zip(recipes).collect();
+        let packages: Vec<_> = packages
+            .into_par_iter()
+            .map(add_id)
+            .collect::<Result<_, _>>()?;
         let build_objects = || {
-            let (root, nodes) = build_trie(recipes.iter().map(|(id, recipe)| (&recipe.name, *id)))?;
-            let objects = (recipes
+            let (root, nodes) = build_trie(
+                packages
+                    .iter()
+                    .map(|(id, package)| (package.recipe.compute_path(), *id)),
+            )?;
+            let objects = (packages
                 .iter()
-                .map(|(id, recipe)| (*id, Object::Recipe(recipe.clone()))))
+                .map(|(id, package)| (*id, Object::Package(package.clone()))))
             .chain(nodes.into_iter().map(|(id, node)| (id, Object::Node(node))));
             Ok::<_, GraphError>((root, objects.collect()))
         };
-        let (graph, trie) = rayon::join(|| PackageGraph::new(recipes.clone()), build_objects);
+        let (graph, trie) = rayon::join(|| PackageGraph::new(packages.clone()), build_objects);
         let (graph, (root, objects)) = (graph?, trie?);
         Ok(Self {
             graph,

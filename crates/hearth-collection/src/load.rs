@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use hearth_core::{PackageName, TrieError};
+use hearth_core::PackageName;
 use hearth_io::toml_file::find_closest_name;
 use hearth_io::{Diagnostic, TomlFile};
-use hearth_ledger::GraphError;
+use hearth_state::GraphError;
 use rayon::prelude::*;
 
 use crate::recipe_file::{PackageTable, SourceTable, parse_packages};
@@ -32,11 +32,9 @@ impl Definition {
     }
 
     fn find_dependency_span(&self, name: &PackageName) -> Range<usize> {
-        let mention = self
-            .table
-            .list_dependencies()
-            .find(|each| each.get_ref() == name);
-        mention.unwrap_or(&self.table.name).span()
+        let mention =
+            (self.table.list_dependencies()).find(|(output, _)| output.get_ref().package == *name);
+        mention.map_or(self.table.name.span(), |(output, _)| output.span())
     }
 
     fn describe_source_error(&self, source: &SourceTable, error: &SourceError) -> Diagnostic {
@@ -78,11 +76,11 @@ pub async fn load_collection(
         .map_err(|error| Diagnostic::new(directory, error.to_string()))?;
     let sources =
         resolve_sources(&definitions, &root, &DownloadCache::new(cache_directory)).await?;
-    let create_recipe = |Definition { file, table }: &Definition| {
-        Arc::new(table.to_recipe(|source| sources[&source.to_origin(file)].get_blob()))
+    let create_package = |Definition { file, table }: &Definition| {
+        Arc::new(table.to_package(|source| sources[&source.to_origin(file)].get_blob()))
     };
-    let recipes: Vec<_> = definitions.par_iter().map(create_recipe).collect();
-    let mut collection = Collection::from_recipes(recipes).map_err(|error| {
+    let packages: Vec<_> = definitions.par_iter().map(create_package).collect();
+    let mut collection = Collection::from_packages(packages).map_err(|error| {
         describe_error(&definitions, &error)
             .unwrap_or_else(|| Diagnostic::new(directory, error.to_string()))
     })?;
@@ -176,7 +174,7 @@ fn describe_error(definitions: &[Definition], error: &CollectionError) -> Option
                 "move the long script into a source file".to_owned(),
             )
         }
-        CollectionError::Graph(GraphError::Trie(TrieError::DuplicatePackage(name))) => {
+        CollectionError::Graph(GraphError::DuplicatePackage(name)) => {
             let mut matches = definitions.iter().filter(|each| each.get_name() == name);
             let (first, second) = (matches.next()?, matches.next()?);
             let first = first

@@ -68,7 +68,7 @@ pub(crate) async fn list_missing_objects(
 fn get_link_id(link: TrieLink) -> Option<ObjectId> {
     match link {
         TrieLink::Empty => None,
-        TrieLink::Recipe(id) | TrieLink::Node(id) => Some(id),
+        TrieLink::Package(id) | TrieLink::Node(id) => Some(id),
     }
 }
 

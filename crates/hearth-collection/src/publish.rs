@@ -10,8 +10,9 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use hearth_api::log::{Receipt, Rejection};
 use hearth_api::{LogClient, LogError, UrlOverrides};
 use hearth_core::{
-    BlobRef, ChannelName, Charter, NetworkId, Object, ObjectBatch, OperatorId, OperatorName,
-    PackageName, Platform, PublicKey, Release, SecretKey, Signed, Submission, TrieLink,
+    BlobRef, ChannelName, Charter, Format, NetworkId, Object, ObjectBatch, OperatorId,
+    OperatorName, PackageName, Platform, PublicKey, Release, SecretKey, Signed, Submission,
+    TrieLink,
 };
 use hearth_fetch::{UploadAuthorization, UploadError, Uploader};
 use rayon::prelude::*;
@@ -50,6 +51,8 @@ pub enum PublishError {
     MessageTooLong(usize),
     #[error("channel {0} has no release")]
     NoRelease(ChannelName),
+    #[error("the latest release of channel {0} has format version 1, which is no longer written")]
+    OldFormat(ChannelName),
     #[error("channel {channel} is at release {actual}, not at release {expected}")]
     Conflict {
         channel: ChannelName,
@@ -146,7 +149,7 @@ impl Publisher {
         )?;
         let recipes: Vec<_> = (objects.iter())
             .filter_map(|object| match object {
-                Object::Recipe(recipe) => Some(recipe),
+                Object::Package(package) => Some(&package.recipe),
                 Object::Node(_) => None,
             })
             .collect();
@@ -205,6 +208,9 @@ impl Publisher {
                 expected,
                 actual: source.sequence,
             });
+        }
+        if source.format == Format::V1 {
+            return Err(PublishError::OldFormat(source_channel.clone()));
         }
         head.reference_operator = head.reference_operator.or(source.reference_operator);
         self.append_release(Vec::new(), source.root, &head, options)
@@ -341,6 +347,7 @@ impl Publisher {
         }
         let previous_sequence = previous.map_or(0, |(_, release)| release.body.sequence);
         let release = Release {
+            format: Format::V2,
             channel: options.channel.clone(),
             sequence: previous_sequence + 1,
             expires_at: now.saturating_add(lifetime_seconds),

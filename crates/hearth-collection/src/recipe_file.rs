@@ -5,15 +5,19 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use bytesize::ByteSize;
 use hearth_core::{
-    BlobRef, CommandJob, DependencyKind, Job, NondeterminismKind, PackageName, Platform, Recipe,
-    SandboxProfile, SealParameters, SourceName, SyntheticJob,
+    BlobRef, CommandJob, DependencyKind, Job, Metadata, NondeterminismCause, NondeterminismKind,
+    OutputName, OutputRef, Package, PackageName, Platform, Recipe, Resources, SandboxProfile,
+    SealParameters, SourceName, SyntheticJob,
 };
 use hearth_io::{Diagnostic, TomlFile};
 use serde::Deserialize;
 use toml::Spanned;
 
 use crate::source::{Sha256Digest, SourceOrigin};
+
+const DOC_PATHS: &[&str] = &["share/doc", "share/gtk-doc", "share/info", "share/man"];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,13 +34,23 @@ pub(crate) struct PackageTable {
     version: String,
     #[serde(default)]
     description: String,
+    #[serde(default)]
+    license: String,
+    #[serde(default)]
+    homepage: String,
+    demand: Option<u64>,
+    #[serde(default)]
+    resources: ResourcesTable,
+    outputs: Option<Spanned<BTreeMap<OutputName, BTreeSet<String>>>>,
+    #[serde(default)]
+    skip_serial: bool,
     platform: Option<Platform>,
     #[serde(default)]
     retry: u32,
     #[serde(default)]
-    build_dependencies: Vec<Spanned<PackageName>>,
+    build_dependencies: Vec<Spanned<OutputRef>>,
     #[serde(default)]
-    runtime_dependencies: Vec<Spanned<PackageName>>,
+    runtime_dependencies: Vec<Spanned<OutputRef>>,
     command: Option<CommandTable>,
     import: Option<SourceTable>,
     synthetic: Option<SyntheticTable>,
@@ -44,8 +58,26 @@ pub(crate) struct PackageTable {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct RootLayerTable {
+    script: Spanned<String>,
+    #[serde(default)]
+    dependencies: Vec<Spanned<OutputRef>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ResourcesTable {
+    memory: ByteSize,
+    disk: ByteSize,
+    cpu_count: u32,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct CommandTable {
     root: Spanned<PackageName>,
+    #[serde(default)]
+    root_layers: Vec<RootLayerTable>,
     script: Spanned<String>,
     #[serde(default)]
     profile: ProfileName,
@@ -102,6 +134,9 @@ struct SyntheticTable {
     output_bytes: Spanned<u64>,
     nondeterminism_probability: Option<Spanned<f64>>,
     nondeterminism_kind: Option<NondeterminismKind>,
+    #[serde(default)]
+    nondeterminism_cause: NondeterminismCause,
+    embedded_dependencies: Option<BTreeSet<PackageName>>,
 }
 
 /// Parses `file`, and checks each package by itself.
@@ -131,6 +166,15 @@ impl PackageTable {
                     "give it one [package.command], [package.import] or [package.synthetic] table";
                 return Err((self.name.span(), message, hint));
             }
+        }
+        self.validate_dependencies()?;
+        if let Some(outputs) = &self.outputs {
+            let hint = "write, for example, outputs = { dev = [\"include\"] }";
+            (self
+                .to_package(|_| BlobRef::from_nar(&[]))
+                .recipe
+                .validate_outputs())
+            .map_err(|message| (outputs.span(), message, hint))?;
         }
         for source in self.list_sources() {
             match (&source.path, &source.url, &source.sha256) {
@@ -164,10 +208,63 @@ impl PackageTable {
     }
 
     /// Returns every mention of a dependency, including the command's `root`.
-    pub(crate) fn list_dependencies(&self) -> impl Iterator<Item = &Spanned<PackageName>> {
-        (self.command.iter().map(|command| &command.root))
-            .chain(&self.build_dependencies)
-            .chain(&self.runtime_dependencies)
+    pub(crate) fn list_dependencies(
+        &self,
+    ) -> impl Iterator<Item = (Spanned<OutputRef>, DependencyKind)> {
+        let root = (self.command.iter()).map(|command| {
+            Spanned::new(command.root.span(), command.root.get_ref().clone().into())
+        });
+        let layers =
+            (0..=u8::MAX).zip(self.command.iter().flat_map(|command| &command.root_layers));
+        let lists = layers
+            .map(|(index, layer)| (&layer.dependencies, DependencyKind::Root(index)))
+            .chain([
+                (&self.build_dependencies, DependencyKind::Build),
+                (&self.runtime_dependencies, DependencyKind::Runtime),
+            ]);
+        (root.map(|root| (root, DependencyKind::Build))).chain(
+            lists.flat_map(|(outputs, kind)| {
+                outputs.iter().map(move |output| (output.clone(), kind))
+            }),
+        )
+    }
+
+    /// Checks that a dependency of a root layer is listed nowhere else.
+    fn validate_dependencies(&self) -> Result<(), Defect> {
+        let mut kinds = BTreeMap::new();
+        for (output, kind) in self.list_dependencies() {
+            if let Some(other) = kinds
+                .insert(output.get_ref().clone(), kind)
+                .filter(|other| *other != kind)
+                && [kind, other]
+                    .iter()
+                    .any(|kind| matches!(kind, DependencyKind::Root(_)))
+            {
+                let message = format!(
+                    "{output} is a dependency of a root layer, and is listed elsewhere too"
+                );
+                return Err((output.span(), message, "keep it in one list"));
+            }
+        }
+        Ok(())
+    }
+
+    fn list_outputs(&self) -> BTreeMap<OutputName, BTreeSet<String>> {
+        let defaults: &[(&str, &[&str])] = match (&self.outputs, &self.command, &self.synthetic) {
+            (Some(outputs), ..) => return outputs.get_ref().clone(),
+            (_, Some(_), _) => &[("doc", DOC_PATHS), ("debug", &["lib/debug"])],
+            (.., Some(job)) if job.nondeterminism_cause == NondeterminismCause::Documentation => {
+                &[("doc", DOC_PATHS)]
+            }
+            _ => &[],
+        };
+        let convert = |(name, paths): &(&str, &[&str])| {
+            (
+                name.parse().expect("the name is valid"),
+                paths.iter().map(ToString::to_string).collect(),
+            )
+        };
+        defaults.iter().map(convert).collect()
     }
 
     pub(crate) fn list_sources(&self) -> impl Iterator<Item = &SourceTable> {
@@ -178,7 +275,7 @@ impl PackageTable {
     }
 
     /// Converts a validated table. `get_blob` resolves each of [`Self::list_sources`].
-    pub(crate) fn to_recipe(&self, get_blob: impl Fn(&SourceTable) -> BlobRef) -> Recipe {
+    pub(crate) fn to_package(&self, get_blob: impl Fn(&SourceTable) -> BlobRef) -> Package {
         let job = match (&self.command, &self.import, &self.synthetic) {
             (Some(command), _, _) => Job::Command(CommandJob {
                 script: command.script.get_ref().clone(),
@@ -189,26 +286,43 @@ impl PackageTable {
                     .map(|(name, source)| (name.clone(), get_blob(source)))
                     .collect(),
                 root: command.root.get_ref().clone(),
+                root_scripts: Vec::from_iter(
+                    command
+                        .root_layers
+                        .iter()
+                        .map(|layer| layer.script.get_ref().clone()),
+                ),
                 profile: command.to_profile(),
             }),
             (_, Some(source), _) => Job::Import(get_blob(source)),
             (_, _, Some(synthetic)) => Job::Synthetic(synthetic.to_job()),
             (None, None, None) => unreachable!("validation requires a job"),
         };
-        let mut dependencies: BTreeMap<_, _> = (self.list_dependencies())
-            .map(|name| (name.get_ref().clone(), DependencyKind::Build))
-            .collect();
-        for name in &self.runtime_dependencies {
-            dependencies.insert(name.get_ref().clone(), DependencyKind::Runtime);
-        }
-        Recipe {
-            name: self.name.get_ref().clone(),
-            version: self.version.clone(),
-            description: self.description.clone(),
+        let recipe = Recipe {
             platform: self.platform.clone().unwrap_or_else(Platform::get_host),
             retry: self.retry,
-            dependencies,
-            job,
+            dependencies: self
+                .list_dependencies()
+                .map(|(output, kind)| (output.into_inner(), kind))
+                .collect(),
+            outputs: self.list_outputs(),
+            skips_serial: self.skip_serial,
+            ..Recipe::new(self.name.get_ref().clone(), &self.version, job)
+        };
+        let metadata = Metadata {
+            description: self.description.clone(),
+            license: self.license.clone(),
+            homepage: self.homepage.clone(),
+            demand: self.demand.unwrap_or(Metadata::default().demand),
+            resources: Resources {
+                memory_bytes: self.resources.memory.0,
+                disk_bytes: self.resources.disk.0,
+                cpu_count: self.resources.cpu_count,
+            },
+        };
+        Package {
+            recipe: recipe.into(),
+            metadata,
         }
     }
 }
@@ -237,7 +351,19 @@ impl CommandTable {
             (seal.get_ref().to_parameters().validate(SystemTime::now()))
                 .map_err(|message| (seal.span(), message, "omit the key to use its default"))?;
         }
-        let mut texts = self.environment.values().chain([&self.script]);
+        if let Some(layer) = self.root_layers.get(usize::from(u8::MAX) + 1) {
+            let message = format!(
+                "the command has {} root layers, and the limit is 256",
+                self.root_layers.len()
+            );
+            return Err((layer.script.span(), message, "merge some layers"));
+        }
+        let root_scripts = self.root_layers.iter().map(|layer| &layer.script);
+        let mut texts = self
+            .environment
+            .values()
+            .chain([&self.script])
+            .chain(root_scripts);
         if let Some(text) = texts.find(|text| text.get_ref().contains('\0')) {
             let message = "a script or an environment value contains a NUL character".to_owned();
             return Err((text.span(), message, "remove the \\u0000 escape"));
@@ -322,6 +448,8 @@ impl SyntheticTable {
             output_bytes: *self.output_bytes.get_ref(),
             nondeterminism_ppm: (probability * 1e6).round() as u32,
             nondeterminism_kind,
+            nondeterminism_cause: self.nondeterminism_cause,
+            embedded_dependencies: self.embedded_dependencies.clone(),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use hearth_collection::{Collection, load_collection};
-use hearth_core::{DependencyKind, Job};
+use hearth_core::{DependencyKind, Job, Platform};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// The SHA-256 of `hello\n`.
@@ -89,10 +89,20 @@ async fn command_recipe_loads_with_its_dependencies_and_sources() {
     let graph = collection.get_graph();
     assert_eq!(graph.get_packages().len(), 3);
     let recipe = &graph
-        .get_package(graph.find_package("hello").unwrap())
+        .get_package(
+            graph
+                .find_package(&"hello".parse().unwrap(), &Platform::get_host())
+                .unwrap(),
+        )
         .recipe;
-    assert_eq!(recipe.dependencies["libc"], DependencyKind::Runtime);
-    assert_eq!(recipe.dependencies["toolchain"], DependencyKind::Build);
+    assert_eq!(
+        recipe.dependencies[&"libc".parse().unwrap()],
+        DependencyKind::Runtime
+    );
+    assert_eq!(
+        recipe.dependencies[&"toolchain".parse().unwrap()],
+        DependencyKind::Build
+    );
     let Job::Command(command) = &recipe.job else {
         panic!("expected a command: {recipe:?}")
     };

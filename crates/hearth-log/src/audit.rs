@@ -1,5 +1,5 @@
 //! The monitor: replays a whole log through the replicas' own state machine, and so rechecks every
-//! signature, seed, admission rule and `Evidence` entry without trusting any replica.
+//! signature, seed, admission rule and binding without trusting any replica.
 //!
 //! Two rules are outside the state machine and cannot be replayed: the rate limits, and that a
 //! majority held a blob.
@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::storage::LeafFiles;
-use crate::{DiskStore, LogMachine, Operation, Store, StoreError, verify_operations};
+use crate::{DiskLogStore, LogMachine, LogStore, Operation, StoreError, verify_operations};
 
 /// Pages that are fetched ahead of the replay.
 const PREFETCH_PAGE_COUNT: usize = 4;
@@ -48,6 +48,7 @@ pub struct LogAudit {
     pub leaf_count: u64,
     pub record_count: u64,
     pub seed_count: u64,
+    /// The number of bindings.
     pub evidence_count: u64,
     /// The operators that contradict an accepted result, most contradictions first.
     pub dissenters: Vec<Dissenter>,
@@ -77,7 +78,7 @@ pub struct Auditor<S> {
     network: hearth_core::NetworkId,
 }
 
-impl<S: Store + Send> Auditor<S> {
+impl<S: LogStore + Send> Auditor<S> {
     /// `store` must be empty.
     pub fn new(genesis: &Charter, store: S) -> Result<Self, AuditError> {
         Ok(Self {
@@ -170,11 +171,11 @@ impl<S: Store + Send> Auditor<S> {
                 *self.record_counts.entry(logged.operator).or_default() += 1;
                 self.count_dissent(logged.record.action, index)?;
             }
-            Entry::Evidence(evidence) => {
-                self.audit.evidence_count += 1;
-                self.count_dissent(evidence.action, index)?;
-            }
             _ => {}
+        }
+        if let Some(binding) = entry.to_binding() {
+            self.audit.evidence_count += 1;
+            self.count_dissent(binding.action, index)?;
         }
         self.audit.leaf_count += 1;
         Ok(())
@@ -193,7 +194,7 @@ impl<S: Store + Send> Auditor<S> {
                     failure_count: 0,
                     first_action: action,
                 });
-            match vote.output {
+            match vote.outcome.get_outputs() {
                 Some(_) => dissenter.other_output_count += 1,
                 None => dissenter.failure_count += 1,
             }
@@ -203,7 +204,7 @@ impl<S: Store + Send> Auditor<S> {
 
     fn reconstruct_operation(&self, entry: &Entry) -> Result<Operation, &'static str> {
         Ok(Operation::Submit(match entry.clone() {
-            Entry::Genesis(_) | Entry::Evidence(_) => {
+            Entry::Genesis(_) | Entry::EvidenceV1(_) | Entry::Binding(_) => {
                 return Err("the rules derive no such entry here");
             }
             Entry::Seed(seed) => {
@@ -220,13 +221,15 @@ impl<S: Store + Send> Auditor<S> {
             Entry::Objects(batch) => Submission::Objects(batch),
             Entry::Release(release) => Submission::Release(release),
             Entry::Schedule { schedule, .. } => Submission::Schedule(schedule),
-            Entry::Provisional(provisional) => Submission::Provisional(provisional),
+            Entry::Advisory(advisory) => Submission::Advisory(advisory),
+            Entry::ScheduleV1 { schedule, .. } => Submission::ScheduleV1(schedule),
+            Entry::ProvisionalV1(provisional) => Submission::ProvisionalV1(provisional),
             Entry::Record(logged) => {
-                let signer = self
-                    .machine
-                    .get_registry()
-                    .get_key_by_index(logged.key_index)
-                    .ok_or("its key is not delegated")?;
+                let keys = self.machine.get_registry().get_keys();
+                let signer = keys
+                    .get(logged.key_index.0 as usize)
+                    .ok_or("its key is not delegated")?
+                    .key;
                 Submission::Record(Signed {
                     body: logged.record,
                     signer,
@@ -254,7 +257,7 @@ pub async fn audit_log(
     let signed = SignedCheckpoint::parse(&log.fetch_checkpoint(None, Duration::ZERO).await?)
         .map_err(|error| refuse(&error))?;
     let size = signed.checkpoint.size;
-    let mut auditor = Auditor::new(genesis, DiskStore::open(scratch_directory)?)?;
+    let mut auditor = Auditor::new(genesis, DiskLogStore::open(scratch_directory)?)?;
     let (sender, mut pages) = tokio::sync::mpsc::channel::<Vec<Vec<u8>>>(PREFETCH_PAGE_COUNT);
     let replay = hearth_fetch::run_blocking(move || {
         while let Some(leaves) = pages.blocking_recv() {

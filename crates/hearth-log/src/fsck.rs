@@ -12,7 +12,7 @@ use hearth_io::{WithHint, remove_tree};
 use serde::Serialize;
 
 use crate::node::{apply_command, find_damaged_blobs, list_required_blobs, verify_commands};
-use crate::{DiskStore, Layout, LogMachine, Store, StoreError, layout};
+use crate::{DiskLogStore, Layout, LogMachine, LogStore, StoreError, layout};
 
 /// Commands are replayed in batches of this size, so that signatures are checked in parallel.
 const REPLAY_BATCH_BYTES: usize = 4 << 20;
@@ -30,7 +30,7 @@ pub struct FsckReport {
 type Fingerprint = (u64, [u8; 32]);
 
 struct Replay {
-    machine: LogMachine<DiskStore>,
+    machine: LogMachine<DiskLogStore>,
     network: hearth_core::NetworkId,
     commands: Vec<Command>,
     command_bytes: usize,
@@ -79,8 +79,8 @@ fn read_fingerprint(index_directory: &Path) -> Result<Option<Fingerprint>, Store
     if !index_directory.exists() {
         return Ok(None);
     }
-    let store = DiskStore::open(index_directory)?;
-    let applied_index = store.get_initial_applied_index();
+    let store = DiskLogStore::open(index_directory)?;
+    let applied_index = store.read_applied_index()?;
     (applied_index > 0)
         .then(|| Ok((applied_index, store.compute_fingerprint()?)))
         .transpose()
@@ -103,7 +103,7 @@ pub fn check_directory(
     let scratch_directory = data_directory.join("index.fsck");
     remove_tree(&scratch_directory)?;
     let mut replay = Replay {
-        machine: LogMachine::open(genesis, DiskStore::open(&scratch_directory)?)?,
+        machine: LogMachine::open(genesis, DiskLogStore::open(&scratch_directory)?)?,
         network: genesis.compute_network_id(),
         commands: Vec::new(),
         command_bytes: 0,

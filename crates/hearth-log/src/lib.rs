@@ -17,12 +17,11 @@ mod storage;
 pub use audit::{AuditError, Auditor, Dissenter, LogAudit, audit_log};
 pub use config::{Config, CosignerConfig, Options, Quota};
 pub use fsck::{FsckReport, check_directory};
+pub use hearth_store::StoreError;
 pub use keys::{ReplicaKeys, describe_replica};
 pub use layout::Layout;
 pub use node::run;
 pub use operation::{Operation, verify_operations};
 pub use seed::{SeedInput, SeedProposal, VerifiedShare};
-pub use state::{
-    LogMachine, MAX_RECORDS_PER_OPERATOR, MemoryStore, Registry, RowKey, Store, StoreError,
-};
-pub use storage::DiskStore;
+pub use state::{LogMachine, LogStore, MAX_RECORDS_PER_OPERATOR, MemoryLogStore, StoreWithLeaves};
+pub use storage::DiskLogStore;

@@ -50,7 +50,9 @@ impl<'a> SignedMessage<'a> {
             Submission::Release(signed) => Self::new(network, signed),
             Submission::Schedule(signed) => Self::new(network, signed),
             Submission::Record(signed) => Self::new(network, signed),
-            Submission::Provisional(signed) => Self::new(network, signed),
+            Submission::Advisory(signed) => Self::new(network, signed),
+            Submission::ScheduleV1(signed) => Self::new(network, signed),
+            Submission::ProvisionalV1(signed) => Self::new(network, signed),
         })
     }
 }

@@ -33,6 +33,8 @@ pub enum GraphError {
     Cycle(Vec<PackageName>),
     #[error("package {0} has another format version than the release")]
     MixedFormats(PackageName),
+    #[error("the release lists package {0} twice")]
+    DuplicatePackage(PackageName),
     #[error(transparent)]
     Trie(#[from] TrieError),
 }
@@ -74,7 +76,7 @@ impl PackageGraph {
                 .insert(create_key(&package.recipe.name, &package.recipe), index)
                 .is_some()
             {
-                return Err(TrieError::DuplicatePackage.into());
+                return Err(GraphError::DuplicatePackage(package.recipe.name.clone()));
             }
         }
         let mut unsorted = Edges::new();

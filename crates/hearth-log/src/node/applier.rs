@@ -11,7 +11,7 @@ use hearth_core::NetworkId;
 use rayon::prelude::*;
 
 use super::{Node, NodeError};
-use crate::{LogMachine, Operation, Store, StoreError, verify_operations};
+use crate::{LogMachine, LogStore, Operation, StoreError, verify_operations};
 
 /// A command's operations, each with whether its signature is valid.
 pub(crate) type VerifiedCommand = Vec<(Operation, bool)>;
@@ -56,7 +56,7 @@ pub(crate) fn verify_commands(
 }
 
 pub(crate) fn apply_command(
-    machine: &mut LogMachine<impl Store>,
+    machine: &mut LogMachine<impl LogStore>,
     command: &VerifiedCommand,
 ) -> Result<Vec<AppendResult>, StoreError> {
     let apply = |(operation, is_valid): &(Operation, bool)| match is_valid {

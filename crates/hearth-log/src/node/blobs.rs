@@ -77,11 +77,11 @@ pub(crate) fn list_required_blobs(operation: &Operation) -> Vec<BlobRef> {
     match operation {
         Operation::Submit(Submission::Objects(batch)) => (batch.body.objects.iter())
             .flat_map(|object| match object {
-                Object::Recipe(recipe) => recipe.list_sources(),
+                Object::Package(package) => package.recipe.list_sources(),
                 Object::Node(_) => Vec::new(),
             })
             .collect(),
-        Operation::Submit(Submission::Provisional(provisional)) => vec![provisional.body.output],
+        Operation::Submit(Submission::ProvisionalV1(provisional)) => vec![provisional.body.output],
         _ => Vec::new(),
     }
 }

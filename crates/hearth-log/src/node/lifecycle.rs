@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use super::applier::Applier;
 use super::{Node, blobs, checkpoints, cosigners, ingress, metrics, peer, round, routes, seeds};
 use crate::layout::{self, Layout};
-use crate::{Config, DiskStore, LogMachine, ReplicaKeys, Store, StoreError};
+use crate::{Config, DiskLogStore, LogMachine, LogStore, ReplicaKeys, StoreError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A rebuilt index that is corrupt again this often points to a failing disk.
@@ -119,8 +119,8 @@ async fn open_node(
     let cosigners = cosigners::parse_cosigners(&config.options.cosigners)?;
     let (index_directory, owned_genesis) = (layout.index_directory, genesis.clone());
     let open_machine = move || {
-        let mut machine = LogMachine::open(&owned_genesis, DiskStore::open(&index_directory)?)?;
-        let applied_index = machine.get_store().get_initial_applied_index();
+        let mut machine = LogMachine::open(&owned_genesis, DiskLogStore::open(&index_directory)?)?;
+        let applied_index = machine.get_store().read_applied_index()?;
         machine.save().flush(applied_index)?;
         Ok::<_, StoreError>(machine)
     };
@@ -154,7 +154,7 @@ async fn open_node(
         size: watch::Sender::new(size),
         charter: watch::Sender::new(charter),
         pending_seeds: watch::Sender::new(machine.get_pending_seeds().clone()),
-        applied_index: machine.get_store().get_initial_applied_index().into(),
+        applied_index: machine.get_store().read_applied_index()?.into(),
         machine: RwLock::new(machine),
         checkpoint: watch::Sender::new(None),
         verified_commands: Mutex::default(),

@@ -36,7 +36,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::storage::LeafFiles;
-use crate::{DiskStore, LogMachine, Options, ReplicaKeys, SeedInput, StoreError};
+use crate::{DiskLogStore, LogMachine, Options, ReplicaKeys, SeedInput, StoreError};
 
 /// How long a peer's request waits for this replica to apply the entries that it refers to.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,7 +52,7 @@ struct Node {
     http: reqwest::Client,
     blobs: BlobDirectory,
     /// Written only by the applier, and never held across an await.
-    machine: RwLock<LogMachine<DiskStore>>,
+    machine: RwLock<LogMachine<DiskLogStore>>,
     /// The Raft index of the last command in `machine`.
     applied_index: AtomicU64,
     /// Readable below `size` without the lock of `machine`.

@@ -6,8 +6,12 @@ use std::collections::HashMap;
 use std::time::Instant;
 
 use hearth_core::{ChannelName, OperatorId, Submission};
+use hearth_state::{State, Store};
 
-use crate::{Options, Quota, Registry};
+use crate::{Options, Quota};
+
+/// About what the state stores for each derivation that a release adds.
+const DERIVATION_BYTES: u64 = 256;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) enum Account {
@@ -19,13 +23,17 @@ pub(super) enum Account {
     ChannelBytes(ChannelName),
 }
 
-/// Returns who pays for an admissible submission, and how much. Revocations and provisional
-/// outputs are bounded by the entries that they refer to; quorums are not limited.
-pub(super) fn find_charge(registry: &Registry, submission: &Submission) -> Option<(Account, u64)> {
+/// Returns who pays for an admissible submission, and how much. Revocations
+/// are bounded by the entries that they refer to; quorums are not limited.
+pub(super) fn find_charge(
+    state: &State<impl Store>,
+    options: &Options,
+    submission: &Submission,
+) -> Option<(Account, u64)> {
     let count_bytes = || borsh::object_length(submission).unwrap_or(0) as u64;
     Some(match submission {
         Submission::Record(record) => {
-            let key = registry.get_builder_key(&record.signer)?;
+            let key = state.get_registry().find_key(&record.signer)?;
             match key.revocation_index {
                 None => (Account::Records(key.operator), 1),
                 Some(_) => (Account::RevokedKeyRecords(key.operator), 1),
@@ -37,19 +45,33 @@ pub(super) fn find_charge(registry: &Registry, submission: &Submission) -> Optio
         Submission::Subscription(signed) => {
             (Account::OperatorBytes(signed.body.operator), count_bytes())
         }
-        Submission::Schedule(signed) => (Account::Schedules, signed.body.digests.len() as u64),
+        Submission::Schedule(signed) => {
+            (Account::Schedules, signed.body.actions.len().max(1) as u64)
+        }
+        Submission::Advisory(signed) => (
+            Account::ChannelBytes(signed.body.channel.clone()),
+            count_bytes(),
+        ),
         Submission::Objects(signed) => (
             Account::ChannelBytes(signed.body.channel.clone()),
             count_bytes(),
         ),
-        Submission::Release(signed) => (
-            Account::ChannelBytes(signed.body.channel.clone()),
-            count_bytes(),
-        ),
+        // A small entry can invalidate every package, so a release also pays for its parent's work.
+        Submission::Release(signed) => {
+            let parent = state.get_release(&signed.body.channel, None).ok().flatten();
+            let added_count = parent.map_or(0, |parent| u64::from(parent.added_count));
+            let cost = (count_bytes() + added_count * DERIVATION_BYTES)
+                .min(options.channel_byte_quota.burst);
+            (
+                Account::ChannelBytes(signed.body.channel.clone()),
+                cost.max(count_bytes()),
+            )
+        }
         Submission::Amendment(_)
         | Submission::Roster(_)
         | Submission::Revocation(_)
-        | Submission::Provisional(_) => {
+        | Submission::ScheduleV1(_)
+        | Submission::ProvisionalV1(_) => {
             return None;
         }
     })

@@ -142,7 +142,7 @@ impl Round {
                 slot_indexes_by_object
                     .extend(objects.map(|object| (object.compute_id(), slot_index)));
             }
-            // A record makes no later submission admissible, except a provisional output.
+            // A record makes no later submission admissible.
             is_current &= duplicate.is_some()
                 || matches!(operation, Operation::Submit(Submission::Record(_)));
             self.byte_count += borsh::object_length(operation).unwrap_or(0);
@@ -208,7 +208,7 @@ pub(super) fn prepare_round(
             return None;
         };
         duplicates[index].take().or_else(|| {
-            let (account, cost) = find_charge(machine.get_registry(), submission)?;
+            let (account, cost) = find_charge(machine.get_state(), &node.options, submission)?;
             (!buckets.try_charge(&node.options, account, cost, now))
                 .then_some(Err(Rejection::RateLimited))
         })

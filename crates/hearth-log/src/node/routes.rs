@@ -26,7 +26,7 @@ use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 use super::round::Request;
 use super::{Node, NodeError};
-use crate::{Store, StoreError};
+use crate::StoreError;
 
 /// Keeps readers from taking the threads and the memory that appends need.
 pub(super) const MAX_CONCURRENT_READ_COUNT: usize = 16;
@@ -224,19 +224,15 @@ async fn read_tile(node: &Arc<Node>, path: &str) -> Result<(TileKind, Vec<u8>), 
 async fn get_state(State(node): NodeState) -> Result<Response, NodeError> {
     node.check_recovered()?;
     node.wait_for_barrier().await?;
-    let read_state = |node: &Node| {
-        let machine = node.machine.read();
-        Ok(machine
-            .get_registry()
-            .to_log_state(machine.get_store().count_leaves()))
-    };
+    let read_state = |node: &Node| Ok(node.machine.read().to_log_state());
     Ok(Borsh(node.run_read(read_state).await?).into_response())
 }
 
 async fn get_amendments(State(node): NodeState) -> Result<Response, NodeError> {
     node.check_recovered()?;
     node.wait_for_barrier().await?;
-    let read_amendments = |node: &Node| Ok(node.machine.read().get_registry().list_amendments());
+    let read_amendments =
+        |node: &Node| Ok(node.machine.read().get_registry().get_amendments().to_vec());
     Ok(Borsh(node.run_read(read_amendments).await?).into_response())
 }
 

@@ -1,17 +1,18 @@
 //! The admission rules of [`Submission`]. Nothing here changes the state.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use hearth_api::log::Rejection;
 use hearth_core::{
-    ChannelName, CharterChange, CharterError, Delegation, Entry, MAX_ENTRY_BYTES, MAX_RECIPE_BYTES,
-    MAX_SCHEDULE_LENGTH, Object, ObjectBatch, ObjectId, OperatorId, PublicKey, QuorumError,
+    ChannelName, CharterChange, CharterError, Delegation, Entry, Format, MAX_ENTRY_BYTES,
+    MAX_PACKAGE_BYTES, Object, ObjectBatch, ObjectId, OperatorId, Package, PublicKey, QuorumError,
     Release, Revocation, RosterError, Schedule, Signed, Submission, Subscription, TrieLink,
     hash_in_domain,
 };
+use hearth_store::Key;
 
-use super::rows::{Key, ScheduleKey, SubmissionKey};
-use super::{LogMachine, NoAppend, Store};
+use super::rows::{SeedKey, SubmissionKey};
+use super::{LogMachine, LogStore, NoAppend};
 use crate::{Operation, SeedProposal};
 
 /// The maximum number of builder keys that one operator ever delegates.
@@ -51,6 +52,18 @@ fn check_size(
     })
 }
 
+fn check_package(package: &Package) -> Result<(), Rejection> {
+    let max_bytes = match package.recipe.get_format() {
+        Format::V1 => super::v1::MAX_RECIPE_BYTES,
+        Format::V2 => MAX_PACKAGE_BYTES,
+    };
+    check_size("package", package, max_bytes)?;
+    package
+        .recipe
+        .validate_outputs()
+        .map_err(Rejection::Invalid)
+}
+
 fn convert_quorum_error(error: QuorumError) -> Rejection {
     match error {
         QuorumError::InvalidSignature(_) => Rejection::InvalidSignature,
@@ -58,7 +71,7 @@ fn convert_quorum_error(error: QuorumError) -> Rejection {
     }
 }
 
-impl<S: Store> LogMachine<S> {
+impl<S: LogStore> LogMachine<S> {
     /// Returns the entry that `operation` appends.
     pub(super) fn admit_operation(&self, operation: &Operation) -> Result<Entry, NoAppend> {
         let submission = match operation {
@@ -69,7 +82,7 @@ impl<S: Store> LogMachine<S> {
         // the format version.
         check_size("submission", submission, MAX_ENTRY_BYTES)?;
         if let Some(key) = compute_submission_key(operation)
-            && let Some(index) = key.read_row(&self.store)?
+            && let Some(index) = key.read_row(self.get_store())?
         {
             return Err(NoAppend::Duplicate(index));
         }
@@ -90,10 +103,13 @@ impl<S: Store> LogMachine<S> {
         let CharterChange::Replicas(replicas) = &amendment.body.change else {
             return Ok(());
         };
-        let used_ids = self.registry.list_used_replica_ids();
+        let used_ids: BTreeSet<_> = (self.get_registry().list_charters())
+            .flat_map(|charter| &charter.replicas)
+            .map(|replica| replica.id)
+            .collect();
         let next_id = used_ids.last().map_or(0, |id| id.saturating_add(1));
         replicas.iter().try_for_each(|replica| {
-            let is_current = (self.registry.get_charter().replicas.iter())
+            let is_current = (self.get_registry().get_charter().replicas.iter())
                 .any(|current| (current.id, current.key) == (replica.id, replica.key));
             require(is_current || !used_ids.contains(&replica.id), || {
                 Rejection::Invalid(format!(
@@ -105,11 +121,11 @@ impl<S: Store> LogMachine<S> {
     }
 
     fn admit_submission(&self, submission: &Submission) -> Result<Entry, NoAppend> {
-        let charter = self.registry.get_charter();
+        let charter = self.get_registry().get_charter();
         match submission {
             Submission::Amendment(amendment) => {
                 charter
-                    .apply_amendment(&self.network, amendment)
+                    .apply_amendment(self.state.get_network(), amendment)
                     .map_err(|error| match error {
                         CharterError::WrongPrevious { .. } => {
                             Rejection::Conflict(error.to_string())
@@ -121,9 +137,9 @@ impl<S: Store> LogMachine<S> {
             }
             Submission::Roster(update) => {
                 update
-                    .verify(&self.network, &charter.curators)
+                    .verify(self.state.get_network(), &charter.curators)
                     .map_err(convert_quorum_error)?;
-                self.registry
+                self.get_registry()
                     .get_roster()
                     .apply_update(&update.body)
                     .map_err(|error| match error {
@@ -139,13 +155,18 @@ impl<S: Store> LogMachine<S> {
             Submission::Release(release) => self.admit_release(release),
             Submission::Schedule(schedule) => self.admit_schedule(schedule),
             Submission::Record(record) => self.admit_record(record),
-            Submission::Provisional(provisional) => self.admit_provisional(provisional),
+            Submission::Advisory(advisory) => {
+                self.check_publisher(&advisory.body.channel, &advisory.signer)?;
+                Ok(Entry::Advisory(advisory.clone()))
+            }
+            Submission::ScheduleV1(schedule) => self.admit_v1_schedule(schedule),
+            Submission::ProvisionalV1(provisional) => self.admit_provisional(provisional),
         }
     }
 
     fn check_root_key(&self, operator: OperatorId, signer: &PublicKey) -> Result<(), Rejection> {
         let root_key = self
-            .registry
+            .get_registry()
             .get_roster()
             .get_operator(operator)
             .map(|found| &found.root_key);
@@ -159,7 +180,9 @@ impl<S: Store> LogMachine<S> {
 
     fn check_publisher(&self, channel: &ChannelName, signer: &PublicKey) -> Result<(), Rejection> {
         require(
-            self.registry.get_charter().is_publisher(channel, signer),
+            self.get_registry()
+                .get_charter()
+                .is_publisher(channel, signer),
             || {
                 Rejection::Unauthorized(format!(
                     "{signer} is not a publisher key of channel {channel}"
@@ -169,15 +192,16 @@ impl<S: Store> LogMachine<S> {
     }
 
     pub(super) fn check_scheduler(&self, signer: &PublicKey) -> Result<(), Rejection> {
-        require(self.registry.get_charter().is_scheduler(signer), || {
-            Rejection::Unauthorized(format!("{signer} is not a scheduler key"))
-        })
+        require(
+            self.get_registry().get_charter().is_scheduler(signer),
+            || Rejection::Unauthorized(format!("{signer} is not a scheduler key")),
+        )
     }
 
     fn admit_delegation(&self, signed: &Signed<Delegation>) -> Result<Entry, NoAppend> {
         let Delegation { operator, key } = signed.body;
         self.check_root_key(operator, &signed.signer)?;
-        if let Some(existing) = self.registry.get_builder_key(&key) {
+        if let Some(existing) = self.get_registry().find_key(&key) {
             require(
                 existing.operator == operator && existing.revocation_index.is_none(),
                 || {
@@ -192,7 +216,7 @@ impl<S: Store> LogMachine<S> {
             Rejection::Invalid(format!("{key} is not a valid Ed25519 public key"))
         })?;
         require(
-            self.registry.get_operator_state(operator).key_count < MAX_KEYS_PER_OPERATOR,
+            self.get_registry().count_keys(operator) < MAX_KEYS_PER_OPERATOR,
             || {
                 Rejection::Invalid(format!(
                     "the operator has reached the limit of {MAX_KEYS_PER_OPERATOR} keys"
@@ -201,14 +225,14 @@ impl<S: Store> LogMachine<S> {
         )?;
         Ok(Entry::Delegation {
             delegation: signed.clone(),
-            key_index: self.registry.get_next_key_index(),
+            key_index: hearth_core::KeyIndex(self.get_registry().get_keys().len() as u32),
         })
     }
 
     fn admit_revocation(&self, signed: &Signed<Revocation>) -> Result<Entry, NoAppend> {
         let Revocation { operator, key } = signed.body;
         self.check_root_key(operator, &signed.signer)?;
-        let existing = (self.registry.get_builder_key(&key))
+        let existing = (self.get_registry().find_key(&key))
             .filter(|existing| existing.operator == operator)
             .ok_or_else(|| {
                 Rejection::Invalid(format!(
@@ -227,10 +251,8 @@ impl<S: Store> LogMachine<S> {
             operator, sequence, ..
         } = signed.body;
         self.check_root_key(operator, &signed.signer)?;
-        if let Some(last) = self
-            .registry
-            .get_operator_state(operator)
-            .subscription_sequence
+        if let Some(&Subscription { sequence: last, .. }) =
+            self.get_registry().get_subscriptions().get(&operator)
         {
             require(sequence > last, || {
                 Rejection::Conflict(format!(
@@ -242,17 +264,18 @@ impl<S: Store> LogMachine<S> {
     }
 
     /// Checks that the target of `link` has the stated type and is in the log or in `batch`, which
-    /// maps an id to whether it is a recipe.
+    /// maps an id to whether it is a package.
     fn check_link(&self, link: TrieLink, batch: &HashMap<ObjectId, bool>) -> Result<(), NoAppend> {
-        let (TrieLink::Recipe(id) | TrieLink::Node(id)) = link else {
+        let (TrieLink::Package(id) | TrieLink::Node(id)) = link else {
             return Ok(());
         };
-        let is_recipe = match batch.get(&id) {
-            Some(is_recipe) => Some(*is_recipe),
-            None => id.read_row(&self.store)?.map(|row| row.is_recipe),
+        let is_package = match batch.get(&id) {
+            Some(is_package) => Some(*is_package),
+            None => (self.state.get_object(&id)?)
+                .map(|(_, object)| matches!(object, Object::Package(_))),
         };
         Ok(require(
-            is_recipe == Some(matches!(link, TrieLink::Recipe(_))),
+            is_package == Some(matches!(link, TrieLink::Package(_))),
             || Rejection::MissingObject(id),
         )?)
     }
@@ -265,7 +288,7 @@ impl<S: Store> LogMachine<S> {
         let mut batch = HashMap::new();
         for object in &signed.body.objects {
             match object {
-                Object::Recipe(recipe) => check_size("recipe", recipe, MAX_RECIPE_BYTES)?,
+                Object::Package(package) => check_package(package)?,
                 Object::Node(node) => {
                     require(node.children != [TrieLink::Empty; 2], || {
                         Rejection::Invalid("a trie node has no child".into())
@@ -275,12 +298,12 @@ impl<S: Store> LogMachine<S> {
                         .try_for_each(|child| self.check_link(*child, &batch))?;
                 }
             }
-            batch.insert(object.compute_id(), matches!(object, Object::Recipe(_)));
+            batch.insert(object.compute_id(), matches!(object, Object::Package(_)));
         }
         let mut last_index = 0;
         for id in batch.keys() {
-            match id.read_row(&self.store)? {
-                Some(row) => last_index = row.leaf_index.max(last_index),
+            match self.state.get_object(id)? {
+                Some((index, _)) => last_index = index.max(last_index),
                 None => return Ok(Entry::Objects(signed.clone())),
             }
         }
@@ -295,7 +318,8 @@ impl<S: Store> LogMachine<S> {
             ..
         } = &signed.body;
         self.check_publisher(channel, &signed.signer)?;
-        let expected = self.registry.get_release_sequence(channel) + 1;
+        let latest = self.state.get_channels().get(channel);
+        let expected = latest.map_or(1, |latest| latest.release.body.sequence + 1);
         require(*sequence == expected, || {
             Rejection::Conflict(format!(
                 "the next release of channel {channel} is {expected}, not {sequence}"
@@ -307,32 +331,18 @@ impl<S: Store> LogMachine<S> {
 
     fn admit_schedule(&self, signed: &Signed<Schedule>) -> Result<Entry, NoAppend> {
         self.check_scheduler(&signed.signer)?;
-        require(
-            (1..=MAX_SCHEDULE_LENGTH).contains(&signed.body.digests.len()),
-            || {
-                Rejection::Invalid(format!(
-                    "a schedule lists 1 to {MAX_SCHEDULE_LENGTH} actions"
-                ))
-            },
-        )?;
-        let mut last_index = 0;
-        for action in signed.body.compute_action_ids() {
-            let Some(row) = action.read_row(&self.store)? else {
-                let roster_sequence = self.registry.get_roster().sequence;
-                return Ok(Entry::Schedule {
-                    schedule: signed.clone(),
-                    roster_sequence,
-                });
-            };
-            last_index = row.schedule_index.max(last_index);
-        }
-        Err(NoAppend::Duplicate(last_index))
+        require(signed.body.count_items() > 0, || {
+            Rejection::Invalid("the schedule has no item".into())
+        })?;
+        Ok(Entry::Schedule {
+            schedule: signed.clone(),
+            roster_sequence: self.get_registry().get_roster().sequence,
+        })
     }
 
     fn admit_seed(&self, proposal: &SeedProposal) -> Result<Entry, NoAppend> {
-        let (entry, charter) = (&proposal.entry, self.registry.get_charter());
-        let schedule = ScheduleKey::new(entry.schedule_index).read_row(&self.store)?;
-        if let Some((index, _)) = schedule.and_then(|row| row.seed) {
+        let (entry, charter) = (&proposal.entry, self.get_registry().get_charter());
+        if let Some(index) = SeedKey(entry.schedule_index).read_row(self.get_store())? {
             return Err(NoAppend::Duplicate(index));
         }
         require(self.describe_seed(entry).as_ref() == Some(proposal), || {
@@ -353,7 +363,7 @@ impl<S: Store> LogMachine<S> {
     /// Adds the VRF input and keys that `entry` must be valid for, if it names an unseeded
     /// schedule and current replicas.
     pub(crate) fn describe_seed(&self, entry: &hearth_core::SeedEntry) -> Option<SeedProposal> {
-        let replicas = &self.registry.get_charter().replicas;
+        let replicas = &self.get_registry().get_charter().replicas;
         let find_key = |id| Some(replicas.iter().find(|replica| replica.id == id)?.vrf_key);
         Some(SeedProposal {
             input: *self.pending_seeds.get(&entry.schedule_index)?,

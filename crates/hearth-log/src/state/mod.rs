@@ -4,23 +4,23 @@
 //! leaves from the same operations. Signatures and VRF proofs are checked beforehand by
 //! [`crate::verify_operations`].
 
-mod actions;
 mod admission;
-mod registry;
+mod history;
+mod records;
 mod rows;
 mod store;
+mod v1;
 
 use std::collections::BTreeMap;
 
-use hearth_api::log::{AppendResult, Receipt, Rejection};
-use hearth_core::{Charter, Entry, NetworkId, Object, ObjectId, decode, encode};
+use hearth_api::log::{AppendResult, LogState, Receipt, Rejection};
+use hearth_core::{Charter, Entry, ObjectId, decode, encode};
+use hearth_state::{Event, Registry, State};
+use hearth_store::{Key, StoreError};
 
-pub use actions::MAX_RECORDS_PER_OPERATOR;
-pub use registry::Registry;
-use rows::{
-    ActionRow, Key, ObjectRow, PendingSeedsKey, RegistryEntryKey, ScheduleKey, ScheduleRow,
-};
-pub use store::{MemoryStore, RowKey, Store, StoreError};
+pub use records::MAX_RECORDS_PER_OPERATOR;
+use rows::SeedKey;
+pub use store::{LogStore, MemoryLogStore, StoreWithLeaves};
 
 use crate::seed::compute_seed_input;
 use crate::{Operation, SeedInput};
@@ -50,58 +50,60 @@ impl NoAppend {
 }
 
 pub struct LogMachine<S> {
-    network: NetworkId,
-    store: S,
-    registry: Registry,
-    registry_entry_count: u64,
+    state: State<S>,
     pending_seeds: BTreeMap<u64, SeedInput>,
-    /// The rows of the latest seeded schedules, which never change again.
-    seeded_schedules: BTreeMap<u64, ScheduleRow>,
 }
 
-impl<S: Store> LogMachine<S> {
+impl<S: LogStore> LogMachine<S> {
     /// Resumes from `store`, or appends the genesis leaf to an empty one.
-    pub fn open(genesis: &Charter, mut store: S) -> Result<Self, StoreError> {
-        let genesis_leaf = encode(&Entry::Genesis(Box::new(genesis.clone())));
-        if genesis_leaf.len() > hearth_core::MAX_ENTRY_BYTES {
+    pub fn open(genesis: &Charter, store: S) -> Result<Self, StoreError> {
+        let entry = Entry::Genesis(Box::new(genesis.clone()));
+        if encode(&entry).len() > hearth_core::MAX_ENTRY_BYTES {
             return Err(std::io::Error::other("the genesis charter exceeds 65,535 bytes").into());
-        } else if store.count_leaves() == 0 {
-            store.append_leaf(&genesis_leaf);
-        } else if store.read_leaf(0)? != genesis_leaf {
-            return Err(StoreError::Corrupt(
-                "leaf 0 is not the trust file's charter".into(),
-            ));
         }
         let mut machine = Self {
-            network: genesis.compute_network_id(),
-            registry: Registry::new(genesis.clone()),
-            registry_entry_count: 0,
-            seeded_schedules: BTreeMap::new(),
-            pending_seeds: PendingSeedsKey.read_row(&store)?.unwrap_or_default(),
-            store,
+            state: State::open(genesis, store)?,
+            pending_seeds: BTreeMap::new(),
         };
-        while let Some(index) = machine.get_next_registry_key().read_row(&machine.store)? {
-            machine
-                .registry
-                .apply_entry(index, &machine.read_entry(index)?)?;
-            machine.registry_entry_count += 1;
+        if machine.state.get_size() == 0 {
+            machine.append_entry(&entry)?;
+        }
+        for index in machine.state.list_unseeded_schedules()? {
+            machine.request_seed(index)?;
         }
         Ok(machine)
     }
 
+    pub fn get_state(&self) -> &State<S> {
+        &self.state
+    }
+
     pub fn get_registry(&self) -> &Registry {
-        &self.registry
+        self.state.get_registry()
     }
 
     pub fn get_store(&self) -> &S {
-        &self.store
+        self.state.get_store()
     }
 
-    /// Writes the state that is kept in memory between operations, after which the store holds
-    /// everything that [`Self::open`] needs.
+    /// Returns the store, which then holds everything that [`Self::open`] needs.
     pub fn save(&mut self) -> &mut S {
-        PendingSeedsKey.write_row(&mut self.store, &self.pending_seeds);
-        &mut self.store
+        self.state.save()
+    }
+
+    pub(crate) fn to_log_state(&self) -> LogState {
+        let registry = self.get_registry();
+        let roster_updates = registry.get_roster_updates().iter();
+        LogState {
+            log_size: self.state.get_size(),
+            amendments: registry.get_amendments().to_vec(),
+            roster_updates: roster_updates.map(|(_, update)| update.clone()).collect(),
+            releases: (self.state.get_channels().iter())
+                .map(|(name, channel)| {
+                    (name.clone(), (channel.leaf_index, channel.release.clone()))
+                })
+                .collect(),
+        }
     }
 
     /// Maps the index of each `Schedule` entry that has no seed to its VRF input.
@@ -110,11 +112,11 @@ impl<S: Store> LogMachine<S> {
     }
 
     pub(crate) fn has_object(&self, id: &ObjectId) -> Result<bool, StoreError> {
-        Ok(id.read_row(&self.store)?.is_some())
+        Ok(self.state.get_object(id)?.is_some())
     }
 
     pub fn read_entry(&self, index: u64) -> Result<Entry, StoreError> {
-        let entry = decode(&self.store.read_leaf(index)?);
+        let entry = decode(&self.get_store().read_leaf(index)?);
         entry.map_err(|error| StoreError::Corrupt(format!("leaf {index}: {error}")))
     }
 
@@ -124,87 +126,57 @@ impl<S: Store> LogMachine<S> {
         operation: &Operation,
     ) -> Result<Option<AppendResult>, StoreError> {
         self.admit_operation(operation)
-            .and_then(|entry| Ok(self.check_replica_ids(&entry)?))
+            .and_then(|entry| Ok(v1::check_format(&entry).and(self.check_replica_ids(&entry))?))
             .err()
             .map(NoAppend::into_result)
             .transpose()
     }
 
     /// Applies an operation whose signature is valid. It appends its leaf, followed by any
-    /// `Evidence` entries that it completes.
+    /// bindings that it completes.
     pub fn apply_operation(&mut self, operation: &Operation) -> Result<AppendResult, StoreError> {
         let entry = match self.admit_operation(operation) {
             Ok(entry) => entry,
             Err(cause) => return cause.into_result(),
         };
-        let (index, leaf) = (self.store.count_leaves(), encode(&entry));
-        self.store.append_leaf(&leaf);
+        let index = self.state.get_size();
         if let Some(key) = admission::compute_submission_key(operation) {
-            key.write_row(&mut self.store, &index);
+            key.write_row(self.state.get_store_mut(), &index);
         }
-        if self.registry.apply_entry(index, &entry)? {
-            self.get_next_registry_key()
-                .write_row(&mut self.store, &index);
-            self.registry_entry_count += 1;
+        if let Entry::Seed(seed) = &entry {
+            self.pending_seeds.remove(&seed.schedule_index);
+            SeedKey(seed.schedule_index).write_row(self.state.get_store_mut(), &index);
         }
-        self.index_entry(index, &leaf, entry)?;
+        self.append_entry(&entry)?;
         Ok(Ok(Receipt {
             index,
             is_duplicate: false,
         }))
     }
 
-    fn get_next_registry_key(&self) -> RegistryEntryKey {
-        RegistryEntryKey(self.registry_entry_count.to_be_bytes())
+    /// Appends `entry`, and then the entries that derive from it.
+    fn append_entry(&mut self, entry: &Entry) -> Result<(), StoreError> {
+        let index = self.state.get_size();
+        self.state.get_store_mut().append_leaf(&encode(entry));
+        let events = self.state.apply_entry(entry)?;
+        if events
+            .iter()
+            .any(|event| matches!(event, Event::Scheduled(_)))
+        {
+            self.request_seed(index)?;
+        }
+        for event in &events {
+            if let Event::Bindable(action) = event {
+                self.append_binding(action)?;
+            }
+        }
+        self.append_evidence(entry, &events)
     }
 
-    fn index_entry(&mut self, index: u64, leaf: &[u8], entry: Entry) -> Result<(), StoreError> {
-        match entry {
-            Entry::Objects(batch) => {
-                for object in &batch.body.objects {
-                    let row = ObjectRow {
-                        leaf_index: index,
-                        is_recipe: matches!(object, Object::Recipe(_)),
-                    };
-                    object.compute_id().write_row(&mut self.store, &row);
-                }
-            }
-            Entry::Schedule {
-                schedule,
-                roster_sequence,
-            } => {
-                let row = ActionRow {
-                    schedule_index: index,
-                    ..ActionRow::default()
-                };
-                for action in schedule.body.compute_action_ids() {
-                    if action.read_row(&self.store)?.is_none() {
-                        action.write_row(&mut self.store, &row);
-                    }
-                }
-                let platform = schedule.body.platform;
-                let row = ScheduleRow {
-                    platform,
-                    roster_sequence,
-                    seed: None,
-                    early_actions: Vec::new(),
-                };
-                ScheduleKey::new(index).write_row(&mut self.store, &row);
-                self.pending_seeds
-                    .insert(index, compute_seed_input(&self.network, index, leaf));
-            }
-            Entry::Seed(seed) => self.index_seed(index, &seed)?,
-            Entry::Record(record) => self.index_record(index, &record)?,
-            Entry::Provisional(provisional) => {
-                let action = provisional.body.action;
-                let row = ActionRow {
-                    provisional_index: Some(index),
-                    ..action.require_row(&self.store)?
-                };
-                action.write_row(&mut self.store, &row);
-            }
-            _ => {}
-        }
+    fn request_seed(&mut self, schedule_index: u64) -> Result<(), StoreError> {
+        let leaf = self.get_store().read_leaf(schedule_index)?;
+        let input = compute_seed_input(self.state.get_network(), schedule_index, &leaf);
+        self.pending_seeds.insert(schedule_index, input);
         Ok(())
     }
 }

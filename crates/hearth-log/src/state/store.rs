@@ -1,43 +1,44 @@
-//! What the state machine needs from storage: the leaves, and rows by key.
+//! What the state machine needs from storage: the state's rows, and the leaves.
 
-use std::collections::HashMap;
-
-/// A table tag followed by a 32-byte key.
-pub type RowKey = [u8; 33];
-
-/// A storage failure. The state machine must not be used after one.
-#[derive(Debug, thiserror::Error)]
-pub enum StoreError {
-    /// Derived data contradicts its checksum or the other replicas, and must be rebuilt.
-    #[error("the index is corrupt: {0}")]
-    Corrupt(String),
-    #[error(transparent)]
-    Io(#[from] std::io::Error),
-}
+use hearth_store::{MemoryStore, RowKey, Store, StoreError};
 
 /// Reads observe every earlier write.
-pub trait Store {
+pub trait LogStore: Store {
     fn count_leaves(&self) -> u64;
     fn read_leaf(&self, index: u64) -> Result<Vec<u8>, StoreError>;
     /// `leaf` is at most [`hearth_core::MAX_ENTRY_BYTES`] long.
     fn append_leaf(&mut self, leaf: &[u8]);
-    /// Passes the row's value to `decode`, if the row exists.
+}
+
+/// Rows together with the leaves that they derive from.
+#[derive(Debug, Clone, Default)]
+pub struct StoreWithLeaves<R, L> {
+    pub(crate) rows: R,
+    pub(crate) leaves: L,
+}
+
+impl<R: Store, L> Store for StoreWithLeaves<R, L> {
     fn read_row<T>(
         &self,
         key: &RowKey,
         decode: impl FnOnce(&[u8]) -> T,
-    ) -> Result<Option<T>, StoreError>;
-    fn write_row(&mut self, key: RowKey, value: Vec<u8>);
+    ) -> Result<Option<T>, StoreError> {
+        self.rows.read_row(key, decode)
+    }
+
+    fn write_row(&mut self, key: RowKey, value: Option<Vec<u8>>) {
+        self.rows.write_row(key, value);
+    }
+
+    fn list_keys(&self, table: u8) -> Result<Vec<RowKey>, StoreError> {
+        self.rows.list_keys(table)
+    }
 }
 
 /// A whole log in memory.
-#[derive(Debug, Clone, Default)]
-pub struct MemoryStore {
-    leaves: Vec<Vec<u8>>,
-    rows: HashMap<RowKey, Vec<u8>>,
-}
+pub type MemoryLogStore = StoreWithLeaves<MemoryStore, Vec<Vec<u8>>>;
 
-impl Store for MemoryStore {
+impl LogStore for MemoryLogStore {
     fn count_leaves(&self) -> u64 {
         self.leaves.len() as u64
     }
@@ -49,17 +50,5 @@ impl Store for MemoryStore {
 
     fn append_leaf(&mut self, leaf: &[u8]) {
         self.leaves.push(leaf.to_vec());
-    }
-
-    fn read_row<T>(
-        &self,
-        key: &RowKey,
-        decode: impl FnOnce(&[u8]) -> T,
-    ) -> Result<Option<T>, StoreError> {
-        Ok(self.rows.get(key).map(|value| decode(value)))
-    }
-
-    fn write_row(&mut self, key: RowKey, value: Vec<u8>) {
-        self.rows.insert(key, value);
     }
 }

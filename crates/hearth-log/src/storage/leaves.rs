@@ -186,7 +186,7 @@ impl Tail {
 }
 
 /// Buffers appends, so that a batch of any length costs about three writes.
-pub(super) struct LeafWriter {
+pub struct LeafWriter {
     files: Arc<LeafFiles>,
     frontier: Frontier,
     flushed_size: u64,

@@ -29,8 +29,9 @@ async fn every_replica_serves_the_cosigned_tree() {
         .await
         .unwrap()
         .leaves;
-    // Genesis, roster, 4 delegations, schedule, seed, and 3 records and 1 Evidence entry per action.
-    assert_eq!(leaves.len(), 408);
+    // Genesis, roster, 4 delegations, objects, release, schedule, seed, and 3 records and 1 binding
+    // per action.
+    assert_eq!(leaves.len(), 410);
     let tree: MemoryTree = leaves.iter().map(|leaf| hash_leaf(leaf)).collect();
     for index in 0..5 {
         let signed = cluster.fetch_checkpoint(index).await;
@@ -38,9 +39,9 @@ async fn every_replica_serves_the_cosigned_tree() {
             .unwrap();
         assert_eq!(
             (signed.checkpoint.size, signed.checkpoint.root),
-            (408, tree.compute_root())
+            (410, tree.compute_root())
         );
-        for tile in list_new_tiles(0, 408) {
+        for tile in list_new_tiles(0, 410) {
             let bytes = cluster.get(index, &format!("/{tile}")).await.unwrap();
             match tree.read_tile(tile) {
                 Some(expected) => assert_eq!(bytes, expected),
@@ -71,7 +72,7 @@ async fn every_replica_serves_the_cosigned_tree() {
     assert_eq!(
         cluster
             .log
-            .fetch_action(&get_action(7), Some(408))
+            .fetch_action(&get_action(7), Some(410))
             .await
             .unwrap()
             .entries
@@ -158,27 +159,16 @@ async fn count_commands(cluster: &Cluster) -> u64 {
 #[tokio::test(flavor = "multi_thread")]
 async fn dependent_object_batches_share_one_command() {
     let mut cluster = start_cluster(1).await;
-    let Object::Recipe(imported) = create_recipe("zlib", create_blob(0)) else {
-        unreachable!()
-    };
-    let job = Job::Synthetic(SyntheticJob {
-        cpu_ms: 0,
-        output_bytes: 1,
-        nondeterminism_ppm: 0,
-        nondeterminism_kind: Default::default(),
-    });
+    let imported = create_recipe("zlib", create_blob(0));
+    let job = Job::Synthetic(SyntheticJob::default());
     let synthetic = Recipe {
         job,
-        ..(*imported).clone()
+        ..imported.clone()
     };
     // A recipe, eight nodes that each link to the previous batch, and the release.
     let create_chain = |recipe: Recipe| {
-        let mut link = TrieLink::Recipe(recipe.compute_id());
-        let mut submissions = vec![
-            cluster
-                .network
-                .create_objects(vec![Object::Recipe(recipe.into())]),
-        ];
+        let mut link = TrieLink::Package(create_object(recipe.clone()).compute_id());
+        let mut submissions = vec![cluster.network.create_objects(vec![create_object(recipe)])];
         for _ in 0..8 {
             let node = Object::Node(TrieNode {
                 children: [link, TrieLink::Empty],
@@ -186,11 +176,11 @@ async fn dependent_object_batches_share_one_command() {
             link = TrieLink::Node(node.compute_id());
             submissions.push(cluster.network.create_objects(vec![node]));
         }
-        submissions.push(cluster.network.create_release(1, link));
+        submissions.push(cluster.network.create_release(2, link));
         submissions
     };
     let initial_count = count_commands(&cluster).await;
-    let without_source = create_chain((*imported).clone());
+    let without_source = create_chain(imported.clone());
     let results = cluster.log.append_batch(&without_source).await.unwrap();
     assert!(matches!(results[0], Err(Rejection::MissingBlob(_))));
     assert!(
@@ -291,7 +281,7 @@ async fn sources_need_a_majority_and_return_to_a_wiped_replica() {
     let blob = BlobRef::from_nar(&nar);
     let objects = cluster
         .network
-        .create_objects(vec![create_recipe("zlib", blob)]);
+        .create_objects(vec![create_object(create_recipe("zlib", blob))]);
     let refusal = cluster.log.append(objects.clone()).await;
     assert!(
         matches!(refusal, Err(LogError::Rejected(Rejection::MissingBlob(id))) if id == blob.id)

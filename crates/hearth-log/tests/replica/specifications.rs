@@ -11,18 +11,20 @@ use hearth_core::{
     VrfProof,
 };
 use hearth_log::{
-    LogMachine, MemoryStore, Operation, Options, ReplicaKeys, Store, VerifiedShare,
+    LogMachine, LogStore, MemoryLogStore, Operation, Options, ReplicaKeys, VerifiedShare,
     describe_replica,
 };
 use hearth_tlog::SignedCheckpoint;
 use sha2::{Digest, Sha256, Sha512};
 
 use crate::support::cluster::Cluster;
-use crate::support::{Network, create_key, get_action};
+use crate::support::{Network, create_key, get_v1_action};
 
 async fn start_cluster() -> Cluster {
     let cluster = Cluster::start(3, Options::default()).await;
-    cluster.append_all(&cluster.network.create_setup(4)).await;
+    cluster
+        .append_all(&cluster.network.create_setup(4))
+        .await;
     cluster.accept_actions(0..100).await;
     cluster.wait_for_verdict(0, 99, "accepted").await;
     cluster
@@ -103,7 +105,7 @@ async fn a_replica_does_not_cosign_less_than_it_serves() {
 #[test]
 fn the_leader_refuses_to_reuse_a_replica_id() {
     let network = Network::new(&["http://a", "http://b", "http://c"].map(String::from));
-    let mut machine = LogMachine::open(&network.genesis, MemoryStore::default()).unwrap();
+    let mut machine = LogMachine::open(&network.genesis, MemoryLogStore::default()).unwrap();
     let keys = [0, 1].map(|index| create_key("replica", index));
     let replace_last = |charter: &Charter, id, key_index| {
         let last = describe_replica(id, "http://d", &create_key("replica", key_index));
@@ -211,9 +213,9 @@ fn hash_parts(domain: &str, parts: &[&[u8]]) -> [u8; 32] {
 #[test]
 fn the_documented_seed_example_is_what_the_log_derives() {
     let network = Network::new(&["http://a", "http://b", "http://c"].map(String::from));
-    let mut machine = LogMachine::open(&network.genesis, MemoryStore::default()).unwrap();
-    let mut submissions: Vec<Submission> = network.create_setup(1);
-    submissions.push(network.create_schedule(0..1));
+    let mut machine = LogMachine::open(&network.genesis, MemoryLogStore::default()).unwrap();
+    let mut submissions: Vec<Submission> = network.create_registry(1);
+    submissions.push(network.create_v1_schedule(0..1));
     for submission in submissions {
         machine
             .apply_operation(&Operation::Submit(submission))
@@ -259,7 +261,7 @@ fn the_documented_seed_example_is_what_the_log_derives() {
         panic!("leaf {seed_index} is not a Seed entry");
     };
     let action = hash_parts("action", &[&schedule_leaf[2..18], &schedule_leaf[22..54]]);
-    assert_eq!(action, get_action(0).0);
+    assert_eq!(action, get_v1_action(0).0);
     values.push(action.to_vec());
 
     let page: String = include_str!("../../../../docs/formats.md")
@@ -272,7 +274,7 @@ fn the_documented_seed_example_is_what_the_log_derives() {
     );
     let table = hearth_verify::DrawTable::new(vec![1, 2, 3, 4, 5, 6]);
     let order: Vec<_> = table
-        .draw(&seed, &get_action(0))
+        .draw(&seed, &get_v1_action(0))
         .map(|id| id.0.to_string())
         .collect();
     assert!(

@@ -1,4 +1,4 @@
-//! Admission rules, standings, `Evidence` entries and the monitor, without Raft.
+//! Admission rules, vote statuses, bindings and the monitor, without Raft.
 
 use hearth_api::log::{AppendResult, Rejection};
 use hearth_core::*;
@@ -7,7 +7,7 @@ use hearth_verify::{DrawRule, Verdict};
 
 use crate::support::*;
 
-struct Log<S = MemoryStore> {
+struct Log<S = MemoryLogStore> {
     network: Network,
     machine: LogMachine<S>,
 }
@@ -19,11 +19,11 @@ fn create_network() -> Network {
 impl Log {
     /// Actions 0 to 9 are scheduled and have no seed yet.
     fn new(operator_count: u32) -> Self {
-        Log::with_store(operator_count, MemoryStore::default())
+        Log::with_store(operator_count, MemoryLogStore::default())
     }
 }
 
-impl<S: Store> Log<S> {
+impl<S: LogStore> Log<S> {
     fn with_store(operator_count: u32, store: S) -> Self {
         let network = create_network();
         let mut log = Self {
@@ -62,7 +62,7 @@ impl<S: Store> Log<S> {
         entry.seed
     }
 
-    fn append_record(&mut self, builder: u32, action: u32, outcome: Outcome) -> Standing {
+    fn append_record(&mut self, builder: u32, action: u32, outcome: Outcome) -> VoteStatus {
         let index = self
             .submit(|network| network.create_record(builder, action, outcome))
             .unwrap()
@@ -70,7 +70,7 @@ impl<S: Store> Log<S> {
         let Entry::Record(logged) = self.machine.read_entry(index).unwrap() else {
             panic!("expected a record")
         };
-        logged.standing
+        logged.vote_status
     }
 
     fn list_leaves(&self) -> Vec<Vec<u8>> {
@@ -80,15 +80,15 @@ impl<S: Store> Log<S> {
             .collect()
     }
 
-    fn list_evidence(&self) -> Vec<Evidence> {
+    fn list_bindings(&self) -> Vec<Binding> {
         let entries = self
             .list_leaves()
             .into_iter()
             .map(|leaf| decode(&leaf).unwrap());
         entries
             .filter_map(|entry| {
-                if let Entry::Evidence(evidence) = entry {
-                    Some(evidence)
+                if let Entry::Binding(binding) = entry {
+                    Some(binding)
                 } else {
                     None
                 }
@@ -104,7 +104,7 @@ impl<S: Store> Log<S> {
             .unwrap()
     }
 
-    /// Every kind of standing, a dissenter on each side of an `Evidence` entry, and a release.
+    /// Every kind of vote status, a dissenter on each side of a binding, and a release.
     fn append_history(&mut self) {
         self.append_seed();
         self.append_record(3, 0, create_success(1));
@@ -119,7 +119,7 @@ impl<S: Store> Log<S> {
         self.submit(|network| network.create_revocation(1, 1))
             .unwrap();
         self.append_record(1, 0, create_success(2));
-        self.submit(|network| network.create_release(1, TrieLink::Empty))
+        self.submit(|network| network.create_release(2, TrieLink::Empty))
             .unwrap();
     }
 }
@@ -136,7 +136,7 @@ fn many_keys_of_one_operator_vouch_once_and_are_limited() {
                 log: create_blob(1)
             }
         ),
-        Standing::FirstFailure
+        VoteStatus::FirstFailure
     );
     assert_eq!(
         log.append_record(
@@ -146,7 +146,7 @@ fn many_keys_of_one_operator_vouch_once_and_are_limited() {
                 log: create_blob(2)
             }
         ),
-        Standing::Repeated
+        VoteStatus::Repeated
     );
     for builder in 101..100 + MAX_RECORDS_PER_OPERATOR as u32 {
         log.submit(|network| network.create_delegation(0, builder))
@@ -159,20 +159,20 @@ fn many_keys_of_one_operator_vouch_once_and_are_limited() {
                     log: create_blob(1)
                 }
             ),
-            Standing::Repeated
+            VoteStatus::Repeated
         );
         log.append_record(builder, 1, create_success(0));
     }
     assert_eq!(
         log.append_record(0, 0, create_success(0)),
-        Standing::Vouches
+        VoteStatus::Vouches
     );
     assert!(matches!(
         log.submit(|network| network.create_record(0, 0, create_success(1))),
         Err(Rejection::Invalid(_))
     ));
     assert_eq!(
-        (log.get_verdict(1), log.list_evidence()),
+        (log.get_verdict(1), log.list_bindings()),
         (Verdict::Pending, Vec::new())
     );
 }
@@ -190,7 +190,7 @@ fn revocation_keeps_earlier_votes_and_ends_later_ones() {
         .unwrap();
     assert_eq!(
         log.append_record(0, 1, create_success(0)),
-        Standing::RevokedKey
+        VoteStatus::RevokedKey
     );
     assert!(matches!(
         log.submit(|network| network.create_delegation(1, 0)),
@@ -204,7 +204,7 @@ fn revocation_keeps_earlier_votes_and_ends_later_ones() {
 }
 
 #[test]
-fn evidence_needs_the_drawn_operators_and_lists_only_them() {
+fn a_binding_needs_the_drawn_operators_and_lists_only_them() {
     let mut log = Log::new(100);
     let seed = log.append_seed();
     let rule = DrawRule::new(vec![1; 100], &DrawPolicy::DEFAULT);
@@ -218,16 +218,19 @@ fn evidence_needs_the_drawn_operators_and_lists_only_them() {
     log.append_record(order[50], 0, create_success(0));
     let drawn = &order[..rule.threshold() as usize];
     for builder in drawn {
-        assert_eq!(log.list_evidence(), []);
+        assert_eq!(log.list_bindings(), []);
         log.append_record(*builder, 0, create_success(0));
     }
     log.append_record(order[60], 0, create_success(0));
-    let [evidence] = &log.list_evidence()[..] else {
-        panic!("expected one Evidence entry")
+    let [binding] = &log.list_bindings()[..] else {
+        panic!("expected one binding")
     };
-    assert_eq!((evidence.output, evidence.seed), (create_blob(0), seed));
     assert_eq!(
-        evidence
+        (binding.outputs["out"], binding.seed),
+        (Content::Blob(create_blob(0)), seed)
+    );
+    assert_eq!(
+        binding
             .witnesses
             .iter()
             .map(|witness| witness.key_index.0)
@@ -295,22 +298,20 @@ fn a_schedule_gets_one_seed_from_exactly_a_majority() {
     let second = log.create_seed(&[1, 2]);
     let seed = log.append_seed();
     assert!(log.apply(second).unwrap().is_duplicate);
-    assert!(
-        log.submit(|network| network.create_schedule([3, 1]))
-            .unwrap()
-            .is_duplicate
-    );
+    log.submit(|network| network.create_schedule([3, 1]))
+        .unwrap();
+    assert!(log.machine.get_pending_seeds().is_empty());
     log.submit(|network| network.create_schedule([3, 10]))
         .unwrap();
     assert_ne!(log.append_seed(), seed);
     (0..3).for_each(|builder| _ = log.append_record(builder, 3, create_success(0)));
-    assert_eq!(log.list_evidence()[0].seed, seed);
+    assert_eq!(log.list_bindings()[0].seed, seed);
 }
 
 #[test]
 fn releases_are_sequential_and_complete() {
     let mut log = Log::new(1);
-    let recipe = create_recipe("zlib", create_blob(0));
+    let recipe = create_object(create_recipe("zlib", create_blob(0)));
     let create_node = |link| {
         Object::Node(TrieNode {
             children: [link, TrieLink::Empty],
@@ -318,7 +319,7 @@ fn releases_are_sequential_and_complete() {
     };
     let (id, node) = (
         recipe.compute_id(),
-        create_node(TrieLink::Recipe(recipe.compute_id())),
+        create_node(TrieLink::Package(recipe.compute_id())),
     );
     let root = TrieLink::Node(node.compute_id());
     for objects in [
@@ -341,7 +342,7 @@ fn releases_are_sequential_and_complete() {
         ));
     }
     assert!(matches!(
-        log.submit(|network| network.create_release(1, root)),
+        log.submit(|network| network.create_release(2, root)),
         Err(Rejection::MissingObject(_))
     ));
     log.submit(|network| network.create_objects(vec![recipe.clone(), node]))
@@ -352,21 +353,21 @@ fn releases_are_sequential_and_complete() {
             .is_duplicate
     );
     assert!(matches!(
-        log.submit(|network| network.create_release(2, root)),
+        log.submit(|network| network.create_release(3, root)),
         Err(Rejection::Conflict(_))
     ));
     let first = log
-        .submit(|network| network.create_release(1, root))
+        .submit(|network| network.create_release(2, root))
         .unwrap();
-    log.submit(|network| network.create_release(2, TrieLink::Empty))
+    log.submit(|network| network.create_release(3, TrieLink::Empty))
         .unwrap();
     assert_eq!(
-        log.submit(|network| network.create_release(1, root))
+        log.submit(|network| network.create_release(2, root))
             .unwrap()
             .index,
         first.index
     );
-    let Submission::Release(next) = log.network.create_release(3, root) else {
+    let Submission::Release(next) = log.network.create_release(4, root) else {
         unreachable!()
     };
     let result = log.submit(|network| Submission::Release(network.sign("scheduler", 0, next.body)));
@@ -377,25 +378,33 @@ fn releases_are_sequential_and_complete() {
 fn a_provisional_output_is_fixed_once_and_only_without_agreement() {
     let mut log = Log::new(3);
     log.append_seed();
+    log.submit(|network| network.create_v1_schedule([0]))
+        .unwrap();
+    log.append_seed();
     let release_index = log
-        .submit(|network| network.create_release(1, TrieLink::Empty))
+        .submit(|network| network.create_release(2, TrieLink::Empty))
         .unwrap()
         .index;
     let propose = |log: &mut Log, operator, output, release_index| {
-        let body = Provisional {
-            action: get_action(0),
+        let body = v1::Provisional {
+            action: get_v1_action(0),
             output: create_blob(output),
             operator: OperatorId(operator),
             release_index,
         };
-        log.submit(|network| Submission::Provisional(network.sign("scheduler", 0, body)))
+        log.submit(|network| Submission::ProvisionalV1(network.sign("scheduler", 0, body)))
     };
-    (0..2).for_each(|builder| _ = log.append_record(builder, 0, create_success(builder)));
+    (0..2).for_each(|builder| {
+        _ = log
+            .submit(|network| network.create_v1_record(builder, 0, create_success(builder)))
+            .unwrap()
+    });
     assert!(matches!(
         propose(&mut log, 0, 0, release_index),
         Err(Rejection::Conflict(_))
     ));
-    log.append_record(2, 0, create_success(2));
+    log.submit(|network| network.create_v1_record(2, 0, create_success(2)))
+        .unwrap();
     for (output, release_index) in [(1, release_index), (0, 1), (0, u64::MAX)] {
         assert!(matches!(
             propose(&mut log, 0, output, release_index),
@@ -411,16 +420,62 @@ fn a_provisional_output_is_fixed_once_and_only_without_agreement() {
 }
 
 #[test]
+fn version_1_operations_replay_and_the_leader_refuses_new_ones() {
+    let mut log = Log::new(4);
+    log.append_seed();
+    let schedule = Operation::Submit(log.network.create_v1_schedule(0..3));
+    assert!(matches!(
+        log.machine.screen_operation(&schedule).unwrap(),
+        Some(Err(Rejection::Invalid(_)))
+    ));
+    log.apply(schedule).unwrap();
+    for action in [1, 0, 2] {
+        if action == 2 {
+            log.append_seed();
+        }
+        for builder in 0..3 {
+            log.submit(|network| network.create_v1_record(builder, action, create_success(0)))
+                .unwrap();
+        }
+    }
+    let actions = log
+        .list_leaves()
+        .into_iter()
+        .filter_map(|leaf| match decode(&leaf) {
+            Ok(Entry::EvidenceV1(evidence)) => Some(evidence.action),
+            _ => None,
+        });
+    assert_eq!(Vec::from_iter(actions), [1, 0, 2].map(get_v1_action));
+    audit_leaves(&log.network.genesis, &log.list_leaves()).unwrap();
+}
+
+#[test]
+fn a_record_has_the_format_and_the_outputs_of_its_action() {
+    let mut log = Log::new(4);
+    let outputs = Outputs::from_iter([("undeclared".parse().unwrap(), create_blob(0))]);
+    for record in [
+        Record::new(get_action(0), Level::Base, Outcome::Success { outputs }),
+        Record {
+            format: Format::V1,
+            ..Record::new(get_action(0), Level::Base, create_success(0))
+        },
+    ] {
+        let result = log.submit(|network| Submission::Record(network.sign("builder", 0, record)));
+        assert!(matches!(result, Err(Rejection::Invalid(_))));
+    }
+}
+
+#[test]
 fn a_reopened_disk_store_continues_from_its_snapshot() {
     let directory = tempfile::tempdir().unwrap();
-    let mut log = Log::with_store(300, DiskStore::open(directory.path()).unwrap());
+    let mut log = Log::with_store(300, DiskLogStore::open(directory.path()).unwrap());
     log.machine.save().sync(7).unwrap();
     log.append_history();
     log.machine.save().flush(8).unwrap();
     let (expected_leaves, network) = (log.list_leaves(), log.network);
     drop(log.machine);
-    let store = DiskStore::open(directory.path()).unwrap();
-    let applied_index = store.get_initial_applied_index();
+    let store = DiskLogStore::open(directory.path()).unwrap();
+    let applied_index = store.read_applied_index().unwrap();
     let mut log = Log {
         machine: LogMachine::open(&network.genesis, store).unwrap(),
         network,
@@ -437,7 +492,7 @@ fn a_reopened_disk_store_continues_from_its_snapshot() {
 }
 
 fn audit_leaves(genesis: &Charter, leaves: &[Vec<u8>]) -> Result<LogAudit, AuditError> {
-    let mut auditor = Auditor::new(genesis, MemoryStore::default())?;
+    let mut auditor = Auditor::new(genesis, MemoryLogStore::default())?;
     auditor.replay_leaves(leaves)?;
     auditor.finish()
 }
@@ -477,15 +532,15 @@ fn the_monitor_lists_dissenters_and_refuses_any_altered_leaf() {
         let repeated = [&leaves[..], &leaves[index..=index]].concat();
         assert!(audit_leaves(genesis, &repeated).is_err(), "leaf {index}");
     }
-    let evidence_index = leaves
+    let binding_index = leaves
         .iter()
-        .position(|leaf| matches!(decode(leaf), Ok(Entry::Evidence(_))))
+        .position(|leaf| matches!(decode(leaf), Ok(Entry::Binding(_))))
         .unwrap();
-    assert!(audit_leaves(genesis, &leaves[..evidence_index]).is_err());
+    assert!(audit_leaves(genesis, &leaves[..binding_index]).is_err());
     assert!(
         audit_leaves(
             genesis,
-            &[&leaves[..evidence_index], &leaves[evidence_index + 1..]].concat()
+            &[&leaves[..binding_index], &leaves[binding_index + 1..]].concat()
         )
         .is_err()
     );

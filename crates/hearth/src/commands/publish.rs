@@ -61,7 +61,7 @@ pub(crate) struct ReleaseArguments {
         value_parser = clap::value_parser!(u64).range(1..=3650),
     )]
     lifetime_days: u64,
-    /// The operator whose output dependents of a disputed package are built against [default: that
+    /// An operator that builds every disputed package, so that a waiver can name it [default: that
     /// of the previous release].
     #[arg(long, value_name = "NAME")]
     reference_operator: Option<OperatorName>,
@@ -175,6 +175,7 @@ pub(crate) fn convert_publish_error(error: PublishError) -> anyhow::Error {
             ExitStatus::InvalidInput,
             "set `platform` to one that `hearth roster show` lists",
         ),
+        PublishError::OldFormat(_) => (ExitStatus::Refused, "publish its collection again first"),
         PublishError::MessageTooLong(_) => (ExitStatus::InvalidInput, "shorten --message"),
         PublishError::Conflict { .. } => (
             ExitStatus::Refused,

@@ -21,12 +21,29 @@ pub(crate) fn get_channel() -> ChannelName {
     "stable".parse().unwrap()
 }
 
-fn create_digest(index: u32) -> ActionDigest {
-    ActionDigest(hash_in_domain("test-action", &index))
+/// The packages of the first release.
+const PACKAGE_COUNT: u32 = 200;
+
+fn create_digest(index: u32) -> v1::ActionDigest {
+    v1::ActionDigest(hash_in_domain("test-action", &index))
+}
+
+pub(crate) fn get_v1_action(index: u32) -> ActionId {
+    create_digest(index).compute_action_id(&get_platform())
+}
+
+fn create_synthetic_recipe(index: u32) -> Recipe {
+    Recipe {
+        job: Job::Synthetic(SyntheticJob::default()),
+        ..create_recipe(&format!("package-{index}"), create_blob(0))
+    }
 }
 
 pub(crate) fn get_action(index: u32) -> ActionId {
-    ActionId::new(&get_platform(), &create_digest(index))
+    let recipe = create_synthetic_recipe(index);
+    resolve_action(recipe.compute_id(), &recipe, |_| None)
+        .unwrap()
+        .0
 }
 
 pub(crate) fn create_blob(index: u32) -> BlobRef {
@@ -35,20 +52,19 @@ pub(crate) fn create_blob(index: u32) -> BlobRef {
 
 pub(crate) fn create_success(index: u32) -> Outcome {
     Outcome::Success {
-        output: create_blob(index),
+        outputs: create_blob(index).into(),
     }
 }
 
-pub(crate) fn create_recipe(name: &str, source: BlobRef) -> Object {
-    Object::Recipe(Arc::new(Recipe {
-        name: name.parse().unwrap(),
-        version: "1".into(),
-        description: String::new(),
+pub(crate) fn create_recipe(name: &str, source: BlobRef) -> Recipe {
+    Recipe {
         platform: get_platform(),
-        retry: 0,
-        dependencies: Default::default(),
-        job: Job::Import(source),
-    }))
+        ..Recipe::new(name.parse().unwrap(), "1", Job::Import(source))
+    }
+}
+
+pub(crate) fn create_object(recipe: Recipe) -> Object {
+    Object::Package(Arc::new(recipe.into()))
 }
 
 pub(crate) struct Network {
@@ -94,8 +110,28 @@ impl Network {
         Signed::new(&self.id, &create_key(role, index), body)
     }
 
-    /// Admits the operators, and delegates builder key `i` to operator `i`.
+    /// [`Self::create_registry`], and a first release whose package `i` resolves to action `i`.
     pub(crate) fn create_setup(&self, operator_count: u32) -> Vec<Submission> {
+        let recipes = (0..PACKAGE_COUNT).map(create_synthetic_recipe);
+        let (root, nodes) = build_trie(
+            recipes
+                .clone()
+                .map(|recipe| Package::from(recipe).to_trie_leaf()),
+        )
+        .unwrap();
+        let objects = recipes
+            .map(create_object)
+            .chain(nodes.into_iter().map(|(_, node)| Object::Node(node)));
+        let mut submissions = self.create_registry(operator_count);
+        submissions.extend([
+            self.create_objects(objects.collect()),
+            self.create_release(1, root),
+        ]);
+        submissions
+    }
+
+    /// Admits the operators, and delegates builder key `i` to operator `i`.
+    pub(crate) fn create_registry(&self, operator_count: u32) -> Vec<Submission> {
         let create_operator = |index| {
             let name = format!("operator-{index}").parse().unwrap();
             let root_key = create_key("operator", index).public_key();
@@ -140,22 +176,46 @@ impl Network {
     }
 
     pub(crate) fn create_schedule(&self, actions: impl IntoIterator<Item = u32>) -> Submission {
+        let create_item = |index| {
+            (
+                DerivationId::new(&create_synthetic_recipe(index).compute_id(), &[]),
+                get_action(index),
+            )
+        };
         let body = Schedule {
+            actions: actions.into_iter().map(create_item).collect(),
+            ..Schedule::default()
+        };
+        Submission::Schedule(self.sign("scheduler", 0, body))
+    }
+
+    pub(crate) fn create_v1_schedule(&self, actions: impl IntoIterator<Item = u32>) -> Submission {
+        let body = v1::Schedule {
             platform: get_platform(),
             digests: actions.into_iter().map(create_digest).collect(),
         };
-        Submission::Schedule(self.sign("scheduler", 0, body))
+        Submission::ScheduleV1(self.sign("scheduler", 0, body))
     }
 
     pub(crate) fn create_record(&self, builder: u32, action: u32, outcome: Outcome) -> Submission {
         Submission::Record(self.sign(
             "builder",
             builder,
-            Record {
-                action: get_action(action),
-                outcome,
-            },
+            Record::new(get_action(action), Level::Base, outcome),
         ))
+    }
+
+    pub(crate) fn create_v1_record(
+        &self,
+        builder: u32,
+        action: u32,
+        outcome: Outcome,
+    ) -> Submission {
+        let record = Record {
+            format: Format::V1,
+            ..Record::new(get_v1_action(action), Level::Base, outcome)
+        };
+        Submission::Record(self.sign("builder", builder, record))
     }
 
     pub(crate) fn create_objects(&self, objects: Vec<Object>) -> Submission {
@@ -171,6 +231,7 @@ impl Network {
 
     pub(crate) fn create_release(&self, sequence: u64, root: TrieLink) -> Submission {
         let body = Release {
+            format: Format::V2,
             channel: get_channel(),
             sequence,
             expires_at: u64::MAX,
