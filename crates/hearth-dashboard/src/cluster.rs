@@ -29,7 +29,8 @@ pub(crate) struct NodeHealth {
 
 pub(crate) async fn poll_nodes(dashboard: &Dashboard) {
     loop {
-        let charter = dashboard.model.read().ledger.get_charter().clone();
+        let charter =
+            hearth_core::Charter::clone(dashboard.model.read().state.get_registry().get_charter());
         let nodes = (charter
             .replicas
             .into_iter()

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use hearth_api::LogFollower;
 use hearth_fetch::Source;
 use tokio::task::block_in_place;
 
@@ -24,20 +25,18 @@ pub(crate) async fn follow_log(dashboard: &Dashboard) -> anyhow::Result<()> {
         }
         tokio::time::sleep(POLL_WAIT).await;
     };
-    let (mut size, mut next_summary_at) = (0, Instant::now());
+    let mut follower = LogFollower::resume(dashboard.log.clone(), &dashboard.model.read().state);
+    let mut next_summary_at = Instant::now();
     loop {
-        let (entries, _) = dashboard
-            .log
-            .fetch_entries_with_retry(size, POLL_WAIT)
-            .await;
-        size += entries.len() as u64;
+        let entries = follower.fetch_page().await.entries;
         block_in_place(|| {
             for chunk in entries.chunks(ENTRIES_PER_LOCK) {
                 dashboard.model.write().apply_entries(chunk)?;
             }
-            let started_at = Instant::now();
+            dashboard.model.write().state.save().flush()?;
+            let (size, started_at) = (dashboard.model.read().state.get_size(), Instant::now());
             if size >= start_size && started_at >= next_summary_at {
-                refresh_channels(dashboard);
+                refresh_channels(dashboard)?;
                 next_summary_at = started_at
                     + started_at
                         .elapsed()
@@ -50,18 +49,23 @@ pub(crate) async fn follow_log(dashboard: &Dashboard) -> anyhow::Result<()> {
 }
 
 /// Moves each channel to its latest release, and recomputes the summaries that are stale.
-fn refresh_channels(dashboard: &Dashboard) {
-    let charter = dashboard.model.read().ledger.get_charter().clone();
-    dashboard.log.update_replicas(&charter);
+fn refresh_channels(dashboard: &Dashboard) -> anyhow::Result<()> {
+    let charter = dashboard
+        .model
+        .read()
+        .state
+        .get_registry()
+        .get_charter()
+        .clone();
     dashboard
         .fetcher
         .set_sources(Source::list_nodes(&charter, str::to_owned));
-    for name in charter.channels.into_keys() {
+    for name in charter.channels.keys().cloned() {
         let model = dashboard.model.read();
-        let Some(index) = model.ledger.find_release(&name, None) else {
+        let Some(logged) = model.state.get_release(&name, None)? else {
             continue;
         };
-        let release = &model.ledger.get_releases()[index].release;
+        let release = &logged.release;
         match model
             .channels
             .get(&name)
@@ -70,14 +74,14 @@ fn refresh_channels(dashboard: &Dashboard) {
             None => {
                 let channel = Channel {
                     release: release.clone(),
-                    view: ReleaseView::new(release, &model.ledger),
+                    view: ReleaseView::new(&logged, &model.state),
                 };
                 drop(model);
                 // The previous release is dropped after the lock.
                 let _previous = dashboard.model.write().channels.insert(name, channel);
             }
             Some(Channel { view: Ok(view), .. }) if view.is_summary_stale => {
-                let summary = Summary::new(&view.resolution, &model.ledger);
+                let summary = Summary::new(&view.graph, &view.statuses);
                 drop(model);
                 if let Some(Channel { view: Ok(view), .. }) =
                     dashboard.model.write().channels.get_mut(&name)
@@ -89,4 +93,5 @@ fn refresh_channels(dashboard: &Dashboard) {
         }
     }
     dashboard.model.write().updated_at = Some(Instant::now());
+    Ok(())
 }

@@ -1,19 +1,23 @@
-//! What the pages show: the ledger, and figures derived from it ahead of any request.
+//! What the pages show: the log's state, and figures derived from it ahead of any request.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;
 
-use hearth_core::{ActionId, ChannelName, Charter, Entry, Outcome, Release, Standing};
-use hearth_ledger::{
-    ActionIndex, Change, GraphError, Ledger, LedgerError, LoggedVote, PackageIndex, PackageStatus,
-    Progress, Resolution,
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{ActionId, ChannelName, DerivationId, Entry, OperatorId, Release};
+use hearth_state::{
+    Event, LoggedRelease, PackageGraph, PackageIndex, PackageStatus, Progress, State,
 };
+use hearth_store::{DiskStore, Key, StoreError};
+
+pub(crate) type LogState = State<DiskStore>;
 
 /// A release's history is thinned to half when it reaches this length.
 const MAX_SAMPLE_COUNT: usize = 512;
 
 /// One operator's records.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OperatorTally {
     pub(crate) record_count: u64,
     /// Counting records for the output that was accepted.
@@ -22,28 +26,48 @@ pub(crate) struct OperatorTally {
     pub(crate) dissent_count: u64,
 }
 
+#[derive(BorshSerialize)]
+struct TallyKey(OperatorId);
+
+impl Key for TallyKey {
+    const TABLE: u8 = 128;
+    type Row = OperatorTally;
+}
+
 /// The state of every package of a release at one log size.
 pub(crate) struct Summary {
-    pub(crate) statuses: Vec<PackageStatus>,
     pub(crate) progress: Progress,
     /// Each with the number of packages that it blocks, the largest first.
     pub(crate) blockers: Vec<(PackageIndex, u32)>,
 }
 
 impl Summary {
-    pub(crate) fn new(resolution: &Resolution, ledger: &Ledger) -> Self {
-        let statuses = resolution.list_statuses(ledger);
+    pub(crate) fn new(graph: &PackageGraph, statuses: &[PackageStatus]) -> Self {
+        let indexes = Vec::from_iter(
+            graph
+                .list_indexes()
+                .filter(|&index| statuses[index as usize].is_blocker()),
+        );
+        let mut blockers = Vec::from_iter(
+            indexes
+                .iter()
+                .copied()
+                .zip(graph.count_dependents(&indexes)),
+        );
+        blockers.sort_by_key(|&(_, count)| Reverse(count));
         Self {
-            progress: Progress::count_statuses(&statuses),
-            blockers: resolution.rank_blockers(&statuses),
-            statuses,
+            progress: Progress::count_statuses(statuses.iter().copied()),
+            blockers,
         }
     }
 }
 
 /// A channel's latest release.
 pub(crate) struct ReleaseView {
-    pub(crate) resolution: Resolution,
+    pub(crate) graph: PackageGraph,
+    pub(crate) derivations: Vec<DerivationId>,
+    pub(crate) statuses: Vec<PackageStatus>,
+    indexes: HashMap<DerivationId, PackageIndex>,
     pub(crate) packages_by_name: Vec<PackageIndex>,
     pub(crate) summary: Summary,
     /// Each change of the progress since this process first saw the release.
@@ -53,15 +77,24 @@ pub(crate) struct ReleaseView {
 }
 
 impl ReleaseView {
-    pub(crate) fn new(release: &Release, ledger: &Ledger) -> Result<Self, GraphError> {
-        let resolution = Resolution::new(ledger.build_graph(release)?.into(), ledger);
-        let graph = resolution.get_graph();
+    pub(crate) fn new(logged: &LoggedRelease, state: &LogState) -> anyhow::Result<Self> {
+        if let Some(error) = &logged.error {
+            anyhow::bail!("{error}");
+        }
+        let graph = state.load_graph(&logged.release)??;
+        let (derivations, statuses): (Vec<_>, Vec<_>) =
+            (state.list_derivations(&graph)?.into_iter())
+                .map(|(id, derivation)| (id, derivation.status))
+                .unzip();
         let mut packages_by_name: Vec<_> = graph.list_indexes().collect();
         packages_by_name.sort_unstable_by_key(|&index| &graph.get_package(index).recipe.name);
-        let summary = Summary::new(&resolution, ledger);
+        let summary = Summary::new(&graph, &statuses);
         let samples = vec![(Instant::now(), summary.progress)];
         Ok(Self {
-            resolution,
+            indexes: derivations.iter().copied().zip(0..).collect(),
+            graph,
+            derivations,
+            statuses,
             packages_by_name,
             summary,
             samples,
@@ -82,97 +115,100 @@ impl ReleaseView {
 
 pub(crate) struct Channel {
     pub(crate) release: Release,
-    pub(crate) view: Result<ReleaseView, GraphError>,
+    pub(crate) view: anyhow::Result<ReleaseView>,
 }
 
 pub(crate) struct Model {
-    pub(crate) ledger: Ledger,
+    pub(crate) state: LogState,
     pub(crate) channels: BTreeMap<ChannelName, Channel>,
-    /// Indexed by operator id.
-    pub(crate) tallies: Vec<OperatorTally>,
     /// When a replica last answered. `None` until the model holds everything that was committed
     /// when this process started; no page is served before, so no status regresses in a restart.
     pub(crate) updated_at: Option<Instant>,
 }
 
 impl Model {
-    pub(crate) fn new(genesis: &Charter) -> Self {
+    pub(crate) fn new(state: LogState) -> Self {
         Self {
-            ledger: Ledger::new(genesis),
+            state,
             channels: BTreeMap::new(),
-            tallies: Vec::new(),
             updated_at: None,
         }
     }
 
-    pub(crate) fn apply_entries(&mut self, entries: &[Entry]) -> Result<(), LedgerError> {
-        let mut changed_actions: Vec<ActionId> = Vec::new();
+    pub(crate) fn apply_entries(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
         for entry in entries {
-            let index = match self.ledger.apply_entry(entry)? {
-                Change::Roster => {
-                    self.tallies.resize(
-                        self.ledger.get_roster().operators.len(),
-                        OperatorTally::default(),
-                    );
-                    continue;
+            for event in self.state.apply_entry(entry)? {
+                match event {
+                    Event::Record(logged) => {
+                        self.update_tally(logged.operator, |tally| tally.record_count += 1)?;
+                        self.tally_votes(&logged.record.action)?;
+                    }
+                    Event::Bound(action) => self.tally_votes(&action)?,
+                    Event::DerivationChanged(id) => self.update_status(&id)?,
+                    _ => {}
                 }
-                Change::Record(index, operator) => {
-                    self.tallies[operator.0 as usize].record_count += 1;
-                    let record_count = self.ledger.get_actions()[index as usize]
-                        .list_records()
-                        .len();
-                    self.tally_records(index, record_count - 1);
-                    index
-                }
-                Change::Bound(index) => {
-                    self.tally_records(index, 0);
-                    index
-                }
-                Change::Provisional(index) => index,
-                _ => continue,
-            };
-            changed_actions.push(self.ledger.get_actions()[index as usize].id);
-        }
-        for view in self
-            .channels
-            .values_mut()
-            .filter_map(|channel| channel.view.as_mut().ok())
-        {
-            view.is_summary_stale |= changed_actions
-                .iter()
-                .any(|id| view.resolution.find_package(id).is_some());
-            view.resolution
-                .update_actions(changed_actions.iter().copied(), &self.ledger);
+            }
         }
         Ok(())
     }
 
-    /// Compares an action's records, from the one at `start`, with its accepted output if it has one.
-    fn tally_records(&mut self, index: ActionIndex, start: usize) {
-        let action = &self.ledger.get_actions()[index as usize];
-        let Some(binding) = action.binding else {
-            return;
-        };
-        for LoggedVote {
-            operator,
-            standing,
-            outcome,
-            ..
-        } in action.list_records().skip(start)
+    fn update_status(&mut self, id: &DerivationId) -> Result<(), StoreError> {
+        for view in self
+            .channels
+            .values_mut()
+            .flat_map(|channel| &mut channel.view)
         {
-            let tally = &mut self.tallies[operator.0 as usize];
-            match standing {
-                Standing::Repeated | Standing::RevokedKey => {}
-                _ if outcome
-                    == (Outcome::Success {
-                        output: binding.output,
-                    }) =>
-                {
-                    tally.agreement_count += 1
-                }
-                _ => tally.dissent_count += 1,
+            if let Some(&index) = view.indexes.get(id) {
+                view.statuses[index as usize] = self.state.get_derivation(id)?.status;
+                view.is_summary_stale = true;
             }
         }
+        Ok(())
+    }
+
+    pub(crate) fn get_tally(&self, operator: OperatorId) -> Result<OperatorTally, StoreError> {
+        Ok(TallyKey(operator)
+            .read_row(self.state.get_store())?
+            .unwrap_or_default())
+    }
+
+    fn update_tally(
+        &mut self,
+        operator: OperatorId,
+        update: impl FnOnce(&mut OperatorTally),
+    ) -> Result<(), StoreError> {
+        let mut tally = self.get_tally(operator)?;
+        update(&mut tally);
+        TallyKey(operator).write_row(self.state.get_store_mut(), &tally);
+        Ok(())
+    }
+
+    /// Compares with an action's bound outputs each vote that the last entry made comparable: all of
+    /// them at the first binding, and afterwards the new one.
+    fn tally_votes(&mut self, id: &ActionId) -> Result<(), StoreError> {
+        let Some(action) = self
+            .state
+            .get_action(id)?
+            .filter(|action| !action.bindings.is_empty())
+        else {
+            return Ok(());
+        };
+        for record in action
+            .records
+            .iter()
+            .filter(|record| record.vote_status.is_counted())
+        {
+            if record.leaf_index.max(action.bindings[0].0) + 1 == self.state.get_size() {
+                let outputs = action.get_outcome(record).get_outputs();
+                self.update_tally(record.operator, |tally| {
+                    match outputs.is_some_and(|run| run.matches(&action.bound_outputs)) {
+                        true => tally.agreement_count += 1,
+                        false => tally.dissent_count += 1,
+                    }
+                })?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns each channel's release view, for those that have a valid graph.

@@ -1,8 +1,9 @@
 //! The dashboard's shared state and its listener.
 
+use std::path::Path;
 use std::sync::Arc;
 
-use hearth_api::LogClient;
+use hearth_api::{LogClient, open_state};
 use hearth_core::Charter;
 use hearth_fetch::{Fetcher, Source};
 use hearth_io::{
@@ -36,7 +37,7 @@ impl Dashboard {
             Some(_) => Ok(model),
             None => Err(HttpError::unavailable(format!(
                 "reading the log: {} entries so far",
-                model.ledger.get_size()
+                model.state.get_size()
             ))),
         }
     }
@@ -45,12 +46,13 @@ impl Dashboard {
 /// Serves the dashboard of the network of `genesis` until `shutdown`. Needs a multi-threaded runtime.
 pub async fn serve_dashboard(
     genesis: &Charter,
+    state_path: &Path,
     listener: Listener,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
     let http = build_client(&ClientOptions::default())?;
     let dashboard = Arc::new(Dashboard {
-        model: RwLock::new(Model::new(genesis)),
+        model: RwLock::new(Model::new(open_state(state_path, genesis)?)),
         nodes: RwLock::default(),
         log: LogClient::new(http.clone(), genesis, Default::default()),
         fetcher: Fetcher::new(http.clone(), Source::list_nodes(genesis, str::to_owned)),

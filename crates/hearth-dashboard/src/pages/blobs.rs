@@ -16,8 +16,8 @@ const MAX_OUTPUT_BYTES: u64 = 256 << 20;
 /// anything else.
 fn find_blob(dashboard: &Dashboard, action: &ActionId, id: BlobId) -> Result<BlobRef, HttpError> {
     let model = dashboard.read_model()?;
-    (find_action(&model.ledger, action)?.list_records())
-        .map(|record| record.outcome.get_blob())
+    (find_action(&model.state, action)?.outcomes.iter())
+        .flat_map(hearth_core::Outcome::list_blobs)
         .find(|blob| blob.id == id)
         .ok_or_else(|| {
             HttpError::not_found(format!("no record of action {action} names blob {id}"))

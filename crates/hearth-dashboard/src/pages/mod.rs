@@ -16,7 +16,7 @@ use axum::routing::get;
 use hearth_core::ChannelName;
 use hearth_io::HttpError;
 use hearth_io::hint::escape_control_characters;
-use hearth_ledger::{PackageIndex, PackageStatus};
+use hearth_state::{PackageIndex, PackageStatus};
 use maud::{DOCTYPE, Markup, html};
 
 use crate::model::{Model, ReleaseView};
@@ -85,7 +85,7 @@ fn render_page(model: &Model, title: &str, refresh: Refresh, body: Markup) -> Re
                 nav {
                     a.brand href="/" { "Hearth" }
                     a href="/" { "Channels" } a href="/operators" { "Operators" } a href="/cluster" { "Cluster" }
-                    span.muted { (model.ledger.get_charter().origin) " · " (model.ledger.get_size()) " log entries" }
+                    span.muted { (model.state.get_registry().get_charter().origin) " · " (model.state.get_size()) " log entries" }
                 }
                 main {
                     @if let Some(silence) = silence {
@@ -109,8 +109,9 @@ fn render_text(text: &str) -> Markup {
     html! { (escape_control_characters(text)) }
 }
 
-const STATUS_NAMES: [(PackageStatus, &str); 7] = [
+const STATUS_NAMES: [(PackageStatus, &str); 8] = [
     (PackageStatus::Installable, "installable"),
+    (PackageStatus::NeedsLocalBuild, "built_locally"),
     (PackageStatus::Building, "building"),
     (PackageStatus::Waiting, "waiting"),
     (PackageStatus::Blocked, "blocked"),
@@ -125,12 +126,12 @@ fn render_badge(name: &str) -> Markup {
 }
 
 fn render_status(view: &ReleaseView, package: PackageIndex) -> Markup {
-    let status = view.summary.statuses[package as usize];
+    let status = view.statuses[package as usize];
     html! { @for (_, name) in STATUS_NAMES.iter().filter(|each| each.0 == status) { (render_badge(name)) } }
 }
 
 fn render_package_link(channel: &ChannelName, view: &ReleaseView, package: PackageIndex) -> Markup {
-    let name = &view.resolution.get_graph().get_package(package).recipe.name;
+    let name = &view.graph.get_package(package).recipe.name;
     html! { a href={ "/channels/" (channel) "/packages/" (name) } { (name) } }
 }
 

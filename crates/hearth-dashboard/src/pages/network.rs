@@ -11,18 +11,23 @@ use super::{
 
 pub(super) async fn show_operators(dashboard: State, Query(query): Query<PageQuery>) -> PageResult {
     let model = dashboard.read_model()?;
-    let mut key_counts = vec![0; model.tallies.len()];
-    for key in model.ledger.get_keys().iter().filter(|key| !key.is_revoked) {
+    let operators = &model.state.get_registry().get_roster().operators;
+    let tallies =
+        (0..operators.len() as u32).map(|id| model.get_tally(hearth_core::OperatorId(id)));
+    let tallies: Vec<_> = tallies
+        .collect::<Result<_, _>>()
+        .map_err(hearth_io::HttpError::unavailable)?;
+    let mut key_counts = vec![0; operators.len()];
+    for key in model
+        .state
+        .get_registry()
+        .get_keys()
+        .iter()
+        .filter(|key| !key.is_revoked())
+    {
         key_counts[key.operator.0 as usize] += 1;
     }
-    let mut rows: Vec<_> = model
-        .ledger
-        .get_roster()
-        .operators
-        .iter()
-        .zip(&model.tallies)
-        .zip(key_counts)
-        .collect();
+    let mut rows: Vec<_> = operators.iter().zip(&tallies).zip(key_counts).collect();
     rows.sort_by_key(|((operator, tally), _)| (Reverse(tally.dissent_count), &operator.name));
     let headings = [
         "Operator",

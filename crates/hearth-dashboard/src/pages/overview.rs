@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use hearth_core::ChannelName;
-use hearth_ledger::Progress;
+use hearth_state::Progress;
 use maud::{Markup, html};
 
 use super::packages::render_blockers;
@@ -49,9 +49,10 @@ pub(super) async fn show_overview(dashboard: State) -> PageResult {
 }
 
 /// Returns the counts in the order of [`STATUS_NAMES`].
-fn list_counts(progress: &Progress) -> [u32; 7] {
+fn list_counts(progress: &Progress) -> [u32; 8] {
     [
         progress.installable_count,
+        progress.needs_local_build_count,
         progress.building_count,
         progress.waiting_count,
         progress.blocked_count,

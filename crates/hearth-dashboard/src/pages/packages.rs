@@ -3,11 +3,11 @@
 use axum::extract::{Path, Query};
 use hearth_core::{ChannelName, PackageName};
 use hearth_io::HttpError;
-use hearth_ledger::PackageIndex;
+use hearth_state::PackageIndex;
 use maud::{Markup, html};
 use serde::Deserialize;
 
-use super::action::render_action;
+use super::action::{find_action, render_action};
 use super::{
     PageQuery, PageResult, Refresh, STATUS_NAMES, State, render_package_link, render_page,
     render_status, render_table, render_text,
@@ -42,13 +42,11 @@ pub(super) async fn show_packages(
 ) -> PageResult {
     let model = dashboard.read_model()?;
     let view = find_view(&model, &channel)?;
-    let get_recipe = |index| &view.resolution.get_graph().get_package(index).recipe;
+    let get_recipe = |index| &view.graph.get_package(index).recipe;
     let search_text = query.name.trim().to_ascii_lowercase();
     let status = STATUS_NAMES.iter().find(|each| each.1 == query.status);
     let packages: Vec<_> = (view.packages_by_name.iter().copied())
-        .filter(|&index| {
-            status.is_none_or(|status| view.summary.statuses[index as usize] == status.0)
-        })
+        .filter(|&index| status.is_none_or(|status| view.statuses[index as usize] == status.0))
         .filter(|&index| {
             get_recipe(index)
                 .name
@@ -76,7 +74,7 @@ pub(super) async fn show_packages(
             td { (render_package_link(&channel, view, index)) }
             td { (render_text(&get_recipe(index).version)) }
             td { (render_status(view, index)) }
-            td { (render_text(&get_recipe(index).description)) }
+            td { (render_text(&view.graph.get_package(index).package.metadata.description)) }
         }))
     };
     Ok(render_page(
@@ -131,23 +129,27 @@ pub(super) async fn show_package(
 ) -> PageResult {
     let model = dashboard.read_model()?;
     let view = find_view(&model, &channel)?;
-    let graph = view.resolution.get_graph();
-    let index = (graph.find_package(name.as_str()))
-        .ok_or_else(|| HttpError::not_found(format!("{channel} has no package {name}")))?;
+    let graph = &view.graph;
+    let index = (graph
+        .list_indexes()
+        .find(|&index| graph.get_package(index).recipe.name == name))
+    .ok_or_else(|| HttpError::not_found(format!("{channel} has no package {name}")))?;
     let recipe = &graph.get_package(index).recipe;
-    let mut blockers = view.resolution.list_blockers(&view.summary.statuses, index);
-    blockers.retain(|blocker| *blocker != index);
+    let mut blockers = graph.list_build_graph(&[index]);
+    blockers.retain(|&other| other != index && view.statuses[other as usize].is_blocker());
     let lists = [
         ("Blocked by", &blockers[..]),
         ("Dependencies", graph.get_dependencies(index)),
         ("Dependents", graph.get_dependents(index)),
     ];
-    let action = view
-        .resolution
-        .get_action(index)
-        .and_then(|id| model.ledger.find_action(&id));
+    let derivation = (model.state)
+        .get_derivation(&view.derivations[index as usize])
+        .map_err(HttpError::unavailable)?;
+    let action = derivation
+        .action
+        .and_then(|id| Some((id, find_action(&model.state, &id).ok()?)));
     let body = html! {
-        p { (render_status(view, index)) " " (render_text(&recipe.description)) }
+        p { (render_status(view, index)) " " (render_text(&graph.get_package(index).package.metadata.description)) }
         dl {
             dt { "Version" } dd { (render_text(&recipe.version)) }
             dt { "Channel" } dd { a href={ "/channels/" (channel) } { (channel) } }
@@ -161,7 +163,7 @@ pub(super) async fn show_package(
         }
         h2 { "Action" }
         @match action {
-            Some(action) => (render_action(&model.ledger, action, query.page)),
+            Some((id, action)) => (render_action(&model.state, &id, &action, query.page)),
             None => p.muted { "Not scheduled yet." },
         }
     };

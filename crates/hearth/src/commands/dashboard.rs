@@ -25,6 +25,9 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let genesis = arguments.network.connect(context)?.genesis;
+    let directory = context.get_directories()?.cache.join("dashboard");
+    hearth_io::fs::create_directory(&directory)?;
+    let state_path = directory.join(format!("{}.redb", genesis.compute_network_id()));
     let tls = (arguments.tls_certificate_file.zip(arguments.tls_key_file)).map(
         |(certificate_file, key_file)| TlsConfig {
             certificate_file,
@@ -36,6 +39,6 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         let (url, shutdown) = (listener.get_url(), CancellationToken::new());
         cancel_on_signal(&shutdown)?;
         context.print_report(&serde_json::json!({"url": url}), |_| url.clone())?;
-        hearth_dashboard::serve_dashboard(&genesis, listener, shutdown).await
+        hearth_dashboard::serve_dashboard(&genesis, &state_path, listener, shutdown).await
     })
 }
