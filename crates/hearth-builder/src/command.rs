@@ -1,5 +1,6 @@
 //! Fetches the inputs of a command job, and runs it.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use hearth_io::remove_tree;
 use hearth_sandbox::{Build, Console, Limits, Mount};
 
 use crate::input_cache::{CachedInput, InputCache};
+use crate::input_role::{InputRole, assign_roles};
 use crate::run::resolve_inputs;
 use crate::sandbox::{CommandOutcome, choose_scratch_directory, run_command_build};
 use crate::{Content, Product, Run, RunError};
@@ -99,6 +101,11 @@ impl CommandRunner {
             self.fetch_mounts(run, inputs),
             self.fetch_mounts(run, sources)
         )?;
+        let roles = list_roles(run);
+        let inputs: Vec<_> = inputs
+            .into_iter()
+            .map(|mount| roles[&*mount.name].create_input(&mount.name, mount.path))
+            .collect();
         let (name, cancel) = (run.assignment.recipe.name.clone(), run.cancel.clone());
         let scratch_directory = choose_scratch_directory(&self.scratch_directory);
         let build_and_clean_up = move || {
@@ -129,4 +136,22 @@ impl CommandRunner {
             CommandOutcome::Failure { log } => Product::from_failure_log(log),
         })
     }
+}
+
+/// Call it only after [`resolve_inputs`] has checked that the closure is complete.
+fn list_roles(run: &Run) -> HashMap<&str, InputRole> {
+    let assignment = &run.assignment;
+    let nodes: HashMap<_, _> = assignment
+        .closure
+        .iter()
+        .map(|node| (node.compute_id(), node))
+        .collect();
+    let declared = assignment
+        .inputs
+        .iter()
+        .copied()
+        .zip(assignment.recipe.dependencies.values().copied());
+    (assign_roles(declared, |id| nodes[&id].runtime_dependencies.clone()).into_iter())
+        .map(|(id, role)| (nodes[&id].name.as_str(), role))
+        .collect()
 }

@@ -7,6 +7,7 @@ mod builder;
 mod command;
 mod executor;
 mod input_cache;
+mod input_role;
 mod local;
 mod metrics;
 mod node;
@@ -19,6 +20,7 @@ pub mod synthetic;
 
 pub use builder::{Builder, BuilderOptions};
 pub use hearth_fetch::Content;
+pub use input_role::InputRole;
 pub use local::{LocalAction, LocalOutcome, LocalStore, list_mounted_packages};
 pub use node::{Config, run};
 pub use publisher::{Product, Publisher};

@@ -8,7 +8,7 @@
 //!
 //! Several processes may share the directory. Nothing is synced, so a tree is hashed before use.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,6 +21,7 @@ use hearth_fetch::{Content, Fetcher};
 use hearth_io::{CancellationToken, remove_tree};
 use hearth_sandbox::{Build, Console, Limits, Mount, normalize_tree};
 
+use crate::input_role::{InputRole, assign_roles};
 use crate::sandbox::{CommandOutcome, choose_scratch_directory, run_command_build};
 use crate::synthetic;
 
@@ -38,27 +39,21 @@ pub enum LocalOutcome {
 pub struct LocalAction<'a> {
     pub id: ActionId,
     pub recipe: &'a Recipe,
-    /// The output of each of [`list_mounted_packages`].
-    pub inputs: &'a BTreeMap<PackageName, BlobRef>,
+    /// The output and the role of each of [`list_mounted_packages`].
+    pub inputs: &'a BTreeMap<PackageName, (BlobRef, InputRole)>,
 }
 
 /// Returns the dependencies of `recipe` and their runtime closures.
 pub fn list_mounted_packages<'a>(
     recipe: &'a Recipe,
     get_recipe: impl Fn(&PackageName) -> Option<&'a Arc<Recipe>>,
-) -> BTreeSet<&'a PackageName> {
-    let mut names = BTreeSet::new();
-    let mut pending: Vec<_> = recipe.dependencies.keys().collect();
-    while let Some(name) = pending.pop() {
-        if names.insert(name) {
-            pending.extend(
-                get_recipe(name)
-                    .into_iter()
-                    .flat_map(|recipe| recipe.list_runtime_dependencies()),
-            );
-        }
-    }
-    names
+) -> BTreeMap<&'a PackageName, InputRole> {
+    let declared = recipe.dependencies.iter().map(|(name, kind)| (name, *kind));
+    assign_roles(declared, |name| {
+        (get_recipe(name).into_iter())
+            .flat_map(|recipe| recipe.list_runtime_dependencies())
+            .collect()
+    })
 }
 
 #[derive(Debug)]
@@ -209,7 +204,7 @@ impl LocalStore {
         let inputs: Vec<_> = action
             .inputs
             .iter()
-            .map(|(name, blob)| create_mount(name.as_str(), blob))
+            .map(|(name, (blob, role))| role.create_input(name.as_str(), self.get_tree_path(*blob)))
             .collect();
         let sources: Vec<_> = job
             .sources

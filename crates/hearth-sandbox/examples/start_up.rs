@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use hearth_core::SandboxProfile;
-use hearth_sandbox::{Build, Console, Limits, Mount, Outcome, run_build};
+use hearth_sandbox::{Build, Console, Input, Limits, Outcome, run_build};
 use tokio_util::sync::CancellationToken;
 
 const RUN_COUNT: usize = 41;
@@ -18,10 +18,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         .nth(1)
         .ok_or("expected a toolchain directory")?;
     let directory = tempfile::tempdir()?;
-    let mut inputs = vec![Mount {
-        name: "toolchain".into(),
-        path: toolchain.into(),
-    }];
+    let create_input = |name, path| Input {
+        name,
+        trees: vec![path],
+        distance: 0,
+        is_runtime: false,
+    };
+    let mut inputs = vec![create_input("toolchain".into(), toolchain.into())];
     for input_count in [1, 300, 1500] {
         for index in inputs.len()..input_count {
             let name = format!("input-{index}");
@@ -29,7 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             for subdirectory in ["bin", "include", "lib"] {
                 std::fs::create_dir_all(path.join(subdirectory))?;
             }
-            inputs.push(Mount { name, path });
+            inputs.push(create_input(name, path));
         }
         for profile in [SandboxProfile::ISOLATED, SandboxProfile::default()] {
             let (mut start_durations, mut total_durations) = (Vec::new(), Vec::new());

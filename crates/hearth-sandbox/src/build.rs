@@ -1,33 +1,30 @@
 //! The caller's side of a build: start the monitor, collect the log, classify the result.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fs::Permissions;
 use std::io::{self, PipeReader, Read};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
 use hearth_core::{SANDBOX_VERSION, SandboxProfile};
-use hearth_io::remove_tree;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
-use crate::environment::compute_environment;
 use crate::error::Context;
 use crate::helper::{Role, create_helper_command};
-use crate::protocol::{self, HostPath, Report, Request, receive_message, send_message};
-use crate::{HostError, Limits, Resource, normalize_tree};
+use crate::host::{BuildCgroup, HostWatch};
+use crate::protocol::{self, Report, Request, receive_message, send_message};
+use crate::references::list_missing_dependencies;
+use crate::scratch::{prepare_request, validate_build};
+use crate::{HostError, Input, Limits, Resource, normalize_tree};
 
 const CANCELLATION_POLL_INTERVAL: Timespec = Timespec {
     tv_sec: 0,
     tv_nsec: 50_000_000,
 };
-/// A build that ends with less free space than this has no outcome.
-const MIN_FREE_DISK_BYTES: u64 = 16 << 20;
 /// The exit code of a shell that cannot execute its command.
 const CANNOT_EXECUTE: i32 = 126;
 
@@ -59,11 +56,10 @@ pub struct Build<'a> {
     /// The input that supplies `/bin`, `/usr`, `/lib` and `/etc`.
     pub root: &'a str,
     pub profile: &'a SandboxProfile,
-    /// Shown at `/pkg/<name>`. Each has the modes and times of [`normalize_tree`].
-    pub inputs: &'a [Mount],
+    pub inputs: &'a [Input],
     /// Shown at `/src/<name>`. Each has the modes and times of [`normalize_tree`].
     pub sources: &'a [Mount],
-    /// Absent or empty, and used by this build only. The caller removes it with [`remove_tree`].
+    /// Absent or empty, and used by this build only. The caller removes it with [`hearth_io::remove_tree`].
     pub scratch_directory: &'a Path,
     pub limits: &'a Limits,
     pub cancel: &'a CancellationToken,
@@ -87,8 +83,8 @@ pub enum Outcome {
 /// Runs a build and blocks until every one of its processes has ended.
 pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
     check_profile(build.profile)?;
-    let request = match create_request(build)? {
-        Ok(request) => request,
+    let root = match validate_build(build)? {
+        Ok(root) => root,
         Err(reason) => {
             let log = format!("hearth: {reason}\n").into_bytes();
             return Ok(Outcome::Failure {
@@ -97,39 +93,60 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
             });
         }
     };
-    prepare_scratch_directory(build.scratch_directory)?;
-    let oom_kill_count = read_oom_kill_count();
-    let (report, mut log) = run_monitor(build, &request)?;
-    let exit_code = match report {
-        Report::Exited(exit_code) => exit_code,
+    let cgroup = BuildCgroup::create(build.limits)?;
+    let request = prepare_request(build, root, cgroup.as_ref().map(BuildCgroup::get_directory))?;
+    let (report, mut log) = run_watched(build, &request, cgroup.as_ref())?;
+    match report {
+        Report::Exited(0) => {}
+        Report::Exited(exit_code) => return Ok(Outcome::Failure { exit_code, log }),
         Report::LimitExceeded(resource) => return Err(create_limit_error(build, resource)),
+        Report::Exhausted(resource) => return Err(HostError::Exhausted(resource)),
+        Report::Unsupported(cause) => return Err(HostError::Unsupported(cause)),
         Report::NamespacesRestricted(cause) => return Err(HostError::NamespacesRestricted(cause)),
         Report::Failed(cause) => return Err(HostError::Internal(cause)),
         Report::Ready => return Err(HostError::Internal("the build did not finish".into())),
-    };
-    // A build may also survive a killed process or a failed write, with a wrong output.
-    let space = rustix::fs::statvfs(build.scratch_directory).context("statvfs")?;
-    let has_inodes = space.f_files == 0 || space.f_favail > 0;
-    if space.f_bavail.saturating_mul(space.f_frsize) < MIN_FREE_DISK_BYTES || !has_inodes {
-        return Err(HostError::Exhausted("disk space"));
-    }
-    if read_oom_kill_count() != oom_kill_count {
-        return Err(HostError::Exhausted("memory"));
-    }
-    if exit_code != 0 {
-        return Ok(Outcome::Failure { exit_code, log });
     }
     let output_directory = build.scratch_directory.join(protocol::OUTPUT_DIRECTORY);
-    match normalize_tree(&output_directory) {
-        Ok(()) => Ok(Outcome::Success {
+    let defects = match normalize_tree(&output_directory) {
+        Ok(()) => list_missing_dependencies(build, &output_directory)?,
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => vec![error.to_string()],
+        Err(error) => return Err(error.into()),
+    };
+    for defect in &defects {
+        log.extend(format!("hearth: invalid output: {defect}\n").as_bytes());
+    }
+    Ok(match defects.is_empty() {
+        true => Outcome::Success {
             output_directory,
             log,
-        }),
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-            log.extend(format!("hearth: invalid output: {error}\n").as_bytes());
-            Ok(Outcome::Failure { exit_code: 1, log })
-        }
-        Err(error) => Err(error.into()),
+        },
+        false => Outcome::Failure { exit_code: 1, log },
+    })
+}
+
+/// Runs the monitor, and voids its report if the host may have refused the build anything.
+fn run_watched(
+    build: &Build<'_>,
+    request: &Request,
+    cgroup: Option<&BuildCgroup>,
+) -> Result<(Report, Vec<u8>), HostError> {
+    let watch = HostWatch::start(build.scratch_directory, cgroup)?;
+    let (stop_sender, stop_receiver) = std::sync::mpsc::channel();
+    let cancel = &build.cancel.child_token();
+    let (result, watch_result) = std::thread::scope(|scope| {
+        let watcher = std::thread::Builder::new().spawn_scoped(scope, move || {
+            (watch.watch_until(&stop_receiver)).inspect_err(|_| cancel.cancel())
+        })?;
+        let result = run_monitor(&Build { cancel, ..*build }, request);
+        drop(stop_sender);
+        let watch_result = watcher
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        io::Result::Ok((result, watch_result))
+    })?;
+    match cgroup.and_then(BuildCgroup::find_exceeded_limit) {
+        Some(resource) => Err(create_limit_error(build, resource)),
+        None => watch_result.and(result),
     }
 }
 
@@ -144,79 +161,6 @@ fn check_profile(profile: &SandboxProfile) -> Result<(), HostError> {
         parameters
             .validate(SystemTime::now())
             .map_err(HostError::Unsupported)?;
-    }
-    Ok(())
-}
-
-/// The inner error is a defect of the recipe, which every machine would find.
-fn create_request(build: &Build<'_>) -> io::Result<Result<Request, String>> {
-    let mounts = build.inputs.iter().chain(build.sources);
-    let mut names = mounts.map(|mount| mount.name.as_str()).chain([build.name]);
-    if let Some(name) = names.find(|name| !is_path_component(name)) {
-        return Ok(Err(format!("the name {name:?} is not a path component")));
-    }
-    if build.inputs.iter().any(|input| input.name == build.name) {
-        return Ok(Err(format!(
-            "an input has the output's name, {:?}",
-            build.name
-        )));
-    }
-    let Some(root) = build.inputs.iter().find(|input| input.name == build.root) else {
-        return Ok(Err(format!("the root {:?} is not an input", build.root)));
-    };
-    if !fs_err::symlink_metadata(&root.path)?.is_dir() {
-        return Ok(Err(format!("the root {:?} is not a directory", build.root)));
-    }
-    let environment = compute_environment(build);
-    if build.script.contains('\0') || environment.iter().any(|variable| variable.contains('\0')) {
-        return Ok(Err(
-            "the script or the environment contains a NUL byte".into()
-        ));
-    }
-    let convert_mounts = |mounts: &[Mount]| {
-        let sorted: BTreeMap<_, _> = mounts
-            .iter()
-            .map(|mount| (&mount.name, &mount.path))
-            .collect();
-        (sorted.into_iter())
-            .map(|(name, path)| Ok((name.clone(), HostPath::new(path)?)))
-            .collect::<io::Result<Vec<_>>>()
-    };
-    Ok(Ok(Request {
-        name: build.name.to_owned(),
-        arguments: ["/bin/sh", "-eu", "-c", "--", build.script]
-            .map(String::from)
-            .into(),
-        environment,
-        root: HostPath::new(&root.path)?,
-        inputs: convert_mounts(build.inputs)?,
-        sources: convert_mounts(build.sources)?,
-        scratch_directory: HostPath::new(build.scratch_directory)?,
-        profile: build.profile.clone(),
-        limits: build.limits.clone(),
-        is_interactive: matches!(build.console, Console::Interactive),
-    }))
-}
-
-pub(crate) fn is_path_component(name: &str) -> bool {
-    !matches!(name, "" | "." | "..") && !name.contains(['/', '\0'])
-}
-
-fn prepare_scratch_directory(scratch_directory: &Path) -> io::Result<()> {
-    fs_err::create_dir_all(scratch_directory)?;
-    // The build can create set-user-ID files, which other users of the host must not reach.
-    fs_err::set_permissions(scratch_directory, Permissions::from_mode(0o700))?;
-    for name in [
-        protocol::BUILD_DIRECTORY,
-        protocol::TEMPORARY_DIRECTORY,
-        protocol::SHARED_MEMORY_DIRECTORY,
-        protocol::OUTPUT_DIRECTORY,
-        protocol::ROOT_DIRECTORY,
-    ] {
-        let directory = scratch_directory.join(name);
-        remove_tree(&directory)?;
-        fs_err::create_dir(&directory)?;
-        fs_err::set_permissions(&directory, Permissions::from_mode(0o755))?;
     }
     Ok(())
 }
@@ -288,14 +232,6 @@ fn create_limit_error(build: &Build<'_>, resource: Resource) -> HostError {
         resource,
         limit: build.limits.get_limit(resource),
     }
-}
-
-/// Returns how many processes the kernel's OOM killer has ended, on the whole machine.
-fn read_oom_kill_count() -> Option<u64> {
-    let statistics = std::fs::read_to_string("/proc/vmstat").ok()?;
-    statistics
-        .lines()
-        .find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
 }
 
 /// The last bytes of a log.

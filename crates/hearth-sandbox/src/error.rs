@@ -11,8 +11,9 @@ pub enum HostError {
     Cancelled,
     #[error("the build exceeded this machine's limit `{resource}` = {limit}")]
     LimitExceeded { resource: Resource, limit: u64 },
-    #[error("this machine ran out of {0} during the build")]
-    Exhausted(&'static str),
+    /// Unlike a configured limit, a shortage can end, so the same machine may succeed later.
+    #[error("this machine ran out of {} during the build", .0.get_description())]
+    Exhausted(Resource),
     #[error("this machine cannot run the sandbox profile: {0}")]
     Unsupported(String),
     #[error(

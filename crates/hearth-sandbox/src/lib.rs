@@ -3,9 +3,9 @@
 //! A build is a chain of processes:
 //!
 //! ```text
-//! caller        reads the log, enforces the timeout and cancellation          build.rs
-//!  monitor      a fresh execution of this binary; enforces resource limits    helper/monitor.rs
-//!   init        pid 1: mounts the root; traces the build if it is sealed      helper/init.rs
+//! caller        reads the log, enforces the timeout, watches the host              build.rs
+//!  monitor      a fresh execution of this binary; creates the namespaces           helper/monitor.rs
+//!   init        pid 1: mounts the root, meters the build, traces a sealed one      helper/init.rs
 //!    /bin/sh    no capabilities, under a seccomp filter
 //! ```
 //!
@@ -16,14 +16,21 @@ mod build;
 mod environment;
 mod error;
 mod helper;
+mod host;
+mod input;
 mod limits;
 mod probe;
 mod protocol;
+mod references;
+mod scratch;
+mod search_paths;
+mod standard_files;
 mod tree;
 
 pub use build::{Build, Console, Mount, Outcome, run_build};
 pub use error::HostError;
 pub use helper::host_view::create_run_command;
+pub use input::Input;
 pub use limits::{Limits, Resource};
 pub use probe::probe;
 pub use tree::normalize_tree;

@@ -2,23 +2,28 @@
 //! host error.
 
 use std::fmt;
+use std::num::NonZeroU32;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 /// The maximum directory nesting in a build's writable trees.
 pub(crate) const MAX_DIRECTORY_DEPTH: usize = 512;
+/// The monitor and the two threads of init, which the kernel counts with the build's tasks.
+pub(crate) const HELPER_TASK_COUNT: u64 = 3;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Elapsed real time.
     pub timeout_seconds: u64,
-    /// Anonymous, shared and swapped memory of all processes together.
+    /// Anonymous, shared and swapped memory of all processes together, and memory files.
     pub memory_bytes: u64,
     /// Processes and threads that exist at one time.
     pub process_count: u64,
-    /// Space in `/build`, `/tmp`, `/dev/shm` and the output, including deleted open files.
+    /// The processors that the build may keep busy. `None` allows all.
+    pub cpu_count: Option<NonZeroU32>,
+    /// Space in the output and the other writable directories, including deleted open files.
     pub disk_bytes: u64,
     /// The length of the log's tail that is kept. A longer log does not end the build.
     pub log_bytes: u64,
@@ -30,6 +35,7 @@ impl Default for Limits {
             timeout_seconds: 12 * 3600,
             memory_bytes: 16 << 30,
             process_count: 2048,
+            cpu_count: None,
             disk_bytes: 64 << 30,
             log_bytes: 1 << 20,
         }
@@ -53,6 +59,17 @@ impl Limits {
             Resource::Processes => self.process_count,
             Resource::Disk => self.disk_bytes,
             Resource::DirectoryDepth => MAX_DIRECTORY_DEPTH as u64,
+        }
+    }
+}
+
+impl Resource {
+    pub(crate) fn get_description(self) -> &'static str {
+        match self {
+            Self::Time => "time",
+            Self::Memory => "memory",
+            Self::Processes => "processes",
+            Self::Disk | Self::DirectoryDepth => "disk space",
         }
     }
 }

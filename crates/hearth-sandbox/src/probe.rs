@@ -8,7 +8,7 @@ use std::path::Path;
 use hearth_core::SandboxProfile;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Build, Console, HostError, Limits, Mount, Outcome, run_build};
+use crate::{Build, Console, HostError, Input, Limits, Outcome, run_build};
 
 const PROBE_TIMEOUT_SECONDS: u64 = 60;
 
@@ -37,12 +37,9 @@ pub fn probe(directory: &Path, profile: &SandboxProfile) -> Result<(), HostError
     let temporary = tempfile::Builder::new()
         .prefix("probe-")
         .tempdir_in(directory)?;
-    let root = Mount {
-        name: "root".into(),
-        path: temporary.path().join("root"),
-    };
-    let shell = root.path.join("bin/sh");
-    fs_err::create_dir_all(root.path.join("bin"))?;
+    let root = temporary.path().join("root");
+    let shell = root.join("bin/sh");
+    fs_err::create_dir_all(root.join("bin"))?;
     fs_err::write(&shell, create_executable(&PROBE_CODE.concat()))?;
     fs_err::set_permissions(&shell, Permissions::from_mode(0o755))?;
     let outcome = run_build(&Build {
@@ -51,7 +48,12 @@ pub fn probe(directory: &Path, profile: &SandboxProfile) -> Result<(), HostError
         environment: &BTreeMap::new(),
         root: "root",
         profile,
-        inputs: &[root],
+        inputs: &[Input {
+            name: "root".into(),
+            trees: vec![root],
+            distance: 0,
+            is_runtime: false,
+        }],
         sources: &[],
         scratch_directory: &temporary.path().join("scratch"),
         limits: &Limits {

@@ -1,5 +1,6 @@
 //! Messages between the caller, the monitor and init. All three run the same binary.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -10,10 +11,16 @@ use hearth_core::SandboxProfile;
 
 use crate::{Limits, Resource};
 
-/// Subdirectories of the scratch directory.
-pub(crate) const BUILD_DIRECTORY: &str = "build";
-pub(crate) const TEMPORARY_DIRECTORY: &str = "tmp";
-pub(crate) const SHARED_MEMORY_DIRECTORY: &str = "shm";
+/// The writable directories besides the output: each one's name in the scratch directory, its path
+/// relative to the sandbox's root, and its mode.
+pub(crate) const WORK_DIRECTORIES: [(&str, &str, u32); 5] = [
+    ("build", "build", 0o755),
+    ("lock", "run/lock", 0o1777),
+    ("shm", "dev/shm", 0o1777),
+    ("tmp", "tmp", 0o1777),
+    ("var-tmp", "var/tmp", 0o1777),
+];
+/// Other subdirectories of the scratch directory.
 pub(crate) const OUTPUT_DIRECTORY: &str = "output";
 pub(crate) const ROOT_DIRECTORY: &str = "root";
 
@@ -23,9 +30,12 @@ pub(crate) struct Request {
     pub arguments: Vec<String>,
     /// `NAME=value` strings.
     pub environment: Vec<String>,
-    pub root: HostPath,
-    pub inputs: Vec<(String, HostPath)>,
-    pub sources: Vec<(String, HostPath)>,
+    /// Each list of trees is merged, and its first tree takes precedence.
+    pub root: Vec<HostPath>,
+    pub inputs: BTreeMap<String, Vec<HostPath>>,
+    pub sources: BTreeMap<String, Vec<HostPath>>,
+    /// The cgroup that the monitor joins.
+    pub cgroup: Option<HostPath>,
     pub scratch_directory: HostPath,
     pub profile: SandboxProfile,
     pub limits: Limits,
@@ -56,6 +66,8 @@ pub(crate) enum Report {
     /// The shell's exit code, or 128 plus its fatal signal.
     Exited(i32),
     LimitExceeded(Resource),
+    Exhausted(Resource),
+    Unsupported(String),
     NamespacesRestricted(String),
     Failed(String),
 }

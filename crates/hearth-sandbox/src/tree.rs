@@ -1,10 +1,13 @@
 //! Removes the differences between trees that a build could observe.
 
+use std::ffi::CStr;
+use std::fs::File;
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 
 use hearth_io::tree::visit_tree;
-use rustix::fs::{self, AtFlags, FileType, Mode, Timespec, Timestamps};
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, SeekFrom, Stat, Timespec, Timestamps};
 
 use crate::error::Context;
 
@@ -21,10 +24,20 @@ pub(crate) const INPUT_TIMESTAMPS: Timestamps = Timestamps {
 };
 
 /// Gives a tree the modes and times that unpacking its archive would: read-only files, time 1.
+/// It replaces hard links and sparse files with plain copies, since an archive has neither.
 ///
 /// Fails with [`io::ErrorKind::InvalidData`] on a socket, pipe or device.
 pub fn normalize_tree(path: &Path) -> io::Result<()> {
+    let group = rustix::process::getegid();
     visit_tree(path, |parent, name, status| {
+        let status = &match FileType::from_raw_mode(status.st_mode) {
+            FileType::RegularFile => ensure_plain_file(parent, name, status)?,
+            _ => *status,
+        };
+        // A set-group-ID directory of the host passes on its group.
+        if status.st_gid != group.as_raw() {
+            fs::chownat(parent, name, None, Some(group), AtFlags::SYMLINK_NOFOLLOW)?;
+        }
         let mode = match FileType::from_raw_mode(status.st_mode) {
             FileType::Symlink => None,
             FileType::RegularFile if status.st_mode & 0o100 == 0 => Some(0o444),
@@ -46,4 +59,32 @@ pub fn normalize_tree(path: &Path) -> io::Result<()> {
         )?)
     })
     .context(format_args!("normalize {}", path.display()))
+}
+
+/// Replaces the file with a copy if it has another name or a hole. Returns its status afterwards.
+fn ensure_plain_file(parent: BorrowedFd<'_>, name: &CStr, status: &Stat) -> io::Result<Stat> {
+    let length = status.st_size as u64;
+    if status.st_nlink == 1 && status.st_blocks as u64 * 512 >= length {
+        return Ok(*status);
+    }
+    let mode = Mode::from_raw_mode(status.st_mode & 0o777 | 0o400);
+    fs::chmodat(parent, name, mode, AtFlags::empty())?;
+    let source = File::from(fs::openat(
+        parent,
+        name,
+        OFlags::CLOEXEC | OFlags::NOFOLLOW,
+        Mode::empty(),
+    )?);
+    // A compressed file has few blocks too.
+    if status.st_nlink == 1 && fs::seek(&source, SeekFrom::Hole(0))? >= length {
+        return Ok(fs::fstat(&source)?);
+    }
+    fs::seek(&source, SeekFrom::Start(0))?;
+    fs::unlinkat(parent, name, AtFlags::empty())?;
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let mut copy = File::from(fs::openat(parent, name, flags, Mode::empty())?);
+    // A trait object keeps `io::copy` from cloning the file's extents, which would keep the holes.
+    io::copy(&mut &source as &mut dyn io::Read, &mut copy)?;
+    fs::fchmod(&copy, mode)?;
+    Ok(fs::fstat(&copy)?)
 }

@@ -12,15 +12,15 @@ use crate::error::{Context, check_errno};
 
 const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 /// Offsets in `struct seccomp_data`.
-const NUMBER: u32 = 0;
+pub(super) const NUMBER: u32 = 0;
 const ARCHITECTURE: u32 = 4;
 const INSTRUCTION_POINTER: u32 = 8;
-const ARGUMENTS: u32 = 16;
+pub(super) const ARGUMENTS: u32 = 16;
 /// Calls from here on postdate the profile. Refusing them keeps a build independent of the kernel's
 /// age, and keeps a new call from bypassing the rules below. It also covers the x32 ABI.
 const FIRST_UNKNOWN_CALL: u32 = libc::SYS_epoll_pwait2 as u32;
 
-const ALLOW: u32 = libc::SECCOMP_RET_ALLOW;
+pub(super) const ALLOW: u32 = libc::SECCOMP_RET_ALLOW;
 const TRACE: u32 = libc::SECCOMP_RET_TRACE;
 
 /// Calls that reach host state outside the namespaces, or that only widen the kernel's attack
@@ -111,7 +111,7 @@ pub(super) fn compile_filter(is_sealed: bool) -> Vec<sock_filter> {
     filter.0
 }
 
-pub(super) fn install_filter(filter: &[sock_filter]) -> io::Result<()> {
+pub(super) fn install_filter(filter: &[sock_filter], flags: libc::c_ulong) -> io::Result<i64> {
     let program = libc::sock_fprog {
         len: filter.len() as u16,
         filter: filter.as_ptr().cast_mut(),
@@ -121,13 +121,11 @@ pub(super) fn install_filter(filter: &[sock_filter]) -> io::Result<()> {
         libc::syscall(
             libc::SYS_seccomp,
             libc::SECCOMP_SET_MODE_FILTER,
-            0,
+            flags,
             &raw const program,
         )
     };
-    check_errno(result)
-        .context("install the seccomp filter")
-        .map(drop)
+    check_errno(result).context("install the seccomp filter")
 }
 
 /// Between rules the accumulator holds the call's number, and the body of every rule returns.
@@ -238,19 +236,19 @@ fn test_argument(
 }
 
 /// An error number of 0 makes the call succeed without running.
-const fn fail_with(error_number: i32) -> u32 {
+pub(super) const fn fail_with(error_number: i32) -> u32 {
     libc::SECCOMP_RET_ERRNO | error_number as u32
 }
 
-fn load_word(offset: u32) -> sock_filter {
+pub(super) fn load_word(offset: u32) -> sock_filter {
     create_instruction(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0)
 }
 
-fn jump_if(test: u32, value: u32, skip_if_true: u8, skip_if_false: u8) -> sock_filter {
+pub(super) fn jump_if(test: u32, value: u32, skip_if_true: u8, skip_if_false: u8) -> sock_filter {
     create_instruction(BPF_JMP | test | BPF_K, value, skip_if_true, skip_if_false)
 }
 
-fn return_action(action: u32) -> sock_filter {
+pub(super) fn return_action(action: u32) -> sock_filter {
     create_instruction(BPF_RET | BPF_K, action, 0, 0)
 }
 

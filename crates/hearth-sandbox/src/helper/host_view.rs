@@ -13,8 +13,8 @@ use rustix::mount::{MountPropagationFlags, MoveMountFlags, OpenTreeFlags, move_m
 use rustix::process::{getegid, geteuid};
 
 use super::{ROLE_VARIABLE, Role, create_helper_command, namespaces};
-use crate::build::is_path_component;
 use crate::error::Context;
+use crate::scratch::is_path_component;
 use crate::{HostError, Mount};
 
 /// Ends the list of packages among the helper's arguments. It is not a valid package name.

@@ -8,36 +8,56 @@ use std::os::fd::AsRawFd;
 use hearth_core::SandboxProfile;
 use rustix::fs::Mode;
 use rustix::net::{AddressFamily, SocketType};
-use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
+use rustix::process::{self, Pid, Signal, WaitOptions};
 
 use super::monitor::fork_process;
-use super::{exit_process, filter, mounts, seal};
+use super::usage::UsageMeter;
+use super::{binary_formats, exit_process, filter, mounts, namespaces, resources, seal};
 use crate::error::{Context, check_errno};
-use crate::protocol::{Report, Request, send_message};
+use crate::host::HostMemory;
+use crate::protocol::{ROOT_DIRECTORY, Report, Request, send_message};
 
 pub(super) const HOST_NAME: &str = "localhost";
 pub(super) const DOMAIN_NAME: &str = "(none)";
 
-pub(super) fn run_init(request: &Request, reports: &PipeWriter) {
-    let report =
-        run_shell(request, reports).unwrap_or_else(|error| Report::Failed(error.to_string()));
-    if send_message(reports, &report).is_ok() {
-        // The monitor takes a last sample of the remaining processes, and then kills init.
-        loop {
-            std::thread::park();
-        }
+pub(super) fn run_init(request: &Request, host_memory: HostMemory, reports: &PipeWriter) {
+    let report = run_shell(request, host_memory, reports)
+        .unwrap_or_else(|error| Some(Report::Failed(error.to_string())));
+    if let Some(report) = report {
+        // A monitor that has died needs no report.
+        let _ = send_message(reports, &report);
     }
 }
 
-fn run_shell(request: &Request, reports: &PipeWriter) -> io::Result<Report> {
+/// Returns `None` if the usage meter has sent the report.
+fn run_shell(
+    request: &Request,
+    host_memory: HostMemory,
+    reports: &PipeWriter,
+) -> io::Result<Option<Report>> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     process::umask(Mode::from_raw_mode(0o022));
-    let supervisor_mounts = match mounts::mount_root(request) {
+    let mount_point = request.scratch_directory.as_path().join(ROOT_DIRECTORY);
+    let mount_all = || {
+        Ok((
+            binary_formats::detach_handlers(&mount_point)?,
+            mounts::mount_root(request)?,
+        ))
+    };
+    let result: io::Result<_> = mount_all();
+    let (handlers, supervisor_mounts) = match result {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            return Ok(Report::NamespacesRestricted(error.to_string()));
+            return Ok(Some(Report::NamespacesRestricted(error.to_string())));
         }
         result => result?,
     };
+    if let Some(interpreter) = handlers.find_usable_interpreter() {
+        return Ok(Some(Report::Unsupported(format!(
+            "the binfmt_misc handler {interpreter} would apply to the build; disable it, or use Linux 6.7 or later"
+        ))));
+    }
+    namespaces::hide_mount_table()?;
+    let meter = UsageMeter::new(request, host_memory, &supervisor_mounts.procfs)?;
     rustix::system::sethostname(HOST_NAME.as_bytes()).context("sethostname")?;
     rustix::system::setdomainname(DOMAIN_NAME.as_bytes()).context("setdomainname")?;
     enable_loopback().context("enable the loopback interface")?;
@@ -51,7 +71,12 @@ fn run_shell(request: &Request, reports: &PipeWriter) -> io::Result<Report> {
         let _ = send_message(reports, &Report::Failed(error.to_string()));
         exit_process(1);
     };
-    match &request.profile {
+    // The thread starts after the fork, which needs a process with one thread.
+    let (report_sender, report_receiver) = std::sync::mpsc::channel();
+    let meter_reports = reports.try_clone()?;
+    let meter_thread = std::thread::Builder::new()
+        .spawn(move || send_message(meter_reports, &meter.wait_for_report(&report_receiver)))?;
+    let report = match &request.profile {
         SandboxProfile::Isolated { .. } => {
             start_writer.write_all(&[0])?;
             reap_until_exit(shell_pid)
@@ -66,7 +91,13 @@ fn run_shell(request: &Request, reports: &PipeWriter) -> io::Result<Report> {
             start_writer.write_all(&[0])?;
             supervisor.run()
         }
-    }
+    }?;
+    // This fails if the meter has already reported an excess.
+    let _ = report_sender.send(report);
+    let result = meter_thread
+        .join()
+        .map_err(|_| io::Error::other("the usage meter panicked"))?;
+    result.map(|()| None)
 }
 
 fn reap_until_exit(shell_pid: Pid) -> io::Result<Report> {
@@ -129,7 +160,7 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
         process::setsid().context("setsid")?;
     }
     std::env::set_current_dir("/build")?;
-    set_resource_limits(request)?;
+    resources::set_build_limits(&request.limits)?;
     reset_signals();
     let persona = if is_sealed {
         libc::ADDR_NO_RANDOMIZE
@@ -140,7 +171,7 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
     check_errno(unsafe { libc::personality(persona as _) }).context("personality")?;
     rustix::thread::set_no_new_privs(true)?;
     start_signal.read_exact(&mut [0])?;
-    filter::install_filter(&filter)?;
+    filter::install_filter(&filter, 0)?;
     // SAFETY: both arrays hold NUL-terminated strings that are never freed, and end with null.
     unsafe { libc::execve(arguments[0], arguments.as_ptr(), environment.as_ptr()) };
 
@@ -161,31 +192,6 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
     }
     eprintln!("hearth: cannot execute /bin/sh from the root dependency: {error}");
     exit_process(127)
-}
-
-fn set_resource_limits(request: &Request) -> io::Result<()> {
-    // The last two are fallbacks, above the limits at which the monitor ends the build.
-    let process_count = request
-        .limits
-        .process_count
-        .saturating_mul(2)
-        .saturating_add(16);
-    let file_bytes = request.limits.disk_bytes.saturating_add(1);
-    for (resource, soft_limit, hard_limit) in [
-        (Resource::Core, 0, 0),
-        (Resource::Stack, 8 << 20, u64::MAX),
-        (Resource::Nofile, 1024, 4096),
-        (Resource::Nproc, process_count, process_count),
-        (Resource::Fsize, file_bytes, file_bytes),
-    ] {
-        let ceiling = process::getrlimit(resource).maximum.unwrap_or(u64::MAX);
-        let limit = Rlimit {
-            current: Some(soft_limit.min(ceiling)),
-            maximum: Some(hard_limit.min(ceiling)),
-        };
-        process::setrlimit(resource, limit).context(format_args!("setrlimit {resource:?}"))?;
-    }
-    Ok(())
 }
 
 /// Ignored and blocked signals survive `execve`, so they would depend on how the caller started.

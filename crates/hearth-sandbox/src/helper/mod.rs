@@ -9,6 +9,8 @@ mod namespaces;
 
 // The system call filter and the stubs are specific to x86-64.
 #[cfg(target_arch = "x86_64")]
+mod binary_formats;
+#[cfg(target_arch = "x86_64")]
 mod filter;
 #[cfg(target_arch = "x86_64")]
 mod init;
@@ -18,6 +20,8 @@ mod monitor;
 mod mounts;
 #[cfg(target_arch = "x86_64")]
 mod procfs;
+#[cfg(target_arch = "x86_64")]
+mod resources;
 #[cfg(target_arch = "x86_64")]
 mod seal;
 #[cfg(target_arch = "x86_64")]

@@ -1,27 +1,25 @@
-//! The monitor: creates the namespaces, starts init, and ends the build when it exceeds a limit.
+//! The monitor: creates the namespaces, starts init, and ends the build when init reports.
 //!
 //! It stays outside the pid namespace, so the build can neither see nor signal it.
 
 use std::fs::File;
 use std::io::{self, PipeReader};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::mount::MountPropagationFlags;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use rustix::thread::UnshareFlags;
 
-use super::usage::UsageMeter;
-use super::{exit_process, init, namespaces, take_control_socket};
+use super::usage::DiskMeter;
+use super::{exit_process, init, namespaces, resources, take_control_socket};
+use crate::Resource;
 use crate::error::{Context, check_errno};
+use crate::host::HostMemory;
 use crate::protocol::{Report, Request, receive_message, send_message};
 
 /// The user and group id inside the sandbox.
 const BUILDER_ID: u32 = 1000;
-const SAMPLE_INTERVAL: Timespec = Timespec {
-    tv_sec: 0,
-    tv_nsec: 100_000_000,
-};
 
 pub(super) fn run_monitor() {
     let control = take_control_socket();
@@ -38,26 +36,36 @@ fn supervise_build(control: &File) -> io::Result<Report> {
     let request: Request = receive_message(control)?;
     // Under memory pressure the kernel ends the build before any of the operator's processes.
     fs_err::write("/proc/self/oom_score_adj", "1000")?;
+    if let Err(cause) = resources::raise_soft_limits() {
+        return Ok(Report::Unsupported(cause));
+    }
+    // This precedes joining the build's cgroup, whose limit is not a shortage of the host.
+    let host_memory = HostMemory::open()?;
+    resources::confine_process(&request)?;
     if let Err(error) = enter_namespaces() {
         return Ok(Report::NamespacesRestricted(error.to_string()));
     }
+    let large_allocations = resources::watch_large_allocations(host_memory.total_bytes)?;
 
     let (report_reader, report_writer) = io::pipe()?;
     let Some(init_pid) = fork_process()? else {
         drop(report_reader);
-        init::run_init(&request, &report_writer);
+        init::run_init(&request, host_memory, &report_writer);
         exit_process(0);
     };
     drop(report_writer);
-    let mut meter = UsageMeter::new(&request);
-    let report = wait_for_report(control, &report_reader, &mut meter);
+    let report = wait_for_report(control, &report_reader, &large_allocations);
     kill_process(init_pid, Signal::KILL).context("kill init")?;
     // The kernel reports init's exit only after every other process of its namespace is gone.
     waitpid(Some(init_pid), WaitOptions::empty()).context("wait for init")?;
     Ok(match report? {
-        Report::Exited(exit_code) => meter
-            .check_final_disk_usage()
-            .map_or(Report::Exited(exit_code), Report::LimitExceeded),
+        Report::Exited(exit_code) => match DiskMeter::new(&request).advance_scan(usize::MAX) {
+            None => Report::LimitExceeded(Resource::DirectoryDepth),
+            Some(usage) if usage.bytes > request.limits.disk_bytes => {
+                Report::LimitExceeded(Resource::Disk)
+            }
+            Some(_) => Report::Exited(exit_code),
+        },
         report => report,
     })
 }
@@ -84,35 +92,23 @@ pub(super) fn fork_process() -> io::Result<Option<Pid>> {
 fn wait_for_report(
     control: &File,
     reports: &PipeReader,
-    meter: &mut UsageMeter<'_>,
+    large_allocations: &OwnedFd,
 ) -> io::Result<Report> {
-    // Until init has switched the root, `/proc` is the host's and must not be measured.
-    let mut is_ready = false;
     loop {
-        let mut descriptors = [control.as_fd(), reports.as_fd()]
+        let mut descriptors = [control.as_fd(), large_allocations.as_fd(), reports.as_fd()]
             .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-        rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&SAMPLE_INTERVAL)))
-            .context("poll")?;
-        let [is_cancelled, has_report] =
-            descriptors.map(|descriptor| !descriptor.revents().is_empty());
-        if is_cancelled {
-            return Ok(Report::Failed(
-                "the caller closed the control socket".into(),
-            ));
-        }
-        if has_report {
-            match receive_message(reports).context("init ended without a report")? {
-                Report::Ready => is_ready = true,
-                // A limit that was reached since the last sample may be the cause of the failure.
-                Report::Exited(exit_code) if exit_code != 0 => {
-                    return Ok(meter
-                        .sample_usage()
-                        .map_or(Report::Exited(exit_code), Report::LimitExceeded));
-                }
-                report => return Ok(report),
+        rustix::io::retry_on_intr(|| poll(&mut descriptors, None)).context("poll")?;
+        match descriptors.map(|descriptor| !descriptor.revents().is_empty()) {
+            [true, ..] => {
+                return Ok(Report::Failed(
+                    "the caller closed the control socket".into(),
+                ));
             }
-        } else if is_ready && let Some(resource) = meter.sample_usage() {
-            return Ok(Report::LimitExceeded(resource));
+            [_, true, _] => return Ok(Report::Exhausted(Resource::Memory)),
+            _ => match receive_message(reports).context("init ended without a report")? {
+                Report::Ready => {}
+                report => return Ok(report),
+            },
         }
     }
 }

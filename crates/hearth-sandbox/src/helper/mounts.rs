@@ -1,19 +1,23 @@
-//! The sandbox's root file system. It holds nothing of the host but inputs and five devices.
+//! The sandbox's root file system. It holds nothing of the host but inputs and six devices.
 
+use std::ffi::OsStr;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use fs_err::os::unix::fs::symlink;
 use hearth_core::SandboxProfile;
 use libc::{MOUNT_ATTR_NODEV, MOUNT_ATTR_NOSUID, MOUNT_ATTR_RDONLY};
 use rustix::fs::CWD;
-use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::mount::{MountFlags, OpenTreeFlags, mount, open_tree};
 
-use super::namespaces::{bind_mount, expose_path, mount_tmpfs, restrict_mounts, switch_root};
+use super::namespaces::{
+    bind_mount, expose_merged, expose_path, group_children, mount_tmpfs, restrict_mounts,
+    set_input_times, switch_root,
+};
 use super::procfs::mount_procfs;
 use crate::error::Context;
-use crate::protocol::{self, Request};
+use crate::protocol::{self, HostPath, Request};
 
 /// The entries of the root dependency that also appear directly under `/`.
 const ROOT_ENTRIES: [&str; 9] = [
@@ -21,6 +25,25 @@ const ROOT_ENTRIES: [&str; 9] = [
 ];
 /// Holds the files that the supervisor substitutes for those that a build opens.
 const SUBSTITUTE_DIRECTORY: &str = "dev/.hearth";
+const DIRECTORIES: [&str; 15] = [
+    "build",
+    "dev",
+    "dev/pts",
+    "dev/shm",
+    SUBSTITUTE_DIRECTORY,
+    "home",
+    "pkg",
+    "proc",
+    "root",
+    "run",
+    "run/lock",
+    "src",
+    "tmp",
+    "var",
+    "var/tmp",
+];
+/// `max` keeps one build from taking all of the machine's pseudo-terminals.
+const PSEUDO_TERMINAL_OPTIONS: &std::ffi::CStr = c"newinstance,ptmxmode=0666,mode=0620,max=128";
 
 /// Detached, writable copies of mounts that the build can only read.
 pub(super) struct SupervisorMounts {
@@ -35,33 +58,26 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     mount_tmpfs(&root)?;
     // Relative targets keep each of the thousands of path lookups below short.
     std::env::set_current_dir(&root)?;
-    for directory in [
-        "build",
-        "dev",
-        "dev/shm",
-        SUBSTITUTE_DIRECTORY,
-        "pkg",
-        "proc",
-        "src",
-        "tmp",
-    ] {
+    for directory in DIRECTORIES {
         fs_err::create_dir(directory)?;
     }
     for (directory, mounts) in [("pkg", &request.inputs), ("src", &request.sources)] {
-        for (name, path) in mounts {
-            expose_path(path.as_path(), &Path::new(directory).join(name))?;
+        for (name, trees) in mounts {
+            expose_merged(&convert_paths(trees), &Path::new(directory).join(name))?;
         }
     }
-    for name in ROOT_ENTRIES {
-        let source = request.root.as_path().join(name);
-        if source.symlink_metadata().is_ok() {
-            expose_path(&source, Path::new(name))?;
-        }
-    }
+    expose_root_entries(&convert_paths(&request.root))?;
     let output = format!("pkg/{}", request.name);
     fs_err::create_dir(&output)?;
     mount_devices(&request.profile)?;
     mount_procfs(&request.profile)?;
+    for directory in DIRECTORIES
+        .into_iter()
+        .filter(|name| *name != "proc")
+        .chain(["."])
+    {
+        set_input_times(Path::new(directory))?;
+    }
     let clone_flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
     let clone_mount = |path| open_tree(CWD, path, clone_flags).context("open_tree");
     let supervisor_mounts = SupervisorMounts {
@@ -71,12 +87,20 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     // Read-only devices and `/proc` matter when the builder is root, which owns them on the host.
     restrict_mounts(Path::new("."), MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID)?;
 
-    for (name, target) in [
-        (protocol::BUILD_DIRECTORY, "build"),
-        (protocol::TEMPORARY_DIRECTORY, "tmp"),
-        (protocol::SHARED_MEMORY_DIRECTORY, "dev/shm"),
-        (protocol::OUTPUT_DIRECTORY, &output),
-    ] {
+    let flags = MountFlags::NOSUID | MountFlags::NOEXEC;
+    mount(
+        "devpts",
+        "dev/pts",
+        "devpts",
+        flags,
+        PSEUDO_TERMINAL_OPTIONS,
+    )
+    .context("mount /dev/pts")?;
+    let work_directories = protocol::WORK_DIRECTORIES.map(|(name, target, _)| (name, target));
+    for (name, target) in work_directories
+        .into_iter()
+        .chain([(protocol::OUTPUT_DIRECTORY, &*output)])
+    {
         bind_mount(&scratch_directory.join(name), Path::new(target))?;
         restrict_mounts(Path::new(target), MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV)?;
     }
@@ -84,8 +108,30 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     Ok(supervisor_mounts)
 }
 
+fn convert_paths(paths: &[HostPath]) -> Vec<PathBuf> {
+    paths.iter().map(|path| path.as_path().to_owned()).collect()
+}
+
+fn expose_root_entries(trees: &[PathBuf]) -> io::Result<()> {
+    let mut entries = group_children(trees)?;
+    for name in ROOT_ENTRIES {
+        if let Some(sources) = entries.get(OsStr::new(name)) {
+            expose_merged(sources, Path::new(name))?;
+        }
+    }
+    symlink("/run", "var/run")?;
+    symlink("/run/lock", "var/lock")?;
+    for (name, sources) in group_children(&entries.remove(OsStr::new("var")).unwrap_or_default())? {
+        let target = Path::new("var").join(name);
+        if target.symlink_metadata().is_err() {
+            expose_merged(&sources, &target)?;
+        }
+    }
+    Ok(())
+}
+
 fn mount_devices(profile: &SandboxProfile) -> io::Result<()> {
-    for name in ["full", "null", "random", "urandom", "zero"] {
+    for name in ["full", "null", "random", "tty", "urandom", "zero"] {
         let target = Path::new("dev").join(name);
         expose_path(&Path::new("/").join(&target), &target)?;
         // The device stays visible but cannot be opened; the supervisor answers the failed open.
@@ -93,6 +139,7 @@ fn mount_devices(profile: &SandboxProfile) -> io::Result<()> {
             restrict_mounts(&target, MOUNT_ATTR_NODEV)?;
         }
     }
+    symlink("pts/ptmx", "dev/ptmx")?;
     symlink("/proc/self/fd", "dev/fd")?;
     for (descriptor, name) in ["stdin", "stdout", "stderr"].iter().enumerate() {
         symlink(format!("/proc/self/fd/{descriptor}"), format!("dev/{name}"))?;

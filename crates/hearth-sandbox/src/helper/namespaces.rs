@@ -1,9 +1,10 @@
 //! Namespace and mount primitives shared by builds and by `hearth run`.
 
-use std::ffi::CString;
+use std::collections::BTreeMap;
+use std::ffi::{CString, OsString};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 use rustix::process::{getegid, geteuid};
@@ -55,16 +56,52 @@ pub(super) fn expose_path(source: &Path, target: &Path) -> io::Result<()> {
     let metadata = fs_err::symlink_metadata(source)?;
     if metadata.is_symlink() {
         fs_err::os::unix::fs::symlink(fs_err::read_link(source)?, target)?;
-        let flags = rustix::fs::AtFlags::SYMLINK_NOFOLLOW;
-        return Ok(rustix::fs::utimensat(
-            rustix::fs::CWD,
-            target,
-            &INPUT_TIMESTAMPS,
-            flags,
-        )?);
+        return set_input_times(target);
     }
     create_mount_point(target, metadata.is_dir())?;
     bind_mount(source, target)
+}
+
+pub(super) fn set_input_times(path: &Path) -> io::Result<()> {
+    let flags = rustix::fs::AtFlags::SYMLINK_NOFOLLOW;
+    Ok(rustix::fs::utimensat(
+        rustix::fs::CWD,
+        path,
+        &INPUT_TIMESTAMPS,
+        flags,
+    )?)
+}
+
+/// Makes the union of `sources` appear at the new path `target`. Directories are merged, and
+/// otherwise the first source wins. Unlike overlayfs, this has no limit of 500 layers.
+pub(super) fn expose_merged(sources: &[PathBuf], target: &Path) -> io::Result<()> {
+    if let [first, others @ ..] = sources
+        && (others.is_empty() || !fs_err::symlink_metadata(first)?.is_dir())
+    {
+        return expose_path(first, target);
+    }
+    fs_err::create_dir(target)?;
+    for (name, children) in group_children(sources)? {
+        expose_merged(&children, &target.join(name))?;
+    }
+    set_input_times(target)
+}
+
+/// Returns the paths of each name in those of `sources` that are directories.
+pub(super) fn group_children(sources: &[PathBuf]) -> io::Result<BTreeMap<OsString, Vec<PathBuf>>> {
+    let mut children: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for source in sources {
+        if fs_err::symlink_metadata(source)?.is_dir() {
+            for entry in fs_err::read_dir(source)? {
+                let entry = entry?;
+                children
+                    .entry(entry.file_name())
+                    .or_default()
+                    .push(entry.path());
+            }
+        }
+    }
+    Ok(children)
 }
 
 pub(super) fn create_mount_point(target: &Path, is_directory: bool) -> io::Result<()> {
@@ -104,4 +141,14 @@ pub(super) fn switch_root(new_root: &Path) -> io::Result<()> {
     rustix::process::pivot_root(".", ".").context("pivot_root")?;
     mount::unmount(".", UnmountFlags::DETACH).context("detach the host's root")?;
     std::env::set_current_dir("/")
+}
+
+/// Empties `/proc/self/mountinfo`, which names the host's paths and devices. It lists only mounts of
+/// the process's own namespace, so this enters a new one and keeps the root in the previous one.
+/// Another process must stay in the previous one.
+pub(super) fn hide_mount_table() -> io::Result<()> {
+    let root = fs_err::File::open("/")?;
+    unshare_namespaces(UnshareFlags::NEWNS)?;
+    rustix::process::fchdir(root.file()).context("fchdir")?;
+    rustix::process::chroot(".").context("chroot")
 }

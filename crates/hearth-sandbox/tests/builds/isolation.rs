@@ -7,7 +7,7 @@ use std::path::Path;
 use hearth_core::SandboxProfile;
 use hearth_sandbox::{HostError, Outcome, create_run_command, probe};
 
-use crate::{Fixture, create_mount, list_profiles};
+use crate::{Fixture, create_input, create_mount, list_profiles};
 
 #[test]
 fn probe_passes_and_leaves_no_files() {
@@ -60,7 +60,7 @@ fn recipe_defects_are_failures_with_a_log() {
         assert_failure(&fixture, "echo broken; exit 3", 3, "broken");
         assert_failure(&fixture, "kill -9 $$", 137, "");
         assert_failure(&fixture, "mkfifo $out/pipe", 1, "invalid output");
-        fixture.inputs.pop();
+        fixture.inputs[0].trees.pop();
         assert_failure(&fixture, "true", 127, "cannot execute /bin/sh");
     }
 }
@@ -73,16 +73,52 @@ fn build_sees_nothing_of_the_host() {
         std::fs::write(&key_file, "private").unwrap();
         let link = fixture.directory.join("link");
         symlink(&key_file, &link).unwrap();
-        fixture.inputs.push(create_mount("link", &link));
+        fixture.inputs.push(create_input("link", &link));
         // A duplicate has no close-on-exec flag, so the monitor inherits it.
         let _leaked = rustix::io::dup(std::fs::File::open(&key_file).unwrap()).unwrap();
         let script =
-            "echo $(ls /); echo $(ls /proc/self/fd); echo $(id -u) $(id -G) $(uname -n) $(umask)
-            test ! -e /pkg/link; test ! -e /proc/1; test -z \"${CARGO_PKG_NAME-}\"
+            "echo $(ls / | grep -v 32); echo $(ls /proc/self/fd); echo $(id -u) $(id -G) $(uname -n) $(umask)
+            test ! -e /pkg/link; test ! -e /proc/1; (cd /proc/self; cat mountinfo mounts); test -z \"${CARGO_PKG_NAME-}\"
             grep -E '^(CapPrm|NoNewPrivs|SigIgn)' /proc/self/status; echo > /dev/null";
-        let expected = "bin build dev lib lib64 pkg proc src tmp usr\n0 1 2 3\n1000 1000 localhost 0022\n\
+        let expected = "bin build dev etc home lib lib64 pkg proc root run sbin src tmp usr var\n0 1 2 3\n1000 1000 localhost 0022\n\
             SigIgn:\t0000000000000000\nCapPrm:\t0000000000000000\nNoNewPrivs:\t1\n";
         assert_eq!(fixture.read_log(script), expected);
+    }
+}
+
+#[test]
+fn standard_files_and_directories_exist() {
+    for profile in list_profiles() {
+        let fixture = Fixture::new(profile);
+        let root = fixture.directory.join("root");
+        std::fs::create_dir_all(root.join("var/lib")).unwrap();
+        std::fs::write(root.join("var/lib/status"), "installed\n").unwrap();
+        std::fs::write(root.join("etc/passwd"), "admin:x:0:0::/:/bin/sh").unwrap();
+        let script =
+            "cat /var/lib/status; touch /var/tmp/file /var/lock/file; id -un; id -gn; id -un 0
+            stat -c %a /tmp; /bin/pwd; perl -le 'print scalar getservbyname(q(http), q(tcp));
+            print scalar getprotobyname(q(tcp)); print unpack(q(H*), gethostbyname(q(localhost)))'";
+        assert_eq!(
+            fixture.read_log(script),
+            "installed\nbuilder\nbuilder\nadmin\n1777\n/build\n80\n6\n7f000001\n"
+        );
+    }
+}
+
+#[test]
+fn pseudo_terminal_can_be_a_controlling_terminal() {
+    let code = r#"#include <pty.h>
+        #include <unistd.h>
+        int main(void) {
+            int master;
+            char byte;
+            if (!forkpty(&master, 0, 0, 0)) execlp("sh", "sh", "-c", "tty > /dev/tty", NULL);
+            while (read(master, &byte, 1) == 1) write(1, &byte, 1);
+        }"#;
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        fixture.add_c_program("terminal", code, &[]);
+        assert_eq!(fixture.read_log("/src/terminal"), "/dev/pts/0\r\n");
     }
 }
 
@@ -93,7 +129,7 @@ fn inputs_and_the_root_are_read_only() {
         let input = fixture.directory.join("input");
         std::fs::create_dir(&input).unwrap();
         std::fs::write(input.join("file"), "original").unwrap();
-        fixture.inputs.push(create_mount("input", &input));
+        fixture.inputs.push(create_input("input", &input));
         fixture
             .sources
             .push(create_mount("file", &input.join("file")));
@@ -131,7 +167,7 @@ fn fifteen_hundred_inputs_are_mounted() {
         std::fs::write(directory.join("index"), format!("{index}\n")).unwrap();
         fixture
             .inputs
-            .push(create_mount(&format!("input-{index}"), &directory));
+            .push(create_input(&format!("input-{index}"), &directory));
     }
     assert_eq!(
         fixture.read_log("cat /pkg/input-*/index | sort -u | wc -l"),

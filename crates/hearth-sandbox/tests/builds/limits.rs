@@ -42,6 +42,71 @@ fn memory_limit_is_a_host_error() {
 }
 
 #[test]
+fn memory_and_files_without_a_name_are_counted() {
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        fixture.add_c_program("hold", include_str!("hold_resource.c"), &["-w"]);
+        for (steps, expected) in [
+            ("exit-main heap", Resource::Memory),
+            ("nondumpable heap", Resource::Memory),
+            ("memfd write", Resource::Memory),
+            ("nondumpable memfd write", Resource::Memory),
+            ("exit-main tmpfile write", Resource::Disk),
+            ("nondumpable tmpfile write", Resource::Disk),
+            ("tmpfile map", Resource::Disk),
+        ] {
+            let choose_limit = |resource| {
+                if resource == expected {
+                    32 << 20
+                } else {
+                    1 << 30
+                }
+            };
+            fixture.limits.memory_bytes = choose_limit(Resource::Memory);
+            fixture.limits.disk_bytes = choose_limit(Resource::Disk);
+            let result = fixture.run_script(&format!("/src/hold {steps}"));
+            assert!(
+                matches!(result, Err(HostError::LimitExceeded { resource, .. }) if resource == expected),
+                "{steps}: {result:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn allocation_beyond_the_machine_is_a_host_error() {
+    for profile in list_profiles() {
+        let fixture = Fixture::new(profile);
+        let result = fixture.run_script("dd if=/dev/null bs=1023G count=1 || true");
+        assert!(
+            matches!(result, Err(HostError::Exhausted(Resource::Memory))),
+            "{result:?}"
+        );
+        let log = fixture.read_log("dd if=/dev/null bs=64T count=1 2> /dev/null || echo refused");
+        assert_eq!(log, "refused\n");
+    }
+}
+
+#[test]
+fn sparse_file_beyond_the_disk_limit_is_not_refused() {
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        fixture.limits.disk_bytes = 1 << 20;
+        assert_eq!(
+            fixture.read_log("truncate -s 1G file; stat -c %s file"),
+            "1073741824\n"
+        );
+    }
+}
+
+#[test]
+fn cpu_limit_restricts_the_processors() {
+    let mut fixture = Fixture::new(hearth_core::SandboxProfile::ISOLATED);
+    fixture.limits.cpu_count = std::num::NonZeroU32::new(1);
+    assert_eq!(fixture.read_log("nproc"), "1\n");
+}
+
+#[test]
 fn process_limit_is_a_host_error() {
     let script = "for index in $(seq 100); do sleep 20 & done; wait";
     assert_limit_ends_build(

@@ -1,5 +1,6 @@
 //! Real builds in both profiles, with the host's `/usr` as the root dependency.
 
+mod dependencies;
 mod isolation;
 mod limits;
 mod sealing;
@@ -10,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use hearth_core::SandboxProfile;
 use hearth_io::remove_tree;
-use hearth_sandbox::{Build, Console, HostError, Limits, Mount, Outcome, run_build};
+use hearth_sandbox::{Build, Console, HostError, Input, Limits, Mount, Outcome, run_build};
 use tokio_util::sync::CancellationToken;
 
 fn list_profiles() -> [SandboxProfile; 2] {
@@ -20,26 +21,22 @@ fn list_profiles() -> [SandboxProfile; 2] {
 struct Fixture {
     directory: PathBuf,
     profile: SandboxProfile,
-    inputs: Vec<Mount>,
+    inputs: Vec<Input>,
     sources: Vec<Mount>,
     limits: Limits,
     cancel: CancellationToken,
 }
 
 impl Fixture {
-    /// The root links to the input `host`, which is the host's `/usr`. Nothing is copied.
+    /// The root merges the host's `/usr` with a few links. Nothing is copied.
     fn new(profile: SandboxProfile) -> Self {
         let directory = tempfile::tempdir().unwrap().keep();
         let root = directory.join("root");
-        std::fs::create_dir(&root).unwrap();
-        symlink("pkg/host", root.join("usr")).unwrap();
-        for name in ["bin", "lib", "lib64"] {
-            symlink(format!("usr/{name}"), root.join(name)).unwrap();
-        }
-        let inputs = vec![
-            create_mount("root", &root),
-            create_mount("host", Path::new("/usr")),
-        ];
+        std::fs::create_dir_all(root.join("etc/alternatives")).unwrap();
+        symlink("pkg/root", root.join("usr")).unwrap();
+        symlink("/usr/bin/gcc", root.join("etc/alternatives/cc")).unwrap();
+        let mut inputs = vec![create_input("root", &root)];
+        inputs[0].trees.push("/usr".into());
         let limits = Limits {
             timeout_seconds: 120,
             ..Limits::default()
@@ -74,12 +71,10 @@ impl Fixture {
     }
 
     fn run_with_console(&self, script: &str, console: Console<'_>) -> Result<Outcome, HostError> {
-        // The defaults would point the compiler and the linker at the input `host`.
-        let environment = BTreeMap::from([("PATH".into(), "/usr/bin".into())]);
         run_build(&Build {
             name: "test",
             script,
-            environment: &environment,
+            environment: &BTreeMap::new(),
             root: "root",
             profile: &self.profile,
             inputs: &self.inputs,
@@ -109,6 +104,16 @@ impl Fixture {
 impl Drop for Fixture {
     fn drop(&mut self) {
         remove_tree(&self.directory).unwrap();
+    }
+}
+
+/// Returns a declared build dependency.
+fn create_input(name: &str, path: &Path) -> Input {
+    Input {
+        name: name.into(),
+        trees: vec![path.into()],
+        distance: 0,
+        is_runtime: false,
     }
 }
 

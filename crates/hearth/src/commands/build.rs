@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::Context as _;
 use hearth_blob::{TreeDifference, diff_trees};
-use hearth_builder::{LocalAction, LocalStore, list_mounted_packages};
+use hearth_builder::{InputRole, LocalAction, LocalStore, list_mounted_packages};
 use hearth_collection::{Collection, load_collection};
 use hearth_core::{ActionId, BlobRef, ClosureId, Job, PackageName, Recipe, SandboxProfile};
 use hearth_io::WithHint;
@@ -166,7 +166,7 @@ impl LocalBuild<'_> {
     fn prepare_inputs(
         &mut self,
         recipe: &Recipe,
-    ) -> anyhow::Result<BTreeMap<PackageName, BlobRef>> {
+    ) -> anyhow::Result<BTreeMap<PackageName, (BlobRef, InputRole)>> {
         check_platform(recipe)?;
         for blob in recipe.list_sources() {
             let source = self
@@ -181,7 +181,7 @@ impl LocalBuild<'_> {
         });
         Ok(names
             .into_iter()
-            .map(|name| (name.clone(), self.dependencies[name].0))
+            .map(|(name, role)| (name.clone(), (self.dependencies[name].0, role)))
             .collect())
     }
 

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use hearth_blob::{TreeDifference, diff_trees};
-use hearth_builder::{LocalAction, LocalStore, list_mounted_packages};
+use hearth_builder::{InputRole, LocalAction, LocalStore, list_mounted_packages};
 use hearth_core::{ActionId, BlobRef, OperatorName, PackageName};
 use hearth_fetch::Fetcher;
 use hearth_io::WithHint;
@@ -81,7 +81,11 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
     let fetcher = inspection.create_fetcher();
     let mut store = open_local_store(context)?;
     context.print_progress(format_args!("Fetching the inputs of {}", recipe.name));
-    for blob in inputs.values().copied().chain(recipe.list_sources()) {
+    for blob in inputs
+        .values()
+        .map(|(blob, _)| *blob)
+        .chain(recipe.list_sources())
+    {
         store
             .fetch_tree(&fetcher, blob)
             .await
@@ -130,12 +134,16 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
 fn resolve_inputs(
     graph: &VerifiedGraph,
     package: &PackageReport,
-) -> Option<(ActionId, BTreeMap<PackageName, BlobRef>)> {
+) -> Option<(ActionId, BTreeMap<PackageName, (BlobRef, InputRole)>)> {
     let names = list_mounted_packages(&package.recipe, |name| {
         Some(&graph.get_package(name)?.recipe)
     });
-    let get_input =
-        |name: &PackageName| Some((name.clone(), graph.get_package(name)?.status.get_output()?));
+    let get_input = |(name, role): (&PackageName, _)| {
+        Some((
+            name.clone(),
+            (graph.get_package(name)?.status.get_output()?, role),
+        ))
+    };
     Some((
         package.action?,
         names.into_iter().map(get_input).collect::<Option<_>>()?,

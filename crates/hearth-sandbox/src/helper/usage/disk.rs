@@ -1,0 +1,99 @@
+//! A resumable walk that adds up the sizes in a build's writable directories.
+
+use std::ffi::CString;
+
+use hearth_io::tree::{is_directory, open_directory};
+use rustix::fs::{AtFlags, CWD, Dir, statat};
+
+use crate::limits::MAX_DIRECTORY_DEPTH;
+use crate::protocol::{Request, WORK_DIRECTORIES};
+
+/// Every directory entry is charged at least this much, which also bounds the number of inodes.
+const MIN_ENTRY_BYTES: u64 = 4096;
+
+#[derive(Clone, Copy, Default)]
+pub(in crate::helper) struct DiskUsage {
+    pub bytes: u64,
+    pub entry_count: u64,
+}
+
+pub(in crate::helper) struct DiskMeter {
+    /// The output comes first.
+    roots: Vec<CString>,
+    /// The number of roots that the current scan has opened.
+    opened_count: usize,
+    open_directories: Vec<Dir>,
+    current: DiskUsage,
+    completed: DiskUsage,
+}
+
+impl DiskMeter {
+    pub(in crate::helper) fn new(request: &Request) -> Self {
+        let work_paths = WORK_DIRECTORIES
+            .iter()
+            .map(|(_, path, _)| format!("/{path}"));
+        let paths = std::iter::once(format!("/pkg/{}", request.name)).chain(work_paths);
+        Self {
+            roots: paths.flat_map(CString::new).collect(),
+            opened_count: 0,
+            open_directories: Vec::new(),
+            current: DiskUsage::default(),
+            completed: DiskUsage::default(),
+        }
+    }
+
+    /// Reads up to `entry_budget` entries, and skips those that vanish meanwhile. Returns the larger
+    /// of the current scan's total and the last complete one, or `None` if a tree is too deep.
+    pub(in crate::helper) fn advance_scan(&mut self, entry_budget: usize) -> Option<DiskUsage> {
+        for _ in 0..entry_budget {
+            if self.open_directories.len() > MAX_DIRECTORY_DEPTH {
+                return None;
+            } else if !self.open_directories.is_empty() {
+                self.read_entry();
+            } else if let Some(root) = self.roots.get(self.opened_count) {
+                self.open_directories
+                    .extend(open_directory(CWD, root).and_then(Dir::new));
+                self.opened_count += 1;
+            } else {
+                self.completed = std::mem::take(&mut self.current);
+                self.opened_count = 0;
+                break;
+            }
+        }
+        Some(DiskUsage {
+            bytes: self.completed.bytes.max(self.current.bytes),
+            entry_count: self.completed.entry_count.max(self.current.entry_count),
+        })
+    }
+
+    fn read_entry(&mut self) {
+        let Some(directory) = self.open_directories.last_mut() else {
+            return;
+        };
+        let (Some(Ok(entry)), Ok(parent)) = (directory.next(), directory.fd()) else {
+            self.open_directories.pop();
+            return;
+        };
+        let name = entry.file_name();
+        if matches!(name.to_bytes(), b"." | b"..") {
+            return;
+        }
+        let Ok(status) = statat(parent, name, AtFlags::SYMLINK_NOFOLLOW) else {
+            return;
+        };
+        // The output's archive holds every byte of a sparse file, and of each hard link.
+        let bytes = match self.opened_count {
+            1 => status.st_size as u64,
+            _ => (status.st_blocks as u64 * 512).div_ceil(status.st_nlink.max(1)),
+        };
+        self.current.bytes = self
+            .current
+            .bytes
+            .saturating_add(bytes.max(MIN_ENTRY_BYTES));
+        self.current.entry_count += 1;
+        if is_directory(&status) {
+            let child = open_directory(parent, name).and_then(Dir::new);
+            self.open_directories.extend(child);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! The packages that a build sees under `/pkg`.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{FileType, Metadata};
+use std::io;
+use std::path::{Component, Path, PathBuf};
+
+#[derive(Debug, Clone)]
+pub struct Input {
+    /// One path component.
+    pub name: String,
+    /// Shown merged at `/pkg/<name>`. Where two have a path that is not a directory in both, the
+    /// first wins. Each has the modes and times of [`crate::normalize_tree`].
+    pub trees: Vec<PathBuf>,
+    /// 0 if the recipe declares it, or else the number of runtime dependencies that lead to it.
+    pub distance: u32,
+    /// Whether it is installed with the output.
+    pub is_runtime: bool,
+}
+
+impl Input {
+    /// Returns the host path and metadata of `path` in each tree that has it.
+    fn find_all(&self, path: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
+        (self.trees.iter())
+            .filter_map(|tree| find_in_tree(tree, path).transpose())
+            .collect()
+    }
+
+    pub(crate) fn find_entry(
+        &self,
+        path: impl AsRef<Path>,
+    ) -> io::Result<Option<(PathBuf, Metadata)>> {
+        Ok(self.find_all(path.as_ref())?.into_iter().next())
+    }
+
+    pub(crate) fn has_directory(&self, path: &str) -> io::Result<bool> {
+        Ok((self.find_entry(path)?).is_some_and(|(_, metadata)| metadata.is_dir()))
+    }
+
+    /// Returns no entries if `path` is not a directory.
+    pub(crate) fn list_directory(&self, path: &str) -> io::Result<BTreeMap<OsString, FileType>> {
+        let mut entries = BTreeMap::new();
+        for (directory, metadata) in self.find_all(Path::new(path))? {
+            if !metadata.is_dir() {
+                continue;
+            }
+            for entry in fs_err::read_dir(directory)? {
+                let entry = entry?;
+                entries
+                    .entry(entry.file_name())
+                    .or_insert(entry.file_type()?);
+            }
+        }
+        Ok(entries)
+    }
+}
+
+/// It follows no symbolic link, because one would be resolved against the host.
+fn find_in_tree(tree: &Path, path: &Path) -> io::Result<Option<(PathBuf, Metadata)>> {
+    let mut host_path = tree.to_owned();
+    let mut metadata = fs_err::symlink_metadata(tree)?;
+    for component in path.components() {
+        if !metadata.is_dir() || !matches!(component, Component::Normal(_)) {
+            return Ok(None);
+        }
+        host_path.push(component);
+        metadata = match fs_err::symlink_metadata(&host_path) {
+            Ok(metadata) => metadata,
+            Err(error) => match error.kind() {
+                io::ErrorKind::NotFound | io::ErrorKind::InvalidFilename => return Ok(None),
+                _ => return Err(error),
+            },
+        };
+    }
+    Ok(Some((host_path, metadata)))
+}
