@@ -102,8 +102,9 @@ struct SealTable {
     epoch: Option<u64>,
     seed: Option<u64>,
     cpu_count: Option<u32>,
-    #[serde(default)]
-    real_file_time_programs: BTreeSet<String>,
+    /// Accepted and ignored: every program sees file times change.
+    #[serde(default, rename = "real_file_time_programs")]
+    _real_file_time_programs: BTreeSet<String>,
 }
 
 impl SealTable {
@@ -113,7 +114,6 @@ impl SealTable {
             epoch: self.epoch.unwrap_or(defaults.epoch),
             seed: self.seed.unwrap_or(defaults.seed),
             cpu_count: self.cpu_count.unwrap_or(defaults.cpu_count),
-            real_file_time_programs: self.real_file_time_programs.clone(),
             ..defaults
         }
     }

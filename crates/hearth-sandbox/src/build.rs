@@ -9,7 +9,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
-use hearth_core::{SANDBOX_VERSION, SandboxProfile};
+use hearth_core::SandboxProfile;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
@@ -82,7 +82,7 @@ pub enum Outcome {
 
 /// Runs a build and blocks until every one of its processes has ended.
 pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
-    check_profile(build.profile)?;
+    (build.profile.check_executable(SystemTime::now())).map_err(HostError::Unsupported)?;
     let root = match validate_build(build)? {
         Ok(root) => root,
         Err(reason) => {
@@ -148,21 +148,6 @@ fn run_watched(
         Some(resource) => Err(create_limit_error(build, resource)),
         None => watch_result.and(result),
     }
-}
-
-fn check_profile(profile: &SandboxProfile) -> Result<(), HostError> {
-    if profile.get_version() != SANDBOX_VERSION {
-        return Err(HostError::Unsupported(format!(
-            "it has version {}, and this binary implements version {SANDBOX_VERSION}",
-            profile.get_version()
-        )));
-    }
-    if let SandboxProfile::Sealed(parameters) = profile {
-        parameters
-            .validate(SystemTime::now())
-            .map_err(HostError::Unsupported)?;
-    }
-    Ok(())
 }
 
 fn run_monitor(build: &Build<'_>, request: &Request) -> Result<(Report, Vec<u8>), HostError> {

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use hearth_core::SandboxProfile;
-
 use crate::Build;
 
 /// Returns `NAME=value` strings in name order. The recipe's variables override the defaults.
@@ -12,10 +10,7 @@ pub(crate) fn compute_environment(
     search_paths: BTreeMap<&'static str, String>,
 ) -> Vec<String> {
     let defaults = hearth_core::SealParameters::default();
-    let parameters = match build.profile {
-        SandboxProfile::Sealed(parameters) => parameters,
-        SandboxProfile::Isolated { .. } => &defaults,
-    };
+    let parameters = build.profile.get_seal_parameters().unwrap_or(&defaults);
     let mut variables: BTreeMap<&str, String> = BTreeMap::from([
         ("HOME", "/build".into()),
         ("JOBS", parameters.cpu_count.to_string()),

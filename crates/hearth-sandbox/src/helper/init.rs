@@ -5,7 +5,6 @@ use std::ffi::CString;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsRawFd;
 
-use hearth_core::SandboxProfile;
 use rustix::fs::Mode;
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{self, Pid, Signal, WaitOptions};
@@ -76,12 +75,12 @@ fn run_shell(
     let meter_reports = reports.try_clone()?;
     let meter_thread = std::thread::Builder::new()
         .spawn(move || send_message(meter_reports, &meter.wait_for_report(&report_receiver)))?;
-    let report = match &request.profile {
-        SandboxProfile::Isolated { .. } => {
+    let report = match request.profile.get_seal_parameters() {
+        None => {
             start_writer.write_all(&[0])?;
             reap_until_exit(shell_pid)
         }
-        SandboxProfile::Sealed(parameters) => {
+        Some(parameters) => {
             let supervisor = seal::Supervisor::attach(
                 shell_pid,
                 parameters,
@@ -141,7 +140,7 @@ fn enable_loopback() -> io::Result<()> {
 
 /// Replaces all inherited process state. The capabilities go at `execve`, since the user is not 0.
 fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<Infallible> {
-    let is_sealed = matches!(request.profile, SandboxProfile::Sealed(_));
+    let is_sealed = request.profile.get_seal_parameters().is_some();
     let convert_strings = |strings: &[String]| -> io::Result<Vec<_>> {
         let pointers = strings
             .iter()

@@ -135,7 +135,7 @@ fn mount_devices(profile: &SandboxProfile) -> io::Result<()> {
         let target = Path::new("dev").join(name);
         expose_path(&Path::new("/").join(&target), &target)?;
         // The device stays visible but cannot be opened; the supervisor answers the failed open.
-        if name.ends_with("random") && matches!(profile, SandboxProfile::Sealed(_)) {
+        if name.ends_with("random") && profile.get_seal_parameters().is_some() {
             restrict_mounts(&target, MOUNT_ATTR_NODEV)?;
         }
     }

@@ -28,7 +28,7 @@ pub(super) fn mount_procfs(profile: &SandboxProfile) -> io::Result<()> {
     fs_err::create_dir(masks.join("empty-directory"))?;
     fs_err::write(masks.join("empty-file"), "")?;
     let mut files = list_identity_files();
-    if let SandboxProfile::Sealed(parameters) = profile {
+    if let Some(parameters) = profile.get_seal_parameters() {
         files.extend(list_machine_files(parameters.cpu_count, parameters.epoch));
     }
     for (name, content) in &files {

@@ -45,11 +45,7 @@ pub(super) fn handle_exec(
             .random
             .derive_from_command(&arguments, &read_link("cwd")),
     };
-    task.program = Rc::new(Program::classify(
-        read_link("exe"),
-        &arguments,
-        shared.parameters,
-    ));
+    task.program = Rc::new(Program::classify(read_link("exe"), &arguments));
 
     let (_, random_address) = stack
         .find_auxiliary_entry(libc::AT_RANDOM)

@@ -8,7 +8,6 @@ use std::cell::OnceCell;
 use std::fs::File;
 use std::io::Read;
 
-use hearth_core::SealParameters;
 use rustix::fs::{Mode, OFlags};
 
 const GO_NOTE_TYPE_AND_NAME: &[u8] = b"\x04\0\0\0Go\0\0";
@@ -41,18 +40,13 @@ pub(super) struct Program {
 }
 
 impl Program {
-    pub(super) fn classify(
-        path: Vec<u8>,
-        arguments: &[&[u8]],
-        parameters: &SealParameters,
-    ) -> Self {
+    pub(super) fn classify(path: Vec<u8>, arguments: &[&[u8]]) -> Self {
         let name = String::from_utf8_lossy(get_file_name(&path)).into_owned();
         let name = name.as_str();
         let (is_shell, is_make) = (SHELLS.contains(&name), MAKE_PROGRAMS.contains(&name));
         let sees_real_file_times = is_shell
             || is_make
             || OTHER_REAL_FILE_TIME_PROGRAMS.contains(&name)
-            || parameters.real_file_time_programs.contains(name)
             || compares_file_times(name, arguments.get(1..).unwrap_or_default());
         let reads_bulk_randomness = matches!(name, "dd" | "head");
         Self {
