@@ -38,6 +38,8 @@ The first version blamed the host for an OOM kill or a full disk only when the b
 is killed can let the build succeed with another output, and an operator's first record is final. Both checks now apply
 to every outcome. The OOM counter is machine-wide, so an unrelated kill costs a rerun.
 
+That still missed brief refusals, and `RLIMIT_FSIZE` caused one itself. [Host refusals](host-refusals.md) has the redesign.
+
 ## Root
 
 Mapping the build to another host user when the builder is root would make inputs appear under a different owner than for

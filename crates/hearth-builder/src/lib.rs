@@ -21,7 +21,7 @@ pub mod synthetic;
 pub use builder::{Builder, BuilderOptions};
 pub use hearth_fetch::Content;
 pub use input_role::InputRole;
-pub use local::{LocalAction, LocalOutcome, LocalStore, list_mounted_packages};
+pub use local::{LocalAction, LocalInputs, LocalOutcome, LocalStore, list_mounted_packages};
 pub use node::{Config, run};
 pub use publisher::{Product, Publisher};
 pub use run::{Executor, Run, RunError};

@@ -34,13 +34,15 @@ pub enum LocalOutcome {
     },
 }
 
+/// The output and the role of each of [`list_mounted_packages`].
+pub type LocalInputs = BTreeMap<PackageName, (BlobRef, InputRole)>;
+
 /// An action whose inputs and sources are in the store.
 #[derive(Clone, Copy)]
 pub struct LocalAction<'a> {
     pub id: ActionId,
     pub recipe: &'a Recipe,
-    /// The output and the role of each of [`list_mounted_packages`].
-    pub inputs: &'a BTreeMap<PackageName, (BlobRef, InputRole)>,
+    pub inputs: &'a LocalInputs,
 }
 
 /// Returns the dependencies of `recipe` and their runtime closures.

@@ -1,10 +1,10 @@
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Context as _;
 use hearth_blob::{TreeDifference, diff_trees};
-use hearth_builder::{InputRole, LocalAction, LocalStore, list_mounted_packages};
+use hearth_builder::{LocalAction, LocalInputs, LocalStore, list_mounted_packages};
 use hearth_collection::{Collection, load_collection};
 use hearth_core::{ActionId, BlobRef, ClosureId, Job, PackageName, Recipe, SandboxProfile};
 use hearth_io::WithHint;
@@ -163,10 +163,7 @@ impl LocalBuild<'_> {
     }
 
     /// Copies the sources of `recipe` into the store, and returns the outputs to mount.
-    fn prepare_inputs(
-        &mut self,
-        recipe: &Recipe,
-    ) -> anyhow::Result<BTreeMap<PackageName, (BlobRef, InputRole)>> {
+    fn prepare_inputs(&mut self, recipe: &Recipe) -> anyhow::Result<LocalInputs> {
         check_platform(recipe)?;
         for blob in recipe.list_sources() {
             let source = self

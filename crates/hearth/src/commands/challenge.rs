@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use hearth_blob::{TreeDifference, diff_trees};
-use hearth_builder::{InputRole, LocalAction, LocalStore, list_mounted_packages};
+use hearth_builder::{LocalAction, LocalInputs, LocalStore, list_mounted_packages};
 use hearth_core::{ActionId, BlobRef, OperatorName, PackageName};
 use hearth_fetch::Fetcher;
 use hearth_io::WithHint;
@@ -134,7 +134,7 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
 fn resolve_inputs(
     graph: &VerifiedGraph,
     package: &PackageReport,
-) -> Option<(ActionId, BTreeMap<PackageName, (BlobRef, InputRole)>)> {
+) -> Option<(ActionId, LocalInputs)> {
     let names = list_mounted_packages(&package.recipe, |name| {
         Some(&graph.get_package(name)?.recipe)
     });

@@ -1,0 +1,40 @@
+# Keeping a host's refusals out of records
+
+The first version checked free space once, after the build. A compiler deletes its partial file when a write fails, so
+the disk had space again by then. On 100 MB disks, correct packages were recorded as failed, and a feature test's wrong
+answer was accepted. A builder has no privileges, so it has no quotas, loop devices or fanotify.
+
+## Detecting a full disk
+
+| Option | Verdict |
+|---|---|
+| A tmpfs for each build | It bounds the build, but keeps up to 64 GiB in memory, and has no counter of refusals. |
+| FUSE below the writable directories | Exact, but every file operation passes through user space, and `/dev/fuse` is often absent. Not built. |
+| A ptrace stop after each write | Exact, at 70 to 116 µs for each call in an earlier prototype. Not built. |
+| Test the result in the sealed profile's in-process stub | Chosen for sealed builds: exact, and it stops only on `ENOSPC` or `EDQUOT`. |
+| Sample `statvfs` every 1 to 5 ms | Chosen for all builds. It also covers writes through `mmap`. |
+
+A sample proves nothing about a long pause of the sampler. So the run is void if two samples are further apart than
+their free space lasts at 4 GiB/s. The build cannot call `fallocate`, but another program can, and that is the gap that
+remains for isolated builds.
+
+## Sharing a disk
+
+| Option | Verdict |
+|---|---|
+| Divide the free space by the slot count | A machine with 8 slots and 40 GB could never run a 6 GB build, even when idle. |
+| Reserve `disk_bytes` for each build | The default is larger than many volunteers' disks. |
+| End a build when less is free than a fraction of what it holds | Chosen. The largest build ends first, with no coordination, also across processes. |
+
+With five builders on 100 MB disks and a recipe that writes without end, 20 of 20 correct packages beside it were
+accepted, and none had a failure record.
+
+## Other refusals
+
+`RLIMIT_FSIZE` sat one byte above `disk_bytes` as a fallback. `truncate -s 100G` then failed inside the build while the
+file stayed empty, so no sample saw it. It is gone. `RLIMIT_NPROC` stays, because a fork bomb outruns sampling, but 8,192
+above the limit, and the count of process ids shows whether it can have been reached.
+
+The kernel refuses a single allocation larger than the machine's memory, and counts nothing. A seccomp filter compares
+the length of each writable `mmap` and notifies the monitor. Test suites ask for absurd sizes on purpose, which would void
+every run, so from 1 TiB the filter returns `ENOMEM` on every machine.
