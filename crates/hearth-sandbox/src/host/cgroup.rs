@@ -5,12 +5,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use super::{read_text, sum_fields};
 use crate::limits::HELPER_TASK_COUNT;
 use crate::{Limits, Resource};
 
 const MOUNT_POINT: &str = "/sys/fs/cgroup";
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
 const CPU_PERIOD_MICROSECONDS: u64 = 100_000;
 
 static DELEGATED_DIRECTORY: LazyLock<Option<PathBuf>> = LazyLock::new(claim_delegated_cgroup);
@@ -60,7 +62,7 @@ fn claim_delegated_cgroup() -> Option<PathBuf> {
     Some(directory)
 }
 
-/// The group of one build. Drop it after the build's processes have ended.
+/// The group of one build.
 pub(crate) struct BuildCgroup(PathBuf);
 
 impl BuildCgroup {
@@ -109,8 +111,14 @@ impl BuildCgroup {
 
 impl Drop for BuildCgroup {
     fn drop(&mut self) {
-        // The service manager removes any remaining group with the service.
-        let _ = std::fs::remove_dir(&self.0);
+        // An OOM kill ends the monitor together with the build, whose processes may still be exiting.
+        let deadline = Instant::now() + REMOVAL_TIMEOUT;
+        while std::fs::remove_dir(&self.0)
+            .is_err_and(|error| error.kind() == io::ErrorKind::ResourceBusy)
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 }
 
