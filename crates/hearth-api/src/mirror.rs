@@ -1,25 +1,76 @@
-//! What a mirror tells the scheduler. `hearth-fetch` has the blob paths and `hearth-evidence` the
-//! evidence paths.
+//! What a mirror tells other roles about its blobs. `hearth-fetch` has the blob paths and
+//! `hearth-evidence` the evidence paths.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ActionId, BlobId, BlobRef, PublicKey, Signable, hash_in_domain};
+use serde::{Deserialize, Serialize};
 
-/// `GET`: `Vec<LostOutput>`, at most [`MAX_LOST_OUTPUT_COUNT`] long.
+/// `POST`: at most [`MAX_QUERIED_BLOB_COUNT`] `BlobId`s to one [`BlobState`] each.
+pub const BLOB_STATES_PATH: &str = "/v1/blob-states";
+/// `POST`: as [`BLOB_STATES_PATH`], with a `bool` that is true for [`BlobState::Stored`].
+pub const HAS_BLOBS_PATH: &str = "/v1/has-blobs";
+pub const MAX_QUERIED_BLOB_COUNT: usize = 100_000;
+
+/// The state of one blob on one mirror.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum BlobState {
+    Missing,
+    /// A builder is uploading the blob, or has queued the upload.
+    Receiving,
+    /// The file was verified and synced, and has not changed since.
+    Stored,
+}
+
+/// `POST`: a `Signed<SyncRequest>` by a scheduler of the charter, to one `bool` for each blob, as
+/// for [`HAS_BLOBS_PATH`]. The response waits up to 200 ms for the copies that the request starts.
+pub const SYNC_BLOBS_PATH: &str = "/v1/sync-blobs";
+pub const MAX_SYNCED_BLOB_COUNT: usize = 10_000;
+
+/// Asks a mirror to obtain those of `blobs` that are placed on it, and to keep them for ten minutes
+/// even if the log does not refer to them.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SyncRequest {
+    /// At most [`MAX_SYNCED_BLOB_COUNT`].
+    pub blobs: Vec<BlobRef>,
+}
+
+impl Signable for SyncRequest {
+    const DOMAIN: &'static str = "sync-request";
+}
+
+/// `GET` with a [`MissingBlobsQuery`]: a [`MissingBlobsPage`].
+pub const MISSING_BLOBS_PATH: &str = "/v1/missing-blobs";
+pub const MAX_MISSING_BLOB_COUNT: usize = 10_000;
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct MissingBlobsQuery {
+    /// The `cursor` of this mirror's previous page, or 0 to list from the start.
+    #[serde(default)]
+    pub cursor: u64,
+}
+
+/// Blobs that this mirror must hold and no other mirror delivers. A builder that holds one uploads it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MissingBlobsPage {
+    /// At most [`MAX_MISSING_BLOB_COUNT`], in the order in which they were listed. A blob that stays
+    /// missing is listed again about once a minute.
+    pub blobs: Vec<BlobRef>,
+    /// A mirror treats a cursor from before its restart as 0.
+    pub cursor: u64,
+}
+
+/// `GET`: `Vec<LostOutput>`, at most [`MAX_LOST_OUTPUT_COUNT`] long. Outputs that a reader has
+/// requested come first.
 pub const LOST_OUTPUTS_PATH: &str = "/v1/lost-outputs";
 pub const MAX_LOST_OUTPUT_COUNT: usize = 10_000;
 
-/// A bound output that this mirror should hold and could not get from any other. Another run of
-/// the action uploads it again.
+/// An output that this mirror must hold, that no mirror delivers or is receiving, and that no builder
+/// has offered. Another run of the action uploads it again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LostOutput {
     pub action: ActionId,
     pub output: BlobRef,
 }
-
-/// `POST`: at most [`MAX_QUERIED_BLOB_COUNT`] `BlobId`s to one `bool` each, which is true if the
-/// mirror holds the blob.
-pub const HAS_BLOBS_PATH: &str = "/v1/has-blobs";
-pub const MAX_QUERIED_BLOB_COUNT: usize = 100_000;
 
 /// `PUT` and `GET <path>/<id>`, with the id of [`compute_run_log_id`]: a `Signed<RunLog>` by a
 /// delegated builder key, as `hearth_core::encode` writes it.
