@@ -1,5 +1,6 @@
 //! A directory of stored blobs, laid out so that any static file server can serve it.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -36,24 +37,33 @@ pub enum Durability {
 pub struct BlobDirectory {
     root: Arc<Path>,
     durability: Durability,
+    /// Starts the names of the temporary files of this handle and its clones.
+    temporary_prefix: Arc<str>,
 }
 
 impl BlobDirectory {
     /// Opens or creates the directory for writing, and deletes the unfinished insertions of an
     /// earlier process. One process at a time may write to a root.
     pub fn open(root: impl AsRef<Path>, durability: Durability) -> io::Result<Self> {
-        let root: Arc<Path> = root.as_ref().into();
-        fs_err::create_dir_all(root.join(BLOBS_DIRECTORY))?;
-        let directory = Self { root, durability };
-        directory.visit_files(|name, path| {
-            if name.starts_with(TEMPORARY_PREFIX) {
-                fs_err::remove_file(path)
-            } else {
-                Ok(())
-            }
-        })?;
+        let directory = Self::open_without_cleanup(root, durability)?;
+        for shard in 0..=u8::MAX {
+            directory.clean_shard(shard)?;
+        }
+        Ok(directory)
+    }
+
+    /// As [`Self::open`], in constant time. The caller runs [`Self::clean_shard`] later.
+    pub fn open_without_cleanup(
+        root: impl AsRef<Path>,
+        durability: Durability,
+    ) -> io::Result<Self> {
+        let directory = Self {
+            durability,
+            ..Self::open_read_only(root)
+        };
+        fs_err::create_dir_all(directory.root.join(BLOBS_DIRECTORY))?;
         for ancestor in fs_err::canonicalize(&directory.root)?.ancestors().take(2) {
-            directory.sync_directory(ancestor)?;
+            directory.sync_path(ancestor)?;
         }
         Ok(directory)
     }
@@ -63,6 +73,8 @@ impl BlobDirectory {
         Self {
             root: root.as_ref().into(),
             durability: Durability::Unsynced,
+            temporary_prefix: format!("{TEMPORARY_PREFIX}{:x}-", RandomState::new().hash_one(()))
+                .into(),
         }
     }
 
@@ -74,9 +86,11 @@ impl BlobDirectory {
         self.root.join(get_blob_path(id))
     }
 
-    /// Returns whether the blob's file exists. It may have been damaged since its insertion.
+    /// Returns whether the blob's file exists and is not empty, as a power loss leaves an unsynced
+    /// one. It may have other damage.
     pub fn contains(&self, id: BlobId) -> bool {
-        self.get_path(id).is_file()
+        (self.get_path(id).metadata())
+            .is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
     }
 
     /// Reads the NAR size from the blob's header.
@@ -108,25 +122,36 @@ impl BlobDirectory {
 
     /// Lists every blob, in no particular order. Other files are ignored.
     pub fn list_ids(&self) -> io::Result<Vec<BlobId>> {
-        let mut ids = Vec::new();
-        self.visit_files(|name, path| {
-            ids.extend(name.parse().ok().filter(|&id| self.get_path(id) == path));
-            Ok(())
-        })?;
-        Ok(ids)
+        fs_err::metadata(self.root.join(BLOBS_DIRECTORY))?;
+        let shards = (0..=u8::MAX).map(|shard| self.list_shard(shard, false));
+        Ok(shards.collect::<io::Result<Vec<_>>>()?.concat())
     }
 
-    fn visit_files(&self, mut visit: impl FnMut(&str, &Path) -> io::Result<()>) -> io::Result<()> {
-        for shard in fs_err::read_dir(self.root.join(BLOBS_DIRECTORY))? {
-            let shard = shard?;
-            if shard.file_type()?.is_dir() {
-                for entry in fs_err::read_dir(shard.path())? {
-                    let entry = entry?;
-                    visit(&entry.file_name().to_string_lossy(), &entry.path())?;
-                }
+    /// Lists the blobs whose ids start with the byte `shard`, and deletes the unfinished insertions
+    /// that an earlier process left among them.
+    pub fn clean_shard(&self, shard: u8) -> io::Result<Vec<BlobId>> {
+        self.list_shard(shard, true)
+    }
+
+    fn list_shard(&self, shard: u8, should_clean: bool) -> io::Result<Vec<BlobId>> {
+        let mut ids = Vec::new();
+        let entries = match fs_err::read_dir(self.get_path(BlobId([shard; 32])).with_file_name(""))
+        {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(ids),
+            result => result?,
+        };
+        for entry in entries {
+            let path = entry?.path();
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            if should_clean
+                && name.starts_with(TEMPORARY_PREFIX)
+                && !name.starts_with(&*self.temporary_prefix)
+            {
+                fs_err::remove_file(&path)?;
             }
+            ids.extend(name.parse().ok().filter(|&id| self.get_path(id) == path));
         }
-        Ok(())
+        Ok(ids)
     }
 
     /// Removes the blob if it exists.
@@ -180,11 +205,11 @@ impl BlobDirectory {
 
     /// Creates the file in the blob's own shard. Linux takes one lock for the whole file system to
     /// rename between directories.
-    fn create_temporary_file(&self, id: BlobId) -> io::Result<NamedTempFile> {
+    pub fn create_temporary_file(&self, id: BlobId) -> io::Result<NamedTempFile> {
         let shard = self.get_path(id).with_file_name("");
         let mut builder = tempfile::Builder::new();
         builder
-            .prefix(TEMPORARY_PREFIX)
+            .prefix(&*self.temporary_prefix)
             .permissions(std::fs::Permissions::from_mode(0o644));
         match builder.tempfile_in(&shard) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -196,19 +221,27 @@ impl BlobDirectory {
     }
 
     /// Renames a verified file into place. It replaces an existing copy, which may be damaged.
-    fn commit_file(&self, id: BlobId, file: NamedTempFile) -> io::Result<()> {
+    pub fn commit_file(&self, id: BlobId, file: NamedTempFile) -> io::Result<()> {
         if self.durability == Durability::Synced {
             file.as_file().sync_all()?;
         }
-        let path = self.get_path(id);
-        let shard = path.parent().unwrap_or(&self.root);
-        file.persist(&path)?;
-        self.sync_directory(shard)?;
-        // Another thread may have created the shard and not yet synced its entry.
-        self.sync_directory(&self.root.join(BLOBS_DIRECTORY))
+        file.persist(self.get_path(id))?;
+        self.sync_entry(id)
     }
 
-    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+    /// Makes an existing file as durable as an inserted one.
+    pub fn sync_blob(&self, id: BlobId) -> io::Result<()> {
+        self.sync_path(&self.get_path(id))?;
+        self.sync_entry(id)
+    }
+
+    fn sync_entry(&self, id: BlobId) -> io::Result<()> {
+        self.sync_path(&self.get_path(id).with_file_name(""))?;
+        // Another thread may have created the shard and not yet synced its entry.
+        self.sync_path(&self.root.join(BLOBS_DIRECTORY))
+    }
+
+    fn sync_path(&self, path: &Path) -> io::Result<()> {
         match self.durability {
             Durability::Synced => fs_err::File::open(path)?.sync_all(),
             Durability::Unsynced => Ok(()),

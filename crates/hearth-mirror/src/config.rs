@@ -23,6 +23,9 @@ pub struct Config {
     /// The disk space for uploads that the log has not bound, shared fairly between operators.
     /// The default is a quarter of the space that is free at startup.
     pub max_unbound_bytes: Option<u64>,
+    /// The disk space for outputs on which operators disagree. The default is an eighth of the
+    /// file system.
+    pub max_variant_bytes: Option<u64>,
     /// The memory for recently served blobs.
     #[serde(default = "get_default_memory_cache_bytes")]
     pub memory_cache_bytes: u64,
@@ -42,6 +45,7 @@ impl Config {
             url: None,
             url_overrides: UrlOverrides::default(),
             max_unbound_bytes: None,
+            max_variant_bytes: None,
             memory_cache_bytes: get_default_memory_cache_bytes(),
             scrub_bytes_per_second: get_default_scrub_rate(),
         }

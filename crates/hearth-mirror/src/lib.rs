@@ -4,16 +4,17 @@
 
 pub mod cache;
 
-mod bound_blobs;
-mod catalog;
 mod config;
+mod follower;
 mod fsck;
 mod metrics;
 mod node;
 mod peers;
-mod quota;
+mod placement;
 mod repair;
+mod routes;
 mod run_logs;
+mod store;
 mod upload;
 
 pub use config::Config;

@@ -13,6 +13,8 @@ pub(crate) struct Metrics {
     pub(crate) copied_count: Counter,
     pub(crate) log_size: Gauge,
     pub(crate) unbound_bytes: Gauge,
+    pub(crate) variant_bytes: Gauge,
+    pub(crate) damaged_count: Gauge,
     pub(crate) repair_queue_length: Gauge,
     pub(crate) lost_output_count: Gauge,
     pub(crate) cache_bytes: Family<[(&'static str, &'static str); 1], Gauge>,
@@ -46,6 +48,16 @@ impl Metrics {
                 "unbound_bytes",
                 "Disk space charged to unbound uploads",
                 &self.unbound_bytes,
+            ),
+            (
+                "variant_bytes",
+                "Disk space charged to outputs on which operators disagree",
+                &self.variant_bytes,
+            ),
+            (
+                "damaged_blobs",
+                "Required blobs whose files are missing or were corrupt",
+                &self.damaged_count,
             ),
             (
                 "repair_queue_length",

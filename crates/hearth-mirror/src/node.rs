@@ -1,43 +1,44 @@
-//! Assembles a mirror: its state, its routes and the task that follows the log.
+//! Assembles a mirror: its state, its routes and its tasks.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::Context;
 use axum::Router;
-use axum::extract::State;
-use axum::routing::{get, post, put};
-use hearth_api::mirror::{HAS_BLOBS_PATH, LOST_OUTPUTS_PATH, LostOutput, MAX_QUERIED_BLOB_COUNT};
+use axum::routing::put;
 use hearth_api::{LogClient, read_trust_file};
-use hearth_blob::{BlobDirectory, Durability};
-use hearth_core::{BlobId, Entry, NetworkId, Standing};
+use hearth_core::{BlobId, Charter, NetworkId};
 use hearth_evidence::EvidenceService;
 use hearth_fetch::server::{BLOB_ROUTE, BlobServer};
-use hearth_fetch::{FetchOptions, Fetcher, Source, SourceRole, run_blocking};
+use hearth_fetch::{FetchOptions, Fetcher, Source, SourceRole};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::{
-    Borsh, CancellationToken, ClientOptions, HttpError, Listener, Registry, WithHint, build_client,
-    create_monitoring_router,
+    CancellationToken, ClientOptions, Listener, Registry, build_client, create_monitoring_router,
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
+use tokio::sync::{Notify, broadcast, watch};
 
-use crate::Config;
-use crate::catalog::{ApplyError, Catalog};
 use crate::metrics::Metrics;
-use crate::quota::Item;
-use crate::repair::RepairQueue;
+use crate::placement::Placement;
+use crate::repair::{RepairHooks, RepairQueue};
 use crate::run_logs::{self, RunLogStore};
+use crate::store::{BlobStore, Limits, Pool};
 use crate::upload::{Uploads, put_blob};
+use crate::{Config, routes};
 
-const LOG_POLL_WAIT: Duration = Duration::from_secs(1);
-/// The delay before an entry is applied again after a failure to write the catalog.
-const APPLY_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often the table of blobs is synced.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// For how long after a failed disk operation the mirror reports itself unhealthy.
+const DISK_ERROR_LIFETIME: Duration = Duration::from_secs(5);
+/// A request that falls further behind the insertions returns early.
+const MAX_BUFFERED_INSERTION_COUNT: usize = 4096;
 /// The blob cache is cleared this often, so its size follows the current load and not the uptime.
 const BLOB_CACHE_LIFETIME: Duration = Duration::from_secs(30);
 /// Unbound uploads may take one part in this many of the free disk space by default.
 const DEFAULT_UNBOUND_DIVISOR: u64 = 4;
+/// Variants may take one part in this many of the file system by default.
+const DEFAULT_VARIANT_DIVISOR: u64 = 8;
 
 /// Runs a mirror until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
@@ -54,73 +55,98 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     tokio::try_join!(serve, async { tasks.await? }).map(drop)
 }
 
-/// A mirror without its listener. Where both locks are held, `catalog` is locked before `uploads`.
+/// A mirror without its listener.
 pub struct Mirror {
     pub(crate) network: NetworkId,
-    pub(crate) directory: BlobDirectory,
+    pub(crate) placement: RwLock<Placement>,
+    pub(crate) store: BlobStore,
     pub(crate) server: Arc<BlobServer>,
-    pub(crate) catalog: RwLock<Catalog>,
     pub(crate) uploads: Mutex<Uploads>,
     pub(crate) run_logs: RunLogStore,
-    pub(crate) repairs: Arc<RepairQueue>,
+    pub(crate) repairs: Mutex<RepairQueue>,
+    pub(crate) repairs_changed: Notify,
+    pub(crate) sweep_requested: Notify,
+    /// Announces each blob once it is stored.
+    pub(crate) insertions: broadcast::Sender<BlobId>,
+    pub(crate) http: reqwest::Client,
     /// Asks the other mirrors.
     pub(crate) output_fetcher: Fetcher,
     /// Asks the log's replicas, and then the other mirrors.
     pub(crate) source_fetcher: Fetcher,
-    /// The number of entries applied to `catalog`.
+    pub(crate) log: LogClient,
+    /// The number of applied log entries.
     pub(crate) log_size: watch::Sender<u64>,
+    /// Held from the commit of log entries until their blobs are queued.
+    pub(crate) follower_lock: Mutex<()>,
+    pub(crate) has_caught_up: AtomicBool,
+    pub(crate) has_scanned: AtomicBool,
     pub(crate) metrics: Metrics,
+    /// The latest failure of a disk operation, with its time.
+    disk_error: Mutex<Option<(Instant, io::ErrorKind)>>,
     config: Config,
-    log: LogClient,
     evidence: EvidenceService,
-    has_caught_up: AtomicBool,
     _lock: DirectoryLock,
 }
 
 impl Mirror {
     pub fn open(config: Config) -> anyhow::Result<Arc<Self>> {
         let genesis = read_trust_file(&config.trust_file)?;
-        fs_err::create_dir_all(&config.data_directory)?;
         let lock = DirectoryLock::acquire(&config.data_directory)?;
-        let directory = BlobDirectory::open(&config.data_directory, Durability::Unsynced)?;
         let file_system = rustix::fs::statvfs(&config.data_directory)?;
-        let max_unbound_bytes = (config.max_unbound_bytes)
-            .unwrap_or(file_system.f_bavail * file_system.f_frsize / DEFAULT_UNBOUND_DIVISOR);
+        let limits = Limits {
+            max_unbound_bytes: (config.max_unbound_bytes)
+                .unwrap_or(file_system.f_bavail * file_system.f_frsize / DEFAULT_UNBOUND_DIVISOR),
+            max_variant_bytes: (config.max_variant_bytes)
+                .unwrap_or(file_system.f_blocks * file_system.f_frsize / DEFAULT_VARIANT_DIVISOR),
+        };
+        let store = BlobStore::open(&config.data_directory, limits)?;
+        let evidence = EvidenceService::open(&config.data_directory, genesis.clone())?;
         let http = build_client(&ClientOptions::default())?;
         // The repair queue does the retrying, without holding a slot meanwhile.
         let options = FetchOptions {
             retry_window: Duration::ZERO,
             ..FetchOptions::default()
         };
-        let repairs = Arc::new(RepairQueue::default());
-        let mirror = Self {
+        let first_cursor = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let placement = Placement::new(
+            genesis.clone(),
+            config.url.as_deref(),
+            &config.url_overrides,
+        );
+        let mirror = Arc::new_cyclic(|mirror| Self {
             network: genesis.compute_network_id(),
+            placement: RwLock::new(placement),
             server: BlobServer::new(
-                directory.clone(),
+                store.directory.clone(),
                 config.memory_cache_bytes,
-                repairs.clone(),
+                Arc::new(RepairHooks(mirror.clone())),
             ),
-            directory,
-            run_logs: RunLogStore::open(&config.data_directory, max_unbound_bytes)?,
-            uploads: Mutex::new(Uploads::new(max_unbound_bytes)),
-            repairs,
+            metrics: Metrics {
+                evicted_count: store.evicted_count.clone(),
+                ..Metrics::default()
+            },
+            store,
+            uploads: Mutex::default(),
+            run_logs: RunLogStore::new(&config.data_directory, limits.max_unbound_bytes),
+            repairs: Mutex::new(RepairQueue::new(first_cursor)),
+            repairs_changed: Notify::new(),
+            sweep_requested: Notify::new(),
+            insertions: broadcast::Sender::new(MAX_BUFFERED_INSERTION_COUNT),
             output_fetcher: Fetcher::with_options(http.clone(), Vec::new(), options),
             source_fetcher: Fetcher::with_options(http.clone(), Vec::new(), options),
+            log: LogClient::new(http.clone(), &genesis, config.url_overrides.clone()),
+            http,
             log_size: watch::Sender::new(0),
-            metrics: Metrics::default(),
-            log: LogClient::new(http, &genesis, config.url_overrides.clone()),
-            evidence: EvidenceService::open(&config.data_directory, genesis.clone())?,
-            catalog: RwLock::new(Catalog::new(
-                genesis,
-                config.url.as_deref(),
-                &config.data_directory,
-            )?),
-            config,
+            follower_lock: Mutex::default(),
             has_caught_up: AtomicBool::new(false),
+            has_scanned: AtomicBool::new(false),
+            disk_error: Mutex::default(),
+            config,
+            evidence,
             _lock: lock,
-        };
-        mirror.adopt_charter(&mirror.catalog.read());
-        Ok(Arc::new(mirror))
+        });
+        mirror.adopt_charter(genesis);
+        Ok(mirror)
     }
 
     /// Returns every route. Reads work before the mirror has reached the log.
@@ -131,8 +157,7 @@ impl Mirror {
         let mirror = self.clone();
         Router::new()
             .route(BLOB_ROUTE, put(put_blob))
-            .route(LOST_OUTPUTS_PATH, get(list_lost_outputs))
-            .route(HAS_BLOBS_PATH, post(check_blobs))
+            .merge(routes::create_router())
             .merge(run_logs::create_router())
             .with_state(self.clone())
             .merge(self.server.create_router())
@@ -150,6 +175,8 @@ impl Mirror {
             () = self.evidence.clone().follow_log(self.log.clone(), shutdown.clone()) => Ok(()),
             () = self.run_repairs() => Ok(()),
             () = self.run_scans() => Ok(()),
+            () = self.run_sweeps() => Ok(()),
+            () = self.run_flushes() => Ok(()),
             () = self.maintain_caches() => Ok(()),
             () = self.run_scrubber(self.config.scrub_bytes_per_second) => Ok(()),
             () = shutdown.cancelled() => Ok(()),
@@ -173,7 +200,59 @@ impl Mirror {
         }
     }
 
-    pub(crate) fn check_health(&self) -> Result<(), String> {
+    /// Syncs the table of blobs and updates the gauges, forever.
+    async fn run_flushes(self: &Arc<Self>) {
+        loop {
+            tokio::time::sleep(FLUSH_INTERVAL).await;
+            let flush = |mirror: &Self| mirror.store.database.flush().and(mirror.update_gauges());
+            if let Err(error) = self.run_blocking(flush).await {
+                self.report_disk_error(&error);
+            }
+        }
+    }
+
+    fn update_gauges(&self) -> io::Result<()> {
+        let (metrics, repairs) = (&self.metrics, self.repairs.lock());
+        metrics
+            .repair_queue_length
+            .set(repairs.count_entries() as i64);
+        metrics
+            .damaged_count
+            .set(repairs.count_damaged_blobs() as i64);
+        metrics
+            .lost_output_count
+            .set(repairs.count_lost_outputs() as i64);
+        drop(repairs);
+        self.store.database.read(|reader| {
+            let variant_size = Pool::PrimaryVariants.read_used_size(reader)?
+                + Pool::SurplusVariants.read_used_size(reader)?;
+            metrics.variant_bytes.set(variant_size as i64);
+            metrics
+                .unbound_bytes
+                .set(Pool::Unbound.read_used_size(reader)? as i64);
+            Ok(())
+        })
+    }
+
+    /// Runs `work` off the async threads.
+    pub(crate) async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let mirror = self.clone();
+        hearth_fetch::run_blocking(move || work(&mirror)).await
+    }
+
+    /// Makes the mirror unhealthy for a few seconds, and logs at most one error in that time.
+    pub(crate) fn report_disk_error(&self, error: &io::Error) {
+        let mut last_error = self.disk_error.lock();
+        if last_error.is_none_or(|(time, _)| time.elapsed() >= DISK_ERROR_LIFETIME / 2) {
+            tracing::error!(%error, "a disk operation failed");
+            *last_error = Some((Instant::now(), error.kind()));
+        }
+    }
+
+    pub(crate) fn check_caught_up(&self) -> Result<(), String> {
         if self.has_caught_up.load(Relaxed) {
             return Ok(());
         }
@@ -183,122 +262,54 @@ impl Mirror {
         ))
     }
 
-    async fn follow_log(self: &Arc<Self>) -> anyhow::Result<()> {
-        loop {
-            let start = *self.log_size.borrow();
-            let (entries, log_size) = self
-                .log
-                .fetch_entries_with_retry(start, LOG_POLL_WAIT)
-                .await;
-            let mut remaining_entries = &entries[..];
-            while let Err(error) = self.apply_entries(&mut remaining_entries) {
-                if let ApplyError::Charter(error) = error {
-                    return Err(error)
-                        .context("the log does not follow from the trust file")
-                        .with_hint("set `trust_file` to this network's trust file");
-                }
-                tracing::error!(%error, "cannot apply a log entry; retrying");
-                tokio::time::sleep(APPLY_RETRY_DELAY).await;
-            }
-            let end = start + entries.len() as u64;
-            self.log_size.send_replace(end);
-            self.metrics.log_size.set(end as i64);
-            if end >= log_size.max(1) && !self.has_caught_up.load(Relaxed) {
-                self.finish_catch_up().await?;
-            }
+    fn check_health(&self) -> Result<(), String> {
+        let mut problems = Vec::from_iter(self.check_caught_up().err());
+        if !self.has_scanned.load(Relaxed) {
+            problems.push("checking the blob files".into());
+        }
+        if let Some((time, kind)) = *self.disk_error.lock()
+            && time.elapsed() < DISK_ERROR_LIFETIME
+        {
+            problems.push(format!("a disk operation failed: {kind}"));
+        }
+        let repairs = self.repairs.lock();
+        if let damaged_count @ 1.. = repairs.count_damaged_blobs() {
+            let lost_count = repairs.count_lost_outputs();
+            problems.push(format!("missing or damaged blobs: {damaged_count}; outputs that need a rebuild: {lost_count}"));
+        }
+        if problems.is_empty() {
+            Ok(())
+        } else {
+            Err(problems.join("; "))
         }
     }
 
-    /// Advances `entries` past each one that it applies.
-    fn apply_entries(&self, entries: &mut &[Entry]) -> Result<(), ApplyError> {
-        let (mut catalog, mut uploads) = (self.catalog.write(), self.uploads.lock());
-        while let [entry, remaining_entries @ ..] = *entries {
-            for blob in catalog.apply_entry(entry)? {
-                uploads.quota.release(Item::Blob(blob.id));
-                self.repairs.add_blobs([blob.id]);
-            }
-            match entry {
-                Entry::Amendment(_) => self.adopt_charter(&catalog),
-                Entry::Record(logged) if logged.standing == Standing::Vouches => {
-                    let item = Item::Blob(logged.record.outcome.get_blob().id);
-                    uploads.quota.add_claim(Some(logged.operator), item);
-                }
-                _ => {}
-            }
-            *entries = remaining_entries;
-        }
-        self.metrics
-            .unbound_bytes
-            .set(uploads.quota.get_used_size() as i64);
-        Ok(())
-    }
-
-    fn adopt_charter(&self, catalog: &Catalog) {
-        self.log.update_replicas(&catalog.charter);
-        let resolve_url = |url: &str| self.config.url_overrides.resolve_url(url);
-        let mut sources = Source::list_mirrors(&catalog.charter, resolve_url);
-        if let Some(own_index) = catalog.find_own_index() {
+    pub(crate) fn adopt_charter(&self, charter: Charter) {
+        let (own_url, overrides) = (self.config.url.as_deref(), &self.config.url_overrides);
+        self.log.update_replicas(&charter);
+        let mut sources = Source::list_mirrors(&charter, |url| overrides.resolve_url(url));
+        let placement = Placement::new(charter, own_url, overrides);
+        if let Some(own_index) = placement.own_index {
             sources.remove(own_index);
         }
         self.output_fetcher.set_sources(sources.clone());
-        sources.extend(
-            self.log
-                .list_urls()
-                .iter()
-                .map(|url| Source::new(url, SourceRole::Nearby)),
-        );
+        sources
+            .extend((self.log.list_urls().iter()).map(|url| Source::new(url, SourceRole::Nearby)));
         self.source_fetcher.set_sources(sources);
+        *self.placement.write() = placement;
     }
 
-    /// Charges the files of earlier runs that are not bound. Before this point a file that looks
-    /// unbound may be bound by an entry that has not arrived.
-    async fn finish_catch_up(self: &Arc<Self>) -> anyhow::Result<()> {
-        let mirror = self.clone();
-        run_blocking(move || {
-            for id in mirror.directory.list_ids()? {
-                if mirror.catalog.read().is_unbound(id)
-                    && let Ok(metadata) = mirror.directory.get_path(id).metadata()
-                {
-                    mirror
-                        .uploads
-                        .lock()
-                        .allocate(None, Item::Blob(id), metadata.len());
-                }
-            }
-            std::io::Result::Ok(())
-        })
-        .await?;
-        self.delete_evicted_blobs().await;
-        if let (Some(url), None) = (&self.config.url, self.catalog.read().find_own_index()) {
+    /// Called when the table first reflects the whole log. It blocks.
+    pub(crate) fn finish_catch_up(&self) -> io::Result<()> {
+        self.store.mark_complete()?;
+        if let (Some(url), None) = (&self.config.url, self.placement.read().own_index) {
             tracing::warn!(
                 url,
                 "the charter does not list this URL, so every blob is copied"
             );
         }
         self.has_caught_up.store(true, Relaxed);
+        self.sweep_requested.notify_one();
         Ok(())
     }
-}
-
-async fn list_lost_outputs(State(mirror): State<Arc<Mirror>>) -> Borsh<Vec<LostOutput>> {
-    Borsh(mirror.repairs.list_lost_outputs())
-}
-
-async fn check_blobs(
-    State(mirror): State<Arc<Mirror>>,
-    Borsh(ids): Borsh<Vec<BlobId>>,
-) -> Result<Borsh<Vec<bool>>, HttpError> {
-    if ids.len() > MAX_QUERIED_BLOB_COUNT {
-        let message = format!(
-            "{} ids exceed the limit of {MAX_QUERIED_BLOB_COUNT}",
-            ids.len()
-        );
-        return Err(HttpError::bad_request(message));
-    }
-    let check = move || {
-        ids.into_iter()
-            .map(|id| mirror.directory.contains(id))
-            .collect()
-    };
-    Ok(Borsh(run_blocking(check).await))
 }

@@ -16,46 +16,51 @@ use hearth_api::mirror::{
 use hearth_core::{BlobId, Signed, decode};
 use hearth_fetch::run_blocking;
 use hearth_io::HttpError;
-use hearth_io::fs::{ignore_not_found, read_limited, remove_temporary_files, write_atomic};
-use parking_lot::Mutex;
+use hearth_io::fs::{TEMPORARY_PREFIX, ignore_not_found, read_limited, write_atomic};
 
 use crate::Mirror;
-use crate::quota::{Item, Owner, Quota};
+use crate::store::{Database, Item, Owner, Pool, Writer};
 
 /// The logs may take one part in this many of the space for unbound blobs, in addition to it.
 const CAPACITY_DIVISOR: u64 = 4;
 
+/// Files change only inside a transaction, so the quota lists exactly those that exist.
 pub(crate) struct RunLogStore {
     directory: PathBuf,
-    /// Held while files change, so that it lists exactly those that exist.
-    quota: Mutex<Quota>,
+    capacity: u64,
 }
 
 impl RunLogStore {
-    pub(crate) fn open(data_directory: &Path, max_unbound_bytes: u64) -> io::Result<Self> {
-        let store = Self {
+    pub(crate) fn new(data_directory: &Path, max_unbound_bytes: u64) -> Self {
+        Self {
             directory: data_directory.join(RUN_LOGS_PATH.trim_start_matches('/')),
-            quota: Mutex::new(Quota::new(max_unbound_bytes / CAPACITY_DIVISOR)),
-        };
-        fs_err::create_dir_all(&store.directory)?;
-        remove_temporary_files(&store.directory)?;
-        let mut files = Vec::new();
-        for entry in fs_err::read_dir(&store.directory)? {
+            capacity: max_unbound_bytes / CAPACITY_DIVISOR,
+        }
+    }
+
+    /// Charges the files that the quota does not list, and deletes temporary files.
+    pub(crate) fn adopt_files(&self, database: &Database) -> io::Result<()> {
+        for entry in ignore_not_found(fs_err::read_dir(&self.directory))?
+            .into_iter()
+            .flatten()
+        {
             let entry = entry?;
-            if let Some(id) = entry
-                .file_name()
-                .to_str()
-                .and_then(|name| name.parse().ok())
+            let (name, path) = (
+                entry.file_name().to_string_lossy().into_owned(),
+                entry.path(),
+            );
+            if name.starts_with(TEMPORARY_PREFIX) {
+                database.write(|_| ignore_not_found(fs_err::remove_file(path)))?;
+            } else if let Ok(id) = name.parse()
+                && !database.read(|reader| Pool::RunLogs.contains(reader, Item::Blob(id)))?
             {
-                let metadata = entry.metadata()?;
-                files.push((metadata.modified()?, id, metadata.len()));
+                database.write(|writer| match ignore_not_found(fs_err::metadata(path))? {
+                    Some(metadata) => self.charge_file(writer, None, id, metadata.len()),
+                    None => Ok(()),
+                })?;
             }
         }
-        files.sort_unstable();
-        for (_, id, size) in files {
-            store.charge_file(&mut store.quota.lock(), None, id, size)?;
-        }
-        Ok(store)
+        Ok(())
     }
 
     fn get_path(&self, id: BlobId) -> PathBuf {
@@ -64,12 +69,12 @@ impl RunLogStore {
 
     fn charge_file(
         &self,
-        quota: &mut Quota,
+        writer: &mut Writer,
         owner: Owner,
         id: BlobId,
         size: u64,
     ) -> io::Result<()> {
-        for item in quota.allocate(owner, Item::Blob(id), size) {
+        for item in Pool::RunLogs.allocate(writer, self.capacity, owner, Item::Blob(id), size)? {
             if let Item::Blob(id) = item {
                 ignore_not_found(fs_err::remove_file(self.get_path(id)))?;
             }
@@ -77,10 +82,17 @@ impl RunLogStore {
         Ok(())
     }
 
-    fn insert_log(&self, owner: Owner, id: BlobId, bytes: &[u8]) -> io::Result<()> {
-        let mut quota = self.quota.lock();
-        write_atomic(&self.get_path(id), bytes)?;
-        self.charge_file(&mut quota, owner, id, bytes.len() as u64)
+    fn insert_log(
+        &self,
+        database: &Database,
+        owner: Owner,
+        id: BlobId,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        database.write(|writer| {
+            write_atomic(&self.get_path(id), bytes)?;
+            self.charge_file(writer, owner, id, bytes.len() as u64)
+        })
     }
 }
 
@@ -115,7 +127,7 @@ async fn put_log(
             .map_err(HttpError::forbidden)?;
         mirror
             .run_logs
-            .insert_log(Some(operator), id, &body)
+            .insert_log(&mirror.store.database, Some(operator), id, &body)
             .map_err(HttpError::internal)
     })
     .await
@@ -132,6 +144,8 @@ async fn get_log(
     .await;
     result
         .map_err(HttpError::internal)?
+        // A power loss may truncate a log.
+        .filter(|bytes| decode::<Signed<RunLog>>(bytes).is_ok())
         .ok_or_else(|| HttpError::not_found("this mirror has no such log"))
 }
 
@@ -142,16 +156,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_flood_displaces_only_the_flooders_logs_and_a_restart_keeps_the_limit() {
+    fn a_flood_displaces_only_the_flooders_logs_and_adopted_files_keep_the_limit() {
         let directory = tempfile::tempdir().unwrap();
         let open_store = |log_count: u64| {
-            RunLogStore::open(directory.path(), log_count * CAPACITY_DIVISOR * 100_000).unwrap()
+            let database = Database::open(directory.path().join(format!("table-{log_count}")));
+            let store = RunLogStore::new(directory.path(), log_count * CAPACITY_DIVISOR * 100_000);
+            store.adopt_files(&database).unwrap();
+            (store, database)
         };
         let count_files = |store: &RunLogStore| fs_err::read_dir(&store.directory).unwrap().count();
-        let store = open_store(4);
+        let (store, database) = open_store(4);
         for index in 0..20 {
             store
                 .insert_log(
+                    &database,
                     Some(OperatorId(u32::from(index > 0))),
                     BlobId([index; 32]),
                     &[0; 100_000],
@@ -159,6 +177,6 @@ mod tests {
                 .unwrap();
         }
         assert!(store.get_path(BlobId([0; 32])).exists());
-        assert_eq!((count_files(&store), count_files(&open_store(2))), (4, 2));
+        assert_eq!((count_files(&store), count_files(&open_store(2).0)), (4, 2));
     }
 }

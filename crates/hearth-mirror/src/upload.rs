@@ -1,6 +1,6 @@
 //! Accepts outputs and failure logs from builders, within each operator's limits.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,17 +9,14 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use futures::StreamExt;
 use hearth_blob::{MAX_BLOB_BYTES, get_max_stored_size};
-use hearth_core::{BlobId, BlobRef, OperatorId, PublicKey};
+use hearth_core::{BlobId, BlobRef, OperatorId};
+use hearth_fetch::UploadAuthorization;
 use hearth_fetch::server::{BlobPath, receive_blob};
-use hearth_fetch::{UploadAuthorization, run_blocking};
-use hearth_io::{CancellationToken, HttpError};
+use hearth_io::HttpError;
 use tokio::time::Instant;
 
 use crate::Mirror;
-use crate::quota::{Item, Owner, Quota};
 
-/// How long an upload by an unknown key waits for its delegation to arrive from the log.
-const DELEGATION_WAIT: Duration = Duration::from_secs(2);
 const MAX_DISCARDED_BYTES: usize = 1 << 20;
 const MAX_UPLOADS_PER_OPERATOR: usize = 256;
 /// An operator's sustained rate of NAR bytes, which bounds the CPU time that it can take.
@@ -28,53 +25,25 @@ const RATE_BURST: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct OperatorUploads {
-    /// Cancelling a token ends that upload's body.
-    active: HashMap<BlobId, CancellationToken>,
+    active: HashSet<BlobId>,
     /// When the token bucket will be full again, if no further upload is admitted.
     refilled_at: Option<Instant>,
 }
 
-/// The uploads in progress, and the disk space of those that are not bound.
+/// The uploads in progress.
+#[derive(Default)]
 pub(crate) struct Uploads {
-    pub(crate) quota: Quota,
     operators: HashMap<OperatorId, OperatorUploads>,
-    /// Evicted blobs whose files still exist.
-    evicted_ids: Vec<BlobId>,
+    /// The number of uploads of each blob.
+    upload_counts: HashMap<BlobId, usize>,
 }
 
 impl Uploads {
-    pub(crate) fn new(max_unbound_bytes: u64) -> Self {
-        Self {
-            quota: Quota::new(max_unbound_bytes),
-            operators: HashMap::new(),
-            evicted_ids: Vec::new(),
-        }
-    }
-
-    /// Charges `item`. The caller then calls [`Mirror::delete_evicted_blobs`].
-    pub(crate) fn allocate(&mut self, owner: Owner, item: Item, size: u64) {
-        for evicted in self.quota.allocate(owner, item, size) {
-            match evicted {
-                Item::Blob(id) => self.evicted_ids.push(id),
-                Item::Upload(operator, id) => {
-                    let uploads = self.operators.get(&operator);
-                    uploads
-                        .and_then(|each| each.active.get(&id))
-                        .inspect(|token| token.cancel());
-                }
-            }
-        }
-    }
-
-    fn begin_upload(
-        &mut self,
-        operator: OperatorId,
-        blob: BlobRef,
-    ) -> Result<CancellationToken, HttpError> {
+    fn begin_upload(&mut self, operator: OperatorId, blob: BlobRef) -> Result<(), HttpError> {
         let (uploads, now) = (self.operators.entry(operator).or_default(), Instant::now());
         let refilled_at = uploads.refilled_at.unwrap_or(now).max(now);
         let refuse = |reason: String| Err(HttpError::new(StatusCode::TOO_MANY_REQUESTS, reason));
-        if uploads.active.contains_key(&blob.id) {
+        if uploads.active.contains(&blob.id) {
             return refuse("the operator is already uploading this blob".into());
         } else if uploads.active.len() >= MAX_UPLOADS_PER_OPERATOR {
             return refuse(format!(
@@ -87,7 +56,9 @@ impl Uploads {
         }
         let cost = Duration::from_secs_f64(blob.size as f64 / NAR_BYTES_PER_SECOND);
         uploads.refilled_at = Some(refilled_at + cost);
-        Ok(uploads.active.entry(blob.id).or_default().clone())
+        uploads.active.insert(blob.id);
+        *self.upload_counts.entry(blob.id).or_default() += 1;
+        Ok(())
     }
 
     fn end_upload(&mut self, operator: OperatorId, id: BlobId) {
@@ -96,7 +67,9 @@ impl Uploads {
             .or_default()
             .active
             .remove(&id);
-        self.quota.release(Item::Upload(operator, id));
+        if let Some(count @ 2..) = self.upload_counts.remove(&id) {
+            self.upload_counts.insert(id, count - 1);
+        }
     }
 }
 
@@ -107,7 +80,10 @@ pub(crate) async fn put_blob(
     body: Body,
 ) -> Result<(), HttpError> {
     // Anyone may learn that a blob is present, so this needs no signature check.
-    if mirror.server.probe_blob(id).await {
+    if mirror
+        .run_blocking(move |mirror| mirror.store.is_stored(id))
+        .await
+    {
         // Reading a short body keeps the connection usable.
         let _ = axum::body::to_bytes(body, MAX_DISCARDED_BYTES).await;
         return Ok(());
@@ -149,88 +125,48 @@ impl Mirror {
             );
             return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
         }
-        // A bound blob is exempt from the quota, so a flood cannot block its restoration.
-        let bound = self.catalog.read().bound_blobs.find_blob(id);
-        let is_bound =
-            (bound.map_err(HttpError::internal)?).is_some_and(|bound| bound.blob == blob);
+        self.uploads.lock().begin_upload(operator, blob)?;
+        let result = self.receive_upload(operator, blob, stored_size, body).await;
+        self.uploads.lock().end_upload(operator, id);
+        result
+    }
 
-        let eviction = {
-            let mut uploads = self.uploads.lock();
-            let eviction = uploads.begin_upload(operator, blob)?;
-            if !is_bound {
-                uploads.allocate(Some(operator), Item::Upload(operator, id), stored_size);
-            }
-            eviction
-        };
-        self.delete_evicted_blobs().await;
+    async fn receive_upload(
+        self: &Arc<Self>,
+        operator: OperatorId,
+        blob: BlobRef,
+        stored_size: u64,
+        body: Body,
+    ) -> Result<(), HttpError> {
+        let reserve = move |mirror: &Self| mirror.store.reserve_upload(operator, blob, stored_size);
+        let eviction = self
+            .run_blocking(reserve)
+            .await
+            .map_err(HttpError::unavailable)?;
         let stream = body
             .into_data_stream()
             .take_until(eviction.clone().cancelled_owned());
-        let result = receive_blob(&self.directory, blob, Body::from_stream(stream)).await;
-        {
-            let (catalog, mut uploads) = (self.catalog.read(), self.uploads.lock());
-            uploads.end_upload(operator, id);
-            if result.is_ok() && catalog.is_unbound(id) {
-                uploads.allocate(Some(operator), Item::Blob(id), stored_size);
+        let result = receive_blob(&self.store.directory, blob, Body::from_stream(stream)).await;
+        let is_inserted = result.is_ok();
+        let finish = move |mirror: &Self| {
+            mirror.store.release_upload(operator, blob.id)?;
+            if is_inserted {
+                mirror.record_insertion(blob, Some(operator))
+            } else {
+                Ok(())
             }
-        }
-        self.delete_evicted_blobs().await;
+        };
+        self.run_blocking(finish)
+            .await
+            .map_err(HttpError::unavailable)?;
         if result.is_err() && eviction.is_cancelled() {
             let message = "the upload exceeds the operator's share of the space for unbound blobs";
             return Err(HttpError::new(StatusCode::INSUFFICIENT_STORAGE, message));
         }
-        result.inspect(|()| self.repairs.clear_lost_output(id))
+        result
     }
 
-    pub(crate) async fn wait_for_operator(&self, key: PublicKey) -> Result<OperatorId, HttpError> {
-        let (mut log_size, deadline) =
-            (self.log_size.subscribe(), Instant::now() + DELEGATION_WAIT);
-        loop {
-            if let Some(operator) = self.catalog.read().find_operator(&key) {
-                return Ok(operator);
-            }
-            if tokio::time::timeout_at(deadline, log_size.changed())
-                .await
-                .is_err()
-            {
-                self.check_health().map_err(HttpError::unavailable)?;
-                return Err(HttpError::forbidden(format!(
-                    "key {key} is not a delegated builder key"
-                )));
-            }
-        }
-    }
-
-    pub(crate) async fn delete_evicted_blobs(self: &Arc<Self>) {
-        let evicted_ids = {
-            let mut uploads = self.uploads.lock();
-            self.metrics
-                .unbound_bytes
-                .set(uploads.quota.get_used_size() as i64);
-            std::mem::take(&mut uploads.evicted_ids)
-        };
-        if evicted_ids.is_empty() {
-            return;
-        }
-        let mirror = self.clone();
-        run_blocking(move || {
-            evicted_ids
-                .into_iter()
-                .for_each(|id| mirror.delete_unbound_blob(id))
-        })
-        .await;
-    }
-
-    fn delete_unbound_blob(&self, id: BlobId) {
-        // An open descriptor defers the slow part of the deletion until the lock is released.
-        let _file = std::fs::File::open(self.directory.get_path(id));
-        // The lock keeps the blob from being bound between the check and the deletion.
-        let catalog = self.catalog.read();
-        if catalog.is_unbound(id) && !self.uploads.lock().quota.contains(Item::Blob(id)) {
-            self.metrics.evicted_count.inc();
-            if let Err(error) = self.directory.remove(id) {
-                tracing::warn!(%error, "cannot delete an evicted blob");
-            }
-        }
+    pub(crate) fn is_receiving(&self, id: BlobId) -> bool {
+        self.uploads.lock().upload_counts.contains_key(&id)
     }
 }

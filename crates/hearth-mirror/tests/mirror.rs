@@ -1,6 +1,7 @@
 //! Uploads, replication, repair, quotas, hints and the cache, over sockets.
 
 mod common;
+mod durability;
 
 use common::{Network, bind_listener, get_key, wait_until};
 use futures::future::join_all;

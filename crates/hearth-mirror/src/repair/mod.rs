@@ -1,0 +1,264 @@
+//! Keeps every blob that is placed on this mirror present and intact.
+//!
+//! Replication and repair are one mechanism. A blob enters the queue when the log or a scheduler
+//! refers to it, or when a scan, a read or the scrubber finds its file missing or damaged.
+
+mod queue;
+mod scan;
+
+use std::collections::HashSet;
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use hearth_api::mirror::{BLOB_STATES_PATH, BlobState};
+use hearth_core::{BlobId, BlobRef};
+use hearth_fetch::FetchError;
+use hearth_fetch::server::{Fill, ServerHooks};
+use hearth_io::wire::{encode, fetch_borsh};
+use tokio::task::JoinSet;
+
+use crate::Mirror;
+use crate::store::{BlobRow, Owner, Retention};
+use queue::Failure;
+pub(crate) use queue::{Cause, MissingBlob, RepairQueue};
+
+const MAX_CONCURRENT_COPY_COUNT: usize = 64;
+/// The remaining copies are reserved, so that a repair does not delay new blobs.
+const MAX_CONCURRENT_REPAIR_COUNT: usize = 32;
+const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
+const MAX_QUERY_LENGTH: usize = 5_000;
+const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(20);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Mirror {
+    /// Queues `id` if it is placed on this mirror and the log refers to it. The caller found no file.
+    pub(crate) fn queue_blob(&self, id: BlobId, row: BlobRow, cause: Cause) {
+        if row.retention != Retention::Unbound && self.placement.read().is_holder(id) {
+            let (size, retention) = (row.nar_size, row.retention);
+            let missing = MissingBlob {
+                blob: BlobRef { id, size },
+                retention,
+            };
+            self.repairs.lock().add_blob(Instant::now(), missing, cause);
+            self.repairs_changed.notify_one();
+        }
+    }
+
+    /// Returns whether `id` is stored, and queues it if its file has been lost. It blocks.
+    pub(crate) fn check_blob(&self, id: BlobId) -> io::Result<bool> {
+        let row = self.store.find_row(id)?;
+        let is_stored = self.store.check_file(id, row)?;
+        if let Some(row) = row.filter(|row| !is_stored && row.file.is_some()) {
+            self.queue_blob(id, row, Cause::Damage);
+        }
+        Ok(is_stored)
+    }
+
+    /// Starts copying `blob` for a scheduler, or keeps it if it is stored, and returns whether it
+    /// is stored. It blocks.
+    pub(crate) fn sync_blob(&self, blob: BlobRef) -> io::Result<bool> {
+        let row = self.store.find_row(blob.id)?;
+        let retention = row.map_or(Retention::Unbound, |row| row.retention);
+        let is_stored = self.check_blob(blob.id)?;
+        if is_stored && !retention.is_required() {
+            self.store
+                .update(|update| update.add_claim(None, blob.id))?;
+        } else if !is_stored && self.placement.read().is_holder(blob.id) {
+            let size = row
+                .filter(|_| retention.is_required())
+                .map_or(blob.size, |row| row.nar_size);
+            let (blob, mut repairs) = (BlobRef { size, ..blob }, self.repairs.lock());
+            repairs.add_blob(
+                Instant::now(),
+                MissingBlob { blob, retention },
+                Cause::Request,
+            );
+            repairs.schedule_copy(blob.id);
+            self.repairs_changed.notify_one();
+        }
+        Ok(is_stored)
+    }
+
+    /// Records that `blob` was just uploaded by `owner`, or copied. It blocks.
+    pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<()> {
+        self.store.record_insertion(blob, owner)?;
+        self.repairs.lock().record_arrival(Instant::now(), blob.id);
+        let _ = self.insertions.send(blob.id);
+        Ok(())
+    }
+
+    /// Works through the repair queue forever.
+    pub(crate) async fn run_repairs(self: &Arc<Self>) {
+        let (mut copies, mut queries) = (JoinSet::new(), JoinSet::new());
+        let mut earliest_query_time = Instant::now();
+        loop {
+            let next_query_time = {
+                let (mut repairs, now) = (self.repairs.lock(), Instant::now());
+                for (min_cause, max_count) in [
+                    (Cause::Replication, MAX_CONCURRENT_COPY_COUNT),
+                    (Cause::Damage, MAX_CONCURRENT_REPAIR_COUNT),
+                ] {
+                    while copies.len() < max_count
+                        && let Some(missing) = repairs.begin_copy(min_cause)
+                    {
+                        copies.spawn(self.clone().copy_blob(missing));
+                    }
+                }
+                let can_query = queries.len() < MAX_CONCURRENT_QUERY_COUNT;
+                if can_query && now >= earliest_query_time {
+                    let due_blobs = std::iter::from_fn(|| repairs.begin_query(now));
+                    let blobs = Vec::from_iter(due_blobs.take(MAX_QUERY_LENGTH));
+                    if !blobs.is_empty() {
+                        earliest_query_time = now + MIN_QUERY_INTERVAL;
+                        queries.spawn(self.clone().query_peers(blobs));
+                    }
+                }
+                repairs.get_next_query_time().filter(|_| can_query)
+            };
+            let deadline = next_query_time
+                .unwrap_or(earliest_query_time)
+                .max(earliest_query_time);
+            tokio::select! {
+                Some(_) = copies.join_next() => {}
+                Some(_) = queries.join_next() => {}
+                () = self.repairs_changed.notified() => {}
+                () = tokio::time::sleep_until(deadline.into()), if next_query_time.is_some() => {}
+            }
+        }
+    }
+
+    async fn copy_blob(self: Arc<Self>, MissingBlob { blob, retention }: MissingBlob) {
+        if self
+            .run_blocking(move |mirror| mirror.store.is_stored(blob.id))
+            .await
+        {
+            return self.repairs.lock().remove_blob(blob.id);
+        }
+        let fetcher = match retention {
+            Retention::Source => &self.source_fetcher,
+            _ => &self.output_fetcher,
+        };
+        let result = match fetcher
+            .fetch_to_directory(blob, &self.store.directory)
+            .await
+        {
+            Ok(()) => {
+                self.run_blocking(move |mirror| mirror.record_insertion(blob, None))
+                    .await
+            }
+            Err(FetchError::Destination { source, .. }) => Err(source.into()),
+            Err(error) => {
+                tracing::debug!(%error, "cannot copy a blob");
+                (self.repairs.lock()).record_failure(Instant::now(), blob.id, Failure::Unavailable);
+                return;
+            }
+        };
+        match result {
+            Ok(()) => drop(self.metrics.copied_count.inc()),
+            Err(error) => {
+                self.report_disk_error(&error);
+                (self.repairs.lock()).record_failure(Instant::now(), blob.id, Failure::Write);
+            }
+        }
+    }
+
+    /// Asks every other mirror about `blobs`, and starts each copy at the first positive answer.
+    async fn query_peers(self: Arc<Self>, blobs: Vec<MissingBlob>) {
+        let ids = self
+            .run_blocking(|mirror| mirror.select_queried_ids(blobs))
+            .await;
+        let body = Bytes::from(encode(&ids));
+        let send_query = |url: &String| {
+            let request = self.http.post([url, BLOB_STATES_PATH].concat());
+            let request = request.timeout(QUERY_TIMEOUT).body(body.clone());
+            fetch_borsh::<Vec<BlobState>>(request, size_of::<u32>() + ids.len())
+        };
+        let mut answers = FuturesUnordered::from_iter(
+            (self.placement.read().peer_urls.iter())
+                .filter(|_| !ids.is_empty())
+                .map(send_query),
+        );
+        let (mut receiving_ids, mut default_failure) = (HashSet::new(), Failure::Absent);
+        while let Some(answer) = answers.next().await {
+            if answer.is_err() {
+                default_failure = Failure::Unavailable;
+            }
+            let mut repairs = self.repairs.lock();
+            for (&id, state) in ids.iter().zip(answer.unwrap_or_default()) {
+                match state {
+                    BlobState::Stored => repairs.schedule_copy(id),
+                    BlobState::Receiving => drop(receiving_ids.insert(id)),
+                    BlobState::Missing => {}
+                }
+            }
+            self.repairs_changed.notify_one();
+        }
+        let (mut abandoned_ids, now) = (ids, Instant::now());
+        abandoned_ids.retain(|&id| {
+            let is_receiving = receiving_ids.contains(&id) || self.is_receiving(id);
+            let failure = if is_receiving {
+                Failure::Receiving
+            } else {
+                default_failure
+            };
+            self.repairs.lock().record_query_failure(now, id, failure)
+        });
+        for id in abandoned_ids {
+            // After a failure, a scan queues the variant again.
+            let _ = self
+                .run_blocking(move |mirror| mirror.store.update(|update| update.forget_variant(id)))
+                .await;
+        }
+    }
+
+    /// Ends the queries that need no answer from a peer, and returns the others. It blocks.
+    fn select_queried_ids(&self, blobs: Vec<MissingBlob>) -> Vec<BlobId> {
+        let mut ids = Vec::new();
+        for MissingBlob { blob, retention } in blobs {
+            let is_holder = self.placement.read().is_holder(blob.id);
+            if !is_holder || self.store.is_stored(blob.id) {
+                self.repairs.lock().remove_blob(blob.id);
+            } else if retention == Retention::Source {
+                self.repairs.lock().schedule_copy(blob.id);
+            } else {
+                ids.push(blob.id);
+            }
+        }
+        ids
+    }
+}
+
+/// Queues the blobs that readers find missing or damaged.
+pub(crate) struct RepairHooks(pub(crate) Weak<Mirror>);
+
+impl ServerHooks for RepairHooks {
+    fn fill_blob(&self, id: BlobId, _: Option<u64>) -> BoxFuture<'_, Fill> {
+        let request_blob = move |mirror: &Mirror| {
+            if let Ok(Some(row)) = mirror.store.find_row(id)
+                && let Ok(false) = mirror.check_blob(id)
+            {
+                mirror.queue_blob(id, row, Cause::Request);
+            }
+            mirror.is_receiving(id) || mirror.repairs.lock().is_restoring(id)
+        };
+        Box::pin(async move {
+            match self.0.upgrade() {
+                Some(mirror) if mirror.run_blocking(request_blob).await => Fill::Pending,
+                _ => Fill::Missing,
+            }
+        })
+    }
+
+    fn report_corruption(&self, id: BlobId) {
+        if let Some(mirror) = self.0.upgrade()
+            && let Err(error) = mirror.check_blob(id)
+        {
+            mirror.report_disk_error(&error);
+        }
+    }
+}

@@ -1,0 +1,332 @@
+//! The blobs that this mirror lacks, and whom it asks for each: mirrors, then builders, and last the
+//! scheduler. It does no I/O and reads no clock.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::{Duration, Instant};
+
+use hearth_api::mirror::{
+    LostOutput, MAX_LOST_OUTPUT_COUNT, MAX_MISSING_BLOB_COUNT, MissingBlobsPage,
+};
+use hearth_core::{BlobId, BlobRef};
+
+use crate::store::Retention;
+
+/// Further blobs are left for a scan to find.
+const MAX_ENTRY_COUNT: usize = 1 << 18;
+/// A blob is queried again after this fraction of its time in the queue, within the next two bounds.
+const QUERY_DELAY_DIVISOR: u32 = 4;
+const MIN_QUERY_DELAY: Duration = Duration::from_millis(20);
+const MAX_QUERY_DELAY: Duration = Duration::from_millis(500);
+/// Added to the delay for each entry, so that a peer is asked about 20,000 ids a second at most.
+const QUERY_DELAY_PER_ENTRY: Duration = Duration::from_micros(50);
+/// Builders are asked for a blob that has been unavailable for this long.
+const LISTING_DELAY: Duration = Duration::from_millis(500);
+const RELISTING_INTERVAL: Duration = Duration::from_secs(60);
+/// The time that builders have to offer a listed output before it is reported as lost. It covers
+/// two of their polls, and restarts while they are restoring other damaged blobs.
+const REFILL_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_REFILL_DURATION: Duration = Duration::from_secs(120);
+/// A peer's claim to be receiving a blob is believed for this long, plus its size at the next rate.
+const RECEIVING_TIMEOUT: Duration = Duration::from_secs(3600);
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
+/// A blob that the log does not require is given up after it has been listed for this long.
+const OPTIONAL_BLOB_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Why a blob is queued, in increasing order of priority.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cause {
+    /// The mirror should already hold it.
+    Damage,
+    /// The log has just referred to it.
+    Replication,
+    /// A reader or a scheduler waits for it.
+    Request,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct MissingBlob {
+    pub(crate) blob: BlobRef,
+    pub(crate) retention: Retention,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Peers will be queried at this time.
+    Waiting(Instant),
+    Querying,
+    ReadyToCopy,
+    Copying,
+}
+
+/// The result of a query or a copy that did not deliver a blob.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Failure {
+    /// Every peer answered that it lacks the blob.
+    Absent,
+    /// No peer delivered it, and some gave no valid answer.
+    Unavailable,
+    /// An upload to this mirror or to a peer is pending.
+    Receiving,
+    /// This mirror could not write the file.
+    Write,
+}
+
+#[derive(Clone, Copy)]
+struct Listing {
+    cursor: u64,
+    first_at: Instant,
+    renewed_at: Instant,
+}
+
+struct Entry {
+    missing: MissingBlob,
+    cause: Cause,
+    /// Whether it makes the mirror unhealthy, if the log requires it.
+    is_damage: bool,
+    added_at: Instant,
+    /// When it was added, or an upload was last pending.
+    unavailable_since: Instant,
+    phase: Phase,
+    listing: Option<Listing>,
+    is_lost: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct RepairQueue {
+    entries: HashMap<BlobId, Entry>,
+    // Indexes of `entries`, which only `insert_entry` and `remove_entry` change.
+    waiting: BTreeSet<(Instant, BlobId)>,
+    /// By [`Cause`].
+    ready: [BTreeSet<(Instant, BlobId)>; 3],
+    listed: BTreeMap<u64, BlobRef>,
+    /// Those that a reader has not requested, and those that one has.
+    lost: [BTreeMap<BlobId, LostOutput>; 2],
+    damaged_count: usize,
+    last_cursor: u64,
+    refilled_at: Option<Instant>,
+}
+
+impl RepairQueue {
+    /// `first_cursor` exceeds every cursor that an earlier process returned.
+    pub(crate) fn new(first_cursor: u64) -> Self {
+        Self {
+            last_cursor: first_cursor,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(crate) fn count_damaged_blobs(&self) -> usize {
+        self.damaged_count
+    }
+
+    pub(crate) fn count_lost_outputs(&self) -> usize {
+        self.lost.iter().map(BTreeMap::len).sum()
+    }
+
+    /// Whether a scan should wait. It leaves half of the queue to new blobs.
+    pub(super) fn is_congested(&self) -> bool {
+        self.entries.len() - self.lost[0].len() > MAX_ENTRY_COUNT / 2
+    }
+
+    /// Whether builders are being asked for `id`, which the log requires.
+    pub(crate) fn is_restoring(&self, id: BlobId) -> bool {
+        (self.entries.get(&id))
+            .is_some_and(|entry| entry.listing.is_some() && entry.missing.retention.is_required())
+    }
+
+    /// Adds `missing`, or raises its priority to that of `cause`.
+    pub(crate) fn add_blob(&mut self, now: Instant, missing: MissingBlob, cause: Cause) {
+        let previous = self.remove_entry(missing.blob.id);
+        if self.entries.len() >= MAX_ENTRY_COUNT {
+            let Some(&id) = self.lost[0].keys().next() else {
+                return;
+            };
+            self.remove_entry(id);
+        }
+        let mut entry = previous.unwrap_or(Entry {
+            missing,
+            cause: Cause::Damage,
+            is_damage: cause == Cause::Damage,
+            added_at: now,
+            unavailable_since: now,
+            phase: Phase::Waiting(now),
+            listing: None,
+            is_lost: false,
+        });
+        // Damage tends to come in bulk, so it is queried in batches. A new blob is probably at a peer.
+        if cause > entry.cause && matches!(entry.phase, Phase::Waiting(_)) {
+            entry.phase = Phase::ReadyToCopy;
+        }
+        (entry.missing, entry.cause) = (missing, entry.cause.max(cause));
+        self.insert_entry(entry);
+    }
+
+    /// Removes `id`, which is stored or no longer expected.
+    pub(crate) fn remove_blob(&mut self, id: BlobId) {
+        self.remove_entry(id);
+    }
+
+    /// Removes `id`, which has just been uploaded or copied.
+    pub(crate) fn record_arrival(&mut self, now: Instant, id: BlobId) {
+        let entry = self.remove_entry(id);
+        if entry.is_some_and(|entry| entry.is_damage && entry.listing.is_some() && !entry.is_lost) {
+            self.refilled_at = Some(now);
+        }
+    }
+
+    pub(super) fn get_next_query_time(&self) -> Option<Instant> {
+        self.waiting.first().map(|(due_at, _)| *due_at)
+    }
+
+    /// Returns a blob to ask the peers about. [`Self::record_query_failure`] ends the query.
+    pub(super) fn begin_query(&mut self, now: Instant) -> Option<MissingBlob> {
+        let &(_, id) = self.waiting.first().filter(|(due_at, _)| *due_at <= now)?;
+        self.set_phase(id, Phase::Querying)
+    }
+
+    /// Has `id` copied, because a source probably holds it.
+    pub(super) fn schedule_copy(&mut self, id: BlobId) {
+        if (self.entries.get(&id)).is_some_and(|entry| entry.phase != Phase::Copying) {
+            self.set_phase(id, Phase::ReadyToCopy);
+        }
+    }
+
+    /// Returns the most urgent blob whose cause is at least `min_cause`.
+    pub(super) fn begin_copy(&mut self, min_cause: Cause) -> Option<MissingBlob> {
+        let &(_, id) = self.ready[min_cause as usize..]
+            .iter()
+            .rev()
+            .find_map(BTreeSet::first)?;
+        self.set_phase(id, Phase::Copying)
+    }
+
+    /// As [`Self::record_failure`], unless a peer's answer has already started a copy.
+    pub(super) fn record_query_failure(
+        &mut self,
+        now: Instant,
+        id: BlobId,
+        failure: Failure,
+    ) -> bool {
+        (self.entries.get(&id)).is_some_and(|entry| entry.phase == Phase::Querying)
+            && self.record_failure(now, id, failure)
+    }
+
+    /// Schedules the next query of `id`, or returns true if the blob is given up.
+    pub(super) fn record_failure(&mut self, now: Instant, id: BlobId, failure: Failure) -> bool {
+        let Some(mut entry) = self.remove_entry(id) else {
+            return false;
+        };
+        let (age, MissingBlob { blob, retention }) = (now - entry.added_at, entry.missing);
+        let receiving_timeout =
+            RECEIVING_TIMEOUT + Duration::from_secs(blob.size / MIN_UPLOAD_BYTES_PER_SECOND);
+        if failure == Failure::Write || (failure == Failure::Receiving && age < receiving_timeout) {
+            entry.is_damage |= failure == Failure::Write;
+            (entry.unavailable_since, entry.listing, entry.is_lost) = (now, None, false);
+        } else if now >= entry.unavailable_since + LISTING_DELAY {
+            let listed_at = self.renew_listing(now, &mut entry.listing);
+            let is_final = failure == Failure::Absent || retention == Retention::Unbound;
+            if is_final && !retention.is_required() && now >= listed_at + OPTIONAL_BLOB_TIMEOUT {
+                return true;
+            }
+            let is_refilling = entry.cause != Cause::Request
+                && now < listed_at + MAX_REFILL_DURATION
+                && self
+                    .refilled_at
+                    .is_some_and(|time| now < time + REFILL_TIMEOUT);
+            entry.is_lost |= now >= listed_at + REFILL_TIMEOUT && !is_refilling;
+            entry.is_damage |= entry.is_lost;
+        }
+        let max_delay = MAX_QUERY_DELAY + QUERY_DELAY_PER_ENTRY * self.entries.len() as u32;
+        entry.phase =
+            Phase::Waiting(now + (age / QUERY_DELAY_DIVISOR).clamp(MIN_QUERY_DELAY, max_delay));
+        self.insert_entry(entry);
+        false
+    }
+
+    /// Returns the time of the first listing.
+    fn renew_listing(&mut self, now: Instant, listing: &mut Option<Listing>) -> Instant {
+        let first_at = listing.map_or(now, |listing| listing.first_at);
+        if listing.is_none_or(|listing| now >= listing.renewed_at + RELISTING_INTERVAL) {
+            self.last_cursor += 1;
+            *listing = Some(Listing {
+                cursor: self.last_cursor,
+                first_at,
+                renewed_at: now,
+            });
+        }
+        first_at
+    }
+
+    pub(crate) fn list_missing_blobs(&self, cursor: u64) -> MissingBlobsPage {
+        let cursor = if cursor > self.last_cursor { 0 } else { cursor };
+        let mut page = MissingBlobsPage {
+            blobs: Vec::new(),
+            cursor,
+        };
+        for (&cursor, &blob) in self.listed.range(cursor + 1..).take(MAX_MISSING_BLOB_COUNT) {
+            page.cursor = cursor;
+            page.blobs.push(blob);
+        }
+        page
+    }
+
+    /// A random `start` keeps outputs that cannot be rebuilt from hiding the rest.
+    pub(crate) fn list_lost_outputs(&self, start: BlobId) -> Vec<LostOutput> {
+        (self.lost.iter().rev())
+            .flat_map(|outputs| outputs.range(start..).chain(outputs.range(..start)))
+            .take(MAX_LOST_OUTPUT_COUNT)
+            .map(|(_, output)| *output)
+            .collect()
+    }
+
+    fn set_phase(&mut self, id: BlobId, phase: Phase) -> Option<MissingBlob> {
+        let entry = self.remove_entry(id)?;
+        let missing = entry.missing;
+        self.insert_entry(Entry { phase, ..entry });
+        Some(missing)
+    }
+
+    fn insert_entry(&mut self, entry: Entry) {
+        let MissingBlob { blob, retention } = entry.missing;
+        match entry.phase {
+            Phase::Waiting(due_at) => self.waiting.insert((due_at, blob.id)),
+            Phase::ReadyToCopy => {
+                self.ready[entry.cause as usize].insert((entry.added_at, blob.id))
+            }
+            Phase::Querying | Phase::Copying => false,
+        };
+        self.listed
+            .extend(entry.listing.map(|listing| (listing.cursor, blob)));
+        if let (true, Retention::Output(action)) = (entry.is_lost, retention) {
+            let output = LostOutput {
+                action,
+                output: blob,
+            };
+            self.lost[usize::from(entry.cause == Cause::Request)].insert(blob.id, output);
+        }
+        self.damaged_count += usize::from(entry.is_damage && retention.is_required());
+        self.entries.insert(blob.id, entry);
+    }
+
+    fn remove_entry(&mut self, id: BlobId) -> Option<Entry> {
+        let entry = self.entries.remove(&id)?;
+        if let Phase::Waiting(due_at) = entry.phase {
+            self.waiting.remove(&(due_at, id));
+        }
+        self.ready[entry.cause as usize].remove(&(entry.added_at, id));
+        if let Some(listing) = entry.listing {
+            self.listed.remove(&listing.cursor);
+        }
+        self.lost[usize::from(entry.cause == Cause::Request)].remove(&id);
+        self.damaged_count -= usize::from(entry.is_damage && entry.missing.retention.is_required());
+        Some(entry)
+    }
+}
+
+#[cfg(test)]
+#[path = "queue_tests.rs"]
+mod tests;

@@ -1,0 +1,144 @@
+use hearth_core::{ActionId, OperatorId};
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn create_output(number: usize) -> MissingBlob {
+    let mut id = BlobId([0; 32]);
+    id.0[..size_of::<usize>()].copy_from_slice(&number.to_be_bytes());
+    MissingBlob {
+        blob: BlobRef { id, size: 100 },
+        retention: Retention::Output(ActionId(id.0)),
+    }
+}
+
+/// Advances `now` by `duration`, and ends every query with `failure`. Returns the blobs given up.
+fn fail_queries(
+    queue: &mut RepairQueue,
+    now: &mut Instant,
+    duration: Duration,
+    failure: Failure,
+) -> Vec<BlobRef> {
+    let (end, mut abandoned) = (*now + duration, Vec::new());
+    while let Some(due_at) = queue.get_next_query_time().filter(|time| *time <= end) {
+        let blob = queue.begin_query(due_at).unwrap().blob;
+        abandoned.extend(
+            queue
+                .record_query_failure(due_at, blob.id, failure)
+                .then_some(blob),
+        );
+    }
+    *now = end;
+    abandoned
+}
+
+fn list_lost_blobs(queue: &RepairQueue) -> Vec<BlobRef> {
+    Vec::from_iter(
+        queue
+            .list_lost_outputs(BlobId([0; 32]))
+            .iter()
+            .map(|lost| lost.output),
+    )
+}
+
+#[test]
+fn builders_are_asked_before_the_scheduler_and_not_during_an_upload() {
+    let (mut queue, mut now, output) = (RepairQueue::new(100), Instant::now(), create_output(0));
+    queue.add_blob(now, output, Cause::Damage);
+    fail_queries(&mut queue, &mut now, 600 * SECOND, Failure::Receiving);
+    assert_eq!(queue.list_missing_blobs(0).blobs, []);
+    fail_queries(&mut queue, &mut now, 4 * SECOND, Failure::Absent);
+    let page = queue.list_missing_blobs(0);
+    assert_eq!(
+        (page.blobs, list_lost_blobs(&queue)),
+        (vec![output.blob], vec![])
+    );
+    assert_eq!(queue.list_missing_blobs(page.cursor).blobs, []);
+    assert_eq!(queue.list_missing_blobs(u64::MAX).blobs, [output.blob]);
+    fail_queries(&mut queue, &mut now, 3 * SECOND, Failure::Absent);
+    assert_eq!(list_lost_blobs(&queue), [output.blob]);
+    fail_queries(&mut queue, &mut now, RELISTING_INTERVAL, Failure::Absent);
+    assert_eq!(queue.list_missing_blobs(page.cursor).blobs, [output.blob]);
+}
+
+#[test]
+fn a_peer_that_always_claims_an_upload_only_delays_the_rebuild() {
+    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    queue.add_blob(now, output, Cause::Damage);
+    fail_queries(
+        &mut queue,
+        &mut now,
+        RECEIVING_TIMEOUT + 10 * SECOND,
+        Failure::Receiving,
+    );
+    assert_eq!(list_lost_blobs(&queue), [output.blob]);
+}
+
+#[test]
+fn no_rebuild_is_requested_while_builders_restore_other_blobs() {
+    let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
+    (0..20).for_each(|number| queue.add_blob(now, create_output(number), Cause::Damage));
+    for number in 1..20 {
+        fail_queries(&mut queue, &mut now, 2 * SECOND, Failure::Absent);
+        assert_eq!(list_lost_blobs(&queue), []);
+        queue.record_arrival(now, create_output(number).blob.id);
+    }
+    fail_queries(&mut queue, &mut now, 6 * SECOND, Failure::Absent);
+    assert_eq!(list_lost_blobs(&queue), [create_output(0).blob]);
+    assert_eq!(queue.count_damaged_blobs(), 1);
+}
+
+#[test]
+fn a_withheld_variant_is_no_damage_and_is_given_up_once_every_peer_has_answered() {
+    let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
+    let retention = Retention::Variant([0; 32], OperatorId(0));
+    let variant = MissingBlob {
+        retention,
+        ..create_output(0)
+    };
+    queue.add_blob(now, variant, Cause::Damage);
+    assert_eq!(
+        fail_queries(
+            &mut queue,
+            &mut now,
+            2 * OPTIONAL_BLOB_TIMEOUT,
+            Failure::Unavailable
+        ),
+        []
+    );
+    assert_eq!(
+        (queue.count_damaged_blobs(), queue.count_lost_outputs()),
+        (0, 0)
+    );
+    assert_eq!(
+        fail_queries(&mut queue, &mut now, SECOND, Failure::Absent),
+        [variant.blob]
+    );
+}
+
+#[test]
+fn new_blobs_are_copied_before_damaged_ones() {
+    let (mut queue, now) = (RepairQueue::new(0), Instant::now());
+    queue.add_blob(now, create_output(0), Cause::Damage);
+    queue.schedule_copy(create_output(0).blob.id);
+    queue.add_blob(now + SECOND, create_output(1), Cause::Replication);
+    assert_eq!(queue.begin_copy(Cause::Damage), Some(create_output(1)));
+    assert_eq!(queue.begin_copy(Cause::Replication), None);
+    assert_eq!(queue.begin_copy(Cause::Damage), Some(create_output(0)));
+}
+
+#[test]
+fn a_full_queue_admits_a_blob_only_in_exchange_for_a_lost_output() {
+    let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
+    queue.add_blob(now, create_output(0), Cause::Damage);
+    fail_queries(&mut queue, &mut now, 10 * SECOND, Failure::Absent);
+    for number in 1..MAX_ENTRY_COUNT + 2 {
+        queue.add_blob(now, create_output(number), Cause::Damage);
+    }
+    let is_queued = |number| queue.entries.contains_key(&create_output(number).blob.id);
+    assert_eq!(
+        [0, MAX_ENTRY_COUNT, MAX_ENTRY_COUNT + 1].map(is_queued),
+        [false, true, false]
+    );
+}

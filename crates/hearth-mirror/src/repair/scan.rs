@@ -1,0 +1,141 @@
+//! Compares the files with the table: their metadata continuously, and their contents slowly.
+
+use std::io;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use hearth_blob::BlobError;
+use hearth_core::BlobId;
+use tokio::time::sleep;
+
+use super::Cause;
+use crate::Mirror;
+
+/// Ids are hashes, so each step is a uniform sample, and finds widespread damage in a store of any size.
+const SCAN_STEP_ROW_COUNT: usize = 1_000;
+/// The pause after a step, as a multiple of its duration, while no damage has been found.
+const SCAN_PAUSE_FACTOR: u32 = 20;
+const MAX_SCAN_PAUSE: Duration = Duration::from_secs(2);
+const SCRUB_PAUSE: Duration = Duration::from_secs(20);
+/// The least that scrubbing one file counts for, since it costs a seek.
+const MIN_SCRUB_BYTES: u64 = 64 << 10;
+
+#[derive(Default)]
+struct ScanStep {
+    /// `None` at the end of the table.
+    next_start: Option<BlobId>,
+    has_found_damage: bool,
+}
+
+impl Mirror {
+    /// Looks for missing and changed files forever. This also applies a change to the set of
+    /// mirrors. After the start and after any damage, the whole table is scanned without pauses.
+    pub(crate) async fn run_scans(self: &Arc<Self>) {
+        let (mut start, mut urgent_pass_count) = (None, 1_u8);
+        loop {
+            let started_at = Instant::now();
+            let result = self
+                .run_blocking(move |mirror| mirror.scan_rows(start))
+                .await;
+            let step = result
+                .inspect_err(|error| self.report_disk_error(error))
+                .unwrap_or_default();
+            self.has_scanned.store(true, Relaxed);
+            if step.has_found_damage {
+                urgent_pass_count = 2;
+            }
+            start = step.next_start;
+            if start.is_none() {
+                urgent_pass_count = urgent_pass_count.saturating_sub(1);
+            }
+            match (urgent_pass_count, start) {
+                (0, None) => sleep(MAX_SCAN_PAUSE).await,
+                (0, _) => {
+                    sleep((started_at.elapsed() * SCAN_PAUSE_FACTOR).min(MAX_SCAN_PAUSE)).await
+                }
+                _ => {}
+            }
+            while self.repairs.lock().is_congested() {
+                sleep(MAX_SCAN_PAUSE).await;
+            }
+        }
+    }
+
+    fn scan_rows(&self, start: Option<BlobId>) -> io::Result<ScanStep> {
+        let rows = self.store.list_rows(start, SCAN_STEP_ROW_COUNT)?;
+        let next_start = rows.get(SCAN_STEP_ROW_COUNT - 1).map(|(id, _)| *id);
+        let mut has_found_damage = false;
+        for (id, row) in rows {
+            match self.store.check_file(id, Some(row)) {
+                Ok(true) => continue,
+                Ok(false) => has_found_damage |= row.file.is_some() && row.retention.is_required(),
+                Err(error) => self.report_disk_error(&error),
+            }
+            // The follower queues a new blob before it releases this lock, so that is not damage.
+            let _lock = self.follower_lock.lock();
+            if let Some(row) = self.store.find_row(id)?
+                && !self.store.is_stored(id)
+            {
+                self.queue_blob(id, row, Cause::Damage);
+            }
+        }
+        Ok(ScanStep {
+            next_start,
+            has_found_damage,
+        })
+    }
+
+    /// Hashes every blob again, forever, at `rate` bytes per second.
+    pub(crate) async fn run_scrubber(self: &Arc<Self>, rate: NonZeroU64) {
+        // A mirror may restart more often than it completes a pass.
+        let mut start = Some(BlobId(rand::random()));
+        sleep(SCRUB_PAUSE).await;
+        loop {
+            let list_rows = move |mirror: &Self| mirror.store.list_rows(start, SCAN_STEP_ROW_COUNT);
+            let rows = self.run_blocking(list_rows).await.unwrap_or_default();
+            start = rows.last().map(|(id, _)| *id);
+            for (id, row) in rows.into_iter().filter(|(_, row)| row.file.is_some()) {
+                let result = self
+                    .run_blocking(move |mirror| mirror.server.scrub_blob(id))
+                    .await;
+                if let Err(BlobError::Io(error)) = result
+                    && error.kind() != io::ErrorKind::NotFound
+                {
+                    self.report_disk_error(&error);
+                }
+                let seconds = row.nar_size.max(MIN_SCRUB_BYTES) as f64 / rate.get() as f64;
+                sleep(Duration::from_secs_f64(seconds)).await;
+            }
+            if start.is_none() {
+                sleep(SCRUB_PAUSE).await;
+            }
+        }
+    }
+
+    /// Each time that the mirror has caught up with the log, deletes the temporary files of earlier
+    /// processes and charges the files that the table lacks.
+    pub(crate) async fn run_sweeps(self: &Arc<Self>) {
+        loop {
+            self.sweep_requested.notified().await;
+            let mut result = self
+                .run_blocking(|mirror| mirror.run_logs.adopt_files(&mirror.store.database))
+                .await;
+            for shard in 0..=u8::MAX {
+                result = result.and(
+                    self.run_blocking(move |mirror| mirror.sweep_shard(shard))
+                        .await,
+                );
+            }
+            if let Err(error) = result {
+                self.report_disk_error(&error);
+            }
+        }
+    }
+
+    fn sweep_shard(&self, shard: u8) -> io::Result<()> {
+        let ids = self.store.directory.clean_shard(shard)?;
+        ids.into_iter().try_for_each(|id| self.store.adopt_file(id))
+    }
+}

@@ -1,0 +1,134 @@
+//! The routes of [`hearth_api::mirror`] that report which blobs are stored and which are missing.
+
+use std::collections::HashSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{Query, State};
+use axum::routing::{get, post};
+use hearth_api::mirror::{
+    BLOB_STATES_PATH, BlobState, HAS_BLOBS_PATH, LOST_OUTPUTS_PATH, LostOutput,
+    MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage,
+    MissingBlobsQuery, SYNC_BLOBS_PATH, SyncRequest,
+};
+use hearth_blob::MAX_BLOB_BYTES;
+use hearth_core::{BlobId, Signed};
+use hearth_io::{Borsh, HttpError};
+use tokio::time::{Instant, timeout_at};
+
+use crate::Mirror;
+
+const SYNC_WAIT: Duration = Duration::from_millis(200);
+
+pub(crate) fn create_router() -> Router<Arc<Mirror>> {
+    Router::new()
+        .route(BLOB_STATES_PATH, post(get_blob_states))
+        .route(HAS_BLOBS_PATH, post(check_blobs))
+        .route(SYNC_BLOBS_PATH, post(sync_blobs))
+        .route(MISSING_BLOBS_PATH, get(list_missing_blobs))
+        .route(LOST_OUTPUTS_PATH, get(list_lost_outputs))
+}
+
+fn check_blob_count(count: usize, max_count: usize) -> Result<(), HttpError> {
+    if count > max_count {
+        return Err(HttpError::bad_request(format!(
+            "{count} ids exceed the limit of {max_count}"
+        )));
+    }
+    Ok(())
+}
+
+async fn get_blob_states(
+    State(mirror): State<Arc<Mirror>>,
+    Borsh(ids): Borsh<Vec<BlobId>>,
+) -> Result<Borsh<Vec<BlobState>>, HttpError> {
+    check_blob_count(ids.len(), MAX_QUERIED_BLOB_COUNT)?;
+    let get_state = |mirror: &Mirror, id| {
+        // An upload may finish between the two reads, so this order never reports it as missing.
+        match (mirror.is_receiving(id), mirror.check_blob(id)) {
+            (_, Ok(true)) => BlobState::Stored,
+            (true, _) => BlobState::Receiving,
+            (false, _) => BlobState::Missing,
+        }
+    };
+    let get_states = move |mirror: &Mirror| ids.iter().map(|&id| get_state(mirror, id)).collect();
+    Ok(Borsh(mirror.run_blocking(get_states).await))
+}
+
+async fn check_blobs(
+    mirror: State<Arc<Mirror>>,
+    ids: Borsh<Vec<BlobId>>,
+) -> Result<Borsh<Vec<bool>>, HttpError> {
+    let Borsh(states) = get_blob_states(mirror, ids).await?;
+    Ok(Borsh(
+        states
+            .iter()
+            .map(|state| *state == BlobState::Stored)
+            .collect(),
+    ))
+}
+
+async fn sync_blobs(
+    State(mirror): State<Arc<Mirror>>,
+    Borsh(request): Borsh<Signed<SyncRequest>>,
+) -> Result<Borsh<Vec<bool>>, HttpError> {
+    let (signer, blobs) = (request.signer, &request.body.blobs);
+    check_blob_count(blobs.len(), MAX_SYNCED_BLOB_COUNT)?;
+    if !(mirror.placement.read().charter.services.schedulers.iter()).any(|each| each.key == signer)
+    {
+        return Err(HttpError::forbidden(format!(
+            "key {signer} is not a scheduler's key"
+        )));
+    }
+    request
+        .verify(&mirror.network)
+        .map_err(HttpError::forbidden)?;
+    if let Some(blob) = blobs
+        .iter()
+        .find(|blob| !(1..=MAX_BLOB_BYTES).contains(&blob.size))
+    {
+        return Err(HttpError::bad_request(hearth_blob::BlobError::InvalidSize(
+            blob.size,
+        )));
+    }
+    let ids = Vec::from_iter(blobs.iter().map(|blob| blob.id));
+    let (mut insertions, deadline) = (mirror.insertions.subscribe(), Instant::now() + SYNC_WAIT);
+    let start_copies = move |mirror: &Mirror| {
+        let mut missing_ids = HashSet::new();
+        for blob in request.body.blobs {
+            missing_ids.extend((!mirror.sync_blob(blob)?).then_some(blob.id));
+        }
+        io::Result::Ok(missing_ids)
+    };
+    let mut missing_ids =
+        (mirror.run_blocking(start_copies).await).map_err(HttpError::unavailable)?;
+    let unplaced_count = (missing_ids.iter())
+        .filter(|&&id| !mirror.placement.read().is_holder(id))
+        .count();
+    while missing_ids.len() > unplaced_count
+        && let Ok(Ok(id)) = timeout_at(deadline, insertions.recv()).await
+    {
+        missing_ids.remove(&id);
+    }
+    Ok(Borsh(
+        ids.iter().map(|id| !missing_ids.contains(id)).collect(),
+    ))
+}
+
+async fn list_missing_blobs(
+    State(mirror): State<Arc<Mirror>>,
+    Query(query): Query<MissingBlobsQuery>,
+) -> Borsh<MissingBlobsPage> {
+    Borsh(mirror.repairs.lock().list_missing_blobs(query.cursor))
+}
+
+async fn list_lost_outputs(State(mirror): State<Arc<Mirror>>) -> Borsh<Vec<LostOutput>> {
+    Borsh(
+        mirror
+            .repairs
+            .lock()
+            .list_lost_outputs(BlobId(rand::random())),
+    )
+}

@@ -1,0 +1,231 @@
+//! A mirror's blob files, and the table that says why each is kept and that it is intact.
+//!
+//! A file is synced before it gets its name, so a power loss leaves it whole or absent. It counts
+//! as stored only while it has the fingerprint that it had when it was verified. Every method blocks.
+
+mod database;
+mod quota;
+mod rows;
+
+use std::collections::HashMap;
+use std::io;
+use std::path::Path;
+
+use hearth_blob::{BlobDirectory, BlobError};
+use hearth_core::{BlobId, BlobRef, OperatorId};
+use hearth_io::CancellationToken;
+use hearth_io::fs::ignore_not_found;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+
+pub(crate) use database::{Database, Table, Writer};
+pub(crate) use quota::{Item, Owner, Pool};
+use rows::{BLOBS, Fingerprint};
+pub(crate) use rows::{BlobRow, Limits, Retention, Update};
+
+const DATABASE_FILE: &str = "blobs.redb";
+/// Has its one row once the table reflects the whole log. Until then a blob without a row may be
+/// required by an entry that has not been applied.
+const IS_COMPLETE: Table<(), ()> = Table::new(b'i');
+
+pub(crate) struct BlobStore {
+    pub(crate) directory: BlobDirectory,
+    pub(crate) database: Database,
+    pub(crate) evicted_count: Counter,
+    limits: Limits,
+    /// Cancels each upload in progress if its reservation is evicted.
+    reservations: Mutex<HashMap<Item, CancellationToken>>,
+    /// One for each shard, so that concurrent checks hash a file once.
+    verification_locks: [Mutex<()>; 256],
+}
+
+impl BlobStore {
+    pub(crate) fn open(data_directory: &Path, limits: Limits) -> io::Result<Self> {
+        let store = Self {
+            directory: BlobDirectory::open_without_cleanup(
+                data_directory,
+                hearth_blob::Durability::Synced,
+            )?,
+            database: Database::open(data_directory.join(DATABASE_FILE)),
+            evicted_count: Counter::default(),
+            limits,
+            reservations: Mutex::default(),
+            verification_locks: std::array::from_fn(|_| Mutex::default()),
+        };
+        if let Err(error) = store.database.write(quota::release_uploads) {
+            tracing::warn!(%error, "cannot release the reservations of an earlier process");
+        }
+        Ok(store)
+    }
+
+    /// Applies `change` atomically, and deletes what it evicts.
+    pub(crate) fn update<T>(
+        &self,
+        change: impl FnOnce(&mut Update) -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.database.write(|writer| {
+            let (limits, evicted) = (self.limits, Vec::new());
+            let mut update = Update {
+                writer,
+                limits,
+                evicted,
+            };
+            let value = change(&mut update)?;
+            // The transaction keeps a blob from becoming required before its file is deleted.
+            for item in update.evicted {
+                match item {
+                    Item::Blob(id) => {
+                        self.directory.remove(id)?;
+                        self.evicted_count.inc();
+                    }
+                    Item::Upload(..) => drop(
+                        self.reservations
+                            .lock()
+                            .get(&item)
+                            .inspect(|token| token.cancel()),
+                    ),
+                }
+            }
+            Ok(value)
+        })
+    }
+
+    pub(crate) fn find_row(&self, id: BlobId) -> io::Result<Option<BlobRow>> {
+        self.database.read(|reader| reader.get(BLOBS, &id))
+    }
+
+    /// Lists the first `max_count` rows whose ids follow `start`.
+    pub(crate) fn list_rows(
+        &self,
+        start: Option<BlobId>,
+        max_count: usize,
+    ) -> io::Result<Vec<(BlobId, BlobRow)>> {
+        (self.database).read(|reader| reader.iter_after(BLOBS, start)?.take(max_count).collect())
+    }
+
+    /// Whether the log refers to `blob` as a source or as an output that others depend on.
+    pub(crate) fn is_required(&self, blob: BlobRef) -> bool {
+        matches!(self.find_row(blob.id), Ok(Some(row)) if row.nar_size == blob.size && row.retention.is_required())
+    }
+
+    pub(crate) fn is_stored(&self, id: BlobId) -> bool {
+        (self.find_row(id).and_then(|row| self.check_file(id, row))).unwrap_or(false)
+    }
+
+    /// Returns whether `id`, whose row was `row`, is stored. A file with an unknown fingerprint is
+    /// hashed, and deleted if it is corrupt.
+    pub(crate) fn check_file(&self, id: BlobId, row: Option<BlobRow>) -> io::Result<bool> {
+        let get_file = |row: Option<BlobRow>| row.and_then(|row| row.file);
+        let file = self.read_fingerprint(id)?;
+        if file == get_file(row) {
+            return Ok(file.is_some());
+        }
+        let _lock = self.verification_locks[usize::from(id.0[0])].lock();
+        let blob = match file {
+            None => None,
+            Some(_) if file == get_file(self.find_row(id)?) => return Ok(true),
+            Some(_) => self.verify_file(id)?,
+        };
+        self.update(|update| match (file, blob) {
+            // An insertion or an eviction intervened, and records its own result.
+            _ if self.read_fingerprint(id)? != file => Ok(false),
+            (Some(file), Some(blob)) => update.record_file(blob, file, Vec::new()).map(|()| true),
+            _ => {
+                file.map_or(Ok(()), |_| self.directory.remove(id))?;
+                update.record_missing_file(id).map(|()| false)
+            }
+        })
+    }
+
+    /// Hashes and syncs the file of `id`. Returns `None` if it is corrupt or absent.
+    fn verify_file(&self, id: BlobId) -> io::Result<Option<BlobRef>> {
+        match self.directory.verify(id) {
+            Ok(blob) => ignore_not_found(self.directory.sync_blob(id).map(|()| blob)),
+            Err(BlobError::Io(error)) => ignore_not_found(Err(error)),
+            Err(error) => {
+                tracing::warn!(%error, "removing a damaged copy");
+                Ok(None)
+            }
+        }
+    }
+
+    fn read_fingerprint(&self, id: BlobId) -> io::Result<Option<Fingerprint>> {
+        let metadata = ignore_not_found(fs_err::metadata(self.directory.get_path(id)))?;
+        Ok(metadata.as_ref().map(Fingerprint::from))
+    }
+
+    /// Records a file that was just verified and inserted. If it is unbound, `owner` is charged.
+    pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<()> {
+        self.update(|update| {
+            let metadata = fs_err::metadata(self.directory.get_path(blob.id))?;
+            update.record_file(blob, Fingerprint::from(&metadata), vec![owner])
+        })
+    }
+
+    /// Charges an upload in progress to `operator`. The token is cancelled if that charge is evicted.
+    pub(crate) fn reserve_upload(
+        &self,
+        operator: OperatorId,
+        blob: BlobRef,
+        stored_size: u64,
+    ) -> io::Result<CancellationToken> {
+        let (item, token) = (Item::Upload(operator, blob.id), CancellationToken::new());
+        // A required blob is exempt, so that a flood cannot block its restoration.
+        if self.is_required(blob) {
+            return Ok(token);
+        }
+        self.reservations.lock().insert(item, token.clone());
+        self.update(|update| update.charge_item(Pool::Unbound, Some(operator), item, stored_size))
+            .inspect_err(|_| drop(self.reservations.lock().remove(&item)))?;
+        Ok(token)
+    }
+
+    /// Ends the charge of [`Self::reserve_upload`], if there is one.
+    pub(crate) fn release_upload(&self, operator: OperatorId, id: BlobId) -> io::Result<()> {
+        let item = Item::Upload(operator, id);
+        let is_reserved = self.reservations.lock().remove(&item).is_some();
+        if is_reserved {
+            self.database
+                .write(|writer| Pool::Unbound.release(writer, item))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_complete(&self) -> io::Result<bool> {
+        (self.database).read(|reader| Ok(reader.get(IS_COMPLETE, &())?.is_some()))
+    }
+
+    pub(crate) fn mark_complete(&self) -> io::Result<()> {
+        (self.database).write(|writer| writer.insert(IS_COMPLETE, &(), &()))
+    }
+
+    /// Charges the file of `id` to no operator if nothing accounts for it: an earlier version wrote
+    /// it, or a crash lost its row.
+    pub(crate) fn adopt_file(&self, id: BlobId) -> io::Result<()> {
+        let is_unbound =
+            |row: Option<BlobRow>| row.is_none_or(|row| row.retention == Retention::Unbound);
+        let is_orphan = self.database.read(|reader| {
+            Ok(is_unbound(reader.get(BLOBS, &id)?)
+                && !Pool::Unbound.contains(reader, Item::Blob(id))?)
+        })?;
+        if !is_orphan || !self.is_stored(id) {
+            return Ok(());
+        }
+        self.update(|update| {
+            match (
+                update.writer.get(BLOBS, &id)?,
+                update.writer.get(IS_COMPLETE, &())?,
+            ) {
+                (
+                    Some(BlobRow {
+                        nar_size: size,
+                        file: Some(file),
+                        ..
+                    }),
+                    Some(()),
+                ) => update.record_file(BlobRef { id, size }, file, vec![None]),
+                _ => Ok(()),
+            }
+        })
+    }
+}

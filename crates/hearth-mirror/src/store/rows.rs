@@ -1,0 +1,256 @@
+//! What the mirror knows about each blob, and the changes to that which keep the quotas consistent.
+
+use std::fs::Metadata;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{ActionId, BlobId, BlobRef, OperatorId};
+
+use super::database::{Table, Writer};
+use super::quota::{Item, Owner, Pool};
+
+/// This many stored variants of each dispute are evicted only after every surplus variant. Two
+/// make a diff, and the third covers the eviction of one whose operator floods the pool.
+const PRIMARY_VARIANT_COUNT: usize = 3;
+
+pub(super) const BLOBS: Table<BlobId, BlobRow> = Table::new(b'b');
+/// The primary variants of each group, or `None` once one of its outputs is accepted.
+const PRIMARY_VARIANTS: Table<VariantGroup, Option<Vec<BlobId>>> = Table::new(b'v');
+
+/// Identifies the outputs that compete for one binding.
+pub(crate) type VariantGroup = [u8; 32];
+
+/// Why a mirror keeps a blob, in increasing order of precedence.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Retention {
+    /// An upload that the log does not require. It is not replicated.
+    Unbound,
+    /// One of several outputs that operators vouched for.
+    Variant(VariantGroup, OperatorId),
+    /// An output that another run of this action is expected to reproduce.
+    Output(ActionId),
+    /// A source or a provisional output, which the log's replicas hold too.
+    Source,
+}
+
+impl Retention {
+    fn get_precedence(self) -> u8 {
+        match self {
+            Self::Unbound => 0,
+            Self::Variant(..) => 1,
+            Self::Output(_) => 2,
+            Self::Source => 3,
+        }
+    }
+
+    /// Whether installs or builds need the blob, so that no quota applies to it.
+    pub(crate) fn is_required(self) -> bool {
+        !matches!(self, Self::Unbound | Self::Variant(..))
+    }
+}
+
+/// The metadata of a file. Every write, truncation or replacement changes it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Fingerprint {
+    size: u64,
+    change_time: (i64, i64),
+}
+
+impl From<&Metadata> for Fingerprint {
+    fn from(metadata: &Metadata) -> Self {
+        Self {
+            size: metadata.len(),
+            change_time: (metadata.ctime(), metadata.ctime_nsec()),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlobRow {
+    pub(crate) nar_size: u64,
+    pub(crate) retention: Retention,
+    /// The file as it was when it was verified and synced.
+    pub(crate) file: Option<Fingerprint>,
+}
+
+/// The disk space for each class of blobs.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Limits {
+    pub(crate) max_unbound_bytes: u64,
+    pub(crate) max_variant_bytes: u64,
+}
+
+/// One atomic change to the store.
+pub(crate) struct Update<'a, 'b> {
+    pub(crate) writer: &'a mut Writer<'b>,
+    pub(super) limits: Limits,
+    /// The files to delete and the uploads to cancel.
+    pub(super) evicted: Vec<Item>,
+}
+
+impl Update<'_, '_> {
+    /// Gives `blob` the higher of `retention` and its current one. Returns its row if that changed.
+    ///
+    /// Of two actions the later is kept, since it is the likelier to belong to a current release.
+    pub(crate) fn retain_blob(
+        &mut self,
+        blob: BlobRef,
+        retention: Retention,
+    ) -> io::Result<Option<BlobRow>> {
+        let previous = self.writer.get(BLOBS, &blob.id)?;
+        let old_retention = previous.map_or(Retention::Unbound, |row| row.retention);
+        if old_retention == retention
+            || old_retention.get_precedence() > retention.get_precedence()
+            || matches!(
+                (old_retention, retention),
+                (Retention::Variant(..), Retention::Variant(..))
+            )
+        {
+            return Ok(None);
+        }
+        let row = BlobRow {
+            nar_size: blob.size,
+            retention,
+            file: previous.and_then(|row| row.file),
+        };
+        self.write_row(blob.id, row, Vec::new())?;
+        Ok(Some(row))
+    }
+
+    /// Keeps `id` for as long as `owner` has space in its quota.
+    pub(crate) fn add_claim(&mut self, owner: Owner, id: BlobId) -> io::Result<()> {
+        let pools: &[Pool] = match self.writer.get(BLOBS, &id)?.map(|row| row.retention) {
+            Some(Retention::Unbound) => &[Pool::Unbound],
+            Some(Retention::Variant(..)) => &[Pool::PrimaryVariants, Pool::SurplusVariants],
+            _ => &[],
+        };
+        (pools.iter()).try_for_each(|pool| pool.add_claim(self.writer, owner, Item::Blob(id)))
+    }
+
+    /// Makes every variant of `group` a surplus variant, because one output was accepted.
+    pub(crate) fn close_group(&mut self, group: VariantGroup) -> io::Result<()> {
+        let ids = self.writer.get(PRIMARY_VARIANTS, &group)?.flatten();
+        self.writer.insert(PRIMARY_VARIANTS, &group, &None)?;
+        for id in ids.unwrap_or_default() {
+            if let Some(row) = self.writer.get(BLOBS, &id)? {
+                self.write_row(id, row, Vec::new())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that the file of `blob` is intact. An unbound blob is charged to `owners`.
+    pub(super) fn record_file(
+        &mut self,
+        blob: BlobRef,
+        file: Fingerprint,
+        owners: Vec<Owner>,
+    ) -> io::Result<()> {
+        let previous = self.writer.get(BLOBS, &blob.id)?;
+        let row = BlobRow {
+            nar_size: blob.size,
+            retention: previous.map_or(Retention::Unbound, |row| row.retention),
+            file: Some(file),
+        };
+        self.write_row(blob.id, row, owners)
+    }
+
+    pub(super) fn record_missing_file(&mut self, id: BlobId) -> io::Result<()> {
+        match self.writer.get(BLOBS, &id)? {
+            Some(row) => self.write_row(id, BlobRow { file: None, ..row }, Vec::new()),
+            None => Ok(()),
+        }
+    }
+
+    /// Stops expecting the variant `id`, which no node delivers.
+    pub(crate) fn forget_variant(&mut self, id: BlobId) -> io::Result<()> {
+        let row = self.writer.get(BLOBS, &id)?;
+        if row.is_some_and(|row| row.file.is_none() && !row.retention.is_required()) {
+            self.writer.remove(BLOBS, &id)?;
+        }
+        Ok(())
+    }
+
+    /// Stores `row`, and moves the claims on its file, with those of `owners`, to its pool.
+    fn write_row(&mut self, id: BlobId, row: BlobRow, mut owners: Vec<Owner>) -> io::Result<()> {
+        let item = Item::Blob(id);
+        for pool in [Pool::Unbound, Pool::PrimaryVariants, Pool::SurplusVariants] {
+            owners.extend(pool.release(self.writer, item)?);
+        }
+        if row.retention == Retention::Unbound && row.file.is_none() {
+            return self.writer.remove(BLOBS, &id).map(drop);
+        }
+        self.writer.insert(BLOBS, &id, &row)?;
+        let (pool, file) = match (row.retention, row.file) {
+            (Retention::Unbound, Some(file)) => (Pool::Unbound, file),
+            (Retention::Variant(group, operator), Some(file)) => {
+                owners.retain(Option::is_some);
+                owners.push(Some(operator));
+                (self.choose_variant_pool(group, id)?, file)
+            }
+            _ => return Ok(()),
+        };
+        if let Some(owner) = owners.pop() {
+            self.charge_item(pool, owner, item, file.size)?;
+        }
+        (owners.into_iter()).try_for_each(|owner| pool.add_claim(self.writer, owner, item))
+    }
+
+    fn choose_variant_pool(&mut self, group: VariantGroup, id: BlobId) -> io::Result<Pool> {
+        let Some(previous_ids) = self
+            .writer
+            .get(PRIMARY_VARIANTS, &group)?
+            .unwrap_or(Some(Vec::new()))
+        else {
+            return Ok(Pool::SurplusVariants);
+        };
+        let mut ids = vec![id];
+        for other_id in previous_ids {
+            let row = self.writer.get(BLOBS, &other_id)?;
+            if other_id != id && row.is_some_and(|row| row.file.is_some()) {
+                ids.push(other_id);
+            }
+        }
+        if ids.len() > PRIMARY_VARIANT_COUNT {
+            return Ok(Pool::SurplusVariants);
+        }
+        self.writer.insert(PRIMARY_VARIANTS, &group, &Some(ids))?;
+        Ok(Pool::PrimaryVariants)
+    }
+
+    pub(super) fn charge_item(
+        &mut self,
+        pool: Pool,
+        owner: Owner,
+        item: Item,
+        size: u64,
+    ) -> io::Result<()> {
+        let Limits {
+            max_unbound_bytes,
+            max_variant_bytes,
+        } = self.limits;
+        let get_surplus_capacity = |writer: &Writer| {
+            io::Result::Ok(
+                max_variant_bytes.saturating_sub(Pool::PrimaryVariants.get_used_size(writer)?),
+            )
+        };
+        let capacity = match pool {
+            Pool::PrimaryVariants => max_variant_bytes,
+            Pool::SurplusVariants => get_surplus_capacity(self.writer)?,
+            _ => max_unbound_bytes,
+        };
+        let mut evicted = pool.allocate(self.writer, capacity, owner, item, size)?;
+        if pool == Pool::PrimaryVariants {
+            let capacity = get_surplus_capacity(self.writer)?;
+            evicted.extend(Pool::SurplusVariants.shrink_to(self.writer, capacity)?);
+        }
+        for item in evicted {
+            if let Item::Blob(id) = item {
+                self.writer.remove(BLOBS, &id)?;
+            }
+            self.evicted.push(item);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,211 @@
+//! Lost and damaged files, lost tables, and the replication of blobs that no rebuild reproduces.
+
+use std::path::Path;
+
+use hearth_api::mirror::{
+    HAS_BLOBS_PATH, MISSING_BLOBS_PATH, MissingBlobsPage, SYNC_BLOBS_PATH, SyncRequest,
+};
+use hearth_blob::{BlobDirectory, Durability};
+use hearth_core::{ActionId, BlobRef};
+use hearth_io::RequestError;
+use hearth_io::wire::{encode, fetch_borsh};
+
+use crate::common::{Network, wait_until};
+use crate::{AMPLE_BYTES, create_nar, list_lost_outputs, upload_output};
+
+async fn check_blobs(network: &Network, mirror_index: usize, blobs: &[BlobRef]) -> Vec<bool> {
+    let body = encode(&Vec::from_iter(blobs.iter().map(|blob| blob.id)));
+    let request = network
+        .http
+        .post(network.get_url(mirror_index, HAS_BLOBS_PATH));
+    fetch_borsh(request.body(body), 1 << 20).await.unwrap()
+}
+
+async fn sync_blob(
+    network: &Network,
+    mirror_index: usize,
+    key_number: u8,
+    blob: BlobRef,
+) -> Result<Vec<bool>, RequestError> {
+    let body = encode(&network.sign(key_number, SyncRequest { blobs: vec![blob] }));
+    let request = network
+        .http
+        .post(network.get_url(mirror_index, SYNC_BLOBS_PATH));
+    fetch_borsh(request.body(body), 1 << 20).await
+}
+
+async fn wait_for_health(network: &Network, mirror_index: usize, expected_text: &str) {
+    wait_until(async || {
+        network
+            .fetch_text(mirror_index, "/health")
+            .await
+            .starts_with(expected_text)
+    })
+    .await;
+}
+
+async fn wait_for_copies(network: &Network, blobs: &[BlobRef]) {
+    for index in 0..network.directories.len() {
+        wait_until(async || !check_blobs(network, index, blobs).await.contains(&false)).await;
+    }
+    for &blob in blobs {
+        assert_eq!(network.count_intact_copies(blob), network.directories.len());
+    }
+}
+
+/// Uploads and binds an output of each size, and waits until every mirror holds them.
+async fn store_outputs(network: &Network, sizes: impl IntoIterator<Item = usize>) -> Vec<BlobRef> {
+    let mut outputs = Vec::new();
+    for size in sizes {
+        let output = upload_output(network, 0, size).await.unwrap();
+        network.bind_output(output).await;
+        outputs.push(output);
+    }
+    wait_for_copies(network, &outputs).await;
+    outputs
+}
+
+const FILE_FAULTS: [fn(&Path); 4] = [
+    |path| std::fs::remove_file(path).unwrap(),
+    |path| std::fs::write(path, []).unwrap(),
+    |path| std::fs::write(path, &std::fs::read(path).unwrap()[..4096]).unwrap(),
+    |path| {
+        let mut bytes = std::fs::read(path).unwrap();
+        bytes[4096..].fill(0);
+        std::fs::write(path, bytes).unwrap();
+    },
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_damaged_between_runs_are_reported_and_copied_again() {
+    let network = Network::start(2, AMPLE_BYTES).await;
+    let outputs = store_outputs(&network, (0..5).map(|index| 1_200_000 + index)).await;
+    (0..2).for_each(|index| network.stop_mirror(index));
+    for (damage_file, output) in FILE_FAULTS.iter().zip(&outputs) {
+        damage_file(&network.directories[0].get_path(output.id));
+    }
+    network.start_mirror(0);
+    wait_until(async || {
+        let text = network.fetch_text(0, "/health").await;
+        assert_ne!(text, "ok\n");
+        text.starts_with("missing or damaged blobs: 4;")
+    })
+    .await;
+    assert_eq!(
+        check_blobs(&network, 0, &outputs).await,
+        [false, false, false, false, true]
+    );
+    network.start_mirror(1);
+    wait_for_copies(&network, &outputs).await;
+    wait_for_health(&network, 0, "ok").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outputs_that_every_mirror_lost_are_requested_from_builders_and_then_rebuilt() {
+    let network = Network::start(3, AMPLE_BYTES).await;
+    let outputs = store_outputs(&network, [100, 101]).await;
+    let trash = tempfile::tempdir().unwrap();
+    network.stop_mirror(0);
+    // The whole directory between runs, only the blobs during a run, and the whole directory during a run.
+    for (index, name) in ["", "blobs", ""].iter().enumerate() {
+        let path = network.directories[index].get_root().join(name);
+        std::fs::rename(path, trash.path().join(index.to_string())).unwrap();
+    }
+    network.start_mirror(0);
+    for index in 0..3 {
+        wait_for_health(&network, index, "missing or damaged blobs: 2;").await;
+        let url = network.get_url(index, MISSING_BLOBS_PATH);
+        let fetch_page =
+            async || fetch_borsh::<MissingBlobsPage>(network.http.get(&url), 1 << 20).await;
+        wait_until(async || fetch_page().await.unwrap().blobs.len() == 2).await;
+    }
+    upload_output(&network, 0, 100).await.unwrap();
+    for index in 0..3 {
+        wait_for_health(
+            &network,
+            index,
+            "missing or damaged blobs: 1; outputs that need a rebuild: 1",
+        )
+        .await;
+        assert_eq!(
+            list_lost_outputs(&network, index).await[0].output,
+            outputs[1]
+        );
+    }
+    upload_output(&network, 1, 101).await.unwrap();
+    wait_for_copies(&network, &outputs).await;
+    for index in 0..3 {
+        wait_for_health(&network, index, "ok").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_or_damaged_table_is_rebuilt_without_losing_a_bound_blob() {
+    let network = Network::start(1, 150_000).await;
+    let outputs = store_outputs(&network, (0..4).map(|index| 100_000 + index)).await;
+    let root = network.directories[0].get_root();
+    for damage_file in FILE_FAULTS {
+        network.stop_mirror(0);
+        damage_file(&root.join("blobs.redb"));
+        let directory = BlobDirectory::open(root, Durability::Unsynced).unwrap();
+        for size in [110_000, 110_001] {
+            directory.insert_nar(&create_nar(size).1).unwrap();
+        }
+        network.start_mirror(0);
+        wait_for_health(&network, 0, "ok").await;
+        // The quota has space for one of the two unbound files.
+        wait_until(async || directory.list_ids().unwrap().len() <= outputs.len() + 1).await;
+        assert_eq!(check_blobs(&network, 0, &outputs).await, [true; 4]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disputes_keep_their_variants_on_three_mirrors_through_a_flood_of_dissent() {
+    let network = Network::start_with(3, |config| config.max_variant_bytes = Some(650_000)).await;
+    let add_variant = async |key_number, action, size| {
+        let variant = upload_output(&network, key_number, size).await.unwrap();
+        network.append_vote(key_number, action, variant).await;
+        variant
+    };
+    let dispute = ActionId([0; 32]);
+    let variants = [
+        add_variant(0, dispute, 100_000).await,
+        add_variant(1, dispute, 100_001).await,
+    ];
+    wait_for_copies(&network, &variants).await;
+    let mut dissents = Vec::new();
+    for index in 0..10 {
+        let output = create_nar(1_000 + index).0;
+        add_variant(0, ActionId(output.id.0), 1_000 + index).await;
+        dissents.push(add_variant(1, ActionId(output.id.0), 100_002 + index).await);
+        network.bind_output(output).await;
+        wait_for_copies(&network, &[output, dissents[index]]).await;
+    }
+    for index in 0..3 {
+        assert_eq!(check_blobs(&network, index, &variants).await, [true; 2]);
+        // Beside the dispute and an output that awaits its binding, the budget holds three dissents.
+        let expected_flags = Vec::from_iter((0..10).map(|index| index >= 7));
+        assert_eq!(
+            check_blobs(&network, index, &dissents).await,
+            expected_flags
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_scheduler_gets_an_unbound_output_copied() {
+    let network = Network::start(3, AMPLE_BYTES).await;
+    let output = upload_output(&network, 0, 100).await.unwrap();
+    let error = sync_blob(&network, 0, 0, output).await.unwrap_err();
+    assert_eq!(error.get_status().unwrap(), 403);
+    for index in 0..3 {
+        wait_until(async || sync_blob(&network, index, 100, output).await.unwrap() == [true]).await;
+        assert!(network.directories[index].verify(output.id).is_ok());
+    }
+    assert_eq!(
+        sync_blob(&network, 0, 100, create_nar(101).0)
+            .await
+            .unwrap(),
+        [false]
+    );
+}
