@@ -64,17 +64,21 @@ impl Mirror {
     }
 
     fn scan_rows(&self, start: Option<BlobId>) -> io::Result<ScanStep> {
-        let rows = self.store.list_rows(start, SCAN_STEP_ROW_COUNT)?;
+        let mut rows = self.store.list_rows(start, SCAN_STEP_ROW_COUNT)?;
         let next_start = rows.get(SCAN_STEP_ROW_COUNT - 1).map(|(id, _)| *id);
-        let mut has_found_damage = false;
+        let mut missing_ids = Vec::new();
+        let mut has_found_damage = self.store.record_deletions(&mut rows)? > 0;
         for (id, row) in rows {
             match self.store.check_file(id, Some(row)) {
                 Ok(true) => continue,
-                Ok(false) => has_found_damage |= row.file.is_some() && row.retention.is_required(),
+                Ok(false) => has_found_damage |= row.file.is_some(),
                 Err(error) => self.report_disk_error(&error),
             }
-            // The follower queues a new blob before it releases this lock, so that is not damage.
-            let _lock = self.follower_lock.lock();
+            missing_ids.extend(self.placement.read().is_holder(id).then_some(id));
+        }
+        // The follower queues a new blob before it releases this lock, so that is not damage.
+        drop(self.follower_lock.lock());
+        for id in missing_ids {
             if let Some(row) = self.store.find_row(id)?
                 && !self.store.is_stored(id)
             {

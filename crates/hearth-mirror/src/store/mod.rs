@@ -137,6 +137,28 @@ impl BlobStore {
         })
     }
 
+    /// Clears the fingerprint of each of `rows` whose file is gone, in one transaction. Returns their
+    /// number, without those that were evicted meanwhile.
+    pub(crate) fn record_deletions(&self, rows: &mut [(BlobId, BlobRow)]) -> io::Result<usize> {
+        let is_absent = |id| matches!(self.read_fingerprint(id), Ok(None));
+        let rows = Vec::from_iter(
+            rows.iter_mut()
+                .filter(|(id, row)| row.file.is_some() && is_absent(*id)),
+        );
+        if rows.is_empty() {
+            return Ok(0);
+        }
+        self.update(|update| {
+            let mut deleted_count = 0;
+            for (id, row) in rows.into_iter().filter(|(id, _)| is_absent(*id)) {
+                deleted_count += usize::from(update.writer.get(BLOBS, id)?.is_some());
+                update.record_missing_file(*id)?;
+                row.file = None;
+            }
+            Ok(deleted_count)
+        })
+    }
+
     /// Hashes and syncs the file of `id`. Returns `None` if it is corrupt or absent.
     fn verify_file(&self, id: BlobId) -> io::Result<Option<BlobRef>> {
         match self.directory.verify(id) {
