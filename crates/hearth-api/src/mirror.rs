@@ -2,7 +2,9 @@
 //! `hearth-evidence` the evidence paths.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{ActionId, BlobId, BlobRef, PublicKey, Signable, hash_in_domain};
+use hearth_core::{
+    ActionId, BlobId, BlobRef, PackageName, Platform, PublicKey, Signable, hash_in_domain,
+};
 use serde::{Deserialize, Serialize};
 
 /// `POST`: at most [`MAX_QUERIED_BLOB_COUNT`] `BlobId`s to one [`BlobState`] each.
@@ -70,6 +72,29 @@ pub const MAX_LOST_OUTPUT_COUNT: usize = 10_000;
 pub struct LostOutput {
     pub action: ActionId,
     pub output: BlobRef,
+}
+
+/// `GET <path>/<channel>/<sequence>` with an [`AvailabilityQuery`]: a [`ReleaseAvailability`].
+pub const AVAILABILITY_PATH: &str = "/v1/availability";
+pub const MAX_UNAVAILABLE_NAME_COUNT: usize = 1_000;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct AvailabilityQuery {
+    /// A mirror that has not applied this many log entries after 2 s answers 503.
+    #[serde(default)]
+    pub min_size: u64,
+    /// With `platform`, restricts the answer to this package's build graph.
+    pub package: Option<PackageName>,
+    pub platform: Option<Platform>,
+}
+
+/// The packages that the log makes installable, but that need an output which neither the answering
+/// mirror nor any mirror that it has just asked stores.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReleaseAvailability {
+    pub unavailable_count: u32,
+    /// The first [`MAX_UNAVAILABLE_NAME_COUNT`] by name, after the package of the query.
+    pub unavailable_packages: Vec<PackageName>,
 }
 
 /// `PUT` and `GET <path>/<id>`, with the id of [`compute_run_log_id`]: a `Signed<RunLog>` by a

@@ -23,6 +23,9 @@ pub struct Config {
     /// The disk space for uploads that the log has not bound, shared fairly between operators.
     /// The default is a quarter of the space that is free at startup.
     pub max_unbound_bytes: Option<u64>,
+    /// The disk space for sources and accepted outputs. Beyond it, recomputable outputs of old
+    /// releases are evicted. The default is half of the file system.
+    pub max_bound_bytes: Option<u64>,
     /// The disk space for outputs on which operators disagree. The default is an eighth of the
     /// file system.
     pub max_variant_bytes: Option<u64>,
@@ -45,6 +48,7 @@ impl Config {
             url: None,
             url_overrides: UrlOverrides::default(),
             max_unbound_bytes: None,
+            max_bound_bytes: None,
             max_variant_bytes: None,
             memory_cache_bytes: get_default_memory_cache_bytes(),
             scrub_bytes_per_second: get_default_scrub_rate(),

@@ -4,7 +4,9 @@
 
 pub mod cache;
 
+mod availability;
 mod config;
+mod eviction;
 mod follower;
 mod fsck;
 mod metrics;

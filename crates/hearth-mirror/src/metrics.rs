@@ -13,6 +13,7 @@ pub(crate) struct Metrics {
     pub(crate) copied_count: Counter,
     pub(crate) log_size: Gauge,
     pub(crate) unbound_bytes: Gauge,
+    pub(crate) bound_bytes: Gauge,
     pub(crate) variant_bytes: Gauge,
     pub(crate) damaged_count: Gauge,
     pub(crate) repair_queue_length: Gauge,
@@ -31,7 +32,7 @@ impl Metrics {
             ),
             (
                 "blobs_evicted",
-                "Unbound blobs deleted to free space",
+                "Blobs deleted to free space",
                 &self.evicted_count,
             ),
             (
@@ -48,6 +49,11 @@ impl Metrics {
                 "unbound_bytes",
                 "Disk space charged to unbound uploads",
                 &self.unbound_bytes,
+            ),
+            (
+                "bound_bytes",
+                "Disk space charged to sources and accepted outputs",
+                &self.bound_bytes,
             ),
             (
                 "variant_bytes",

@@ -17,15 +17,16 @@ use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, build_client, create_monitoring_router,
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, broadcast, watch};
+use tokio::sync::{Notify, Semaphore, broadcast, watch};
 
+use crate::follower::StateFile;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
 use crate::repair::{RepairHooks, RepairQueue};
 use crate::run_logs::{self, RunLogStore};
-use crate::store::{BlobStore, Limits, Pool};
+use crate::store::{BlobStore, Limits, Pool, budget};
 use crate::upload::{Uploads, put_blob};
-use crate::{Config, routes};
+use crate::{Config, availability, eviction, routes};
 
 /// How often the table of blobs is synced.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,6 +40,8 @@ const BLOB_CACHE_LIFETIME: Duration = Duration::from_secs(30);
 const DEFAULT_UNBOUND_DIVISOR: u64 = 4;
 /// Variants may take one part in this many of the file system by default.
 const DEFAULT_VARIANT_DIVISOR: u64 = 8;
+/// The same for bound blobs.
+const DEFAULT_BOUND_DIVISOR: u64 = 2;
 
 /// Runs a mirror until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
@@ -60,6 +63,10 @@ pub struct Mirror {
     pub(crate) network: NetworkId,
     pub(crate) placement: RwLock<Placement>,
     pub(crate) store: BlobStore,
+    pub(crate) state: StateFile,
+    pub(crate) evidence: EvidenceService,
+    pub(crate) availability_permits: Arc<Semaphore>,
+    pub(crate) restore_limiter: governor::DefaultDirectRateLimiter,
     pub(crate) server: Arc<BlobServer>,
     pub(crate) uploads: Mutex<Uploads>,
     pub(crate) run_logs: RunLogStore,
@@ -73,7 +80,7 @@ pub struct Mirror {
     pub(crate) output_fetcher: Fetcher,
     /// Asks the log's replicas, and then the other mirrors.
     pub(crate) source_fetcher: Fetcher,
-    pub(crate) log: LogClient,
+    log: LogClient,
     /// The number of applied log entries.
     pub(crate) log_size: watch::Sender<u64>,
     /// Held from the commit of log entries until their blobs are queued.
@@ -84,7 +91,6 @@ pub struct Mirror {
     /// The latest failure of a disk operation, with its time.
     disk_error: Mutex<Option<(Instant, io::ErrorKind)>>,
     config: Config,
-    evidence: EvidenceService,
     _lock: DirectoryLock,
 }
 
@@ -96,6 +102,8 @@ impl Mirror {
         let limits = Limits {
             max_unbound_bytes: (config.max_unbound_bytes)
                 .unwrap_or(file_system.f_bavail * file_system.f_frsize / DEFAULT_UNBOUND_DIVISOR),
+            max_bound_bytes: (config.max_bound_bytes)
+                .unwrap_or(file_system.f_blocks * file_system.f_frsize / DEFAULT_BOUND_DIVISOR),
             max_variant_bytes: (config.max_variant_bytes)
                 .unwrap_or(file_system.f_blocks * file_system.f_frsize / DEFAULT_VARIANT_DIVISOR),
         };
@@ -129,6 +137,11 @@ impl Mirror {
             uploads: Mutex::default(),
             run_logs: RunLogStore::new(&config.data_directory, limits.max_unbound_bytes),
             repairs: Mutex::new(RepairQueue::new(first_cursor)),
+            state: StateFile::new(&config.data_directory, genesis.clone()),
+            availability_permits: Arc::new(Semaphore::new(
+                availability::MAX_CONCURRENT_REQUEST_COUNT,
+            )),
+            restore_limiter: eviction::create_restore_limiter(),
             repairs_changed: Notify::new(),
             sweep_requested: Notify::new(),
             insertions: broadcast::Sender::new(MAX_BUFFERED_INSERTION_COUNT),
@@ -171,7 +184,8 @@ impl Mirror {
     /// Follows the log, replicates and repairs until `shutdown`.
     pub async fn run_tasks(self: Arc<Self>, shutdown: CancellationToken) -> anyhow::Result<()> {
         tokio::select! {
-            result = self.follow_log() => result,
+            () = self.follow_log() => Ok(()),
+            () = self.run_evictions() => Ok(()),
             () = self.evidence.clone().follow_log(self.log.clone(), shutdown.clone()) => Ok(()),
             () = self.run_repairs() => Ok(()),
             () = self.run_scans() => Ok(()),
@@ -226,6 +240,9 @@ impl Mirror {
         self.store.database.read(|reader| {
             let variant_size = Pool::PrimaryVariants.read_used_size(reader)?
                 + Pool::SurplusVariants.read_used_size(reader)?;
+            metrics
+                .bound_bytes
+                .set(budget::read_usage(reader)?.size as i64);
             metrics.variant_bytes.set(variant_size as i64);
             metrics
                 .unbound_bytes
@@ -301,7 +318,11 @@ impl Mirror {
 
     /// Called when the table first reflects the whole log. It blocks.
     pub(crate) fn finish_catch_up(&self) -> io::Result<()> {
-        self.store.mark_complete()?;
+        if !self.store.is_complete()? {
+            // The replay expects every output of the log's history, and most must not be rebuilt.
+            self.evict_outputs()?;
+            self.store.mark_complete()?;
+        }
         if let (Some(url), None) = (&self.config.url, self.placement.read().own_index) {
             tracing::warn!(
                 url,

@@ -9,7 +9,7 @@ use axum::Router;
 use axum::extract::{Query, State};
 use axum::routing::{get, post};
 use hearth_api::mirror::{
-    BLOB_STATES_PATH, BlobState, HAS_BLOBS_PATH, LOST_OUTPUTS_PATH, LostOutput,
+    AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, HAS_BLOBS_PATH, LOST_OUTPUTS_PATH, LostOutput,
     MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage,
     MissingBlobsQuery, SYNC_BLOBS_PATH, SyncRequest,
 };
@@ -19,12 +19,17 @@ use hearth_io::{Borsh, HttpError};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Mirror;
+use crate::availability::get_availability;
 
 const SYNC_WAIT: Duration = Duration::from_millis(200);
 
 pub(crate) fn create_router() -> Router<Arc<Mirror>> {
     Router::new()
         .route(BLOB_STATES_PATH, post(get_blob_states))
+        .route(
+            &format!("{AVAILABILITY_PATH}/{{channel}}/{{sequence}}"),
+            get(get_availability),
+        )
         .route(HAS_BLOBS_PATH, post(check_blobs))
         .route(SYNC_BLOBS_PATH, post(sync_blobs))
         .route(MISSING_BLOBS_PATH, get(list_missing_blobs))
@@ -125,6 +130,10 @@ async fn list_missing_blobs(
 }
 
 async fn list_lost_outputs(State(mirror): State<Arc<Mirror>>) -> Borsh<Vec<LostOutput>> {
+    // Until then the queue may hold outputs that exceed the disk budget.
+    if mirror.check_caught_up().is_err() {
+        return Borsh(Vec::new());
+    }
     Borsh(
         mirror
             .repairs

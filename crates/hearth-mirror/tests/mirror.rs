@@ -2,12 +2,13 @@
 
 mod common;
 mod durability;
+mod releases;
 
 use common::{Network, bind_listener, get_key, wait_until};
 use futures::future::join_all;
 use hearth_api::mirror::{LOST_OUTPUTS_PATH, LostOutput};
 use hearth_blob::{BlobDirectory, FRAME_BYTES, Tree, encode_nar, get_blob_path, hash_path};
-use hearth_core::{ActionId, BlobRef, Entry, OperatorId, Provisional, Revocation};
+use hearth_core::{BlobRef, Job, KeyIndex, Recipe};
 use hearth_fetch::peers::{announce_peer, fetch_peer_hints};
 use hearth_fetch::{
     Content, Destination, Fetcher, Source, SourceRole, UploadError, Uploader, rank_mirrors,
@@ -78,14 +79,9 @@ async fn bound_outputs_and_sources_reach_their_three_holders() {
     network.bind_output(large_output).await;
     network.bind_output(small_output).await;
     let output = network.log_blobs.insert_nar(&create_nar(200).1).unwrap();
-    let provisional = Provisional {
-        action: ActionId([0; 32]),
-        output,
-        operator: OperatorId(0),
-        release_index: 0,
-    };
+    let recipe = Recipe::new("imported".parse().unwrap(), "1", Job::Import(output));
     network
-        .append_entry(Entry::Provisional(network.sign(100, provisional)))
+        .update_log(|log| log.publish_release(&[recipe]))
         .await;
 
     for blob in [large_output, small_output, output] {
@@ -99,13 +95,7 @@ async fn bound_outputs_and_sources_reach_their_three_holders() {
 #[tokio::test(flavor = "multi_thread")]
 async fn refuses_unauthorized_and_wrong_uploads() {
     let network = Network::start(1, AMPLE_BYTES).await;
-    let revocation = Revocation {
-        operator: OperatorId(1),
-        key: get_key(1).public_key(),
-    };
-    network
-        .append_entry(Entry::Revocation(network.sign(100, revocation)))
-        .await;
+    network.update_log(|log| log.revoke_key(KeyIndex(1))).await;
     let ((blob, nar), (other_blob, other_nar)) = (create_nar(100), create_nar(101));
     let (stored, other_stored) = (
         encode_nar(blob, &nar).unwrap(),
@@ -197,9 +187,8 @@ async fn lists_a_lost_output_until_it_is_uploaded_whatever_the_quota() {
     let (output, _) = create_nar(200_000);
     let error = upload_output(&network, 0, 200_000).await.unwrap_err();
     assert!(matches!(error, UploadError::Unavailable { .. }), "{error}");
-    network.bind_output(output).await;
     let expected = [LostOutput {
-        action: ActionId(output.id.0),
+        action: network.bind_output(output).await,
         output,
     }];
     wait_until(async || list_lost_outputs(&network, 0).await == expected).await;

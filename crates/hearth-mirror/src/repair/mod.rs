@@ -12,17 +12,19 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use hearth_api::mirror::{BLOB_STATES_PATH, BlobState};
 use hearth_core::{BlobId, BlobRef};
 use hearth_fetch::FetchError;
 use hearth_fetch::server::{Fill, ServerHooks};
+use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
 use tokio::task::JoinSet;
 
 use crate::Mirror;
+use crate::eviction::Requester;
 use crate::store::{BlobRow, Owner, Retention};
 use queue::Failure;
 pub(crate) use queue::{Cause, MissingBlob, RepairQueue};
@@ -38,7 +40,9 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 impl Mirror {
     /// Queues `id` if it is placed on this mirror and the log refers to it. The caller found no file.
     pub(crate) fn queue_blob(&self, id: BlobId, row: BlobRow, cause: Cause) {
-        if row.retention != Retention::Unbound && self.placement.read().is_holder(id) {
+        if row.retention == Retention::Unbound {
+            self.repairs.lock().remove_blob(id);
+        } else if self.placement.read().is_holder(id) {
             let (size, retention) = (row.nar_size, row.retention);
             let missing = MissingBlob {
                 blob: BlobRef { id, size },
@@ -62,6 +66,7 @@ impl Mirror {
     /// Starts copying `blob` for a scheduler, or keeps it if it is stored, and returns whether it
     /// is stored. It blocks.
     pub(crate) fn sync_blob(&self, blob: BlobRef) -> io::Result<bool> {
+        self.restore_output(blob.id, Requester::Network)?;
         let row = self.store.find_row(blob.id)?;
         let retention = row.map_or(Retention::Unbound, |row| row.retention);
         let is_stored = self.check_blob(blob.id)?;
@@ -172,17 +177,7 @@ impl Mirror {
         let ids = self
             .run_blocking(|mirror| mirror.select_queried_ids(blobs))
             .await;
-        let body = Bytes::from(encode(&ids));
-        let send_query = |url: &String| {
-            let request = self.http.post([url, BLOB_STATES_PATH].concat());
-            let request = request.timeout(QUERY_TIMEOUT).body(body.clone());
-            fetch_borsh::<Vec<BlobState>>(request, size_of::<u32>() + ids.len())
-        };
-        let mut answers = FuturesUnordered::from_iter(
-            (self.placement.read().peer_urls.iter())
-                .filter(|_| !ids.is_empty())
-                .map(send_query),
-        );
+        let mut answers = self.fetch_peer_states(&ids);
         let (mut receiving_ids, mut default_failure) = (HashSet::new(), Failure::Absent);
         while let Some(answer) = answers.next().await {
             if answer.is_err() {
@@ -209,11 +204,31 @@ impl Mirror {
             self.repairs.lock().record_query_failure(now, id, failure)
         });
         for id in abandoned_ids {
-            // After a failure, a scan queues the variant again.
+            // After a failure, a scan queues the blob again.
             let _ = self
-                .run_blocking(move |mirror| mirror.store.update(|update| update.forget_variant(id)))
+                .run_blocking(move |mirror| mirror.store.update(|update| update.forget_blob(id)))
                 .await;
         }
+    }
+
+    /// Asks every other mirror for the state of each of `ids`, and yields the answers as they arrive.
+    pub(crate) fn fetch_peer_states(
+        &self,
+        ids: &[BlobId],
+    ) -> impl Stream<Item = Result<Vec<BlobState>, RequestError>> + Unpin + use<> {
+        let body = Bytes::from(encode(&ids));
+        let send_query = |url: &String| {
+            let request = self.http.post([url, BLOB_STATES_PATH].concat());
+            fetch_borsh(
+                request.timeout(QUERY_TIMEOUT).body(body.clone()),
+                size_of::<u32>() + ids.len(),
+            )
+        };
+        FuturesUnordered::from_iter(
+            (self.placement.read().peer_urls.iter())
+                .filter(|_| !ids.is_empty())
+                .map(send_query),
+        )
     }
 
     /// Ends the queries that need no answer from a peer, and returns the others. It blocks.
@@ -239,6 +254,8 @@ pub(crate) struct RepairHooks(pub(crate) Weak<Mirror>);
 impl ServerHooks for RepairHooks {
     fn fill_blob(&self, id: BlobId, _: Option<u64>) -> BoxFuture<'_, Fill> {
         let request_blob = move |mirror: &Mirror| {
+            // After a failure the reader gets a 404, and the follower reports the cause.
+            let _ = mirror.restore_output(id, Requester::Reader);
             if let Ok(Some(row)) = mirror.store.find_row(id)
                 && let Ok(false) = mirror.check_blob(id)
             {

@@ -29,7 +29,7 @@ const MAX_REFILL_DURATION: Duration = Duration::from_secs(120);
 /// A peer's claim to be receiving a blob is believed for this long, plus its size at the next rate.
 const RECEIVING_TIMEOUT: Duration = Duration::from_secs(3600);
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
-/// A blob that the log does not require is given up after it has been listed for this long.
+/// A blob that the log has not bound is given up after it has been listed for this long.
 const OPTIONAL_BLOB_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Why a blob is queued, in increasing order of priority.
@@ -41,6 +41,8 @@ pub(crate) enum Cause {
     Replication,
     /// A reader or a scheduler waits for it.
     Request,
+    /// The same, for an output that was evicted. Its absence is no damage.
+    Restoration,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -97,7 +99,7 @@ pub(crate) struct RepairQueue {
     // Indexes of `entries`, which only `insert_entry` and `remove_entry` change.
     waiting: BTreeSet<(Instant, BlobId)>,
     /// By [`Cause`].
-    ready: [BTreeSet<(Instant, BlobId)>; 3],
+    ready: [BTreeSet<(Instant, BlobId)>; 4],
     listed: BTreeMap<u64, BlobRef>,
     /// Those that a reader has not requested, and those that one has.
     lost: [BTreeMap<BlobId, LostOutput>; 2],
@@ -132,10 +134,12 @@ impl RepairQueue {
         self.entries.len() - self.lost[0].len() > MAX_ENTRY_COUNT / 2
     }
 
-    /// Whether builders are being asked for `id`, which the log requires.
+    /// Whether `id`, which the log requires, waits for a builder or a rebuild.
     pub(crate) fn is_restoring(&self, id: BlobId) -> bool {
-        (self.entries.get(&id))
-            .is_some_and(|entry| entry.listing.is_some() && entry.missing.retention.is_required())
+        (self.entries.get(&id)).is_some_and(|entry| {
+            (entry.listing.is_some() || entry.cause == Cause::Restoration)
+                && entry.missing.retention.is_required()
+        })
     }
 
     /// Adds `missing`, or raises its priority to that of `cause`.
@@ -229,16 +233,16 @@ impl RepairQueue {
         } else if now >= entry.unavailable_since + LISTING_DELAY {
             let listed_at = self.renew_listing(now, &mut entry.listing);
             let is_final = failure == Failure::Absent || retention == Retention::Unbound;
-            if is_final && !retention.is_required() && now >= listed_at + OPTIONAL_BLOB_TIMEOUT {
+            if is_final && !retention.is_bound() && now >= listed_at + OPTIONAL_BLOB_TIMEOUT {
                 return true;
             }
-            let is_refilling = entry.cause != Cause::Request
+            let is_refilling = entry.cause < Cause::Request
                 && now < listed_at + MAX_REFILL_DURATION
                 && self
                     .refilled_at
                     .is_some_and(|time| now < time + REFILL_TIMEOUT);
             entry.is_lost |= now >= listed_at + REFILL_TIMEOUT && !is_refilling;
-            entry.is_damage |= entry.is_lost;
+            entry.is_damage |= entry.is_lost && entry.cause != Cause::Restoration;
         }
         let max_delay = MAX_QUERY_DELAY + QUERY_DELAY_PER_ENTRY * self.entries.len() as u32;
         entry.phase =
@@ -301,12 +305,12 @@ impl RepairQueue {
         };
         self.listed
             .extend(entry.listing.map(|listing| (listing.cursor, blob)));
-        if let (true, Retention::Output(action)) = (entry.is_lost, retention) {
+        if let (true, Some(action)) = (entry.is_lost, retention.get_action()) {
             let output = LostOutput {
                 action,
                 output: blob,
             };
-            self.lost[usize::from(entry.cause == Cause::Request)].insert(blob.id, output);
+            self.lost[usize::from(entry.cause >= Cause::Request)].insert(blob.id, output);
         }
         self.damaged_count += usize::from(entry.is_damage && retention.is_required());
         self.entries.insert(blob.id, entry);
@@ -321,7 +325,7 @@ impl RepairQueue {
         if let Some(listing) = entry.listing {
             self.listed.remove(&listing.cursor);
         }
-        self.lost[usize::from(entry.cause == Cause::Request)].remove(&id);
+        self.lost[usize::from(entry.cause >= Cause::Request)].remove(&id);
         self.damaged_count -= usize::from(entry.is_damage && entry.missing.retention.is_required());
         Some(entry)
     }

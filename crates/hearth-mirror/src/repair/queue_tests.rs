@@ -9,7 +9,7 @@ fn create_output(number: usize) -> MissingBlob {
     id.0[..size_of::<usize>()].copy_from_slice(&number.to_be_bytes());
     MissingBlob {
         blob: BlobRef { id, size: 100 },
-        retention: Retention::Output(ActionId(id.0)),
+        retention: Retention::Recomputable(ActionId(id.0)),
     }
 }
 

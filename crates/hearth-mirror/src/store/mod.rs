@@ -3,6 +3,7 @@
 //! A file is synced before it gets its name, so a power loss leaves it whole or absent. It counts
 //! as stored only while it has the fingerprint that it had when it was verified. Every method blocks.
 
+pub(crate) mod budget;
 mod database;
 mod quota;
 mod rows;
@@ -21,7 +22,7 @@ use prometheus_client::metrics::counter::Counter;
 pub(crate) use database::{Database, Table, Writer};
 pub(crate) use quota::{Item, Owner, Pool};
 use rows::{BLOBS, Fingerprint};
-pub(crate) use rows::{BlobRow, Limits, Retention, Update};
+pub(crate) use rows::{BlobRow, Limits, Retention, Update, VariantGroup};
 
 const DATABASE_FILE: &str = "blobs.redb";
 /// Has its one row once the table reflects the whole log. Until then a blob without a row may be
@@ -32,7 +33,7 @@ pub(crate) struct BlobStore {
     pub(crate) directory: BlobDirectory,
     pub(crate) database: Database,
     pub(crate) evicted_count: Counter,
-    limits: Limits,
+    pub(crate) limits: Limits,
     /// Cancels each upload in progress if its reservation is evicted.
     reservations: Mutex<HashMap<Item, CancellationToken>>,
     /// One for each shard, so that concurrent checks hash a file once.

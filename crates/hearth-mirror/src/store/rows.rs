@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ActionId, BlobId, BlobRef, OperatorId};
 
+use super::budget;
 use super::database::{Table, Writer};
 use super::quota::{Item, Owner, Pool};
 
@@ -28,8 +29,12 @@ pub(crate) enum Retention {
     Unbound,
     /// One of several outputs that operators vouched for.
     Variant(VariantGroup, OperatorId),
-    /// An output that another run of this action is expected to reproduce.
-    Output(ActionId),
+    /// An output of this action that dependents are being built against before its binding.
+    Speculative(ActionId),
+    /// A bound output that another run of this action reproduces. It may be evicted.
+    Recomputable(ActionId),
+    /// A bound output that had dissent, or of a version 1 action. A rebuild is only a last resort.
+    Irreplaceable(ActionId),
     /// A source or a provisional output, which the log's replicas hold too.
     Source,
 }
@@ -39,8 +44,27 @@ impl Retention {
         match self {
             Self::Unbound => 0,
             Self::Variant(..) => 1,
-            Self::Output(_) => 2,
-            Self::Source => 3,
+            Self::Speculative(_) => 2,
+            Self::Recomputable(_) => 3,
+            Self::Irreplaceable(_) => 4,
+            Self::Source => 5,
+        }
+    }
+
+    pub(crate) fn is_bound(self) -> bool {
+        matches!(
+            self,
+            Self::Recomputable(_) | Self::Irreplaceable(_) | Self::Source
+        )
+    }
+
+    /// Returns the action to run again if the blob is lost.
+    pub(crate) fn get_action(self) -> Option<ActionId> {
+        match self {
+            Self::Speculative(action)
+            | Self::Recomputable(action)
+            | Self::Irreplaceable(action) => Some(action),
+            Self::Unbound | Self::Variant(..) | Self::Source => None,
         }
     }
 
@@ -79,6 +103,7 @@ pub(crate) struct BlobRow {
 pub(crate) struct Limits {
     pub(crate) max_unbound_bytes: u64,
     pub(crate) max_variant_bytes: u64,
+    pub(crate) max_bound_bytes: u64,
 }
 
 /// One atomic change to the store.
@@ -97,6 +122,7 @@ impl Update<'_, '_> {
         &mut self,
         blob: BlobRef,
         retention: Retention,
+        estimate_size: impl FnOnce() -> u64,
     ) -> io::Result<Option<BlobRow>> {
         let previous = self.writer.get(BLOBS, &blob.id)?;
         let old_retention = previous.map_or(Retention::Unbound, |row| row.retention);
@@ -115,7 +141,43 @@ impl Update<'_, '_> {
             file: previous.and_then(|row| row.file),
         };
         self.write_row(blob.id, row, Vec::new())?;
+        if retention.is_bound() {
+            let size = row.file.map_or_else(estimate_size, |file| file.size);
+            budget::charge_blob(
+                self.writer,
+                blob.id,
+                size,
+                matches!(retention, Retention::Recomputable(_)),
+            )?;
+        }
         Ok(Some(row))
+    }
+
+    /// Gives `blob` a `retention` that is not bound, and returns its row. A bound blob is unchanged.
+    pub(crate) fn reclassify_blob(
+        &mut self,
+        blob: BlobRef,
+        retention: Retention,
+    ) -> io::Result<Option<BlobRow>> {
+        let previous = self.writer.get(BLOBS, &blob.id)?;
+        if previous.is_some_and(|row| row.retention.is_bound()) {
+            return Ok(None);
+        }
+        let row = BlobRow {
+            nar_size: blob.size,
+            retention,
+            file: previous.and_then(|row| row.file),
+        };
+        self.write_row(blob.id, row, vec![None])?;
+        Ok(Some(row))
+    }
+
+    /// Deletes the recomputable output `id`, and stops expecting it.
+    pub(crate) fn evict_output(&mut self, id: BlobId) -> io::Result<()> {
+        budget::release_blob(self.writer, id)?;
+        self.writer.remove(BLOBS, &id)?;
+        self.evicted.push(Item::Blob(id));
+        Ok(())
     }
 
     /// Keeps `id` for as long as `owner` has space in its quota.
@@ -153,6 +215,7 @@ impl Update<'_, '_> {
             retention: previous.map_or(Retention::Unbound, |row| row.retention),
             file: Some(file),
         };
+        budget::resize_charge(self.writer, blob.id, file.size)?;
         self.write_row(blob.id, row, owners)
     }
 
@@ -163,10 +226,10 @@ impl Update<'_, '_> {
         }
     }
 
-    /// Stops expecting the variant `id`, which no node delivers.
-    pub(crate) fn forget_variant(&mut self, id: BlobId) -> io::Result<()> {
+    /// Stops expecting the variant or speculative output `id`, which no node delivers.
+    pub(crate) fn forget_blob(&mut self, id: BlobId) -> io::Result<()> {
         let row = self.writer.get(BLOBS, &id)?;
-        if row.is_some_and(|row| row.file.is_none() && !row.retention.is_required()) {
+        if row.is_some_and(|row| row.file.is_none() && !row.retention.is_bound()) {
             self.writer.remove(BLOBS, &id)?;
         }
         Ok(())
@@ -229,6 +292,7 @@ impl Update<'_, '_> {
         let Limits {
             max_unbound_bytes,
             max_variant_bytes,
+            ..
         } = self.limits;
         let get_surplus_capacity = |writer: &Writer| {
             io::Result::Ok(

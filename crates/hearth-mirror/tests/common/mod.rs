@@ -8,13 +8,13 @@ use axum::Router;
 use axum::extract::{Query, Request, State};
 use axum::http::StatusCode;
 use axum::routing::get;
-use hearth_api::log::{ENTRIES_PATH, EntriesQuery, EntryPage};
+use hearth_api::log::{CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH, EntriesQuery, EntryPage};
 use hearth_blob::BlobDirectory;
 use hearth_core::{
-    ActionId, BlobRef, Charter, Delegation, DrawPolicy, Entry, Evidence, KeyIndex, LoggedRecord,
-    OperatorId, Outcome, Quorum, Record, Replica, Scheduler, SecretKey, Seed, Services, Signable,
-    Signed, Standing, VrfKey,
+    ActionId, BlobRef, Charter, KeyIndex, Level, Outcome, Outputs, Recipe, Record, Scheduler,
+    SecretKey, Signable, Signed,
 };
+use hearth_evidence::fixture::{TestLog, create_recipe, derive_key};
 use hearth_io::{Borsh, CancellationToken, ClientOptions, Listener, build_client};
 use hearth_mirror::{Config, Mirror};
 use parking_lot::Mutex;
@@ -22,7 +22,9 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tower::ServiceExt;
 
-type Leaves = watch::Sender<Vec<Vec<u8>>>;
+pub(crate) const OPERATOR_COUNT: u8 = 5;
+
+type Log = watch::Sender<TestLog>;
 
 pub(crate) struct Network {
     pub(crate) charter: Charter,
@@ -30,7 +32,7 @@ pub(crate) struct Network {
     /// What the log's only replica serves.
     pub(crate) log_blobs: BlobDirectory,
     pub(crate) directories: Vec<BlobDirectory>,
-    leaves: Leaves,
+    log: Log,
     configs: Vec<Config>,
     processes: Vec<ProcessSlot>,
     _root: tempfile::TempDir,
@@ -41,7 +43,7 @@ pub(crate) fn bind_listener() -> Listener {
 }
 
 pub(crate) fn get_key(number: u8) -> SecretKey {
-    SecretKey::from_seed([number; 32])
+    derive_key(&format!("builder-{number}"))
 }
 
 /// Polls `condition`. The limit only keeps a broken test from hanging.
@@ -56,18 +58,33 @@ pub(crate) async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
         .expect("the condition never held");
 }
 
+async fn wait_for_size(log: &Log, min_size: u64, wait_ms: u64) {
+    let mut receiver = log.subscribe();
+    let wait = async {
+        drop(
+            receiver
+                .wait_for(|log| log.leaves.len() as u64 >= min_size)
+                .await,
+        )
+    };
+    let _ = tokio::time::timeout(Duration::from_millis(wait_ms), wait).await;
+}
+
 async fn serve_entries(
-    State(leaves): State<Leaves>,
+    State(log): State<Log>,
     Query(query): Query<EntriesQuery>,
 ) -> Borsh<EntryPage> {
-    let (mut receiver, start) = (leaves.subscribe(), query.start as usize);
-    let wait = async { drop(receiver.wait_for(|leaves| leaves.len() > start).await) };
-    let _ = tokio::time::timeout(Duration::from_millis(query.wait_ms), wait).await;
-    let leaves = leaves.borrow();
+    wait_for_size(&log, query.start + 1, query.wait_ms).await;
+    let leaves = &log.borrow().leaves;
     Borsh(EntryPage {
         log_size: leaves.len() as u64,
-        leaves: leaves[start..].to_vec(),
+        leaves: leaves[query.start as usize..].to_vec(),
     })
+}
+
+async fn serve_checkpoint(State(log): State<Log>, Query(query): Query<CheckpointQuery>) -> String {
+    wait_for_size(&log, query.min_size.unwrap_or(0), query.wait_ms).await;
+    log.borrow().sign_checkpoint().to_string()
 }
 
 /// A mirror with a runtime of its own, so that dropping it ends every task.
@@ -109,6 +126,20 @@ fn create_forwarding_router(slot: ProcessSlot) -> Router {
     })
 }
 
+pub(crate) fn append_vote(log: &mut TestLog, key_number: u8, action: ActionId, outputs: Outputs) {
+    log.append_record(
+        KeyIndex(key_number.into()),
+        Record::new(action, Level::Base, Outcome::Success { outputs }),
+    );
+}
+
+/// Schedules `recipe` of the latest release, and has every operator but the last vouch for `outputs`.
+pub(crate) fn bind_outputs(log: &mut TestLog, recipe: &Recipe, outputs: Outputs) -> ActionId {
+    let action = log.schedule_recipe(recipe);
+    (0..OPERATOR_COUNT - 1).for_each(|number| append_vote(log, number, action, outputs.clone()));
+    action
+}
+
 impl Drop for Network {
     fn drop(&mut self) {
         self.processes.iter().for_each(MirrorProcess::stop);
@@ -116,7 +147,7 @@ impl Drop for Network {
 }
 
 impl Network {
-    /// Keys 0 and 1 are delegated to operators 0 and 1. Key 100 holds every other role.
+    /// Operator `n` has key `n`, and the scheduler has key 100.
     pub(crate) async fn start(mirror_count: usize, max_unbound_bytes: u64) -> Self {
         Self::start_with(mirror_count, |config| {
             config.max_unbound_bytes = Some(max_unbound_bytes)
@@ -127,31 +158,16 @@ impl Network {
     pub(crate) async fn start_with(mirror_count: usize, configure: impl Fn(&mut Config)) -> Self {
         let (root, log_listener) = (tempfile::tempdir().unwrap(), bind_listener());
         let listeners = Vec::from_iter((0..mirror_count).map(|_| bind_listener()));
-        let key = get_key(100).public_key();
-        let charter = Charter {
-            origin: "test".into(),
-            sequence: 0,
-            curators: Quorum {
-                threshold: 1,
-                keys: [key].into(),
-            },
-            channels: Default::default(),
-            replicas: vec![Replica {
-                id: 1,
-                url: log_listener.get_url(),
-                key,
-                cosigner_key: key,
-                vrf_key: VrfKey(std::array::from_fn(|index| if index == 0 { 4 } else { 0 })),
-            }],
-            services: Services {
-                mirror_urls: listeners.iter().map(Listener::get_url).collect(),
-                schedulers: vec![Scheduler {
-                    url: "http://127.0.0.1:1".into(),
-                    key,
-                }],
-                target_policy: DrawPolicy::DEFAULT,
-            },
-        };
+        let log = TestLog::with_genesis(OPERATOR_COUNT.into(), |genesis| {
+            genesis.replicas.truncate(1);
+            genesis.replicas[0].url = log_listener.get_url();
+            genesis.services.mirror_urls = listeners.iter().map(Listener::get_url).collect();
+            genesis.services.schedulers.push(Scheduler {
+                url: log_listener.get_url() + "/scheduler",
+                key: get_key(100).public_key(),
+            });
+        });
+        let (charter, log) = (log.genesis.clone(), Log::new(log));
         let get_path = |name: &str| -> PathBuf { root.path().join(name) };
         std::fs::write(
             get_path("trust.toml"),
@@ -160,10 +176,10 @@ impl Network {
         .unwrap();
         let log_blobs =
             BlobDirectory::open(get_path("log"), hearth_blob::Durability::Unsynced).unwrap();
-        let leaves = Leaves::default();
         let log_router = (Router::new()
             .route(ENTRIES_PATH, get(serve_entries))
-            .with_state(leaves.clone()))
+            .route(CHECKPOINT_PATH, get(serve_checkpoint))
+            .with_state(log.clone()))
         .merge(
             hearth_fetch::server::BlobServer::new(log_blobs.clone(), 0, Arc::new(()))
                 .create_router(),
@@ -197,27 +213,12 @@ impl Network {
             http,
             log_blobs,
             directories,
-            leaves,
+            log,
             configs,
             processes,
             _root: root,
         };
-        network
-            .append_entry(Entry::Genesis(Box::new(network.charter.clone())))
-            .await;
-        for number in 0..2 {
-            let body = Delegation {
-                operator: OperatorId(number.into()),
-                key: get_key(number).public_key(),
-            };
-            let delegation = network.sign(100, body);
-            network
-                .append_entry(Entry::Delegation {
-                    delegation,
-                    key_index: KeyIndex(number.into()),
-                })
-                .await;
-        }
+        network.update_log(|_| ()).await;
         network
     }
 
@@ -248,20 +249,25 @@ impl Network {
     }
 
     pub(crate) fn sign_record(&self, key_number: u8, output: BlobRef) -> Signed<Record> {
+        let outputs = output.into();
         self.sign(
             key_number,
-            Record {
-                action: ActionId(output.id.0),
-                outcome: Outcome::Success { output },
-            },
+            Record::new(
+                ActionId(output.id.0),
+                Level::Base,
+                Outcome::Success { outputs },
+            ),
         )
     }
 
-    /// Returns once every running mirror has applied the entry.
-    pub(crate) async fn append_entry(&self, entry: Entry) {
-        self.leaves
-            .send_modify(|leaves| leaves.push(hearth_core::encode(&entry)));
-        let expected_line = format!("hearth_mirror_log_size {}\n", self.leaves.borrow().len());
+    /// Returns once every running mirror has applied the entries that `append` adds.
+    pub(crate) async fn update_log<T>(&self, append: impl FnOnce(&mut TestLog) -> T) -> T {
+        let mut result = None;
+        self.log.send_modify(|log| result = Some(append(log)));
+        let expected_line = format!(
+            "hearth_mirror_log_size {}\n",
+            self.log.borrow().leaves.len()
+        );
         for index in 0..self.directories.len() {
             wait_until(async || {
                 self.processes[index].lock().is_none()
@@ -272,35 +278,17 @@ impl Network {
             })
             .await;
         }
+        result.unwrap()
     }
 
-    pub(crate) async fn bind_output(&self, output: BlobRef) {
-        let (action, seed) = (ActionId(output.id.0), Seed([0; 32]));
-        self.append_entry(Entry::Evidence(Evidence {
-            action,
-            output,
-            seed,
-            roster_sequence: 0,
-            witnesses: Vec::new(),
-        }))
-        .await;
-    }
-
-    /// Logs the vote of the operator of `key_number` for `output`.
-    pub(crate) async fn append_vote(&self, key_number: u8, action: ActionId, output: BlobRef) {
-        let record = Record {
-            action,
-            outcome: Outcome::Success { output },
-        };
-        self.append_entry(Entry::Record(LoggedRecord {
-            record,
-            key_index: KeyIndex(key_number.into()),
-            signature: self.sign(key_number, record).signature,
-            operator: OperatorId(key_number.into()),
-            standing: Standing::Vouches,
-            schedule_index: 0,
-        }))
-        .await;
+    /// Binds `output` for the only package of a new release.
+    pub(crate) async fn bind_output(&self, output: BlobRef) -> ActionId {
+        let recipe = create_recipe(&format!("package-{:.16}", output.id), &[]);
+        self.update_log(|log| {
+            log.publish_release(std::slice::from_ref(&recipe));
+            bind_outputs(log, &recipe, output.into())
+        })
+        .await
     }
 
     pub(crate) fn count_intact_copies(&self, blob: BlobRef) -> usize {

@@ -6,14 +6,19 @@ use hearth_api::mirror::{
     HAS_BLOBS_PATH, MISSING_BLOBS_PATH, MissingBlobsPage, SYNC_BLOBS_PATH, SyncRequest,
 };
 use hearth_blob::{BlobDirectory, Durability};
-use hearth_core::{ActionId, BlobRef};
+use hearth_core::{BlobRef, Entry, OperatorId, Recipe, Subscription};
+use hearth_evidence::fixture::{create_recipe, get_channel};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
 
-use crate::common::{Network, wait_until};
+use crate::common::{Network, OPERATOR_COUNT, append_vote, wait_until};
 use crate::{AMPLE_BYTES, create_nar, list_lost_outputs, upload_output};
 
-async fn check_blobs(network: &Network, mirror_index: usize, blobs: &[BlobRef]) -> Vec<bool> {
+pub(crate) async fn check_blobs(
+    network: &Network,
+    mirror_index: usize,
+    blobs: &[BlobRef],
+) -> Vec<bool> {
     let body = encode(&Vec::from_iter(blobs.iter().map(|blob| blob.id)));
     let request = network
         .http
@@ -34,7 +39,7 @@ async fn sync_blob(
     fetch_borsh(request.body(body), 1 << 20).await
 }
 
-async fn wait_for_health(network: &Network, mirror_index: usize, expected_text: &str) {
+pub(crate) async fn wait_for_health(network: &Network, mirror_index: usize, expected_text: &str) {
     wait_until(async || {
         network
             .fetch_text(mirror_index, "/health")
@@ -144,9 +149,12 @@ async fn a_lost_or_damaged_table_is_rebuilt_without_losing_a_bound_blob() {
     let network = Network::start(1, 150_000).await;
     let outputs = store_outputs(&network, (0..4).map(|index| 100_000 + index)).await;
     let root = network.directories[0].get_root();
-    for damage_file in FILE_FAULTS {
+    for (name, damage_file) in ["blobs.redb", "state.redb"]
+        .into_iter()
+        .flat_map(|name| FILE_FAULTS.map(|fault| (name, fault)))
+    {
         network.stop_mirror(0);
-        damage_file(&root.join("blobs.redb"));
+        damage_file(&root.join(name));
         let directory = BlobDirectory::open(root, Durability::Unsynced).unwrap();
         for size in [110_000, 110_001] {
             directory.insert_nar(&create_nar(size).1).unwrap();
@@ -164,31 +172,66 @@ async fn disputes_keep_their_variants_on_three_mirrors_through_a_flood_of_dissen
     let network = Network::start_with(3, |config| config.max_variant_bytes = Some(650_000)).await;
     let add_variant = async |key_number, action, size| {
         let variant = upload_output(&network, key_number, size).await.unwrap();
-        network.append_vote(key_number, action, variant).await;
+        network
+            .update_log(|log| append_vote(log, key_number, action, variant.into()))
+            .await;
+        // The first vote is not yet a variant.
+        if key_number > 0 {
+            wait_for_copies(&network, &[variant]).await;
+        }
         variant
     };
-    let dispute = ActionId([0; 32]);
-    let variants = [
-        add_variant(0, dispute, 100_000).await,
-        add_variant(1, dispute, 100_001).await,
-    ];
-    wait_for_copies(&network, &variants).await;
-    let mut dissents = Vec::new();
-    for index in 0..10 {
-        let output = create_nar(1_000 + index).0;
-        add_variant(0, ActionId(output.id.0), 1_000 + index).await;
-        dissents.push(add_variant(1, ActionId(output.id.0), 100_002 + index).await);
-        network.bind_output(output).await;
-        wait_for_copies(&network, &[output, dissents[index]]).await;
+    let recipe = Recipe {
+        skips_serial: true,
+        ..create_recipe("disputed", &[])
+    };
+    let subscription = Subscription {
+        operator: OperatorId(4),
+        sequence: 1,
+        channels: [get_channel()].into(),
+    };
+    let dispute = network
+        .update_log(|log| {
+            log.append_entry(&Entry::Subscription(network.sign(100, subscription)));
+            log.publish_release(std::slice::from_ref(&recipe));
+            log.schedule_recipe(&recipe)
+        })
+        .await;
+    let (mut variants, mut dissents) = (Vec::new(), Vec::new());
+    for number in 0..OPERATOR_COUNT {
+        variants.push(add_variant(number, dispute, 100_000 + usize::from(number)).await);
+        if number > 0 {
+            wait_for_copies(&network, &variants).await;
+        }
+    }
+    for index in 0..5 {
+        let output = upload_output(&network, 0, 1_000 + index).await.unwrap();
+        dissents.push(add_variant(4, network.bind_output(output).await, 70_000 + index).await);
     }
     for index in 0..3 {
-        assert_eq!(check_blobs(&network, index, &variants).await, [true; 2]);
-        // Beside the dispute and an output that awaits its binding, the budget holds three dissents.
-        let expected_flags = Vec::from_iter((0..10).map(|index| index >= 7));
+        // The first three and the subscriber's are primary. The fourth shares 250 kB with the dissents.
+        assert_eq!(check_blobs(&network, index, &variants).await, [true; 5]);
         assert_eq!(
             check_blobs(&network, index, &dissents).await,
-            expected_flags
+            [false, false, false, true, true]
         );
+    }
+    let recipe = create_recipe("later", &[]);
+    let dispute = network
+        .update_log(|log| {
+            log.publish_release(std::slice::from_ref(&recipe));
+            let action = log.schedule_recipe(&recipe);
+            append_vote(log, 0, action, create_nar(0).0.into());
+            action
+        })
+        .await;
+    add_variant(1, dispute, 240_000).await;
+    for index in 0..3 {
+        assert_eq!(
+            check_blobs(&network, index, &variants).await,
+            [true, true, true, false, true]
+        );
+        assert_eq!(check_blobs(&network, index, &dissents).await, [false; 5]);
     }
 }
 

@@ -1,0 +1,228 @@
+//! Answers whether every output that a release's packages need can be fetched now.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use futures::StreamExt;
+use hearth_api::mirror::{
+    AvailabilityQuery, BlobState, MAX_QUERIED_BLOB_COUNT, MAX_UNAVAILABLE_NAME_COUNT,
+    ReleaseAvailability,
+};
+use hearth_core::{BlobId, ChannelName, DependencyKind, DerivationId};
+use hearth_io::{Borsh, HttpError};
+use hearth_state::{Derivation, LoggedRelease, PackageStatus};
+use rayon::prelude::*;
+use tokio::time::timeout;
+
+use crate::Mirror;
+use crate::eviction::Requester;
+use crate::follower::list_members;
+
+/// Each request holds the derivations of one release in memory.
+pub(crate) const MAX_CONCURRENT_REQUEST_COUNT: usize = 2;
+/// How long a request waits for the log entries that the client has seen, and then for a permit.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Derivations = HashMap<DerivationId, Arc<Derivation>>;
+
+pub(crate) async fn get_availability(
+    State(mirror): State<Arc<Mirror>>,
+    Path((channel, sequence)): Path<(ChannelName, u64)>,
+    Query(query): Query<AvailabilityQuery>,
+) -> Result<Borsh<ReleaseAvailability>, HttpError> {
+    let mut log_sizes = mirror.log_size.subscribe();
+    if timeout(
+        WAIT_TIMEOUT,
+        log_sizes.wait_for(|size| *size >= query.min_size),
+    )
+    .await
+    .is_err()
+    {
+        let message = format!(
+            "the mirror has applied {} of {} log entries",
+            *mirror.log_size.borrow(),
+            query.min_size
+        );
+        return Err(HttpError::unavailable(message));
+    }
+    let permit = timeout(
+        WAIT_TIMEOUT,
+        mirror.availability_permits.clone().acquire_owned(),
+    )
+    .await;
+    let permit = permit.map_err(|_| HttpError::unavailable("too many availability requests"))?;
+    let check_locally = move |mirror: &Mirror| {
+        let find_release = |sequence| {
+            mirror
+                .state
+                .read(|state| state.get_release(&channel, sequence))
+        };
+        let Some(release) = find_release(Some(sequence))? else {
+            return io::Result::Ok(None);
+        };
+        let derivations = mirror.load_derivations(&release, &query)?;
+        let is_latest = find_release(None)?.as_ref() == Some(&release);
+        Ok(Some((
+            mirror.list_missing_outputs(&derivations, is_latest)?,
+            derivations,
+            query,
+            permit,
+        )))
+    };
+    let (mut missing_ids, derivations, query, permit) = (mirror.run_blocking(check_locally).await)
+        .map_err(HttpError::unavailable)?
+        .ok_or_else(|| {
+            HttpError::not_found(format!("the mirror has not seen release {sequence}"))
+        })?;
+    mirror.remove_ids_stored_by_peers(&mut missing_ids).await;
+    let summarize = move |mirror: &Mirror| {
+        (
+            mirror.summarize_availability(&derivations, &missing_ids, &query),
+            permit,
+        )
+            .0
+    };
+    (mirror.run_blocking(summarize).await)
+        .map(Borsh)
+        .map_err(HttpError::unavailable)
+}
+
+impl Mirror {
+    /// Returns the derivations of `release`, or of the build graph of the package of `query`.
+    fn load_derivations(
+        &self,
+        logged: &LoggedRelease,
+        query: &AvailabilityQuery,
+    ) -> io::Result<Derivations> {
+        let release = &logged.release;
+        if logged.error.is_some() {
+            return Ok(Derivations::new());
+        }
+        if let (Some(name), Some(platform)) = (&query.package, &query.platform) {
+            return self.state.read(|state| {
+                match state.load_build_graph(release, name, platform)? {
+                    Ok(graph) => Ok(state.list_derivations(&graph)?.into_iter().collect()),
+                    Err(_) => Ok(Derivations::new()),
+                }
+            });
+        }
+        let (ids, view) = self.state.read(|state| {
+            Ok((
+                list_members(state, &release.channel, release.sequence)?,
+                state.view_release(logged)?,
+            ))
+        })?;
+        let unfinished = Derivations::from_iter(view.unfinished);
+        // The other rows are final, so they need no common lock.
+        let load_derivation = |id: DerivationId| match unfinished.get(&id) {
+            Some(derivation) => Ok((id, derivation.clone())),
+            None => Ok((id, self.state.read(|state| state.get_derivation(&id))?)),
+        };
+        ids.into_par_iter().map(load_derivation).collect()
+    }
+
+    /// Returns the outputs that this mirror does not store, and restores those of a latest release.
+    fn list_missing_outputs(
+        &self,
+        derivations: &Derivations,
+        is_latest: bool,
+    ) -> io::Result<HashSet<BlobId>> {
+        let ids: HashSet<_> = (derivations.par_iter())
+            .flat_map_iter(|(_, derivation)| derivation.outputs.values())
+            .filter_map(|output| Some(output.content.get_blob()?.id))
+            .filter(|&id| !self.check_blob(id).unwrap_or(false))
+            .collect();
+        for &id in ids.iter().filter(|_| is_latest) {
+            self.restore_output(id, Requester::Network)?;
+        }
+        Ok(ids)
+    }
+
+    async fn remove_ids_stored_by_peers(&self, missing_ids: &mut HashSet<BlobId>) {
+        for ids in Vec::from_iter(missing_ids.iter().copied()).chunks(MAX_QUERIED_BLOB_COUNT) {
+            let (mut answers, other_count) =
+                (self.fetch_peer_states(ids), missing_ids.len() - ids.len());
+            while missing_ids.len() > other_count
+                && let Some(answer) = answers.next().await
+            {
+                for (id, state) in ids.iter().zip(answer.unwrap_or_default()) {
+                    if state == BlobState::Stored {
+                        missing_ids.remove(id);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Finds the installable packages that need one of `missing_ids`.
+    fn summarize_availability(
+        &self,
+        derivations: &Derivations,
+        missing_ids: &HashSet<BlobId>,
+        query: &AvailabilityQuery,
+    ) -> io::Result<ReleaseAvailability> {
+        let get_recipe = |derivation: &Derivation| {
+            self.state
+                .read(|state| Ok(state.get_package(&derivation.package)?.recipe.clone()))
+        };
+        let (mut stack, mut dependents) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+        for (id, derivation) in derivations.iter().filter(|_| !missing_ids.is_empty()) {
+            for (index, dependency) in derivation.dependencies.iter().enumerate() {
+                dependents.entry(dependency).or_default().push((id, index));
+            }
+            for (name, output) in &derivation.outputs {
+                let is_missing = output
+                    .content
+                    .get_blob()
+                    .is_some_and(|blob| missing_ids.contains(&blob.id));
+                stack.extend(is_missing.then_some((id, name)));
+            }
+        }
+        let (mut visited, mut names) = (HashSet::new(), Vec::new());
+        while let Some((id, output)) = stack.pop() {
+            if !visited.insert((id, output)) {
+                continue;
+            }
+            let is_installable = matches!(
+                derivations[id].status,
+                PackageStatus::Installable | PackageStatus::NeedsLocalBuild
+            );
+            if output.is_default() && is_installable {
+                names.push(get_recipe(&derivations[id])?.name.clone());
+            }
+            for &(dependent_id, index) in dependents.get(id).into_iter().flatten() {
+                let dependent = &derivations[dependent_id];
+                if dependent
+                    .outputs
+                    .keys()
+                    .all(|name| visited.contains(&(dependent_id, name)))
+                {
+                    continue;
+                }
+                // A local build needs every input, and any other install only the runtime inputs.
+                let is_local = dependent
+                    .outputs
+                    .values()
+                    .any(|output| output.content.is_local());
+                if (get_recipe(dependent)?.dependencies.iter().nth(index)).is_some_and(
+                    |(input, kind)| {
+                        input.output == *output && (is_local || *kind == DependencyKind::Runtime)
+                    },
+                ) {
+                    stack.extend(dependent.outputs.keys().map(|name| (dependent_id, name)));
+                }
+            }
+        }
+        let unavailable_count = names.len() as u32;
+        names.sort_unstable();
+        names.sort_by_key(|name| Some(name) != query.package.as_ref());
+        names.truncate(MAX_UNAVAILABLE_NAME_COUNT);
+        Ok(ReleaseAvailability {
+            unavailable_count,
+            unavailable_packages: names,
+        })
+    }
+}

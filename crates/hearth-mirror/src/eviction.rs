@@ -1,0 +1,195 @@
+//! Keeps the bound blobs within `max_bound_bytes` by dropping recomputable outputs of old releases,
+//! oldest first, and has an evicted output rebuilt when it is requested.
+
+use std::collections::HashSet;
+use std::io;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use hearth_core::{BlobId, BlobRef};
+
+use crate::Mirror;
+use crate::follower::{find_recomputable_output, list_members};
+use crate::repair::Cause;
+use crate::store::{Retention, budget};
+
+const MIN_EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after a pass, as a multiple of its duration. Live outputs alone may exceed the budget.
+const EVICTION_PAUSE_FACTOR: u32 = 20;
+/// A pass frees one part in this many of the budget, since it first reads every live derivation.
+const HEADROOM_DIVISOR: u64 = 10;
+const CANDIDATES_PER_TRANSACTION: usize = 100;
+/// For how long a restored output is kept, so that the client can fetch its whole closure.
+const RESTORED_OUTPUT_LIFETIME: Duration = Duration::from_secs(3600);
+/// Readers are anonymous, and each restored output may cost a build. This allows six closures of
+/// 1,500 outputs at once, and as many again each hour.
+const MAX_RESTORES_PER_HOUR: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
+
+/// Who needs an evicted output.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Requester {
+    Reader,
+    /// A scheduler, or the latest release of a channel.
+    Network,
+}
+
+pub(crate) fn create_restore_limiter() -> DefaultDirectRateLimiter {
+    RateLimiter::direct(Quota::per_hour(MAX_RESTORES_PER_HOUR))
+}
+
+fn get_unix_time() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+impl Mirror {
+    pub(crate) async fn run_evictions(self: &Arc<Self>) {
+        loop {
+            let started_at = Instant::now();
+            if self.has_caught_up.load(Relaxed)
+                && let Err(error) = self.run_blocking(Self::evict_outputs).await
+            {
+                self.report_disk_error(&error);
+            }
+            tokio::time::sleep(
+                (started_at.elapsed() * EVICTION_PAUSE_FACTOR).max(MIN_EVICTION_INTERVAL),
+            )
+            .await;
+        }
+    }
+
+    /// It blocks.
+    pub(crate) fn evict_outputs(&self) -> io::Result<()> {
+        let (usage, max_size) = (
+            self.store.database.read(budget::read_usage)?,
+            self.store.limits.max_bound_bytes,
+        );
+        if usage.size <= max_size {
+            return Ok(());
+        }
+        let (live_ids, now) = (self.list_live_blobs()?, get_unix_time().as_secs());
+        let (target_size, mut last_sequence) = (max_size - max_size / HEADROOM_DIVISOR, 0);
+        while self.store.update(|update| {
+            for _ in 0..CANDIDATES_PER_TRANSACTION {
+                let Some((sequence, candidate)) =
+                    budget::find_next_candidate(update.writer, last_sequence)?
+                else {
+                    return Ok(false);
+                };
+                // `live_ids` does not cover outputs that were bound after the pass began.
+                if sequence > usage.last_sequence
+                    || budget::get_usage(update.writer)?.size <= target_size
+                {
+                    return Ok(false);
+                }
+                last_sequence = sequence;
+                if !live_ids.contains(&candidate.id) && candidate.protected_until <= now {
+                    update.evict_output(candidate.id)?;
+                    self.repairs.lock().remove_blob(candidate.id);
+                }
+            }
+            Ok(true)
+        })? {}
+        Ok(())
+    }
+
+    /// Returns the outputs of each channel's latest release, and of the build graph of each
+    /// unfinished derivation. The state is locked for one row at a time.
+    fn list_live_blobs(&self) -> io::Result<HashSet<BlobId>> {
+        let (channels, open_ids) = self.state.read(|state| {
+            Ok((
+                Vec::from_iter(state.get_channels().keys().cloned()),
+                state.list_open_derivations(),
+            ))
+        })?;
+        let mut visited_ids: HashSet<_> = open_ids.into_iter().collect();
+        for channel in channels {
+            visited_ids.extend(
+                self.state
+                    .read(|state| list_members(state, &channel, u64::MAX))?,
+            );
+        }
+        let (mut stack, mut blob_ids) =
+            (Vec::from_iter(visited_ids.iter().copied()), HashSet::new());
+        while let Some(id) = stack.pop() {
+            self.state.read(|state| {
+                let derivation = state.get_derivation(&id)?;
+                stack.extend(
+                    derivation
+                        .dependencies
+                        .iter()
+                        .filter(|&&id| visited_ids.insert(id)),
+                );
+                let blobs = derivation
+                    .outputs
+                    .values()
+                    .filter_map(|output| output.content.get_blob());
+                blob_ids.extend(blobs.map(|blob| blob.id));
+                // A speculative output may equal an old release's bound one.
+                if let Some(action) = state
+                    .get_open_derivation(&id)
+                    .and_then(|open| open.get_current_action())
+                    && let Some(action) = state.get_action(&action)?
+                {
+                    let speculative_blobs = action
+                        .speculative_outputs
+                        .iter()
+                        .flat_map(|outputs| outputs.values().copied());
+                    let bound_blobs = action
+                        .bound_outputs
+                        .values()
+                        .filter_map(|content| content.get_blob());
+                    blob_ids.extend(speculative_blobs.chain(bound_blobs).map(|blob| blob.id));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(blob_ids)
+    }
+
+    /// Queues `id` again if it is an evicted output. It blocks.
+    pub(crate) fn restore_output(&self, id: BlobId, requester: Requester) -> io::Result<()> {
+        let is_holder = self.placement.read().is_holder(id);
+        if !is_holder
+            || self
+                .store
+                .find_row(id)?
+                .is_some_and(|row| row.retention.is_bound())
+        {
+            return Ok(());
+        }
+        let Some((blob, action)) = self
+            .state
+            .read(|state| find_recomputable_output(state, id))?
+        else {
+            return Ok(());
+        };
+        if requester == Requester::Reader && self.restore_limiter.check().is_err() {
+            return Ok(());
+        }
+        let row = self.store.update(|update| {
+            let row = update.retain_blob(blob, Retention::Recomputable(action), || blob.size)?;
+            budget::protect_blob(
+                update.writer,
+                id,
+                (get_unix_time() + RESTORED_OUTPUT_LIFETIME).as_secs(),
+            )?;
+            Ok(row)
+        })?;
+        if let Some(row) = row {
+            self.queue_blob(id, row, Cause::Restoration);
+        }
+        Ok(())
+    }
+
+    /// Returns the size of the file of `blob`, or a bound on it if this mirror has yet to obtain it.
+    pub(crate) fn estimate_disk_size(&self, blob: BlobRef) -> u64 {
+        match self.store.directory.get_path(blob.id).metadata() {
+            Ok(metadata) => metadata.len(),
+            Err(_) if self.placement.read().is_holder(blob.id) => blob.size,
+            Err(_) => 0,
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! Applies the leaves of the evidence files to the log's state and to the table of blobs.
+//!
+//! Each of the two stores its own position. After a crash or damage they may differ, and the one that
+//! is behind catches up from the local files.
+
+mod releases;
+mod retention;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{Charter, NetworkId, OperatorId, PublicKey, decode};
+use hearth_evidence::LeafPage;
+use hearth_io::HttpError;
+use hearth_io::fs::ignore_not_found;
+use hearth_state::State;
+use hearth_store::{DiskStore, Key, StoreError};
+use parking_lot::RwLock;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Mirror;
+use crate::repair::Cause;
+use crate::store::Table;
+pub(crate) use releases::list_members;
+use retention::Change;
+pub(crate) use retention::find_recomputable_output;
+
+const STATE_FILE: &str = "state.redb";
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long an upload by an unknown key waits for its delegation to arrive from the log.
+const DELEGATION_WAIT: Duration = Duration::from_secs(2);
+
+const TABLE_POSITION: Table<(), (NetworkId, Position)> = Table::new(b'p');
+
+pub(crate) type LogState = State<DiskStore>;
+
+/// The next leaf to apply.
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+struct Position {
+    index: u64,
+    /// In the evidence's leaf file.
+    offset: u64,
+}
+
+#[derive(BorshSerialize)]
+struct StatePositionKey;
+
+impl Key for StatePositionKey {
+    const TABLE: u8 = 128;
+    type Row = Position;
+}
+
+/// The log's state, which is opened again after a failure.
+pub(crate) struct StateFile {
+    path: PathBuf,
+    genesis: Charter,
+    state: RwLock<Option<LogState>>,
+    is_corrupt: AtomicBool,
+}
+
+impl StateFile {
+    pub(crate) fn new(data_directory: &Path, genesis: Charter) -> Self {
+        Self {
+            path: data_directory.join(STATE_FILE),
+            genesis,
+            state: RwLock::default(),
+            is_corrupt: AtomicBool::new(false),
+        }
+    }
+
+    /// It blocks, and delays the follower meanwhile.
+    pub(crate) fn read<T>(
+        &self,
+        read: impl FnOnce(&LogState) -> Result<T, StoreError>,
+    ) -> io::Result<T> {
+        let slot = self.state.read();
+        read(slot.as_ref().ok_or_else(create_closed_error)?)
+            .map_err(|error| self.record_error(error))
+    }
+
+    fn write<T>(
+        &self,
+        write: impl FnOnce(&mut LogState) -> Result<T, StoreError>,
+    ) -> io::Result<T> {
+        let mut slot = self.state.write();
+        let result = write(slot.as_mut().ok_or_else(create_closed_error)?);
+        result
+            .inspect_err(|_| *slot = None)
+            .map_err(|error| self.record_error(error))
+    }
+
+    fn ensure_open(&self) -> io::Result<()> {
+        if self.is_corrupt.swap(false, Relaxed) {
+            ignore_not_found(fs_err::remove_file(&self.path))?;
+        }
+        if self.state.read().is_none() || !self.path.exists() {
+            let mut slot = self.state.write();
+            *slot = None;
+            *slot = Some(
+                hearth_api::open_state(&self.path, &self.genesis)
+                    .map_err(|error| self.record_error(error))?,
+            );
+        }
+        Ok(())
+    }
+
+    fn record_error(&self, error: StoreError) -> io::Error {
+        match error {
+            StoreError::Io(error) => error,
+            StoreError::Corrupt(_) => {
+                self.is_corrupt.store(true, Relaxed);
+                io::Error::other(error)
+            }
+        }
+    }
+}
+
+fn create_closed_error() -> io::Error {
+    io::Error::other(format!("{STATE_FILE} is not open"))
+}
+
+impl Mirror {
+    pub(crate) async fn follow_log(self: &Arc<Self>) {
+        loop {
+            if let Err(error) = self.apply_next_page().await {
+                self.report_disk_error(&error);
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn apply_next_page(self: &Arc<Self>) -> io::Result<()> {
+        let (start, table_position) = self.run_blocking(Self::load_positions).await?;
+        let page = self
+            .evidence
+            .read_leaves(start.offset)
+            .await
+            .map_err(io::Error::other)?;
+        self.run_blocking(move |mirror| {
+            let end = Position {
+                index: start.index + page.leaves.len() as u64,
+                offset: page.next_offset,
+            };
+            let changes = (mirror.state)
+                .write(|state| mirror.apply_page(state, &page, end, table_position))?;
+            let is_applied = mirror.apply_changes(changes, table_position, end)?;
+            if is_applied && page.is_current && !mirror.has_caught_up.load(Relaxed) {
+                mirror.load_positions()?;
+                mirror.finish_catch_up()?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Publishes the progress so far, and returns the earlier of the two positions and the table's.
+    fn load_positions(&self) -> io::Result<(Position, Position)> {
+        self.state.ensure_open()?;
+        let state_position = self.state.read(|state| {
+            self.adopt_changed_charter(state);
+            Ok(StatePositionKey
+                .read_row(state.get_store())?
+                .unwrap_or_default())
+        })?;
+        let table_position =
+            self.store
+                .database
+                .read(|reader| match reader.get(TABLE_POSITION, &())? {
+                    None => Ok(Position::default()),
+                    Some((network, position)) if network == self.network => Ok(position),
+                    Some((network, _)) => {
+                        let message = format!("the table belongs to network {network}");
+                        Err(io::Error::new(io::ErrorKind::InvalidData, message))
+                    }
+                })?;
+        let start = state_position.min(table_position);
+        self.has_caught_up.fetch_and(start.index > 0, Relaxed);
+        self.log_size.send_replace(start.index);
+        self.metrics.log_size.set(start.index as i64);
+        Ok((start, table_position))
+    }
+
+    fn adopt_changed_charter(&self, state: &LogState) {
+        let charter = state.get_registry().get_charter();
+        if charter.sequence > self.placement.read().charter.sequence {
+            self.adopt_charter(Charter::clone(charter));
+        }
+    }
+
+    /// Applies the leaves that `state` lacks, and returns the changes of those that the table lacks.
+    fn apply_page(
+        &self,
+        state: &mut LogState,
+        page: &LeafPage,
+        end: Position,
+        table_position: Position,
+    ) -> Result<Vec<Change>, StoreError> {
+        let mut changes = Vec::new();
+        for (index, leaf) in (end.index - page.leaves.len() as u64..).zip(&page.leaves) {
+            let entry = decode(leaf).map_err(io::Error::other)?;
+            let events = if index == state.get_size() {
+                state.apply_entry(&entry)?
+            } else {
+                Vec::new()
+            };
+            if index >= table_position.index {
+                retention::derive_changes(state, &entry, &mut changes)?;
+            }
+            for event in events {
+                if self.has_caught_up.load(Relaxed) {
+                    retention::retain_reused_outputs(state, &event, &mut changes)?;
+                }
+                releases::apply_event(state, event)?;
+            }
+        }
+        if !page.leaves.is_empty() && state.get_size() == end.index {
+            StatePositionKey.write_row(state.get_store_mut(), &end);
+        }
+        state.save().flush()?;
+        self.adopt_changed_charter(state);
+        Ok(changes)
+    }
+
+    /// Moves the table from `start` to `end`. Returns false if it has been reset meanwhile.
+    fn apply_changes(
+        &self,
+        changes: Vec<Change>,
+        start: Position,
+        end: Position,
+    ) -> io::Result<bool> {
+        let is_at_start = |row: Option<(NetworkId, Position)>| {
+            row.map_or(Position::default(), |row| row.1) == start
+        };
+        if end <= start {
+            return (self.store.database)
+                .read(|reader| Ok(is_at_start(reader.get(TABLE_POSITION, &())?)));
+        }
+        let (_lock, mut missing_rows) = (self.follower_lock.lock(), Vec::new());
+        let is_applied = self.store.update(|update| {
+            if !is_at_start(update.writer.get(TABLE_POSITION, &())?) {
+                return Ok(false);
+            }
+            for change in changes {
+                missing_rows.extend(change.apply(update, |blob| self.estimate_disk_size(blob))?);
+            }
+            update
+                .writer
+                .insert(TABLE_POSITION, &(), &(self.network, end))?;
+            Ok(true)
+        })?;
+        let cause = if self.has_caught_up.load(Relaxed) {
+            Cause::Replication
+        } else {
+            Cause::Damage
+        };
+        for (id, row) in missing_rows {
+            // A scan verifies a file that the table does not list yet.
+            if !self.store.directory.contains(id) {
+                self.queue_blob(id, row, cause);
+            }
+        }
+        Ok(is_applied)
+    }
+
+    pub(crate) async fn wait_for_operator(
+        self: &Arc<Self>,
+        key: PublicKey,
+    ) -> Result<OperatorId, HttpError> {
+        let (mut log_size, deadline) =
+            (self.log_size.subscribe(), Instant::now() + DELEGATION_WAIT);
+        let find_key = move |mirror: &Self| {
+            mirror
+                .state
+                .read(|state| Ok(state.get_registry().find_key(&key).copied()))
+        };
+        loop {
+            match self.run_blocking(find_key).await {
+                Ok(Some(found)) if found.is_revoked() => {
+                    return Err(HttpError::forbidden(format!("key {key} is revoked")));
+                }
+                Ok(Some(found)) => return Ok(found.operator),
+                _ if timeout_at(deadline, log_size.changed()).await.is_ok()
+                    && Instant::now() < deadline => {}
+                result => {
+                    self.check_caught_up().map_err(HttpError::unavailable)?;
+                    result.map_err(HttpError::unavailable)?;
+                    return Err(HttpError::forbidden(format!(
+                        "key {key} is not a delegated builder key"
+                    )));
+                }
+            }
+        }
+    }
+}

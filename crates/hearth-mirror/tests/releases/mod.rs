@@ -1,0 +1,169 @@
+//! The disk budget, and the availability of releases.
+
+use hearth_api::mirror::{AVAILABILITY_PATH, LostOutput, ReleaseAvailability};
+use hearth_blob::get_blob_path;
+use hearth_core::{BlobRef, DependencyKind, Outputs, Schedule};
+use hearth_evidence::fixture::{convert_to_v1, create_recipe, parse_name};
+use hearth_io::wire::fetch_borsh;
+
+use crate::common::{Network, append_vote, bind_outputs, wait_until};
+use crate::durability::{check_blobs, wait_for_health};
+use crate::{AMPLE_BYTES, create_nar, list_lost_outputs, upload_output};
+
+async fn list_unavailable_packages(
+    network: &Network,
+    mirror_index: usize,
+    release: &str,
+) -> Vec<String> {
+    let url = network.get_url(
+        mirror_index,
+        &format!("{AVAILABILITY_PATH}/stable/{release}"),
+    );
+    let answer: ReleaseAvailability = fetch_borsh(network.http.get(url), 1 << 20).await.unwrap();
+    assert_eq!(
+        answer.unavailable_count as usize,
+        answer.unavailable_packages.len()
+    );
+    answer
+        .unavailable_packages
+        .iter()
+        .map(ToString::to_string)
+        .collect()
+}
+
+async fn upload_outputs<const N: usize>(network: &Network, first_size: usize) -> [BlobRef; N] {
+    let mut outputs = Vec::new();
+    for index in 0..N {
+        outputs.push(upload_output(network, 0, first_size + index).await.unwrap());
+    }
+    outputs.try_into().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_recomputable_outputs_of_old_releases_are_evicted() {
+    let network = Network::start_with(1, |config| config.max_bound_bytes = Some(1)).await;
+    let outputs @ [version_1, dissented, speculative, kept, old, latest] =
+        upload_outputs(&network, 100).await;
+    network
+        .update_log(|log| {
+            let recipe = convert_to_v1(create_recipe("version-1", &[]));
+            log.publish_release(std::slice::from_ref(&recipe));
+            bind_outputs(log, &recipe, version_1.into());
+            let recipes = ["dissented", "speculative", "old", "kept", "latest"]
+                .map(|name| create_recipe(name, &[]));
+            log.publish_release(&recipes[..4]);
+            let action = bind_outputs(log, &recipes[0], dissented.into());
+            append_vote(log, 4, action, create_nar(0).0.into());
+            let speculative_outputs = vec![(log.schedule_recipe(&recipes[1]), speculative.into())];
+            log.append_schedule(Schedule {
+                speculative_outputs,
+                ..Schedule::default()
+            });
+            bind_outputs(log, &recipes[3], kept.into());
+            bind_outputs(log, &recipes[2], old.into());
+            log.publish_release(&recipes[3..]);
+            bind_outputs(log, &recipes[4], latest.into());
+        })
+        .await;
+    wait_until(async || !network.directories[0].contains(old.id)).await;
+    assert_eq!(
+        check_blobs(&network, 0, &outputs).await,
+        [true, true, true, true, false, true]
+    );
+    assert_eq!(list_unavailable_packages(&network, 0, "2").await, ["old"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_evicted_output_is_rebuilt_only_for_a_reader_or_a_new_release() {
+    let network = Network::start_with(1, |config| config.max_bound_bytes = Some(350_000)).await;
+    let outputs: [_; 6] = upload_outputs(&network, 100_000).await;
+    let mut lost_outputs = Vec::new();
+    for output in outputs {
+        lost_outputs.push(LostOutput {
+            action: network.bind_output(output).await,
+            output,
+        });
+    }
+    let expected_flags = [false, false, false, true, true, true];
+    wait_until(async || check_blobs(&network, 0, &outputs).await == expected_flags).await;
+
+    // A replay of the log does not take evicted outputs for damage.
+    network.stop_mirror(0);
+    std::fs::remove_file(network.directories[0].get_root().join("blobs.redb")).unwrap();
+    network.start_mirror(0);
+    wait_for_health(&network, 0, "ok").await;
+    assert_eq!(check_blobs(&network, 0, &outputs).await, expected_flags);
+
+    let url = network.get_url(0, &format!("/{}", get_blob_path(outputs[0].id)));
+    assert_eq!(network.http.get(&url).send().await.unwrap().status(), 202);
+    let reverted_recipe = create_recipe(&format!("package-{:.16}", outputs[1].id), &[]);
+    network
+        .update_log(|log| log.publish_release(&[reverted_recipe]))
+        .await;
+    wait_until(async || list_lost_outputs(&network, 0).await == lost_outputs[..2]).await;
+    upload_outputs::<2>(&network, 100_000).await;
+    wait_until(async || {
+        check_blobs(&network, 0, &outputs).await == [true, true, false, false, false, true]
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_package_is_unavailable_while_no_mirror_stores_an_output_of_its_runtime_closure() {
+    let network = Network::start(5, AMPLE_BYTES).await;
+    let [library, reader, compiled, linked, bundle] = upload_outputs(&network, 100).await;
+    let mut recipes = [
+        create_recipe("library", &[]),
+        create_recipe("reader", &["library:doc"]),
+        create_recipe("compiled", &["library:doc"]),
+        create_recipe("linked", &["library"]),
+        create_recipe("bundle", &["reader"]),
+    ];
+    recipes[0].outputs = [(parse_name("doc"), ["doc".to_owned()].into())].into();
+    recipes[2]
+        .dependencies
+        .insert(parse_name("library:doc"), DependencyKind::Build);
+    network
+        .update_log(|log| {
+            log.publish_release(&recipes);
+            let outputs = [
+                (parse_name("out"), library),
+                (parse_name("doc"), create_nar(50).0),
+            ];
+            bind_outputs(log, &recipes[0], Outputs::from_iter(outputs));
+            for (recipe, output) in recipes[1..].iter().zip([reader, compiled, linked, bundle]) {
+                bind_outputs(log, recipe, output.into());
+            }
+            log.publish_release(&recipes[..4]);
+        })
+        .await;
+    for index in 0..5 {
+        assert_eq!(
+            list_unavailable_packages(&network, index, "1").await,
+            ["bundle", "reader"]
+        );
+        assert_eq!(
+            list_unavailable_packages(&network, index, "2").await,
+            ["reader"]
+        );
+    }
+    let query = format!("1?package=linked&platform={}", recipes[0].platform);
+    assert_eq!(
+        list_unavailable_packages(&network, 0, &query).await,
+        [""; 0]
+    );
+    upload_output(&network, 0, 50).await.unwrap();
+    for index in 0..5 {
+        assert_eq!(
+            list_unavailable_packages(&network, index, "1").await,
+            [""; 0]
+        );
+    }
+    let future_release = format!("{AVAILABILITY_PATH}/stable/2?min_size=1000");
+    assert!(
+        network
+            .fetch_text(0, &future_release)
+            .await
+            .ends_with("of 1000 log entries")
+    );
+}
