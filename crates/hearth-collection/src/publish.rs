@@ -261,7 +261,7 @@ impl Publisher {
     ) -> Result<(), PublishError> {
         // Without a location, the log decides whether it holds the blob when it admits the recipe.
         if let Some(source) = collection.get_source(blob.id) {
-            let authorization = UploadAuthorization::sign_source(&self.network, &self.key, blob);
+            let authorization = UploadAuthorization::sign(&self.network, &self.key, blob);
             uploader
                 .upload_source(authorization, source.get_content().clone())
                 .await?;

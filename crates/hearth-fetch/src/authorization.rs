@@ -2,34 +2,29 @@
 
 use axum::http::HeaderMap;
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{BlobId, BlobRef, NetworkId, PublicKey, Record, SecretKey, Signable, Signed};
+use hearth_core::{BlobId, BlobRef, NetworkId, PublicKey, SecretKey, Signable, Signed};
 use hearth_io::HttpError;
 
 /// Holds an [`UploadAuthorization`] in hexadecimal.
 pub(crate) const AUTHORIZATION_HEADER: &str = "hearth-authorization";
 
-/// What a publisher or a scheduler signs to store a blob on the log's replicas.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SourceUpload {
-    pub blob: BlobRef,
+struct BlobUpload {
+    blob: BlobRef,
 }
 
-impl Signable for SourceUpload {
-    const DOMAIN: &'static str = "source-upload";
+impl Signable for BlobUpload {
+    const DOMAIN: &'static str = "blob-upload";
 }
 
-/// Names the one blob that may be uploaded, and the key that signed for it.
+/// Names the one blob that may be uploaded, and the key that signed for it: a builder key for a
+/// mirror, or a publisher key for a log replica.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum UploadAuthorization {
-    /// For a mirror: a builder's output or failure log.
-    Record(Signed<Record>),
-    /// For a log replica: a source or a provisional output.
-    Source(Signed<SourceUpload>),
-}
+pub struct UploadAuthorization(Signed<BlobUpload>);
 
 impl UploadAuthorization {
-    pub fn sign_source(network: &NetworkId, key: &SecretKey, blob: BlobRef) -> Self {
-        Self::Source(Signed::new(network, key, SourceUpload { blob }))
+    pub fn sign(network: &NetworkId, key: &SecretKey, blob: BlobRef) -> Self {
+        Self(Signed::new(network, key, BlobUpload { blob }))
     }
 
     /// Reads the authorization of a `PUT` of blob `id`, and checks its signature. The caller
@@ -52,29 +47,22 @@ impl UploadAuthorization {
                 "the signature covers blob {signed_id}, not {id}"
             )));
         }
-        match &authorization {
-            Self::Record(record) => record.verify(network),
-            Self::Source(upload) => upload.verify(network),
-        }
-        .map_err(HttpError::forbidden)?;
+        authorization
+            .0
+            .verify(network)
+            .map_err(HttpError::forbidden)?;
         Ok(authorization)
     }
 
     pub fn get_blob(&self) -> BlobRef {
-        match self {
-            Self::Record(record) => record.body.outcome.get_blob(),
-            Self::Source(upload) => upload.body.blob,
-        }
+        self.0.body.blob
     }
 
     pub fn get_signer(&self) -> PublicKey {
-        match self {
-            Self::Record(record) => record.signer,
-            Self::Source(upload) => upload.signer,
-        }
+        self.0.signer
     }
 
-    pub(crate) fn to_header_value(&self) -> String {
+    pub fn to_header_value(&self) -> String {
         hex::encode(hearth_core::encode(self))
     }
 }

@@ -21,7 +21,7 @@ use crate::ranking::{SourceLease, SourceList};
 use crate::sink::{DestinationSink, Sink};
 use crate::stream::{ByteStream, RequestContext};
 use crate::tasks::Workload;
-use crate::{Destination, Failure, FetchError};
+use crate::{Destination, Failure, FetchError, SourceRole};
 
 pub const BATCH_PATH: &str = "/v1/blobs";
 pub(crate) const BATCH_CONTENT_TYPE: &str = "application/vnd.hearth.blobs";
@@ -94,6 +94,7 @@ pub(crate) async fn fetch_batch(
             // Complete entries are kept, so giving up on a slow source loses almost nothing.
             let is_other = |index| index != lease.index && !group.asked_indexes.contains(&index);
             if check.advance(&context, 1) != Progress::Acceptable
+                && lease.state.source.role != SourceRole::Cache
                 && sources.has_healthy_source(is_other)
             {
                 break Err(Failure::Slow);

@@ -19,8 +19,8 @@ pub enum Failure {
     Corrupt(String),
     #[error("stalled or was too slow")]
     Slow,
-    /// A cache that has not finished its own download.
-    #[error("is still fetching the blob")]
+    /// A cache whose download, or a mirror whose upload, has not finished.
+    #[error("is still receiving the blob")]
     Pending,
     #[error("is unavailable: {0}")]
     Unavailable(String),
@@ -74,6 +74,12 @@ impl FetchError {
         match self {
             Self::Unavailable { blob, .. } | Self::Destination { blob, .. } => *blob,
         }
+    }
+
+    /// Returns whether a source expects to hold the blob soon.
+    pub fn is_pending(&self) -> bool {
+        matches!(self, Self::Unavailable { failures, .. }
+            if failures.iter().any(|each| each.failure == Failure::Pending))
     }
 
     /// Returns whether every source answered that it does not hold the blob.

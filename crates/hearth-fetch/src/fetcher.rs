@@ -19,7 +19,7 @@ use crate::segments::{MAX_BUFFERED_SEGMENT_COUNT, SegmentReader};
 use crate::sink::{DestinationSink, Sink, WriterSink};
 use crate::tasks::Workload;
 use crate::transfer::Transfer;
-use crate::{Destination, Failure, FetchError, Source, SourceReport};
+use crate::{Destination, FetchError, Source, SourceReport};
 
 /// A transfer that is both smaller and shorter than these measures buffering, not throughput.
 const MIN_RATE_SAMPLE_BYTES: usize = 64 << 10;
@@ -35,8 +35,11 @@ pub struct FetchOptions {
     pub min_hedge_delay: Duration,
     /// The longest silence of a request. Below 2 KiB/s, silences accumulate.
     pub stall_timeout: Duration,
-    /// For how long without progress unreachable sources are tried again.
+    /// For how long without progress unreachable sources are tried again. With zero, each source is
+    /// asked once.
     pub retry_window: Duration,
+    /// How much longer a source that is still receiving the blob is asked, besides 1 s for each MiB.
+    pub pending_window: Duration,
 }
 
 impl Default for FetchOptions {
@@ -47,6 +50,7 @@ impl Default for FetchOptions {
             min_hedge_delay: Duration::from_millis(250),
             stall_timeout: Duration::from_secs(6),
             retry_window: Duration::from_secs(8),
+            pending_window: Duration::ZERO,
         }
     }
 }
@@ -170,7 +174,7 @@ impl Fetcher {
         let sources = self.engine.get_sources();
         if let Some(state) = (sources.states.iter()).find(|state| state.get_location() == location)
         {
-            state.record_failure(&Failure::Slow);
+            state.health.lock().demote(tokio::time::Instant::now());
         }
     }
 

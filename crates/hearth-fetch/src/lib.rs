@@ -5,6 +5,7 @@
 
 mod authorization;
 mod batch;
+mod chunk;
 mod error;
 mod fetcher;
 mod frame_reader;
@@ -22,8 +23,9 @@ mod upload;
 pub mod peers;
 pub mod server;
 
-pub use authorization::{SourceUpload, UploadAuthorization};
+pub use authorization::UploadAuthorization;
 pub use batch::{BATCH_PATH, MAX_BATCH_LENGTH, format_batch_query};
+pub use chunk::{ChunkRequest, ChunkResponse, Encoding};
 pub use error::{Failure, FetchError, SourceFailure};
 pub use fetcher::{FetchOptions, Fetcher};
 pub use ranking::SourceReport;

@@ -36,7 +36,8 @@ pub struct SourceReport {
     pub corrupt_count: u64,
     pub slow_count: u64,
     pub unavailable_count: u64,
-    /// The latest corruption if there was one, or else the latest failure. Never `Missing`.
+    /// The latest corruption if there was one, or else the latest failure. Never `Missing`. A healthy
+    /// source is `Slow` if a nearer one overtakes it.
     pub failure: Option<Failure>,
 }
 
@@ -177,7 +178,7 @@ impl SourceState {
             SourceRole::Fallback if is_demoted => Tier::DemotedFallback,
             SourceRole::Fallback => Tier::Fallback,
             _ if is_demoted => Tier::Demoted,
-            SourceRole::Nearby => Tier::Nearby,
+            SourceRole::Nearby | SourceRole::Cache => Tier::Nearby,
             _ if is_holder => Tier::Holder,
             _ => Tier::OtherMirror,
         };

@@ -11,6 +11,9 @@ pub const COPY_COUNT: usize = 3;
 pub enum SourceRole {
     /// A peer or a local cache: asked first, to spare the mirrors.
     Nearby,
+    /// An operator's own cache. It is asked first, and no other source is asked while it fetches the
+    /// blob, so that the operator's link carries one copy.
+    Cache,
     /// Expected to hold every blob.
     General,
     /// A mirror of the charter. It ranks as `General` for the blobs placed on it.

@@ -156,7 +156,11 @@ impl ByteStream {
             StatusCode::OK | StatusCode::PARTIAL_CONTENT => {}
             StatusCode::NOT_FOUND | StatusCode::GONE => return Err(Failure::Missing),
             StatusCode::ACCEPTED => return Err(Failure::Pending),
-            StatusCode::RANGE_NOT_SATISFIABLE => return Err(create_truncation_failure()),
+            StatusCode::RANGE_NOT_SATISFIABLE => {
+                return Err(Failure::Corrupt(format!(
+                    "its file is shorter than its header states (HTTP {status})"
+                )));
+            }
             _ => return Err(Failure::Unavailable(format!("HTTP {status}"))),
         }
         check_size(response.content_length().unwrap_or(0), max_size)?;
@@ -220,7 +224,11 @@ impl ByteStream {
         self.pending = chunk.await.map_err(|_| Failure::Slow)??;
         let size = self.pending.len() as u64;
         if size == 0 {
-            return Err(create_truncation_failure());
+            return Err(Failure::Corrupt(format!(
+                "the data ends at offset {}, expected at least {} bytes",
+                self.offset - missing_size as u64,
+                self.offset
+            )));
         }
         let credit = Duration::from_secs_f64(size as f64 / MIN_BYTES_PER_SECOND);
         self.stall_allowance = (self.stall_allowance.saturating_sub(started_at.elapsed()) + credit)
@@ -266,8 +274,4 @@ fn check_size(size: u64, max_size: u64) -> Result<(), Failure> {
         return Err(Failure::Corrupt(reason));
     }
     Ok(())
-}
-
-fn create_truncation_failure() -> Failure {
-    Failure::Corrupt("it is truncated".into())
 }

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use hearth_api::Backoff;
 use hearth_blob::VerifiedFrame;
 use tokio::time::Instant;
 
@@ -21,7 +22,7 @@ use crate::frame_reader::{BlobContext, FrameReader};
 use crate::progress::{Progress, ProgressCheck};
 use crate::stream::RequestContext;
 use crate::tasks::Workload;
-use crate::{Failure, FetchError, SourceFailure};
+use crate::{Failure, FetchError, SourceFailure, SourceRole};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -89,25 +90,32 @@ impl Transfer {
 
     /// Call this once for each frame.
     pub(crate) async fn fetch_frame(&mut self) -> Result<VerifiedFrame, FetchError> {
-        let (started_at, mut retry_delay) = (Instant::now(), FIRST_RETRY_DELAY);
+        let (started_at, mut backoff) = (
+            Instant::now(),
+            Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY),
+        );
         loop {
-            if let Some(frame) = self.run_race().await {
+            // The second half of the window is for the other sources.
+            let waits_for_cache =
+                started_at.elapsed() < self.get_retry_window(&Failure::Pending) / 2;
+            if let Some(frame) = self.run_race(waits_for_cache).await {
                 self.frames.start += 1;
                 if self.frames.is_empty() {
                     self.reader = None;
                 }
                 return Ok(frame);
             }
-            if started_at.elapsed() + retry_delay >= self.get_retry_window() {
+            let retry_delay = backoff.get_next_delay();
+            let elapsed = started_at.elapsed() + retry_delay;
+            if (self.failures.values()).all(|failure| elapsed >= self.get_retry_window(failure)) {
                 return Err(self.create_error());
             }
-            tokio::time::sleep(retry_delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
+            tokio::time::sleep(retry_delay).await;
         }
     }
 
     /// Asks each source at most once for the next frame.
-    async fn run_race(&mut self) -> Option<VerifiedFrame> {
+    async fn run_race(&mut self, waits_for_cache: bool) -> Option<VerifiedFrame> {
         let mut race = Race::default();
         match self.reader.take() {
             Some(reader) => race.add_attempt(reader.lease.index, async { Ok(reader) }),
@@ -119,6 +127,14 @@ impl Transfer {
             let Ok(finished) = tokio::time::timeout_at(check.deadline, race.attempts.next()).await
             else {
                 match check.advance(&self.context, race.attempts.len()) {
+                    // A cache holds a request while it fetches. Its stall timeout still applies.
+                    _ if race
+                        .active_indexes
+                        .iter()
+                        .any(|&index| self.is_cache(index)) =>
+                    {
+                        continue;
+                    }
                     Progress::Acceptable => continue,
                     Progress::Poor
                         if race.attempts.len() > 1
@@ -153,12 +169,20 @@ impl Transfer {
                 }
                 Err(failure) => {
                     race.active_indexes.retain(|&index| index != source_index);
+                    let is_filling = failure == Failure::Pending && self.is_cache(source_index);
                     self.record_failure(source_index, failure);
+                    if is_filling && waits_for_cache {
+                        return None;
+                    }
                     self.ask_next_source(&mut race);
                     check = ProgressCheck::start(&self.context);
                 }
             }
         }
+    }
+
+    fn is_cache(&self, source_index: usize) -> bool {
+        self.blob_context.sources.states[source_index].source.role == SourceRole::Cache
     }
 
     fn ask_next_source(&self, race: &mut Race) {
@@ -208,21 +232,16 @@ impl Transfer {
         self.failures.insert(source_index, failure);
     }
 
-    /// Returns for how long after the previous frame a new race may start.
-    fn get_retry_window(&self) -> Duration {
-        let retry_window = self.context.engine.options.retry_window;
+    /// Returns for how long after the previous frame `failure` justifies a new race.
+    fn get_retry_window(&self, failure: &Failure) -> Duration {
+        let options = self.context.engine.options;
         let fill_time =
             Duration::from_secs(self.blob_context.blob.size / MIN_FILL_BYTES_PER_SECOND);
-        let get_window = |failure: &Failure| match failure {
-            Failure::Pending => retry_window + fill_time,
-            _ if failure.is_transient() => retry_window,
-            _ => Duration::ZERO,
-        };
-        self.failures
-            .values()
-            .map(get_window)
-            .max()
-            .unwrap_or_default()
+        match failure {
+            _ if options.retry_window.is_zero() || !failure.is_transient() => Duration::ZERO,
+            Failure::Pending => options.retry_window + options.pending_window + fill_time,
+            _ => options.retry_window,
+        }
     }
 
     fn create_error(&self) -> FetchError {

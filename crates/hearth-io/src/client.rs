@@ -18,6 +18,7 @@ pub struct ClientOptions {
     pub ca_file: Option<PathBuf>,
     pub connect_timeout: Duration,
     /// Longest silence in a response; above the longest long poll. Set a total timeout per request.
+    /// It also runs while the request body is sent, so large bodies are sent in chunks.
     pub read_timeout: Duration,
     /// Zero by default: an untrusted node must not steer requests to other hosts.
     pub max_redirects: usize,
@@ -43,7 +44,7 @@ fn read_variable(name: &str) -> Option<String> {
 }
 
 /// Builds an HTTP/1.1 client with its own connection pool. It honors `http_proxy`, `https_proxy`,
-/// `all_proxy` and `no_proxy`, and never proxies loopback.
+/// `all_proxy` and `no_proxy`, with HTTP or SOCKS proxies, and never proxies loopback.
 pub fn build_client(options: &ClientOptions) -> anyhow::Result<reqwest::Client> {
     let redirect_policy = match options.max_redirects {
         0 => reqwest::redirect::Policy::none(),

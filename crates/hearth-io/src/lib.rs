@@ -10,6 +10,7 @@ pub mod tree;
 pub mod wire;
 
 mod location;
+mod lru;
 mod timeouts;
 mod tls;
 
@@ -17,6 +18,7 @@ pub use client::{ClientOptions, build_client};
 pub use hint::{WithHint, format_error, get_hint};
 pub use key_file::{read_key_file, write_key_file};
 pub use location::SourceLocation;
+pub use lru::SizedLru;
 pub use prometheus_client::registry::Registry;
 pub use server::{Listener, ServerLimits, create_monitoring_router};
 pub use tls::TlsConfig;

@@ -1,8 +1,10 @@
 //! The blob routes that mirrors, caches, peers and log replicas share.
 
+mod assignment;
 mod local_copy;
-mod receive;
+mod receiver;
 mod routes;
+mod single_request;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,8 +27,9 @@ use tokio::sync::Semaphore;
 use crate::BATCH_PATH;
 use crate::tasks::Workload;
 use local_copy::{LocalCopy, Part, ReadMode};
-pub use receive::receive_blob;
-pub use routes::BlobPath;
+pub use receiver::{BlobReceiver, ChunkedUpload};
+pub use routes::{BlobPath, forbid_caching_by_default};
+pub use single_request::{check_stored_size, discard_body, receive_blob};
 
 /// The route of one blob. Merge a `PUT` handler with this path into [`BlobServer::create_router`].
 pub const BLOB_ROUTE: &str = "/blobs/{shard}/{id}";
@@ -43,7 +46,7 @@ const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
 pub enum Fill {
     /// The directory now holds the blob.
     Done,
-    /// The download continues, and the client should ask again.
+    /// A download or an upload continues, and the client should ask again.
     Pending,
     Missing,
 }
@@ -141,6 +144,7 @@ impl BlobServer {
         Router::new()
             .route(BLOB_ROUTE, get(routes::get_blob).head(routes::probe_blob))
             .route(BATCH_PATH, get(routes::get_batch))
+            .layer(axum::middleware::map_response(forbid_caching_by_default))
             .with_state(self.clone())
     }
 
@@ -213,7 +217,7 @@ impl BlobServer {
                 Fill::Pending => {
                     return Err(HttpError::new(
                         StatusCode::ACCEPTED,
-                        "the blob is being fetched",
+                        "the blob is being received",
                     ));
                 }
                 Fill::Missing => {}

@@ -147,10 +147,23 @@ impl AsRef<[u8]> for BatchBody {
     }
 }
 
+/// An HTTP cache may keep a 404 that has no `Cache-Control`, but the blob may exist a moment later.
+/// The same holds for the blobs that a batch omits.
+pub async fn forbid_caching_by_default(mut response: Response) -> Response {
+    (response.headers_mut().entry(header::CACHE_CONTROL))
+        .or_insert(HeaderValue::from_static("no-store"));
+    response
+}
+
 fn create_response(size: u64, body: Body) -> Response {
     let mut response = Response::new(body);
     let headers = response.headers_mut();
     headers.insert(header::CONTENT_LENGTH, size.into());
+    headers.insert(
+        header::CACHE_CONTROL,
+        HeaderValue::from_static("public, max-age=31536000, immutable"),
+    );
+    headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     // An explicit type keeps browsers from rendering a builder's bytes as a page.
     headers.insert(
         header::CONTENT_TYPE,

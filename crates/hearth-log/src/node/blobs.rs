@@ -13,10 +13,14 @@ use axum::routing::put;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_blob::{BlobDirectory, BlobError, MAX_BLOB_BYTES};
-use hearth_core::{BlobId, BlobRef, Object, Submission, hash_in_domain};
-use hearth_fetch::server::{BLOB_ROUTE, BlobPath, BlobServer, receive_blob};
-use hearth_fetch::{Destination, Fetcher, Source, UploadAuthorization};
-use hearth_io::HttpError;
+use hearth_core::{BlobId, BlobRef, Object, PublicKey, Submission, hash_in_domain};
+use hearth_fetch::server::{
+    BLOB_ROUTE, BlobPath, BlobReceiver, BlobServer, discard_body, receive_blob,
+};
+use hearth_fetch::{
+    ChunkRequest, ChunkResponse, Destination, Fetcher, Source, UploadAuthorization,
+};
+use hearth_io::{Borsh, HttpError};
 
 use super::peer::PeerRequest;
 use super::{Node, NodeError};
@@ -29,23 +33,72 @@ const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_REPAIR_INTERVAL: Duration = Duration::from_secs(60);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 
-pub(super) fn create_router(node: Arc<Node>) -> Router {
-    let reads = BlobServer::new(node.blobs.clone(), BLOB_CACHE_BYTES, Arc::new(())).create_router();
-    reads.merge(
-        Router::new()
-            .route(BLOB_ROUTE, put(put_blob))
-            .with_state(node),
-    )
+#[derive(Clone)]
+struct UploadState {
+    node: Arc<Node>,
+    server: Arc<BlobServer>,
+    receiver: BlobReceiver,
 }
 
+pub(super) fn create_router(node: Arc<Node>) -> Router {
+    let server = BlobServer::new(node.blobs.clone(), BLOB_CACHE_BYTES, Arc::new(()));
+    let (reads, receiver) = (
+        server.create_router(),
+        BlobReceiver::new(node.blobs.clone()),
+    );
+    let writes = Router::new().route(BLOB_ROUTE, put(put_blob).patch(patch_blob));
+    reads.merge(writes.with_state(UploadState {
+        node,
+        server,
+        receiver,
+    }))
+}
+
+/// Receives a whole blob.
 async fn put_blob(
-    State(node): State<Arc<Node>>,
+    State(state): State<UploadState>,
     BlobPath(id): BlobPath,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(), NodeError> {
+    let (_, blob) = authorize_upload(&state.node, id, &headers).await?;
+    Ok(receive_blob(&state.node.blobs, blob, body).await?)
+}
+
+/// Receives one chunk of a blob.
+async fn patch_blob(
+    State(state): State<UploadState>,
+    BlobPath(id): BlobPath,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Borsh<ChunkResponse>, NodeError> {
+    let (signer, blob) = authorize_upload(&state.node, id, &headers).await?;
+    let request = ChunkRequest::from_headers(&headers)?;
+    if state.server.probe_blob(id).await {
+        discard_body(body).await;
+        return Ok(Borsh(ChunkResponse::Stored));
+    }
+    if let Some(mut upload) = state.receiver.begin_upload(blob, request.encoding)? {
+        state
+            .node
+            .spawn(async move { drop(upload.wait_and_commit(std::future::pending::<()>()).await) });
+    }
+    let uploader_id = u64::from_le_bytes(std::array::from_fn(|index| signer.0[index]));
+    Ok(Borsh(
+        state
+            .receiver
+            .receive_chunk(blob, uploader_id, request, body)
+            .await?,
+    ))
+}
+
+async fn authorize_upload(
+    node: &Arc<Node>,
+    id: BlobId,
+    headers: &HeaderMap,
+) -> Result<(PublicKey, BlobRef), NodeError> {
     node.check_recovered()?;
-    let authorization = UploadAuthorization::from_headers(&headers, &node.network, id)?;
+    let authorization = UploadAuthorization::from_headers(headers, &node.network, id)?;
     let (signer, blob) = (authorization.get_signer(), authorization.get_blob());
     let is_authorized = || {
         let charter = node.get_charter();
@@ -70,7 +123,7 @@ async fn put_blob(
         ))
         .into());
     }
-    Ok(receive_blob(&node.blobs, blob, body).await?)
+    Ok((signer, blob))
 }
 
 pub(crate) fn list_required_blobs(operation: &Operation) -> Vec<BlobRef> {

@@ -4,13 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::body::HttpBody;
-use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Path, Query, State};
+use axum::body::Body;
+use axum::extract::{ConnectInfo, DefaultBodyLimit, Path, Query, State};
 use axum::http::{Extensions, HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use bytes::Bytes;
 use hearth_api::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH,
     EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES,
@@ -68,16 +67,10 @@ fn limit_wait(wait_ms: u64) -> Duration {
 async fn append_submissions(
     State(node): NodeState,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
-    request: axum::extract::Request,
+    body: Body,
 ) -> Result<Response, NodeError> {
     let start_time = Instant::now();
-    let address_permit = node
-        .address_limits
-        .acquire(client.ip(), request.body().size_hint().exact())
-        .await;
-    let body = Bytes::from_request(request, &())
-        .await
-        .map_err(|error| HttpError::new(error.status(), error.body_text()))?;
+    let (body, address_permit) = node.address_limits.admit_body(client.ip(), body).await?;
     let status = node.consensus.get_status();
     if status.role != Role::Leader {
         node.check_recovered()?;

@@ -293,7 +293,7 @@ async fn sources_need_a_majority_and_return_to_a_wiped_replica() {
     );
     let upload = async |role| {
         let authorization =
-            UploadAuthorization::sign_source(&cluster.network.id, &create_key(role, 0), blob);
+            UploadAuthorization::sign(&cluster.network.id, &create_key(role, 0), blob);
         uploader
             .upload_source(authorization, Content::Nar(nar.clone().into()))
             .await

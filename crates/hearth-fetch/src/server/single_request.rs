@@ -1,4 +1,4 @@
-//! Stores the body of an upload.
+//! Stores a blob that is uploaded in a single request: `PUT` on its path.
 
 use std::io::ErrorKind;
 
@@ -6,10 +6,13 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use hearth_blob::{BlobDirectory, BlobError, FRAME_BYTES, PendingBlob};
+use hearth_blob::{
+    BlobDirectory, BlobError, FRAME_BYTES, MAX_BLOB_BYTES, PendingBlob, get_max_stored_size,
+};
 use hearth_core::BlobRef;
 use hearth_io::HttpError;
 
+use crate::chunk::MAX_CHUNK_BYTES;
 use crate::tasks::Workload;
 
 /// Each chunk may pin a whole read buffer, however short it is.
@@ -50,7 +53,31 @@ pub async fn receive_blob(
     }
 }
 
-fn convert_error(error: BlobError) -> HttpError {
+/// Reads the body of an upload that is not needed, up to the size of a chunk. That keeps the
+/// connection usable.
+pub async fn discard_body(body: Body) {
+    let (mut stream, mut size) = (body.into_data_stream(), 0);
+    while size <= MAX_CHUNK_BYTES
+        && let Ok(Some(bytes)) = stream.try_next().await
+    {
+        size += bytes.len() as u64;
+    }
+}
+
+/// Refuses a `stored_size` that no valid stored form of `blob` has.
+pub fn check_stored_size(blob: BlobRef, stored_size: u64) -> Result<(), HttpError> {
+    let (nar_size, max_size) = (blob.size, get_max_stored_size(blob.size));
+    let message = if nar_size > MAX_BLOB_BYTES {
+        format!("blob size {nar_size} exceeds the limit of {MAX_BLOB_BYTES}")
+    } else if stored_size > max_size {
+        format!("stored size {stored_size} exceeds the limit of {max_size} for a NAR of {nar_size}")
+    } else {
+        return Ok(());
+    };
+    Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message))
+}
+
+pub(super) fn convert_error(error: BlobError) -> HttpError {
     let BlobError::Io(error) = error else {
         return HttpError::bad_request(error);
     };

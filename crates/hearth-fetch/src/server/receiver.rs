@@ -1,0 +1,288 @@
+//! Receives chunked uploads: it verifies each part, and writes it at its offset in a temporary file.
+
+use std::collections::HashMap;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use futures::TryStreamExt;
+use hearth_blob::{BlobDirectory, BlobError, FrameIndex, get_header_size};
+use hearth_core::{BlobId, BlobRef};
+use hearth_io::HttpError;
+use parking_lot::Mutex;
+use tempfile::NamedTempFile;
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::{Instant, timeout};
+
+use super::assignment::{PartTable, StreamId};
+use super::single_request::{check_stored_size, convert_error};
+use crate::chunk::{ChunkRequest, ChunkResponse, Encoding, MAX_CHUNK_BYTES};
+use crate::tasks::Workload;
+
+/// An upload that gets no request for this long is deleted.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long the request that completes a file waits for its commit.
+const COMMIT_WAIT: Duration = Duration::from_millis(200);
+/// A blob counts as being received for this long after a request.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(15);
+/// It counts for at most this long in all, plus the time that its verified bytes need at the rate.
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(300);
+const MIN_BYTES_PER_SECOND: u64 = 16 << 10;
+
+struct PartialBlob {
+    blob: BlobRef,
+    encoding: Encoding,
+    table: Mutex<PartTable>,
+    /// Created with the first part, and taken by the commit.
+    file: Mutex<Option<NamedTempFile>>,
+    /// Notified for each request and each stored part.
+    activity: Notify,
+    commit_result: SetOnce<Result<(), HttpError>>,
+}
+
+impl PartialBlob {
+    /// Verifies and writes one part. This blocks.
+    fn store_part(
+        &self,
+        directory: &BlobDirectory,
+        part_index: usize,
+        bytes: &[u8],
+    ) -> Result<(), BlobError> {
+        let create_error = |reason: String| BlobError::Corrupt {
+            id: self.blob.id,
+            reason,
+        };
+        let known_index = self.table.lock().index.clone();
+        let (index, offset) = match (part_index.checked_sub(1), known_index) {
+            (None, _) => {
+                let index = FrameIndex::parse(self.blob, bytes)?;
+                let (hash, size) = (blake3::hash(bytes), index.get_stored_size());
+                if hash != self.encoding.header_hash || size != self.encoding.stored_size {
+                    return Err(create_error(format!(
+                        "its header hash {hash} or its stored size {size} is not the declared one"
+                    )));
+                }
+                (Arc::new(index), 0)
+            }
+            (Some(frame_index), Some(index)) => {
+                index.decode_frame(frame_index, bytes)?;
+                let offset = index.get_stored_range(frame_index).start;
+                (index, offset)
+            }
+            (Some(frame_index), None) => {
+                return Err(create_error(format!(
+                    "frame {frame_index} precedes the header"
+                )));
+            }
+        };
+        let mut file = self.file.lock();
+        // A duplicate of the last part may arrive after the commit.
+        if self.table.lock().remaining_bytes == 0 {
+            return Ok(());
+        }
+        let file = match &mut *file {
+            Some(file) => file,
+            empty => empty.insert(directory.create_temporary_file(self.blob.id)?),
+        };
+        file.as_file().write_all_at(bytes, offset)?;
+        let mut table = self.table.lock();
+        table.index = Some(index);
+        table.mark_stored(part_index);
+        self.activity.notify_one();
+        Ok(())
+    }
+}
+
+/// Keeps a part from being assigned again while it is verified.
+struct PartGuard(Arc<PartialBlob>, usize);
+
+impl Drop for PartGuard {
+    fn drop(&mut self) {
+        self.0.table.lock().release_part(self.1);
+    }
+}
+
+/// The uploads of one blob id, one for each declared size and encoding.
+struct BlobUploads {
+    first_request_at: Instant,
+    last_request_at: Instant,
+    partials: HashMap<(BlobRef, Encoding), Arc<PartialBlob>>,
+}
+
+/// The chunked uploads in progress into one directory. Clones share them.
+#[derive(Clone)]
+pub struct BlobReceiver {
+    directory: BlobDirectory,
+    uploads: Arc<Mutex<HashMap<BlobId, BlobUploads>>>,
+}
+
+impl BlobReceiver {
+    pub fn new(directory: BlobDirectory) -> Self {
+        let uploads = Arc::default();
+        Self { directory, uploads }
+    }
+
+    /// Returns whether an upload of `id` is in progress or queued at an uploader. Uploaders that
+    /// send nothing keep it true for a bounded time only.
+    pub fn is_receiving(&self, id: BlobId) -> bool {
+        self.uploads.lock().get(&id).is_some_and(|uploads| {
+            let verified_bytes = (uploads.partials.values())
+                .map(|each| each.encoding.stored_size - each.table.lock().remaining_bytes)
+                .fold(0, u64::max);
+            let transfer_duration = Duration::from_secs(verified_bytes / MIN_BYTES_PER_SECOND);
+            uploads.last_request_at.elapsed() < LIVENESS_TIMEOUT
+                && uploads.first_request_at.elapsed() < MAX_QUEUE_DURATION + transfer_duration
+        })
+    }
+
+    /// Starts an upload that the caller has authorized. Returns `None` if it is already in progress.
+    pub fn begin_upload(
+        &self,
+        blob: BlobRef,
+        encoding: Encoding,
+    ) -> Result<Option<ChunkedUpload>, HttpError> {
+        let (stored_size, header_size) = (encoding.stored_size, get_header_size(blob.size));
+        check_stored_size(blob, stored_size)?;
+        if stored_size <= header_size as u64 {
+            return Err(HttpError::bad_request(format!(
+                "stored_size {stored_size} does not exceed the header size {header_size}"
+            )));
+        }
+        let (mut uploads, now) = (self.uploads.lock(), Instant::now());
+        let uploads = uploads.entry(blob.id).or_insert_with(|| BlobUploads {
+            first_request_at: now,
+            last_request_at: now,
+            partials: HashMap::new(),
+        });
+        if uploads.partials.contains_key(&(blob, encoding)) {
+            return Ok(None);
+        }
+        let partial = Arc::new(PartialBlob {
+            blob,
+            encoding,
+            table: Mutex::new(PartTable::new(blob, stored_size)),
+            file: Mutex::default(),
+            activity: Notify::new(),
+            commit_result: SetOnce::new(),
+        });
+        uploads.partials.insert((blob, encoding), partial.clone());
+        let receiver = self.clone();
+        Ok(Some(ChunkedUpload {
+            receiver,
+            partial,
+            commit_result: None,
+        }))
+    }
+
+    /// Stores one chunk from an authorized uploader. Each `uploader_id` can hold two parts of each
+    /// upload in memory.
+    pub async fn receive_chunk(
+        &self,
+        blob: BlobRef,
+        uploader_id: u64,
+        request: ChunkRequest,
+        body: Body,
+    ) -> Result<ChunkResponse, HttpError> {
+        let partial = (self.uploads.lock().get_mut(&blob.id))
+            .and_then(|uploads| {
+                uploads.last_request_at = Instant::now();
+                uploads.partials.get(&(blob, request.encoding)).cloned()
+            })
+            .ok_or_else(|| {
+                HttpError::unavailable(format!("the upload of {} has ended", blob.id))
+            })?;
+        let id = StreamId {
+            uploader_id,
+            stream_index: request.stream_index,
+        };
+        (self.store_body(&partial, id, request.offset, body).await)
+            .inspect_err(|_| partial.table.lock().release_stream(id))?;
+        partial.activity.notify_one();
+        if partial.table.lock().remaining_bytes == 0
+            && let Ok(result) = timeout(COMMIT_WAIT, partial.commit_result.wait()).await
+        {
+            return result.clone().map(|()| ChunkResponse::Stored);
+        }
+        Ok((partial.table.lock()).assign_range(id, request.next_chunk_bytes, Instant::now()))
+    }
+
+    async fn store_body(
+        &self,
+        partial: &Arc<PartialBlob>,
+        id: StreamId,
+        offset: u64,
+        body: Body,
+    ) -> Result<(), HttpError> {
+        let (mut stream, mut body_size) = (body.into_data_stream(), 0);
+        while let Some(mut bytes) = stream.try_next().await.map_err(HttpError::bad_request)? {
+            body_size += bytes.len() as u64;
+            if body_size > MAX_CHUNK_BYTES {
+                let message = format!("the chunk exceeds the limit of {MAX_CHUNK_BYTES} bytes");
+                return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+            }
+            let end_offset = offset.saturating_add(body_size);
+            let mut take_part = || (partial.table.lock()).append_bytes(id, &mut bytes, end_offset);
+            while let Some((part_index, part)) = take_part() {
+                let (guard, directory) = (
+                    PartGuard(partial.clone(), part_index),
+                    self.directory.clone(),
+                );
+                let store_part = move || guard.0.store_part(&directory, part_index, &part);
+                Workload::Disk
+                    .run(store_part)
+                    .await
+                    .map_err(convert_error)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Owns one upload of a [`BlobReceiver`]. Dropping it discards an unfinished blob, or else tells the
+/// uploaders the result of the commit.
+pub struct ChunkedUpload {
+    receiver: BlobReceiver,
+    partial: Arc<PartialBlob>,
+    commit_result: Option<Result<(), HttpError>>,
+}
+
+impl ChunkedUpload {
+    /// Waits for every part and inserts the blob. Returns false if `abort` completes first, or the
+    /// uploaders abandon the upload.
+    pub async fn wait_and_commit(&mut self, abort: impl Future) -> Result<bool, HttpError> {
+        let (partial, directory) = (self.partial.clone(), self.receiver.directory.clone());
+        let mut abort = std::pin::pin!(abort);
+        while partial.table.lock().remaining_bytes > 0 {
+            tokio::select! {
+                () = partial.activity.notified() => {}
+                () = tokio::time::sleep(IDLE_TIMEOUT) => return Ok(false),
+                _ = &mut abort => return Ok(false),
+            }
+        }
+        let commit = move || {
+            let file = partial.file.lock().take().expect("a part was written");
+            (directory.commit_file(partial.blob.id, file))
+                .map_err(|error| convert_error(error.into()))
+        };
+        let result = self.commit_result.insert(Workload::Disk.run(commit).await);
+        result.clone().map(|()| true)
+    }
+}
+
+impl Drop for ChunkedUpload {
+    fn drop(&mut self) {
+        if let Some(result) = self.commit_result.take() {
+            let _ = self.partial.commit_result.set(result);
+        }
+        let PartialBlob { blob, encoding, .. } = *self.partial;
+        let mut uploads = self.receiver.uploads.lock();
+        if let Some(entry) = uploads.get_mut(&blob.id) {
+            entry.partials.remove(&(blob, encoding));
+            if entry.partials.is_empty() {
+                uploads.remove(&blob.id);
+            }
+        }
+    }
+}

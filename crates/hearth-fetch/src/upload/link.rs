@@ -1,0 +1,189 @@
+//! Delay-based flow control for the uploads that share one uplink.
+//!
+//! TCP alone fills the modem's buffer, and every other request then waits behind it. Here the
+//! unacknowledged bytes are limited to a window that the link delivers in [`MAX_QUEUE_DELAY`].
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
+
+use crate::chunk::{MAX_CHUNK_BYTES, STREAM_COUNT};
+
+/// The queueing delay that uploads may add to other traffic.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// Half a second at 1 Mbit/s.
+const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
+/// Below this size a request's headers would be over a tenth of it.
+const MIN_CHUNK_BYTES: u64 = 8 << 10;
+/// The largest factor by which one chunk grows the window.
+const MAX_GROWTH_FACTOR: f64 = 4.0;
+/// The upper bounds of the size classes. Each class has its own queue, so a blob waits only behind
+/// blobs of similar size.
+const SIZE_CLASS_BYTES: [u64; 4] = [1 << 20, 16 << 20, 256 << 20, u64::MAX];
+/// A server whose rate is this many times below another's is the bottleneck, and not the link.
+const SLOW_SERVER_FACTOR: f64 = 8.0;
+
+/// The bytes that may be in flight while all streams send to one server.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Window {
+    pub(super) size: u64,
+    /// The shortest request so far, which approximates the round-trip time.
+    min_duration: Option<Duration>,
+}
+
+impl Window {
+    const INITIAL: Self = Self {
+        size: INITIAL_WINDOW_BYTES,
+        min_duration: None,
+    };
+
+    /// Returns the time in which the link is expected to deliver the window.
+    pub(super) fn get_target_duration(&self) -> Duration {
+        self.min_duration.unwrap_or_default() + MAX_QUEUE_DELAY
+    }
+
+    fn get_bytes_per_second(&self) -> f64 {
+        self.size as f64 / self.get_target_duration().as_secs_f64()
+    }
+
+    /// Records a request that took `duration` while about `in_flight_bytes` were unacknowledged.
+    fn record_request(&mut self, in_flight_bytes: u64, duration: Duration) {
+        self.min_duration = Some(self.min_duration.unwrap_or(duration).min(duration));
+        if in_flight_bytes == 0 {
+            return;
+        }
+        let factor = (self.get_target_duration().div_duration_f64(duration)).min(MAX_GROWTH_FACTOR);
+        self.size = match factor >= 1.0 {
+            true => self.size.max((in_flight_bytes as f64 * factor) as u64),
+            // A short chunk may have waited behind others, so it halves the window at most.
+            false => (self.size).min((in_flight_bytes.max(self.size / 2) as f64 * factor) as u64),
+        }
+        .clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES * STREAM_COUNT as u64);
+    }
+}
+
+/// A mirror or a log replica.
+#[derive(Debug)]
+pub(super) struct Server {
+    pub(super) url: String,
+    pub(super) window: Mutex<Window>,
+    pub(super) demoted_until: Mutex<Option<Instant>>,
+    /// This uploader's expected share of the unfinished uploads.
+    pub(super) queued_bytes: AtomicU64,
+    stream_permits: [Semaphore; SIZE_CLASS_BYTES.len()],
+}
+
+impl Server {
+    /// Shrinks the window after a request that got no response.
+    pub(super) fn record_failure(&self) {
+        let mut window = self.window.lock();
+        window.size = (window.size / 2).clamp(MIN_CHUNK_BYTES, INITIAL_WINDOW_BYTES);
+    }
+
+    /// Waits until a stream of a blob of `blob_size` bytes may send.
+    pub(super) async fn acquire_stream(&self, blob_size: u64) -> SemaphorePermit<'_> {
+        let class_index = SIZE_CLASS_BYTES.partition_point(|&bound| bound < blob_size);
+        (self.stream_permits[class_index].acquire().await).expect("the semaphore is never closed")
+    }
+}
+
+/// Small blobs are limited by round trips and not by the link, so more of them run at once.
+fn get_stream_limit(class_index: usize) -> usize {
+    match class_index {
+        0 => 4 * STREAM_COUNT,
+        _ => STREAM_COUNT,
+    }
+}
+
+/// The servers that one uplink reaches.
+#[derive(Debug)]
+pub(super) struct Link {
+    pub(super) servers: Vec<Server>,
+}
+
+impl Link {
+    pub(super) fn new(urls: impl IntoIterator<Item = String>) -> Self {
+        let create_server = |url| Server {
+            url,
+            window: Mutex::new(Window::INITIAL),
+            demoted_until: Mutex::default(),
+            queued_bytes: AtomicU64::new(0),
+            stream_permits: std::array::from_fn(|index| Semaphore::new(get_stream_limit(index))),
+        };
+        let servers = urls.into_iter().map(create_server).collect();
+        Self { servers }
+    }
+
+    /// Returns the number of streams that share the window, which is at least 1.
+    pub(super) fn count_streams(&self) -> u64 {
+        let stream_count: usize = (self.servers.iter())
+            .flat_map(|server| server.stream_permits.iter().enumerate())
+            .map(|(index, permits)| get_stream_limit(index) - permits.available_permits())
+            .sum();
+        stream_count.max(1) as u64
+    }
+
+    pub(super) fn get_chunk_size(&self, server: &Server) -> u64 {
+        (server.window.lock().size / self.count_streams()).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)
+    }
+
+    /// Runs `request`, whose body has `chunk_size` bytes, and adapts the window of `server`.
+    pub(super) async fn measure_request<T, E>(
+        &self,
+        server: &Server,
+        chunk_size: u64,
+        request: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let (started_at, stream_count) = (Instant::now(), self.count_streams());
+        let response = request.await?;
+        let in_flight_bytes = chunk_size * stream_count.min(self.count_streams());
+        (server.window.lock()).record_request(in_flight_bytes, started_at.elapsed());
+        Ok(response)
+    }
+
+    /// Returns whether another server has taken uploads far faster than `server` does.
+    pub(super) fn is_slow(&self, server: &Server) -> bool {
+        let get_rate = |server: &Server| server.window.lock().get_bytes_per_second();
+        let threshold = get_rate(server) * SLOW_SERVER_FACTOR;
+        (self.servers.iter())
+            .filter(|other| other.window.lock().size > INITIAL_WINDOW_BYTES)
+            .any(|other| get_rate(other) > threshold)
+    }
+
+    /// Returns the time that the link needs for the unfinished uploads.
+    pub(super) fn estimate_backlog(&self) -> Duration {
+        let get_seconds = |server: &Server| {
+            server.queued_bytes.load(Relaxed) as f64 / server.window.lock().get_bytes_per_second()
+        };
+        Duration::from_secs_f64(self.servers.iter().map(get_seconds).sum::<f64>().abs())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_window_fills_the_link_within_the_queue_delay() {
+        for round_trip in [1, 80, 600].map(Duration::from_millis) {
+            let mut window = Window::INITIAL;
+            window.record_request(0, round_trip);
+            for bytes_per_second in [125e3, 25e6, 2.5e6] {
+                let get_duration = |window: Window| {
+                    Duration::from_secs_f64(window.size as f64 / bytes_per_second).max(round_trip)
+                };
+                for _ in 0..20 {
+                    window.record_request(window.size, get_duration(window));
+                }
+                let queue_delay = get_duration(window) - round_trip;
+                assert!(
+                    (MAX_QUEUE_DELAY / 2..=MAX_QUEUE_DELAY).contains(&queue_delay),
+                    "{queue_delay:?} at {bytes_per_second} B/s and {round_trip:?}"
+                );
+            }
+        }
+    }
+}

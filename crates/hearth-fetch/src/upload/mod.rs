@@ -1,0 +1,264 @@
+//! Uploads outputs to mirrors, and sources to log replicas.
+
+mod content;
+mod link;
+mod sender;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hearth_api::Backoff;
+use hearth_blob::{BlobError, get_blob_path};
+use hearth_core::{BlobId, BlobRef, Charter};
+use hearth_io::RequestError;
+use hearth_io::wire::check_status;
+use reqwest::{StatusCode, header};
+use tokio::time::Instant;
+
+use crate::error::format_failures;
+use crate::{SourceFailure, UploadAuthorization, rank_mirrors};
+pub use content::Content;
+use content::EncodedBlob;
+use link::{Link, Server};
+use sender::{REQUEST_TIMEOUT, SendError, Sender, Upload};
+
+/// While no mirror has responded, the next is asked after this delay, plus the time that the blob
+/// needs at the rate: vouchers that choose different mirrors each send the whole blob.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+const HEDGE_BYTES_PER_SECOND: f64 = 1e6;
+/// For how long a mirror that failed or was overtaken is asked last.
+const DEMOTION_DURATION: Duration = Duration::from_secs(30);
+/// For how long replicas beyond the majority get to finish.
+const MINORITY_TIMEOUT: Duration = Duration::from_millis(200);
+const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// For how long a replica that does not respond is tried again.
+const REPLICA_RETRY_WINDOW: Duration = Duration::from_secs(20);
+/// A larger source is compressed only if too few replicas hold it.
+const MAX_UNPROBED_BYTES: u64 = 1 << 20;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+pub enum UploadError {
+    #[error("cannot encode blob {}", blob.id)]
+    Encode { blob: BlobRef, source: BlobError },
+    /// Repeating the upload later is safe, and resumes it.
+    #[error("too few servers stored blob {}: {}", blob.id, format_failures(failures))]
+    Unavailable {
+        blob: BlobRef,
+        failures: Vec<SourceFailure>,
+    },
+}
+
+/// Clones share connections, flow control and the list of demoted mirrors.
+#[derive(Debug, Clone)]
+pub struct Uploader {
+    http: reqwest::Client,
+    /// The mirrors' URLs in the charter, in the order of `mirrors`.
+    charter_urls: Arc<[String]>,
+    mirrors: Arc<Link>,
+    replicas: Arc<Link>,
+}
+
+impl Uploader {
+    /// `resolve_url` maps a URL in `charter` to the one to dial.
+    pub fn new(
+        http: reqwest::Client,
+        charter: &Charter,
+        resolve_url: impl Fn(&str) -> String,
+    ) -> Self {
+        let mirror_urls = &charter.services.mirror_urls;
+        let replica_urls = charter
+            .replicas
+            .iter()
+            .map(|replica| resolve_url(&replica.url));
+        Self {
+            http,
+            charter_urls: mirror_urls[..].into(),
+            mirrors: Arc::new(Link::new(mirror_urls.iter().map(|url| resolve_url(url)))),
+            replicas: Arc::new(Link::new(replica_urls)),
+        }
+    }
+
+    /// Returns the time that this machine's link needs for its unfinished uploads to mirrors.
+    pub fn estimate_backlog(&self) -> Duration {
+        self.mirrors.estimate_backlog()
+    }
+
+    async fn prepare_upload(
+        &self,
+        authorization: &UploadAuthorization,
+        content: Content,
+    ) -> Result<Upload, UploadError> {
+        let blob = authorization.get_blob();
+        let encoded = EncodedBlob::from_content(blob, content).await;
+        Ok(Upload {
+            http: self.http.clone(),
+            blob,
+            authorization_header: authorization.to_header_value(),
+            encoded: encoded.map_err(|source| UploadError::Encode { blob, source })?,
+        })
+    }
+
+    /// Makes one mirror hold the blob that `authorization` names. Each mirror is asked at most once.
+    ///
+    /// Every voucher asks them in the blob's rendezvous order, so that they share one upload. The
+    /// mirror whose charter URL is `first_url` precedes that order.
+    pub async fn upload_to_mirror(
+        &self,
+        authorization: &UploadAuthorization,
+        content: Content,
+        first_url: Option<&str>,
+    ) -> Result<(), UploadError> {
+        let upload = &self.prepare_upload(authorization, content).await?;
+        let blob = upload.blob;
+        let hedge_delay =
+            HEDGE_DELAY + Duration::from_secs_f64(blob.size as f64 / HEDGE_BYTES_PER_SECOND);
+        let mut order = rank_mirrors(blob.id, &self.charter_urls);
+        order.sort_by_cached_key(|&index| {
+            let demoted_until = *self.mirrors.servers[index].demoted_until.lock();
+            // For a large blob, finding out again costs less than missing the other vouchers.
+            let is_demoted = hedge_delay < REQUEST_TIMEOUT && demoted_until > Some(Instant::now());
+            (first_url != Some(&self.charter_urls[index]), is_demoted)
+        });
+        let servers = Vec::from_iter(order.iter().map(|&index| &self.mirrors.servers[index]));
+        let (mut attempts, mut failures) = (FuturesUnordered::new(), Vec::new());
+        let mut senders: Vec<std::sync::Weak<Sender>> = Vec::new();
+        loop {
+            let position = senders.len();
+            let has_response = (senders.iter())
+                .any(|sender| sender.upgrade().is_some_and(|each| each.has_response()));
+            if let Some(server) = servers.get(position).filter(|_| !has_response) {
+                let has_alternative = position + 1 < servers.len();
+                let sender = Arc::new(Sender::new(upload, &self.mirrors, server, has_alternative));
+                senders.push(Arc::downgrade(&sender));
+                attempts.push(async move { (position, sender.send_blob().await) });
+            }
+            match tokio::time::timeout(hedge_delay, attempts.next()).await {
+                Ok(Some((position, Ok(())))) => {
+                    for server in &servers[..position] {
+                        *server.demoted_until.lock() = Some(Instant::now() + DEMOTION_DURATION);
+                    }
+                    return Ok(());
+                }
+                Ok(Some((position, Err(error)))) => {
+                    failures.push(describe_failure(servers[position], error))
+                }
+                Ok(None) => return Err(UploadError::Unavailable { blob, failures }),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// `PUT`s `body` at `<directory>/<id>` on the first mirror, in the order for `id`, that takes it.
+    /// The body is paced at the link's estimated rate.
+    pub async fn upload_file(
+        &self,
+        directory: &str,
+        id: BlobId,
+        body: Bytes,
+    ) -> Result<(), RequestError> {
+        let mut result = Ok(());
+        for index in rank_mirrors(id, &self.charter_urls) {
+            let server = &self.mirrors.servers[index];
+            let window = *server.window.lock();
+            let interval = window.get_target_duration();
+            let blocks = Vec::from_iter(
+                body.chunks(window.size as usize)
+                    .map(|block| body.slice_ref(block)),
+            );
+            let timeout = 2 * (REQUEST_TIMEOUT + interval * blocks.len() as u32);
+            let delay_block = move |(index, block)| async move {
+                if index > 0 {
+                    tokio::time::sleep(interval).await;
+                }
+                std::io::Result::<Bytes>::Ok(block)
+            };
+            let stream = futures::stream::iter(blocks).enumerate().then(delay_block);
+            let request = (self.http.put(format!("{}{directory}/{id}", server.url)))
+                .header(header::CONTENT_LENGTH, body.len())
+                .body(reqwest::Body::wrap_stream(stream))
+                .timeout(timeout);
+            result = async { check_status(request.send().await?).await.map(drop) }.await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    /// Makes a majority of the log's replicas hold the blob that `authorization` names.
+    pub async fn upload_source(
+        &self,
+        authorization: UploadAuthorization,
+        content: Content,
+    ) -> Result<(), UploadError> {
+        let (blob, servers) = (authorization.get_blob(), &self.replicas.servers);
+        let mut missing_count = servers.len() / 2 + 1;
+        if blob.size > MAX_UNPROBED_BYTES && self.has_replicas(blob.id, missing_count).await {
+            return Ok(());
+        }
+        let upload = self.prepare_upload(&authorization, content).await?;
+        let (mut attempts, mut failures) = (FuturesUnordered::new(), Vec::new());
+        for server in servers {
+            attempts.push(self.send_to_replica(&upload, server));
+        }
+        while missing_count > 0 && attempts.len() >= missing_count {
+            match attempts.next().await {
+                Some(Err(failure)) => failures.push(failure),
+                _ => missing_count -= 1,
+            }
+        }
+        if missing_count > 0 {
+            return Err(UploadError::Unavailable { blob, failures });
+        }
+        // Replicas copy from each other what they miss here.
+        let _ = tokio::time::timeout(MINORITY_TIMEOUT, attempts.count()).await;
+        Ok(())
+    }
+
+    /// Returns whether `required_count` replicas hold blob `id`.
+    async fn has_replicas(&self, id: BlobId, mut required_count: usize) -> bool {
+        let mut probes = FuturesUnordered::new();
+        for server in &self.replicas.servers {
+            let request = self
+                .http
+                .head(format!("{}/{}", server.url, get_blob_path(id)));
+            probes.push(request.timeout(PROBE_TIMEOUT).send());
+        }
+        while required_count > 0 && probes.len() >= required_count {
+            if let Some(Ok(response)) = probes.next().await {
+                required_count -= usize::from(response.status() == StatusCode::OK);
+            }
+        }
+        required_count == 0
+    }
+
+    async fn send_to_replica(&self, upload: &Upload, server: &Server) -> Result<(), SourceFailure> {
+        let mut deadline = Instant::now() + REPLICA_RETRY_WINDOW;
+        let mut backoff = Backoff::new(REPLICA_RETRY_DELAY, 2 * REPLICA_RETRY_DELAY);
+        let sender = Sender::new(upload, &self.replicas, server, false);
+        loop {
+            let verified_bytes = sender.get_verified_bytes();
+            let result = sender.send_blob().await;
+            if sender.get_verified_bytes() > verified_bytes {
+                deadline = Instant::now() + REPLICA_RETRY_WINDOW;
+            }
+            match result {
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    backoff.wait().await
+                }
+                result => return result.map_err(|error| describe_failure(server, error)),
+            }
+        }
+    }
+}
+
+fn describe_failure(server: &Server, error: SendError) -> SourceFailure {
+    SourceFailure {
+        source: server.url.clone(),
+        failure: error.into(),
+    }
+}
