@@ -1,48 +1,156 @@
-//! The executor of a real builder, for every kind of job.
+//! The executor of a real builder: fetches what a task needs, and runs it.
 
+use std::collections::HashMap;
+use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use hearth_core::{Job, Outcome, SyntheticJob};
+use futures::{StreamExt, TryStreamExt};
+use hearth_core::{Outcome, Resources};
+use hearth_executor::{DerivedCache, Execution, JobOutcome, Options, Plan};
 use hearth_fetch::run_blocking;
+use hearth_io::{CancellationToken, remove_tree};
+use hearth_sandbox::{Console, Limits};
 
-use crate::command::CommandRunner;
-use crate::synthetic::run_job;
-use crate::{Executor, Product, Run, RunError};
+use crate::input_cache::{CachedInput, InputCache};
+use crate::reservation::{Reservation, ResourcePool};
+use crate::{Content, Executor, Product, Run, RunError};
 
-pub(crate) struct HostExecutor {
-    pub(crate) commands: Arc<CommandRunner>,
+/// The most inputs that one run downloads at once.
+pub(crate) const FETCH_CONCURRENCY: usize = 8;
+
+pub(crate) struct HostExecutor(Arc<Machine>);
+
+struct Machine {
+    inputs: InputCache,
+    derived: DerivedCache,
+    limits: Limits,
+    resources: ResourcePool,
+}
+
+/// What the blocking steps of a run share. They can outlive the run's future.
+struct FetchedRun {
+    machine: Arc<Machine>,
+    plan: Plan,
+    inputs: Vec<Arc<CachedInput>>,
+    cancel: CancellationToken,
+    _reservation: Reservation,
+}
+
+impl HostExecutor {
+    /// Deletes the scratch directories of an earlier process.
+    pub(crate) fn open(
+        data_directory: &Path,
+        max_cache_bytes: u64,
+        limits: Limits,
+    ) -> std::io::Result<Self> {
+        let scratch_directory = data_directory.join("scratch");
+        remove_tree(&scratch_directory)?;
+        fs_err::create_dir_all(&scratch_directory)?;
+        Ok(Self(Arc::new(Machine {
+            resources: ResourcePool::new(
+                hearth_sandbox::measure_machine(&scratch_directory)?,
+                &limits,
+            ),
+            inputs: InputCache::open(
+                data_directory.join("inputs"),
+                scratch_directory.clone(),
+                max_cache_bytes,
+            )?,
+            derived: DerivedCache::open(
+                data_directory.join("derived"),
+                scratch_directory,
+                max_cache_bytes / 4,
+            )?,
+            limits,
+        })))
+    }
+
+    /// Returns the most that one run may use.
+    pub(crate) fn get_capacity(&self) -> Resources {
+        self.0.resources.capacity
+    }
+
+    async fn fetch_run(&self, run: &Run) -> Result<Arc<FetchedRun>, RunError> {
+        let (machine, task) = (self.0.clone(), run.assignment.task.clone());
+        let plan = run_blocking(move || Plan::new(&task, &machine.derived)).await?;
+        let inputs = futures::stream::iter(plan.list_blobs())
+            .map(|blob| self.0.inputs.fetch_input(&run.builder.fetcher, blob))
+            .buffered(FETCH_CONCURRENCY)
+            .try_collect()
+            .await?;
+        let machine = self.0.clone();
+        run_blocking(move || machine.inputs.evict_inputs()).await?;
+        Ok(Arc::new(FetchedRun {
+            _reservation: self.0.resources.reserve_resources(plan.get_needs()).await?,
+            machine: self.0.clone(),
+            plan,
+            inputs,
+            cancel: run.cancel.clone(),
+        }))
+    }
+}
+
+impl FetchedRun {
+    async fn run_step<T: Send + 'static>(
+        self: Arc<Self>,
+        step: impl FnOnce(Execution<'_>) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        run_blocking(move || {
+            let paths = self.inputs.iter().map(|input| input.path.clone());
+            let trees: HashMap<_, _> = self.plan.list_blobs().into_iter().zip(paths).collect();
+            step(Execution {
+                plan: &self.plan,
+                trees: &trees,
+                cache: &self.machine.derived,
+                options: Options {
+                    limits: &self.machine.limits,
+                    cancel: &self.cancel,
+                    console: Console::Capture,
+                },
+            })
+        })
+        .await
+    }
 }
 
 impl Executor for HostExecutor {
     async fn execute(&self, run: &Run) -> Result<Product, RunError> {
-        match &run.assignment.recipe.job {
-            Job::Command(job) => self.commands.clone().run_command(run, job.clone()).await,
-            Job::Synthetic(job) => run_synthetic_job(run, job.clone()).await,
-            Job::Import(source) => {
-                run.builder
-                    .fetcher
-                    .fetch_to_writer(*source, std::io::sink())
-                    .await?;
+        let prepare = async {
+            let fetched = self.fetch_run(run).await?;
+            let job = fetched
+                .clone()
+                .run_step(|execution| execution.prepare_job())
+                .await?;
+            Ok::<_, RunError>((fetched, job))
+        };
+        let (fetched, job) = run.run_fetch_phase(prepare).await?;
+        Ok(
+            match fetched
+                .run_step(move |execution| execution.run_job(&job))
+                .await?
+            {
+                JobOutcome::Success { trees, log } => {
+                    if let Some(log) = log {
+                        run.publisher.start_uploading_log(run.action, log);
+                    }
+                    Product {
+                        outcome: Outcome::Success {
+                            outputs: trees.get_outputs(),
+                        },
+                        contents: (trees.0.into_iter())
+                            .map(|(_, blob, tree)| (blob, Content::Path(tree.into_path())))
+                            .collect(),
+                    }
+                }
                 // The log holds every source, and mirrors copy it from there.
-                Ok(Product {
-                    outcome: Outcome::Success { output: *source },
-                    content: None,
-                })
-            }
-        }
+                JobOutcome::Import(source) => Product {
+                    outcome: Outcome::Success {
+                        outputs: source.into(),
+                    },
+                    contents: Vec::new(),
+                },
+                JobOutcome::Failure { log } => Product::from_failure_log(log),
+            },
+        )
     }
-}
-
-async fn run_synthetic_job(run: &Run, job: SyntheticJob) -> Result<Product, RunError> {
-    run.verify_inputs().await?;
-    let (action, cancel) = (run.action, run.cancel.clone());
-    run_blocking(move || {
-        let (started_at, duration) = (Instant::now(), Duration::from_millis(job.cpu_ms));
-        while started_at.elapsed() < duration && !cancel.is_cancelled() {
-            std::hint::black_box(blake3::hash(&[0; 16 << 10]));
-        }
-        Ok(Product::from_nar(run_job(&action, &job)?))
-    })
-    .await
 }

@@ -22,7 +22,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         name,
         trees: vec![path],
         distance: 0,
-        is_runtime: false,
+        runtime_tree_count: 0,
     };
     let mut inputs = vec![create_input("toolchain".into(), toolchain.into())];
     for input_count in [1, 300, 1500] {
@@ -44,7 +44,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                     first_output.get_or_init(|| started.elapsed());
                 };
                 let outcome = run_build(&Build {
-                    name: "empty",
+                    target: hearth_sandbox::Target::Package("empty"),
                     script: "echo",
                     environment: &BTreeMap::new(),
                     root: "toolchain",

@@ -46,10 +46,18 @@ pub enum Console<'a> {
     Interactive,
 }
 
+/// What a script produces.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Target<'a> {
+    /// The directory `/pkg/<name>`, which starts empty.
+    Package(&'a str),
+    /// A new root. The script runs as user 0, without capabilities, on a writable copy of the old one.
+    Root,
+}
+
 #[derive(Clone, Copy)]
 pub struct Build<'a> {
-    /// The output is `/pkg/<name>`.
-    pub name: &'a str,
+    pub target: Target<'a>,
     /// Runs under `/bin/sh -eu` in `/build`.
     pub script: &'a str,
     pub environment: &'a BTreeMap<String, String>,
@@ -64,6 +72,16 @@ pub struct Build<'a> {
     pub limits: &'a Limits,
     pub cancel: &'a CancellationToken,
     pub console: Console<'a>,
+}
+
+impl Build<'_> {
+    /// Returns the name of the output under `/pkg`.
+    pub(crate) fn get_output_name(&self) -> &str {
+        match self.target {
+            Target::Package(name) => name,
+            Target::Root => self.root,
+        }
+    }
 }
 
 /// A result that any machine would reach, if the recipe is deterministic.
@@ -108,6 +126,7 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
     }
     let output_directory = build.scratch_directory.join(protocol::OUTPUT_DIRECTORY);
     let defects = match normalize_tree(&output_directory) {
+        Ok(()) if build.target == Target::Root => Vec::new(),
         Ok(()) => list_missing_dependencies(build, &output_directory)?,
         Err(error) if error.kind() == io::ErrorKind::InvalidData => vec![error.to_string()],
         Err(error) => return Err(error.into()),

@@ -25,7 +25,7 @@ pub(crate) fn compute_environment(
         ("TMPDIR", "/tmp".into()),
         ("TZ", "UTC".into()),
         ("USER", "builder".into()),
-        ("out", format!("/pkg/{}", build.name)),
+        ("out", format!("/pkg/{}", build.get_output_name())),
     ]);
     variables.extend(search_paths);
     variables

@@ -15,11 +15,25 @@ pub struct Input {
     pub trees: Vec<PathBuf>,
     /// 0 if the recipe declares it, or else the number of runtime dependencies that lead to it.
     pub distance: u32,
-    /// Whether it is installed with the output.
-    pub is_runtime: bool,
+    /// How many of the first `trees` are installed with the output.
+    pub runtime_tree_count: usize,
 }
 
 impl Input {
+    pub(crate) fn is_runtime(&self) -> bool {
+        self.runtime_tree_count > 0
+    }
+
+    /// Returns one input for each tree.
+    pub(crate) fn split_trees(&self) -> impl Iterator<Item = Self> {
+        self.trees.iter().enumerate().map(|(index, tree)| Self {
+            name: self.name.clone(),
+            trees: vec![tree.clone()],
+            distance: self.distance,
+            runtime_tree_count: usize::from(index < self.runtime_tree_count),
+        })
+    }
+
     /// Returns the host path and metadata of `path` in each tree that has it.
     fn find_all(&self, path: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
         (self.trees.iter())
@@ -56,8 +70,9 @@ impl Input {
     }
 }
 
-/// It follows no symbolic link, because one would be resolved against the host.
-fn find_in_tree(tree: &Path, path: &Path) -> io::Result<Option<(PathBuf, Metadata)>> {
+/// Returns the host path and the metadata of the relative `path` in `tree`. It follows no symbolic
+/// link, because one would be resolved against the host.
+pub fn find_in_tree(tree: &Path, path: &Path) -> io::Result<Option<(PathBuf, Metadata)>> {
     let mut host_path = tree.to_owned();
     let mut metadata = fs_err::symlink_metadata(tree)?;
     for component in path.components() {

@@ -26,11 +26,13 @@ mod scratch;
 mod search_paths;
 mod standard_files;
 mod tree;
+mod writable_root;
 
-pub use build::{Build, Console, Mount, Outcome, run_build};
+pub use build::{Build, Console, Mount, Outcome, Target, run_build};
 pub use error::HostError;
 pub use helper::host_view::create_run_command;
-pub use input::Input;
+pub use host::measure_machine;
+pub use input::{Input, find_in_tree};
 pub use limits::{Limits, Resource};
 pub use probe::probe;
 pub use tree::normalize_tree;

@@ -43,7 +43,7 @@ pub fn probe(directory: &Path, profile: &SandboxProfile) -> Result<(), HostError
     fs_err::write(&shell, create_executable(&PROBE_CODE.concat()))?;
     fs_err::set_permissions(&shell, Permissions::from_mode(0o755))?;
     let outcome = run_build(&Build {
-        name: "probe",
+        target: crate::Target::Package("probe"),
         script: "",
         environment: &BTreeMap::new(),
         root: "root",
@@ -52,7 +52,7 @@ pub fn probe(directory: &Path, profile: &SandboxProfile) -> Result<(), HostError
             name: "root".into(),
             trees: vec![root],
             distance: 0,
-            is_runtime: false,
+            runtime_tree_count: 0,
         }],
         sources: &[],
         scratch_directory: &temporary.path().join("scratch"),

@@ -20,6 +20,8 @@ pub(crate) const WORK_DIRECTORIES: [(&str, &str, u32); 5] = [
     ("tmp", "tmp", 0o1777),
     ("var-tmp", "var/tmp", 0o1777),
 ];
+/// The top-level directories that the sandbox supplies even under a writable root.
+pub(crate) const SANDBOX_DIRECTORIES: [&str; 6] = ["build", "dev", "pkg", "proc", "src", "tmp"];
 /// Other subdirectories of the scratch directory.
 pub(crate) const OUTPUT_DIRECTORY: &str = "output";
 pub(crate) const ROOT_DIRECTORY: &str = "root";
@@ -32,6 +34,8 @@ pub(crate) struct Request {
     pub environment: Vec<String>,
     /// Each list of trees is merged, and its first tree takes precedence.
     pub root: Vec<HostPath>,
+    /// If set, the output directory holds a copy of `root` and is mounted at `/`.
+    pub is_root_writable: bool,
     pub inputs: BTreeMap<String, Vec<HostPath>>,
     pub sources: BTreeMap<String, Vec<HostPath>>,
     /// The cgroup that the monitor joins.

@@ -26,12 +26,19 @@ pub(crate) fn list_missing_dependencies(
     build: &Build<'_>,
     output_directory: &Path,
 ) -> io::Result<Vec<String>> {
-    let inputs = list_searched_inputs(build);
+    let inputs: Vec<_> = list_searched_inputs(build)
+        .into_iter()
+        .flat_map(Input::split_trees)
+        .collect();
     if inputs.is_empty() {
         return Ok(Vec::new());
     }
-    let mut libraries = HashMap::new();
-    for &input in inputs.iter().rev() {
+    let (mut libraries, mut inputs_by_name) = (HashMap::new(), BTreeMap::<_, Vec<_>>::new());
+    for input in inputs.iter().rev() {
+        inputs_by_name
+            .entry(OsStr::new(&input.name))
+            .or_default()
+            .insert(0, input);
         libraries.extend(
             input
                 .list_directory("lib")?
@@ -41,16 +48,13 @@ pub(crate) fn list_missing_dependencies(
     }
     let files = list_files(output_directory)?;
     let checker = Checker {
-        inputs: inputs
-            .iter()
-            .map(|&input| (OsStr::new(&input.name), input))
-            .collect(),
+        inputs: inputs_by_name,
         libraries,
         own_names: files.iter().filter_map(|path| path.file_name()).collect(),
     };
     let mut messages = Vec::new();
     for path in &files {
-        let sandbox_path = Path::new("/pkg").join(build.name).join(path);
+        let sandbox_path = Path::new("/pkg").join(build.get_output_name()).join(path);
         let needs = checker.check_file(&output_directory.join(path), &sandbox_path)?;
         messages.extend(
             needs
@@ -83,7 +87,8 @@ fn list_files(root: &Path) -> io::Result<BTreeSet<PathBuf>> {
 }
 
 struct Checker<'a> {
-    inputs: BTreeMap<&'a OsStr, &'a Input>,
+    /// Each input has one tree, and those that are installed with the output come first.
+    inputs: BTreeMap<&'a OsStr, Vec<&'a Input>>,
     /// The input in which the linker finds each library.
     libraries: HashMap<OsString, &'a Input>,
     /// The file names in the output.
@@ -98,7 +103,7 @@ impl Checker<'_> {
             let input = self
                 .split_path(&directory.join(&target))
                 .map(|(input, _)| input);
-            let input = input.filter(|input| !input.is_runtime);
+            let input = input.filter(|input| !input.is_runtime());
             return Ok(input
                 .iter()
                 .map(|input| describe_need(&target, input))
@@ -151,7 +156,7 @@ impl Checker<'_> {
             if let Some((input, path)) = self.split_path(&candidate)
                 && input.find_entry(path)?.is_some()
             {
-                if input.is_runtime {
+                if input.is_runtime() {
                     return Ok(None);
                 }
                 provider = provider.or(Some(input));
@@ -160,7 +165,7 @@ impl Checker<'_> {
         let link_directory = Path::new("/pkg").join(LINK_PACKAGE).join("lib");
         Ok(
             match provider.or(self.libraries.get(library.as_os_str()).copied()) {
-                Some(input) if !input.is_runtime => Some(describe_need(library, input)),
+                Some(input) if !input.is_runtime() => Some(describe_need(library, input)),
                 Some(input) if run_path.contains(&link_directory) => Some(format!(
                     "{} from {1}, but its run path lacks /pkg/{1}/lib; add {1} to runtime_dependencies, \
                  or that directory to LDFLAGS",
@@ -182,7 +187,7 @@ impl Checker<'_> {
                 text.split(is_delimiter).next().unwrap_or(text),
             ));
             if let Some((input, relative_path)) = self.split_path(path)
-                && !input.is_runtime
+                && !input.is_runtime()
                 && let Some((_, metadata)) = input.find_entry(relative_path)?
                 && !metadata.is_dir()
                 && metadata.mode() & mode != 0
@@ -208,9 +213,9 @@ impl Checker<'_> {
             return Ok(None);
         };
         let mut need = None;
-        for input in self.inputs.values() {
+        for input in self.inputs.values().flatten() {
             if input.find_entry(Path::new("bin").join(program))?.is_some() {
-                if input.is_runtime {
+                if input.is_runtime() {
                     return Ok(None);
                 }
                 need = need.or(Some(describe_need(Path::new(program), input)));
@@ -229,8 +234,12 @@ impl Checker<'_> {
             }
         }
         let mut components = normalized.strip_prefix("/pkg").ok()?.iter();
-        let input = self.inputs.get(components.next()?)?;
-        Some((input, components.as_path().to_owned()))
+        let trees = self.inputs.get(components.next()?)?;
+        let path = components.as_path();
+        let owner = trees
+            .iter()
+            .find(|input| matches!(input.find_entry(path), Ok(Some(_))));
+        Some((owner.or(trees.first())?, path.to_owned()))
     }
 }
 

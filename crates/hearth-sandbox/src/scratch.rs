@@ -14,20 +14,25 @@ use crate::error::Context;
 use crate::protocol::{self, HostPath, Request};
 use crate::search_paths::{LINK_PACKAGE, create_search_paths};
 use crate::standard_files::create_standard_files;
-use crate::{Build, Input, normalize_tree};
+use crate::writable_root::copy_root;
+use crate::{Build, Input, Target, normalize_tree};
 
 /// Returns the root input. The inner error is a defect of the recipe, which every machine finds.
 pub(crate) fn validate_build<'a>(build: &Build<'a>) -> io::Result<Result<&'a Input, String>> {
     let mut names = (build.inputs.iter().map(|input| input.name.as_str()))
         .chain(build.sources.iter().map(|source| source.name.as_str()))
-        .chain([build.name]);
+        .chain([build.get_output_name()]);
     if let Some(name) = names.find(|name| !is_path_component(name)) {
         return Ok(Err(format!("the name {name:?} is not a path component")));
     }
-    if build.inputs.iter().any(|input| input.name == build.name) {
+    if build
+        .inputs
+        .iter()
+        .any(|input| build.target == Target::Package(&input.name))
+    {
         return Ok(Err(format!(
             "an input has the output's name, {:?}",
-            build.name
+            build.get_output_name()
         )));
     }
     let mut strings = (build.environment.iter())
@@ -71,13 +76,23 @@ pub(crate) fn prepare_request(
     for input in build.inputs {
         inputs.insert(input.name.clone(), convert_paths(&input.trees)?);
     }
+    let root_trees = [&[standard_files], &root.trees[..]].concat();
+    let is_root_writable = build.target == Target::Root;
+    if is_root_writable {
+        inputs.remove(build.root);
+        copy_root(
+            &root_trees,
+            &build.scratch_directory.join(protocol::OUTPUT_DIRECTORY),
+        )?;
+    }
     Ok(Request {
-        name: build.name.to_owned(),
+        name: build.get_output_name().to_owned(),
         arguments: ["/bin/sh", "-eu", "-c", "--", build.script]
             .map(String::from)
             .into(),
         environment: compute_environment(build, search_paths),
-        root: convert_paths(&[&[standard_files], &root.trees[..]].concat())?,
+        root: convert_paths(&root_trees)?,
+        is_root_writable,
         inputs,
         sources: (build.sources.iter())
             .map(|source| Ok((source.name.clone(), vec![HostPath::new(&source.path)?])))

@@ -26,7 +26,7 @@ pub(crate) fn list_searched_inputs<'a>(build: &Build<'a>) -> Vec<&'a Input> {
     inputs.sort_by_key(|input| {
         (
             input.distance > 0,
-            !input.is_runtime,
+            !input.is_runtime(),
             input.distance,
             &input.name,
         )
@@ -57,14 +57,14 @@ pub(crate) fn create_search_paths(
     };
     let library_path = links.link_entries(&libraries, "lib", is_library)?;
     let runtime_libraries: Vec<_> = (libraries.iter().copied())
-        .filter(|directory| directory.input.is_runtime)
+        .filter(|directory| directory.input.is_runtime())
         .collect();
     let (mut run_path, _) = split_at_length_limit(&runtime_libraries);
     // The links exist only during the build, whose test programs may use build-only libraries.
     if run_path.len() < libraries.len() {
         run_path.extend(library_path.clone());
     }
-    run_path.insert(0, format!("/pkg/{}/lib", build.name));
+    run_path.insert(0, format!("/pkg/{}/lib", build.get_output_name()));
 
     let prefixes = list_directories(&inputs, &[""])?;
     let (mut prefix_path, unlisted) = split_at_length_limit(&prefixes);

@@ -23,6 +23,15 @@ pub(crate) const INPUT_TIMESTAMPS: Timestamps = Timestamps {
     },
 };
 
+pub(crate) fn set_input_times(path: &Path) -> io::Result<()> {
+    Ok(fs::utimensat(
+        fs::CWD,
+        path,
+        &INPUT_TIMESTAMPS,
+        AtFlags::SYMLINK_NOFOLLOW,
+    )?)
+}
+
 /// Gives a tree the modes and times that unpacking its archive would: read-only files, time 1.
 /// It replaces hard links and sparse files with plain copies, since an archive has neither.
 ///

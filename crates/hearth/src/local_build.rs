@@ -3,8 +3,8 @@
 use std::io::Write;
 use std::sync::Mutex;
 
-use hearth_builder::{LocalAction, LocalOutcome, LocalStore};
-use hearth_core::{BlobRef, Platform, Recipe};
+use hearth_core::{Outputs, Platform, Recipe};
+use hearth_executor::{LocalOutcome, LocalStore, Options, Plan};
 use hearth_io::hint::escape_control_characters;
 use hearth_sandbox::{Console, Limits};
 
@@ -42,22 +42,40 @@ pub(crate) fn check_platform(recipe: &Recipe) -> anyhow::Result<()> {
 }
 
 impl SandboxArguments {
-    pub(crate) fn load_limits(&self) -> anyhow::Result<Limits> {
-        Ok(self
-            .limits_file
-            .as_deref()
-            .map(hearth_io::load_toml)
-            .transpose()?
-            .unwrap_or_default())
-    }
-
-    /// Returns the output of `action`. If the build fails, prints its log and returns an error.
-    pub(crate) fn run_action(
+    /// Without a limits file, the default limits are raised to what `plan` needs.
+    pub(crate) fn run_with_console(
         &self,
         store: &mut LocalStore,
-        action: LocalAction<'_>,
+        plan: &Plan,
+        console: Console<'_>,
+    ) -> anyhow::Result<LocalOutcome> {
+        let (defaults, needs) = (Limits::default(), plan.get_needs());
+        let limits = &match &self.limits_file {
+            Some(path) => hearth_io::load_toml(path)?,
+            None => Limits {
+                memory_bytes: defaults.memory_bytes.max(needs.memory_bytes),
+                disk_bytes: defaults.disk_bytes.max(needs.disk_bytes),
+                ..defaults
+            },
+        };
+        store.run_plan(
+            plan,
+            Options {
+                limits,
+                cancel: &Default::default(),
+                console,
+            },
+        )
+    }
+
+    /// Returns the outputs of `recipe`. If the build fails, prints its log and returns an error.
+    pub(crate) fn run_plan(
+        &self,
+        store: &mut LocalStore,
+        plan: &Plan,
+        recipe: &Recipe,
         failure_hint: &str,
-    ) -> anyhow::Result<BlobRef> {
+    ) -> anyhow::Result<Outputs> {
         let partial_line = Mutex::new(Vec::new());
         let print_lines = |bytes: &[u8]| {
             let mut pending = partial_line.lock().expect("only one thread reads the log");
@@ -78,17 +96,17 @@ impl SandboxArguments {
         } else {
             Console::Capture
         };
-        let outcome = store.run_action(action, &self.load_limits()?, console);
+        let outcome = self.run_with_console(store, plan, console);
         print_lines(&[]);
         match outcome? {
-            LocalOutcome::Success(output) => Ok(output),
+            LocalOutcome::Success(outputs) => Ok(outputs),
             LocalOutcome::Failure { log } => {
                 let log = String::from_utf8_lossy(&log);
                 let lines: Vec<_> = log.lines().collect();
                 // The last line, with the exit code, is not part of the stream.
                 let line_count = if self.verbose { 1 } else { FAILURE_LOG_LINES };
                 print_on_stderr(&lines[lines.len().saturating_sub(line_count)..].join("\n"));
-                let error = anyhow::anyhow!("the build of {} failed", action.recipe.name);
+                let error = anyhow::anyhow!("the build of {} failed", recipe.name);
                 Err(ExitStatus::Refused.wrap_with_hint(error, failure_hint))
             }
         }

@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use rustix::fs::Mode;
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{self, Pid, Signal, WaitOptions};
+use rustix::thread::CapabilitiesSecureBits;
 
 use super::monitor::fork_process;
 use super::usage::UsageMeter;
@@ -138,7 +139,7 @@ fn enable_loopback() -> io::Result<()> {
     Ok(())
 }
 
-/// Replaces all inherited process state. The capabilities go at `execve`, since the user is not 0.
+/// Replaces all inherited process state. The capabilities go at `execve`.
 fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<Infallible> {
     let is_sealed = request.profile.get_seal_parameters().is_some();
     let convert_strings = |strings: &[String]| -> io::Result<Vec<_>> {
@@ -168,6 +169,9 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
     };
     // SAFETY: `personality` takes no pointer.
     check_errno(unsafe { libc::personality(persona as _) }).context("personality")?;
+    // Otherwise user 0 would keep its capabilities.
+    let secure_bits = CapabilitiesSecureBits::NO_ROOT | CapabilitiesSecureBits::NO_ROOT_LOCKED;
+    rustix::thread::set_capabilities_secure_bits(secure_bits)?;
     rustix::thread::set_no_new_privs(true)?;
     start_signal.read_exact(&mut [0])?;
     filter::install_filter(&filter, 0)?;

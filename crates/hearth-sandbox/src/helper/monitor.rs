@@ -42,7 +42,7 @@ fn supervise_build(control: &File) -> io::Result<Report> {
     // This precedes joining the build's cgroup, whose limit is not a shortage of the host.
     let host_memory = HostMemory::open()?;
     resources::confine_process(&request)?;
-    if let Err(error) = enter_namespaces() {
+    if let Err(error) = enter_namespaces(&request) {
         return Ok(Report::NamespacesRestricted(error.to_string()));
     }
     let large_allocations = resources::watch_large_allocations(host_memory.total_bytes)?;
@@ -70,8 +70,13 @@ fn supervise_build(control: &File) -> io::Result<Report> {
     })
 }
 
-fn enter_namespaces() -> io::Result<()> {
-    namespaces::enter_user_namespace(BUILDER_ID, BUILDER_ID)?;
+fn enter_namespaces(request: &Request) -> io::Result<()> {
+    let id = if request.is_root_writable {
+        0
+    } else {
+        BUILDER_ID
+    };
+    namespaces::enter_user_namespace(id, id)?;
     namespaces::enter_mount_namespace(MountPropagationFlags::PRIVATE)?;
     namespaces::unshare_namespaces(
         UnshareFlags::NEWPID

@@ -13,11 +13,12 @@ use rustix::mount::{MountFlags, OpenTreeFlags, mount, open_tree};
 
 use super::namespaces::{
     bind_mount, expose_merged, expose_path, group_children, mount_tmpfs, restrict_mounts,
-    set_input_times, switch_root,
+    switch_root,
 };
 use super::procfs::mount_procfs;
 use crate::error::Context;
 use crate::protocol::{self, HostPath, Request};
+use crate::tree::set_input_times;
 
 /// The entries of the root dependency that also appear directly under `/`.
 const ROOT_ENTRIES: [&str; 9] = [
@@ -103,6 +104,15 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     {
         bind_mount(&scratch_directory.join(name), Path::new(target))?;
         restrict_mounts(Path::new(target), MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV)?;
+    }
+    if request.is_root_writable {
+        // A second mount of the output, so that the disk meter's walk of the first meets no other.
+        let new_root = Path::new("home");
+        bind_mount(Path::new(&output), new_root)?;
+        for name in protocol::SANDBOX_DIRECTORIES {
+            bind_mount(Path::new(name), &new_root.join(name))?;
+        }
+        std::env::set_current_dir(new_root)?;
     }
     switch_root(Path::new("."))?;
     Ok(supervisor_mounts)

@@ -11,7 +11,7 @@ use rustix::process::{getegid, geteuid};
 use rustix::thread::UnshareFlags;
 
 use crate::error::{Context, check_errno};
-use crate::tree::INPUT_TIMESTAMPS;
+use crate::tree::set_input_times;
 
 pub(super) fn unshare_namespaces(flags: UnshareFlags) -> io::Result<()> {
     // SAFETY: no caller passes `FILES`, the only flag that affects descriptors, and a helper has
@@ -60,16 +60,6 @@ pub(super) fn expose_path(source: &Path, target: &Path) -> io::Result<()> {
     }
     create_mount_point(target, metadata.is_dir())?;
     bind_mount(source, target)
-}
-
-pub(super) fn set_input_times(path: &Path) -> io::Result<()> {
-    let flags = rustix::fs::AtFlags::SYMLINK_NOFOLLOW;
-    Ok(rustix::fs::utimensat(
-        rustix::fs::CWD,
-        path,
-        &INPUT_TIMESTAMPS,
-        flags,
-    )?)
 }
 
 /// Makes the union of `sources` appear at the new path `target`. Directories are merged, and

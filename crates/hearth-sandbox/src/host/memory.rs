@@ -61,6 +61,13 @@ impl HostMemory {
         })
     }
 
+    pub(super) fn get_limit_bytes(&self) -> u64 {
+        self.cgroups
+            .iter()
+            .map(|cgroup| cgroup.limit_bytes)
+            .fold(self.total_bytes, u64::min)
+    }
+
     pub(crate) fn measure_available_bytes(&self) -> io::Result<u64> {
         let meminfo = reread_text(&self.meminfo)?;
         let mut available_bytes = sum_fields(&meminfo, &["MemAvailable", "SwapFree"]) << 10;

@@ -34,6 +34,16 @@ pub(crate) fn reread_text(mut file: &std::fs::File) -> std::io::Result<String> {
     std::io::read_to_string(file)
 }
 
+/// Returns what all builds together could use, with their files in `directory`.
+pub fn measure_machine(directory: &std::path::Path) -> std::io::Result<hearth_core::Resources> {
+    let status = rustix::fs::statvfs(directory)?;
+    Ok(hearth_core::Resources {
+        memory_bytes: HostMemory::open()?.get_limit_bytes(),
+        disk_bytes: status.f_blocks.saturating_mul(status.f_frsize),
+        cpu_count: std::thread::available_parallelism()?.get() as u32,
+    })
+}
+
 /// What an unprivileged user can still allocate on a file system.
 #[derive(Clone, Copy)]
 pub(crate) struct FreeSpace {

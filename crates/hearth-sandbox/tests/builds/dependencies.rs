@@ -43,7 +43,7 @@ fn declared_dependency_precedes_an_indirect_one() {
         "foo; printf '#include <foo1.h>\\nVERSION' | cc -E -P -; {COMPILE_PROGRAM}; ./main"
     );
     assert_eq!(fixture.read_log(&script), "2\n1\n2 2");
-    build_library(&mut fixture, 3).is_runtime = true;
+    build_library(&mut fixture, 3).runtime_tree_count = 1;
     assert_eq!(
         fixture.read_log(&format!("{script}; cp main $out")),
         "3\n1\n3 3"
@@ -76,7 +76,7 @@ fn output_that_needs_a_build_dependency_fails() {
         "printf '#!/bin/sh\\necho %s' $PATH > $out/config; echo /pkg/libfoo-1/bin/foo > $out/notes
         echo 'char *source = \"/pkg/libfoo-1/include/foo.h\";' | cc -g -x c -shared - -o $out/file",
     );
-    fixture.inputs.last_mut().unwrap().is_runtime = true;
+    fixture.inputs.last_mut().unwrap().runtime_tree_count = 1;
     for script in scripts {
         fixture.read_log(script);
     }
@@ -116,7 +116,7 @@ fn last_of_three_thousand_inputs_is_found() {
     }
     fixture.inputs.extend((0..3000).map(|index| Input {
         distance: 1,
-        is_runtime: true,
+        runtime_tree_count: 1,
         ..create_input(&format!("{index:0>100}"), &tree)
     }));
     assert_eq!(

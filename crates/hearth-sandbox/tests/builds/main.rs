@@ -72,7 +72,7 @@ impl Fixture {
 
     fn run_with_console(&self, script: &str, console: Console<'_>) -> Result<Outcome, HostError> {
         run_build(&Build {
-            name: "test",
+            target: hearth_sandbox::Target::Package("test"),
             script,
             environment: &BTreeMap::new(),
             root: "root",
@@ -113,7 +113,7 @@ fn create_input(name: &str, path: &Path) -> Input {
         name: name.into(),
         trees: vec![path.into()],
         distance: 0,
-        is_runtime: false,
+        runtime_tree_count: 0,
     }
 }
 

@@ -1,0 +1,205 @@
+//! Trees that this machine builds for its own use: local inputs and composed roots.
+//!
+//! ```text
+//! <key>/manifest        the outputs' ids; its modification time is that of the last use
+//! <key>/trees/<output>
+//! <key>.lock            locked while a thread or a process builds the entry
+//! ```
+//!
+//! A shared lock on an entry's manifest keeps it from being removed. Nothing is synced, so each
+//! process hashes an entry before its first use.
+
+use std::collections::HashSet;
+use std::fs::{File, TryLockError};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use hearth_blob::hash_path;
+use hearth_core::{OutputName, Outputs};
+use hearth_io::CancellationToken;
+use hearth_io::fs::ignore_not_found;
+use hearth_sandbox::{HostError, normalize_tree};
+use parking_lot::Mutex;
+
+use crate::{OutputTrees, TemporaryTree};
+
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct DerivedKey(pub [u8; 32]);
+
+/// An entry of the cache. It is not evicted while this value exists.
+#[derive(Debug)]
+pub struct DerivedTrees {
+    pub outputs: Outputs,
+    directory: PathBuf,
+    _manifest: File,
+}
+
+impl DerivedTrees {
+    /// Returns `None` for an empty output.
+    pub fn get_path(&self, name: &OutputName) -> Option<PathBuf> {
+        (self.outputs.contains_key(name)).then(|| self.directory.join("trees").join(name.as_str()))
+    }
+}
+
+#[derive(Debug)]
+pub struct DerivedCache {
+    directory: PathBuf,
+    pub(crate) scratch_directory: PathBuf,
+    max_bytes: u64,
+    verified_entries: Mutex<HashSet<(PathBuf, Outputs)>>,
+}
+
+impl DerivedCache {
+    /// `scratch_directory` is on the same file system, and holds the files of running builds.
+    pub fn open(
+        directory: PathBuf,
+        scratch_directory: PathBuf,
+        max_bytes: u64,
+    ) -> io::Result<Self> {
+        fs_err::create_dir_all(&directory)?;
+        Ok(Self {
+            directory,
+            scratch_directory,
+            max_bytes,
+            verified_entries: Mutex::default(),
+        })
+    }
+
+    fn get_entry_path(&self, key: DerivedKey) -> PathBuf {
+        self.directory
+            .join(blake3::Hash::from(key.0).to_hex().as_str())
+    }
+
+    /// Removes the entry if it is damaged.
+    pub(crate) fn find_trees(&self, key: DerivedKey) -> io::Result<Option<DerivedTrees>> {
+        let directory = self.get_entry_path(key);
+        let Some(manifest) = ignore_not_found(File::open(directory.join("manifest")))? else {
+            return Ok(None);
+        };
+        manifest.lock_shared()?;
+        if manifest.metadata()?.nlink() == 0 {
+            return Ok(None);
+        }
+        manifest.set_modified(SystemTime::now())?;
+        let Some(outputs) = read_manifest(&directory) else {
+            return self.remove_entry(&directory).map(|()| None);
+        };
+        let entry = (directory.clone(), outputs.clone());
+        if !self.verified_entries.lock().contains(&entry) {
+            for (name, blob) in outputs.iter() {
+                let path = directory.join("trees").join(name.as_str());
+                if !hash_path(&path).is_ok_and(|found| found == *blob) {
+                    return self.remove_entry(&directory).map(|()| None);
+                }
+                normalize_tree(&path)?;
+            }
+            self.verified_entries.lock().insert(entry);
+        }
+        Ok(Some(DerivedTrees {
+            outputs,
+            directory,
+            _manifest: manifest,
+        }))
+    }
+
+    /// Returns the entry, after calling `build` if it is absent. Concurrent calls share one build.
+    pub(crate) fn get_or_build<E>(
+        &self,
+        key: DerivedKey,
+        cancel: &CancellationToken,
+        build: impl FnOnce() -> anyhow::Result<Result<OutputTrees, E>>,
+    ) -> anyhow::Result<Result<DerivedTrees, E>> {
+        let lock_path = self.get_entry_path(key).with_extension("lock");
+        let _lock = loop {
+            if let Some(trees) = self.find_trees(key)? {
+                return Ok(Ok(trees));
+            }
+            let lock = File::create(&lock_path)?;
+            match lock.try_lock() {
+                // The previous holder removes the file before it releases the lock.
+                Ok(()) if lock.metadata()?.nlink() > 0 => break lock,
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+                _ if cancel.is_cancelled() => return Err(HostError::Cancelled.into()),
+                _ => std::thread::sleep(LOCK_POLL_INTERVAL),
+            }
+        };
+        let result = (|| match self.find_trees(key)? {
+            Some(trees) => Ok(Ok(trees)),
+            None => match build()? {
+                Ok(trees) => Ok(Ok(self.insert_trees(key, trees)?)),
+                Err(failure) => Ok(Err(failure)),
+            },
+        })();
+        fs_err::remove_file(lock_path)?;
+        result
+    }
+
+    fn insert_trees(&self, key: DerivedKey, trees: OutputTrees) -> io::Result<DerivedTrees> {
+        let (directory, outputs) = (self.get_entry_path(key), trees.get_outputs());
+        let staging = TemporaryTree::new(&self.scratch_directory);
+        fs_err::create_dir_all(staging.join("trees"))?;
+        for (name, _, tree) in trees.0 {
+            fs_err::rename(&*tree, staging.join("trees").join(name.as_str()))?;
+        }
+        normalize_tree(&staging.join("trees"))?;
+        fs_err::write(staging.join("manifest"), hearth_core::encode(&outputs))?;
+        let manifest = File::open(staging.join("manifest"))?;
+        manifest.lock_shared()?;
+        // A crash can leave an entry without a manifest.
+        self.remove_entry(&directory)?;
+        self.verified_entries
+            .lock()
+            .insert((directory.clone(), outputs.clone()));
+        fs_err::rename(&*staging, &directory)?;
+        self.evict_entries()?;
+        Ok(DerivedTrees {
+            outputs,
+            directory,
+            _manifest: manifest,
+        })
+    }
+
+    fn remove_entry(&self, directory: &Path) -> io::Result<()> {
+        self.verified_entries
+            .lock()
+            .retain(|(path, _)| path != directory);
+        let trash = TemporaryTree::new(&self.scratch_directory);
+        ignore_not_found(fs_err::rename(directory, &*trash)).map(drop)
+    }
+
+    /// Removes unused entries, least recently used first, until the rest fit in the size limit.
+    fn evict_entries(&self) -> io::Result<()> {
+        let mut entries = Vec::new();
+        for entry in fs_err::read_dir(&self.directory)? {
+            let directory = entry?.path();
+            if let (Some(outputs), Ok(metadata)) = (
+                read_manifest(&directory),
+                directory.join("manifest").metadata(),
+            ) {
+                let bytes: u128 = outputs.values().map(|blob| u128::from(blob.size)).sum();
+                entries.push((metadata.modified()?, bytes, directory));
+            }
+        }
+        entries.sort_unstable();
+        let mut total_bytes: u128 = entries.iter().map(|(_, bytes, _)| bytes).sum();
+        for (_, bytes, directory) in entries {
+            if total_bytes > self.max_bytes.into()
+                && let Ok(manifest) = File::open(directory.join("manifest"))
+                && manifest.try_lock().is_ok()
+                && manifest.metadata()?.nlink() > 0
+            {
+                self.remove_entry(&directory)?;
+                total_bytes -= bytes;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_manifest(directory: &Path) -> Option<Outputs> {
+    hearth_core::decode(&std::fs::read(directory.join("manifest")).ok()?).ok()
+}

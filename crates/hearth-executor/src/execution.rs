@@ -1,0 +1,355 @@
+//! Carries out a plan whose blobs are present. Every function here blocks.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, anyhow};
+use hearth_blob::BlobError;
+use hearth_core::{BlobRef, CommandJob, Content, Job, OutputName, Recipe};
+use hearth_io::CancellationToken;
+use hearth_sandbox::{Build, Console, Input, Limits, Mount, Outcome, Target, run_build};
+
+use crate::outputs::split_tree;
+use crate::plan::LocalCopy;
+use crate::resolve::{Mounts, ResolvedBuild, select_profile};
+use crate::{DerivedCache, DerivedTrees, OutputTrees, Plan, TemporaryTree, synthetic};
+
+/// How often a local input is built in order to reproduce its bound siblings.
+const MAX_LOCAL_ATTEMPTS: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub struct Options<'a> {
+    pub limits: &'a Limits,
+    pub cancel: &'a CancellationToken,
+    pub console: Console<'a>,
+}
+
+/// A result of the recipe. What the machine prevented is an error instead.
+#[derive(Debug)]
+pub enum JobOutcome {
+    /// Only a command has a log.
+    Success {
+        trees: OutputTrees,
+        log: Option<Vec<u8>>,
+    },
+    /// The output `out` is this source.
+    Import(BlobRef),
+    Failure {
+        log: Vec<u8>,
+    },
+}
+
+pub struct Execution<'a> {
+    pub plan: &'a Plan,
+    /// The normalized tree of each of [`Plan::list_blobs`].
+    pub trees: &'a HashMap<BlobRef, PathBuf>,
+    pub cache: &'a DerivedCache,
+    pub options: Options<'a>,
+}
+
+/// The inputs of a job, or the log of a root script that failed.
+pub struct PreparedJob(Result<MountedInputs, Vec<u8>>);
+
+struct MountedInputs {
+    inputs: Vec<Input>,
+    pins: Vec<DerivedTrees>,
+}
+
+impl MountedInputs {
+    fn replace_root(&mut self, job: &CommandJob, root: Option<DerivedTrees>) {
+        let input = self
+            .inputs
+            .iter_mut()
+            .find(|input| input.name == job.root.as_str());
+        if let (Some(input), Some(root)) = (input, root) {
+            input.trees = Vec::from_iter(root.get_path(OutputName::get_default()));
+            self.pins.push(root);
+        }
+    }
+}
+
+impl Execution<'_> {
+    /// Builds the local inputs and the root that are not cached.
+    pub fn prepare_job(&self) -> anyhow::Result<PreparedJob> {
+        let _pins = self.build_missing_copies()?;
+        self.prepare_inputs(&self.plan.builds[&self.plan.action])
+    }
+
+    pub fn run_job(&self, job: &PreparedJob) -> anyhow::Result<JobOutcome> {
+        self.run_build(
+            &self.plan.builds[&self.plan.action],
+            job,
+            self.options.console,
+        )
+    }
+
+    /// Returns this machine's copy of the plan's own action. It may have failed to reproduce
+    /// `siblings`, the outputs to be used with it.
+    pub fn build_own_copy(
+        &self,
+        siblings: &BTreeMap<OutputName, Content>,
+    ) -> anyhow::Result<DerivedTrees> {
+        let _pins = self.build_missing_copies()?;
+        self.build_copy(&LocalCopy {
+            action: self.plan.action,
+            outputs: siblings.clone(),
+        })
+    }
+
+    fn build_missing_copies(&self) -> anyhow::Result<Vec<DerivedTrees>> {
+        self.plan
+            .missing_copies
+            .iter()
+            .map(|copy| self.build_copy(copy))
+            .collect()
+    }
+
+    /// The console for the builds that precede the requested one.
+    fn get_background_console(&self) -> Console<'_> {
+        match self.options.console {
+            Console::Interactive => Console::Capture,
+            console => console,
+        }
+    }
+
+    /// A failure is an error, because it says nothing about the build that needs the copy.
+    fn build_copy(&self, copy: &LocalCopy) -> anyhow::Result<DerivedTrees> {
+        let build = &self.plan.builds[&copy.action];
+        let run_attempts = || {
+            let job = self.prepare_inputs(build)?;
+            let mut result = Err(b"the job is an import".to_vec());
+            for _ in 0..MAX_LOCAL_ATTEMPTS {
+                match self.run_build(build, &job, self.get_background_console())? {
+                    JobOutcome::Success { trees, .. }
+                        if trees.get_outputs().matches(&copy.outputs) =>
+                    {
+                        return Ok(Ok(trees));
+                    }
+                    JobOutcome::Success { trees, .. } => result = Ok(trees),
+                    JobOutcome::Failure { log } => result = result.or(Err(log)),
+                    JobOutcome::Import(_) => break,
+                }
+            }
+            Ok(result)
+        };
+        let get_or_build = |key| {
+            (self
+                .cache
+                .get_or_build(key, self.options.cancel, run_attempts)?)
+            .map_err(|log| {
+                let tail = String::from_utf8_lossy(&log[log.len().saturating_sub(500)..]);
+                anyhow!(
+                    "the local build of {} failed: {}",
+                    build.recipe.name,
+                    tail.trim_end()
+                )
+            })
+        };
+        let [shared_key, own_key] = copy.list_keys();
+        let is_new = self.cache.find_trees(shared_key)?.is_none();
+        match get_or_build(shared_key)? {
+            trees if trees.outputs.matches(&copy.outputs) => Ok(trees),
+            // The attempts for these outputs have just failed, so keep their result.
+            trees if is_new => self
+                .cache
+                .get_or_build(own_key, self.options.cancel, || Ok(self.copy_trees(&trees)))?,
+            _ => get_or_build(own_key),
+        }
+    }
+
+    fn copy_trees(&self, source: &DerivedTrees) -> anyhow::Result<OutputTrees> {
+        let mut trees = Vec::new();
+        for (name, blob) in source.outputs.iter() {
+            let tree = TemporaryTree::new(&self.cache.scratch_directory);
+            copy_tree(&source.get_path(name).unwrap_or_default(), &tree)?;
+            trees.push((name.clone(), *blob, tree));
+        }
+        Ok(OutputTrees(trees))
+    }
+
+    fn prepare_inputs(&self, build: &ResolvedBuild) -> anyhow::Result<PreparedJob> {
+        let mut inputs = self.mount_packages(&build.mounts)?;
+        if let Job::Command(job) = &build.recipe.job {
+            match self.compose_root(build, job)? {
+                Ok(root) => inputs.replace_root(job, root),
+                Err(log) => return Ok(PreparedJob(Err(log))),
+            }
+        }
+        Ok(PreparedJob(Ok(inputs)))
+    }
+
+    fn mount_packages(&self, mounts: &Mounts) -> anyhow::Result<MountedInputs> {
+        let (mut inputs, mut pins) = (Vec::new(), Vec::new());
+        for (name, package) in mounts {
+            let find_copy = |action| {
+                let copy = LocalCopy {
+                    action,
+                    outputs: package.outputs.clone(),
+                };
+                (copy.find_trees(self.cache)?)
+                    .with_context(|| format!("the local copy of {name} is damaged"))
+            };
+            let copy = package.find_local_action().map(find_copy).transpose()?;
+            // All outputs come from the copy, so that those of two runs are never mixed.
+            let list_trees = |is_runtime: bool| {
+                (package.outputs.iter())
+                    .filter(move |(output, _)| {
+                        package.runtime_outputs.contains(*output) == is_runtime
+                    })
+                    .filter_map(|(output, content)| match &copy {
+                        Some(copy) => copy.get_path(output),
+                        None => Some(self.trees[&content.get_blob()?].clone()),
+                    })
+            };
+            inputs.push(Input {
+                name: name.to_string(),
+                trees: list_trees(true).chain(list_trees(false)).collect(),
+                runtime_tree_count: list_trees(true).count(),
+                distance: package.distance,
+            });
+            pins.extend(copy);
+        }
+        Ok(MountedInputs { inputs, pins })
+    }
+
+    /// Runs the root scripts after the last one whose result is cached. The inner error is a log.
+    fn compose_root(
+        &self,
+        build: &ResolvedBuild,
+        job: &CommandJob,
+    ) -> anyhow::Result<Result<Option<DerivedTrees>, Vec<u8>>> {
+        let (mut root, mut missing_layers) = (None, Vec::new());
+        for (layer, script) in build.root_layers.iter().zip(&job.root_scripts).rev() {
+            root = self.cache.find_trees(layer.key)?;
+            if root.is_some() {
+                break;
+            }
+            missing_layers.push((layer, script));
+        }
+        for (layer, script) in missing_layers.into_iter().rev() {
+            let run_script = || {
+                let mut mounted = self.mount_packages(&layer.mounts)?;
+                mounted.replace_root(job, root);
+                let build = Build {
+                    target: Target::Root,
+                    script,
+                    environment: &BTreeMap::new(),
+                    root: job.root.as_str(),
+                    profile: &layer.profile,
+                    inputs: &mounted.inputs,
+                    sources: &[],
+                    scratch_directory: &TemporaryTree::new(&self.cache.scratch_directory),
+                    limits: self.options.limits,
+                    cancel: self.options.cancel,
+                    console: self.get_background_console(),
+                };
+                Ok(self.run_command(&build, None)?.map(|(trees, _)| trees))
+            };
+            root = match self
+                .cache
+                .get_or_build(layer.key, self.options.cancel, run_script)?
+            {
+                Ok(trees) => Some(trees),
+                Err(log) => return Ok(Err(log)),
+            };
+        }
+        Ok(Ok(root))
+    }
+
+    fn run_build(
+        &self,
+        build: &ResolvedBuild,
+        job: &PreparedJob,
+        console: Console<'_>,
+    ) -> anyhow::Result<JobOutcome> {
+        let (recipe, scratch_directory) = (&*build.recipe, &self.cache.scratch_directory);
+        let inputs = match &job.0 {
+            Ok(mounted) => &mounted.inputs,
+            Err(log) => return Ok(JobOutcome::Failure { log: log.clone() }),
+        };
+        let job = match &recipe.job {
+            Job::Command(job) => job,
+            Job::Import(source) => return Ok(JobOutcome::Import(*source)),
+            Job::Synthetic(job) => {
+                let mut trees = Vec::new();
+                for (name, nar) in
+                    synthetic::run_job(recipe, job, build.level, inputs, self.options.cancel)?
+                {
+                    let tree = TemporaryTree::new(scratch_directory);
+                    hearth_blob::unpack_nar(&nar, &tree)?;
+                    trees.push((name, BlobRef::from_nar(&nar), tree));
+                }
+                return Ok(JobOutcome::Success {
+                    trees: OutputTrees(trees),
+                    log: None,
+                });
+            }
+        };
+        let sources: Vec<_> = (job.sources.iter())
+            .map(|(name, blob)| Mount {
+                name: name.to_string(),
+                path: self.trees[blob].clone(),
+            })
+            .collect();
+        let build = Build {
+            target: Target::Package(recipe.name.as_str()),
+            script: &job.script,
+            environment: &job.environment,
+            root: job.root.as_str(),
+            profile: &select_profile(&job.profile, build.level),
+            inputs,
+            sources: &sources,
+            scratch_directory: &TemporaryTree::new(scratch_directory),
+            limits: self.options.limits,
+            cancel: self.options.cancel,
+            console,
+        };
+        Ok(match self.run_command(&build, Some(recipe))? {
+            Ok((trees, log)) => JobOutcome::Success {
+                trees,
+                log: Some(log),
+            },
+            Err(log) => JobOutcome::Failure { log },
+        })
+    }
+
+    fn run_command(
+        &self,
+        build: &Build<'_>,
+        recipe: Option<&Recipe>,
+    ) -> anyhow::Result<CommandResult> {
+        let (mut log, reason) = match run_build(build)? {
+            Outcome::Failure { exit_code, log } => {
+                let subject = recipe.map_or("a root script", |_| "the build");
+                (log, format!("{subject} exited with code {exit_code}"))
+            }
+            Outcome::Success {
+                output_directory,
+                log,
+            } => {
+                let tree = TemporaryTree::new(&self.cache.scratch_directory);
+                fs_err::rename(output_directory, &*tree)?;
+                match split_tree(tree, recipe) {
+                    Ok(trees) => return Ok(Ok((trees, log))),
+                    Err(BlobError::Unarchivable { reason, .. }) => {
+                        (log, format!("invalid output: {reason}"))
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
+        };
+        log.extend(format!("hearth: {reason}\n").bytes());
+        Ok(Err(log))
+    }
+}
+
+/// The outputs and the log of a command, or the log of its failure.
+type CommandResult = Result<(OutputTrees, Vec<u8>), Vec<u8>>;
+
+/// Copies exactly what the archive of `source` holds.
+pub fn copy_tree(source: &Path, destination: &Path) -> anyhow::Result<()> {
+    let mut unpacker = hearth_blob::Unpacker::create(destination);
+    hearth_blob::write_nar(source, &mut unpacker)?;
+    unpacker.finish()?;
+    Ok(())
+}

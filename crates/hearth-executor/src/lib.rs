@@ -1,0 +1,23 @@
+//! Runs one action on this machine, for a builder node, `hearth build`, a challenge or an install.
+//!
+//! A [`Plan`] checks a task against its action id and lists the blobs that it needs. The caller
+//! fetches them. An [`Execution`] then builds the local inputs, composes the root, runs the job and
+//! splits its tree into named outputs.
+
+mod derived;
+mod error;
+mod execution;
+mod local;
+mod outputs;
+mod plan;
+mod resolve;
+pub mod synthetic;
+mod task;
+
+pub use derived::{DerivedCache, DerivedTrees};
+pub use error::InvalidTask;
+pub use execution::{Execution, JobOutcome, Options, PreparedJob, copy_tree};
+pub use local::{LocalOutcome, LocalStore};
+pub use outputs::{OutputTrees, TemporaryTree};
+pub use plan::Plan;
+pub use task::create_task;

@@ -1,0 +1,289 @@
+//! Builds on the user's own machine, through the same code as a builder node.
+//!
+//! ```text
+//! trees/<blob id>       an unpacked input or output
+//! derived/              local inputs and composed roots
+//! results/<action id>   the outputs of an earlier build
+//! scratch/<random>/     the temporary files of one process, which holds a lock on the directory
+//! ```
+//!
+//! Several processes may share the directory. Nothing is synced, so a tree is hashed before use.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context as _;
+use hearth_api::scheduler::Task;
+use hearth_blob::{Tree, hash_path, unpack_nar};
+use hearth_core::{ActionId, BlobRef, Job, Level, OutputName, Outputs};
+use hearth_fetch::{Content, Destination, Fetcher};
+use hearth_io::remove_tree;
+use hearth_sandbox::normalize_tree;
+
+use crate::execution::copy_tree;
+use crate::plan::LocalCopy;
+use crate::resolve::select_profile;
+use crate::{DerivedCache, DerivedTrees, Execution, JobOutcome, Options, Plan, TemporaryTree};
+
+/// The total size of the local inputs and composed roots that are kept.
+const MAX_DERIVED_BYTES: u64 = 10 << 30;
+
+#[derive(Debug)]
+pub enum LocalOutcome {
+    /// Each output is at [`LocalStore::get_tree_path`].
+    Success(Outputs),
+    Failure {
+        log: Vec<u8>,
+    },
+}
+
+#[derive(Debug)]
+pub struct LocalStore {
+    directory: PathBuf,
+    scratch_directory: PathBuf,
+    derived: DerivedCache,
+    _scratch_lock: File,
+    verified_trees: HashSet<BlobRef>,
+}
+
+impl LocalStore {
+    /// Also deletes the temporary files of processes that were killed.
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        for name in ["results", "scratch", "trees"] {
+            fs_err::create_dir_all(directory.join(name))?;
+        }
+        // This lock keeps another process from removing a directory that is not locked yet.
+        let parent_lock = File::open(directory.join("scratch"))?;
+        parent_lock.lock()?;
+        for entry in fs_err::read_dir(directory.join("scratch"))? {
+            let path = entry?.path();
+            if File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
+                remove_tree(&path)?;
+            }
+        }
+        let scratch_directory = tempfile::tempdir_in(directory.join("scratch"))?.keep();
+        let scratch_lock = File::open(&scratch_directory)?;
+        scratch_lock.lock()?;
+        Ok(Self {
+            derived: DerivedCache::open(
+                directory.join("derived"),
+                scratch_directory.clone(),
+                MAX_DERIVED_BYTES,
+            )?,
+            directory,
+            scratch_directory,
+            _scratch_lock: scratch_lock,
+            verified_trees: HashSet::new(),
+        })
+    }
+
+    pub fn get_tree_path(&self, blob: BlobRef) -> PathBuf {
+        self.directory.join("trees").join(blob.id.to_string())
+    }
+
+    /// Returns the tree of an output. That of an empty output is an empty directory.
+    pub fn get_output_tree(&mut self, blob: Option<BlobRef>) -> anyhow::Result<(BlobRef, PathBuf)> {
+        let empty_nar = Tree::Directory(Default::default()).to_nar();
+        let empty_blob = BlobRef::from_nar(&empty_nar);
+        if blob.is_none() {
+            self.insert_content(empty_blob, &Content::Nar(empty_nar.into()))?;
+        }
+        let blob = blob.unwrap_or(empty_blob);
+        Ok((blob, self.get_tree_path(blob)))
+    }
+
+    /// Returns whether the store has an intact tree of `blob`. It removes a damaged one.
+    fn verify_tree(&mut self, blob: BlobRef) -> io::Result<bool> {
+        let path = self.get_tree_path(blob);
+        if !self.verified_trees.contains(&blob) {
+            if path.symlink_metadata().is_err() {
+                return Ok(false);
+            }
+            if !hash_path(&path).is_ok_and(|found| found == blob) {
+                return remove_tree(&path).map(|()| false);
+            }
+            normalize_tree(&path)?;
+            self.verified_trees.insert(blob);
+        }
+        Ok(true)
+    }
+
+    /// Moves the tree at `path`, whose archive is `blob`, into the store.
+    fn insert_tree(&mut self, blob: BlobRef, path: &Path) -> io::Result<()> {
+        normalize_tree(path)?;
+        // Another process may insert the same tree between the check and the rename.
+        if !self.verify_tree(blob)?
+            && let Err(error) = fs_err::rename(path, self.get_tree_path(blob))
+            && !self.verify_tree(blob)?
+        {
+            return Err(error);
+        }
+        self.verified_trees.insert(blob);
+        remove_tree(path)
+    }
+
+    /// Copies a source into the store, unless it is there.
+    pub fn insert_content(&mut self, blob: BlobRef, content: &Content) -> anyhow::Result<()> {
+        if self.verify_tree(blob)? {
+            return Ok(());
+        }
+        let copy = self.scratch_directory.join("copy");
+        match content {
+            Content::Nar(nar) => unpack_nar(nar, &copy)?,
+            Content::Path(path) => {
+                copy_tree(path, &copy)?;
+                anyhow::ensure!(
+                    hash_path(&copy)? == blob,
+                    "{} changed while in use",
+                    path.display()
+                );
+            }
+            Content::StoredFile(path) => {
+                anyhow::bail!("{} is not an unpacked source", path.display())
+            }
+        }
+        Ok(self.insert_tree(blob, &copy)?)
+    }
+
+    /// Downloads those of `blobs` that are not in the store.
+    pub async fn fetch_trees(
+        &mut self,
+        fetcher: &Fetcher,
+        blobs: &[BlobRef],
+    ) -> anyhow::Result<()> {
+        let mut downloads = Vec::new();
+        for &blob in blobs {
+            if !self.verify_tree(blob)? {
+                downloads.push((blob, TemporaryTree::new(&self.scratch_directory)));
+            }
+        }
+        let jobs = downloads
+            .iter()
+            .map(|(blob, tree)| (*blob, Destination::Path(tree.to_path_buf())));
+        fetcher.fetch_many(jobs.collect(), |_| ()).await?;
+        for (blob, tree) in downloads {
+            self.insert_tree(blob, &tree)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the outputs of the last successful build of `action`, if their trees are intact.
+    pub fn find_outputs(&mut self, action: ActionId, level: Level) -> io::Result<Option<Outputs>> {
+        let bytes = fs_err::read(self.get_result_path(action, level)).unwrap_or_default();
+        let Ok(outputs) = hearth_core::decode::<Outputs>(&bytes) else {
+            return Ok(None);
+        };
+        for blob in outputs.values() {
+            if !self.verify_tree(*blob)? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(outputs))
+    }
+
+    pub fn record_outputs(
+        &self,
+        action: ActionId,
+        level: Level,
+        outputs: &Outputs,
+    ) -> io::Result<()> {
+        hearth_io::fs::write_atomic(
+            &self.get_result_path(action, level),
+            &hearth_core::encode(outputs),
+        )
+    }
+
+    fn get_result_path(&self, action: ActionId, level: Level) -> PathBuf {
+        self.directory.join(match level {
+            Level::Base => format!("results/{action}"),
+            Level::Serial => format!("results/{action}-serial"),
+        })
+    }
+
+    /// Also fails if this machine cannot run a command of the plan.
+    pub fn create_plan(&self, task: &Task) -> anyhow::Result<Plan> {
+        let plan = Plan::new(task, &self.derived)?;
+        for build in plan.builds.values() {
+            if let Job::Command(job) = &build.recipe.job {
+                // Without the probe, a `noexec` cache directory would look like the recipe's failure.
+                hearth_sandbox::probe(
+                    &self.scratch_directory,
+                    &select_profile(&job.profile, build.level),
+                )
+                .context("the sandbox does not work here")?;
+            }
+        }
+        Ok(plan)
+    }
+
+    fn execute_plan<T>(
+        &self,
+        plan: &Plan,
+        options: Options<'_>,
+        run: impl FnOnce(Execution<'_>) -> T,
+    ) -> T {
+        let trees: HashMap<_, _> = (plan.list_blobs().into_iter())
+            .map(|blob| (blob, self.get_tree_path(blob)))
+            .collect();
+        run(Execution {
+            plan,
+            trees: &trees,
+            cache: &self.derived,
+            options,
+        })
+    }
+
+    /// Runs a plan whose blobs are in the store, and stores its outputs. It blocks.
+    pub fn run_plan(&mut self, plan: &Plan, options: Options<'_>) -> anyhow::Result<LocalOutcome> {
+        let outcome = self.execute_plan(plan, options, |execution| {
+            execution.run_job(&execution.prepare_job()?)
+        })?;
+        Ok(match outcome {
+            JobOutcome::Success { trees, .. } => {
+                for (_, blob, tree) in &trees.0 {
+                    self.insert_tree(*blob, tree)?;
+                }
+                LocalOutcome::Success(trees.get_outputs())
+            }
+            JobOutcome::Import(source) => LocalOutcome::Success(source.into()),
+            JobOutcome::Failure { log } => LocalOutcome::Failure { log },
+        })
+    }
+
+    /// Returns the copy of the task's action that local builds on this machine use too. It may have
+    /// failed to reproduce `siblings`, the outputs to be used with it.
+    ///
+    /// It blocks its thread while it builds, so it needs a multithreaded runtime.
+    pub async fn build_local_copy(
+        &mut self,
+        fetcher: &Fetcher,
+        task: &Task,
+        siblings: &BTreeMap<OutputName, hearth_core::Content>,
+        options: Options<'_>,
+    ) -> anyhow::Result<DerivedTrees> {
+        let copy = LocalCopy {
+            action: task.build.compute_action_id(),
+            outputs: siblings.clone(),
+        };
+        if let Some(trees) = copy.find_trees(&self.derived)? {
+            return Ok(trees);
+        }
+        let plan = self.create_plan(task)?;
+        self.fetch_trees(fetcher, &plan.list_blobs()).await?;
+        tokio::task::block_in_place(|| {
+            self.execute_plan(&plan, options, |execution| {
+                execution.build_own_copy(siblings)
+            })
+        })
+    }
+}
+
+impl Drop for LocalStore {
+    fn drop(&mut self) {
+        // The next process to open the store retries.
+        let _ = remove_tree(&self.scratch_directory);
+    }
+}

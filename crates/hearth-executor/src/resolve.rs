@@ -1,0 +1,156 @@
+//! Finds what a build mounts. Every node is reached by hash from the action id, so whoever sent the
+//! task chooses none.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use hearth_api::scheduler::Build;
+use hearth_core::{
+    ActionId, ClosureId, ClosureNode, Content, DependencyKind, Job, Level, OutputName, OutputRef,
+    PackageName, Recipe, SandboxProfile, hash_in_domain,
+};
+
+use crate::InvalidTask;
+use crate::derived::DerivedKey;
+
+pub(crate) type Closures = HashMap<ClosureId, Arc<ClosureNode>>;
+pub(crate) type Mounts = BTreeMap<PackageName, MountedPackage>;
+
+/// The outputs of one package that a script sees, merged at `/pkg/<name>`.
+#[derive(Debug)]
+pub(crate) struct MountedPackage {
+    /// See [`hearth_sandbox::Input::distance`].
+    pub distance: u32,
+    pub outputs: BTreeMap<OutputName, Content>,
+    /// Those of `outputs` that are installed with the build's own.
+    pub runtime_outputs: HashSet<OutputName>,
+}
+
+impl MountedPackage {
+    pub(crate) fn find_local_action(&self) -> Option<ActionId> {
+        self.outputs.values().find_map(|content| match content {
+            Content::Local(action) => Some(*action),
+            Content::Blob(_) | Content::Empty => None,
+        })
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct ResolvedBuild {
+    pub recipe: Arc<Recipe>,
+    pub level: Level,
+    pub mounts: Mounts,
+    /// One for each root script.
+    pub root_layers: Vec<RootLayer>,
+}
+
+#[derive(Debug)]
+pub(crate) struct RootLayer {
+    /// Covers all that the script can observe, so recipes with the same first scripts share a root.
+    pub key: DerivedKey,
+    pub profile: SandboxProfile,
+    pub mounts: Mounts,
+}
+
+pub(crate) fn select_profile(profile: &SandboxProfile, level: Level) -> SandboxProfile {
+    match level {
+        Level::Base => profile.clone(),
+        Level::Serial => profile.to_serial(),
+    }
+}
+
+pub(crate) fn resolve_build(
+    build: &Build,
+    closures: &Closures,
+) -> Result<ResolvedBuild, InvalidTask> {
+    let recipe = &build.recipe;
+    let is_dependency = |(output, id): (&OutputRef, &ClosureId)| {
+        (closures.get(id))
+            .is_some_and(|node| (&node.name, &node.output) == (&output.package, &output.output))
+    };
+    if recipe.dependencies.len() != build.inputs.len()
+        || !recipe
+            .dependencies
+            .keys()
+            .zip(&build.inputs)
+            .all(is_dependency)
+    {
+        return Err(InvalidTask("its inputs are not the recipe's dependencies"));
+    }
+    // The paths of the outputs are used on the host's file system.
+    (recipe.validate_outputs()).map_err(|_| InvalidTask("the recipe's outputs are invalid"))?;
+    let select_inputs = |is_selected: &dyn Fn(&OutputRef, DependencyKind) -> bool| -> Vec<_> {
+        (recipe.dependencies.iter().zip(&build.inputs))
+            .filter(|((output, kind), _)| is_selected(output, **kind))
+            .map(|((_, kind), id)| (*id, *kind == DependencyKind::Runtime))
+            .collect()
+    };
+    let mut root_layers: Vec<RootLayer> = Vec::new();
+    if let Job::Command(job) = &recipe.job {
+        let root = OutputRef::from(job.root.clone());
+        for (index, script) in job.root_scripts.iter().enumerate() {
+            let inputs = select_inputs(&|output, kind| {
+                *output == root || u8::try_from(index).map(DependencyKind::Root) == Ok(kind)
+            });
+            let profile = select_profile(&SandboxProfile::default(), build.level);
+            let previous_key = root_layers.last().map(|layer| layer.key.0);
+            root_layers.push(RootLayer {
+                key: DerivedKey(hash_in_domain(
+                    "root-layer",
+                    &(previous_key, &job.root, script, &inputs, &profile),
+                )),
+                profile,
+                mounts: resolve_mounts(inputs, closures)?,
+            });
+        }
+    }
+    let inputs = select_inputs(&|output, kind| match &recipe.job {
+        Job::Command(job) => !matches!(kind, DependencyKind::Root(_)) || output.package == job.root,
+        Job::Synthetic(_) => true,
+        Job::Import(_) => false,
+    });
+    Ok(ResolvedBuild {
+        recipe: recipe.clone(),
+        level: build.level,
+        mounts: resolve_mounts(inputs, closures)?,
+        root_layers,
+    })
+}
+
+/// `declared` pairs each closure with whether it is a runtime dependency.
+fn resolve_mounts(
+    declared: Vec<(ClosureId, bool)>,
+    closures: &Closures,
+) -> Result<Mounts, InvalidTask> {
+    let (mut mounts, mut visited, mut ids) = (Mounts::new(), HashSet::new(), HashMap::new());
+    let mut queue: VecDeque<_> = declared.into_iter().map(|input| (input, 0)).collect();
+    while let Some(((id, is_runtime), distance)) = queue.pop_front() {
+        let node = closures
+            .get(&id)
+            .ok_or(InvalidTask("it omits a node of the closure"))?;
+        let package = mounts
+            .entry(node.name.clone())
+            .or_insert_with(|| MountedPackage {
+                distance,
+                outputs: BTreeMap::new(),
+                runtime_outputs: HashSet::new(),
+            });
+        let has_other_action = node.content.is_local()
+            && (package.find_local_action())
+                .is_some_and(|action| node.content != Content::Local(action));
+        if *ids.entry((&node.name, &node.output)).or_insert(id) != id || has_other_action {
+            return Err(InvalidTask("its closure has two builds of one package"));
+        }
+        package.outputs.insert(node.output.clone(), node.content);
+        if is_runtime {
+            package.runtime_outputs.insert(node.output.clone());
+        }
+        let inputs = node.runtime_dependencies.iter().map(|id| (*id, is_runtime));
+        queue.extend(
+            inputs
+                .filter(|input| visited.insert(*input))
+                .map(|input| (input, distance + 1)),
+        );
+    }
+    Ok(mounts)
+}

@@ -1,0 +1,403 @@
+//! Tasks from recipes to outputs, through a local store.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use hearth_api::scheduler::{Build, LocalBuild, Task};
+use hearth_core::{
+    ActionId, ClosureId, ClosureNode, CommandJob, Content, DependencyKind, Job, Level,
+    NondeterminismKind, OutputRef, Outputs, Recipe, SandboxProfile, SyntheticJob, resolve_action,
+};
+use hearth_executor::{LocalOutcome, LocalStore, Options, create_task};
+use hearth_sandbox::{Console, Limits};
+use parking_lot::Mutex;
+
+struct Fixture {
+    store: LocalStore,
+    closure_ids: HashMap<OutputRef, ClosureId>,
+    closures: HashMap<ClosureId, Arc<ClosureNode>>,
+    builds: HashMap<ActionId, Build>,
+    /// What the scripts of the last task printed.
+    log: String,
+    directory: tempfile::TempDir,
+}
+
+impl Fixture {
+    /// Binds the package `root` to a few of the host's programs.
+    fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path().join("root");
+        let script = "mkdir -p $0/bin; for name in sh cat date id ln ls mkdir rm; do path=$(command -v $name)
+            cp $path $0/bin; ldd $path | grep -o '/[^ ]*' | xargs cp -Lu --parents -t $0; done";
+        assert!(
+            Command::new("sh")
+                .args(["-ec", script])
+                .arg(&root)
+                .status()
+                .unwrap()
+                .success()
+        );
+        let mut store = LocalStore::open(&directory.path().join("store")).unwrap();
+        let blob = hearth_blob::hash_path(&root).unwrap();
+        store
+            .insert_content(blob, &hearth_fetch::Content::Path(root))
+            .unwrap();
+        let mut fixture = Self {
+            store,
+            closure_ids: HashMap::new(),
+            closures: HashMap::new(),
+            builds: HashMap::new(),
+            log: String::new(),
+            directory,
+        };
+        fixture.bind_outputs(
+            &Recipe::new("root".parse().unwrap(), "", Job::Import(blob)),
+            &[],
+        );
+        fixture
+    }
+
+    fn create_task(&self, recipe: &Recipe) -> Task {
+        let build = Build {
+            recipe: Arc::new(recipe.clone()),
+            inputs: recipe
+                .dependencies
+                .keys()
+                .map(|output| self.closure_ids[output])
+                .collect(),
+            level: Level::Base,
+            resources: Default::default(),
+        };
+        let get_local_build = |action: &ActionId| {
+            Some(LocalBuild {
+                build: self.builds[action].clone(),
+                bound_outputs: BTreeMap::new(),
+            })
+        };
+        create_task(build, |id| self.closures.get(id).cloned(), get_local_build).unwrap()
+    }
+
+    fn run_task(&mut self, task: &Task) -> anyhow::Result<LocalOutcome> {
+        let log = Mutex::new(Vec::new());
+        let options = Options {
+            limits: &Limits::default(),
+            cancel: &Default::default(),
+            console: Console::Stream(&|bytes| log.lock().extend(bytes)),
+        };
+        let outcome = self.store.run_plan(&self.store.create_plan(task)?, options);
+        self.log = String::from_utf8(log.into_inner()).unwrap();
+        outcome
+    }
+
+    fn build_recipe(&mut self, recipe: &Recipe) -> Outputs {
+        match self.run_task(&self.create_task(recipe)).unwrap() {
+            LocalOutcome::Success(outputs) => outputs,
+            LocalOutcome::Failure { log } => panic!("{}", String::from_utf8_lossy(&log)),
+        }
+    }
+
+    fn read_failure_log(&mut self, recipe: &Recipe) -> String {
+        match self.run_task(&self.create_task(recipe)).unwrap() {
+            LocalOutcome::Failure { log } => String::from_utf8(log).unwrap(),
+            outcome => panic!("{outcome:?}"),
+        }
+    }
+
+    /// Builds `recipe`, and binds each output to its content unless it is in `local_outputs`.
+    fn bind_outputs(&mut self, recipe: &Recipe, local_outputs: &[&str]) {
+        let is_built = local_outputs.len() < recipe.list_output_names().count();
+        let outputs = if is_built {
+            self.build_recipe(recipe)
+        } else {
+            Outputs::default()
+        };
+        let (action, spec) = resolve_action(recipe.compute_id(), recipe, |output| {
+            self.closure_ids.get(output).copied()
+        })
+        .unwrap();
+        self.builds.insert(action, self.create_task(recipe).build);
+        for name in recipe.list_output_names() {
+            let content = match local_outputs.contains(&name.as_str()) {
+                true => Content::Local(action),
+                false => outputs.get_content(name),
+            };
+            let node = spec.create_closure(recipe, name, content);
+            self.closure_ids.insert(
+                format!("{}:{name}", recipe.name).parse().unwrap(),
+                node.compute_id(),
+            );
+            self.closures.insert(node.compute_id(), node.into());
+        }
+    }
+}
+
+fn create_recipe(name: &str, dependencies: &[&str], job: Job) -> Recipe {
+    Recipe {
+        dependencies: dependencies
+            .iter()
+            .map(|name| (name.parse().unwrap(), DependencyKind::Build))
+            .collect(),
+        outputs: [("doc", "share/doc"), ("html", "share/doc/html")]
+            .map(|(name, path)| (name.parse().unwrap(), [path.into()].into()))
+            .into(),
+        ..Recipe::new(name.parse().unwrap(), "", job)
+    }
+}
+
+fn create_command(name: &str, dependencies: &[&str], script: &str) -> Recipe {
+    let job = CommandJob {
+        script: script.into(),
+        environment: BTreeMap::new(),
+        sources: BTreeMap::new(),
+        root: "root".parse().unwrap(),
+        root_scripts: Vec::new(),
+        profile: SandboxProfile::ISOLATED,
+    };
+    create_recipe(name, &[dependencies, &["root"]].concat(), Job::Command(job))
+}
+
+#[test]
+fn dependent_sees_only_the_outputs_that_it_names() {
+    let mut fixture = Fixture::new();
+    let script = "cd $out; mkdir -p bin share/doc/html; echo > bin/a; echo > share/doc/b; echo > share/doc/html/c";
+    fixture.bind_outputs(&create_command("library", &[], script), &[]);
+    for (dependencies, expected) in [
+        (&["library"][..], ".: bin ./bin: a\n"),
+        (&["library:doc"], ".: share ./share: doc ./share/doc: b\n"),
+        (
+            &["library:doc", "library:html"],
+            ".: share ./share: doc ./share/doc: b html ./share/doc/html: c\n",
+        ),
+    ] {
+        let outputs = fixture.build_recipe(&create_command(
+            "app",
+            dependencies,
+            "cd /pkg/library; echo $(ls -R)",
+        ));
+        assert_eq!((&*fixture.log, outputs.len()), (expected, 0));
+    }
+    let mut recipe = create_command(
+        "app",
+        &["library:doc"],
+        "ln -s /pkg/library/share/doc/b /pkg/library/bin/a $out",
+    );
+    recipe
+        .dependencies
+        .insert("library".parse().unwrap(), DependencyKind::Runtime);
+    let log = fixture.read_failure_log(&recipe);
+    assert!(log.contains("b needs") && !log.contains("a needs"), "{log}");
+}
+
+#[test]
+fn output_path_is_not_followed_through_a_symbolic_link() {
+    let mut fixture = Fixture::new();
+    let host_directory = fixture.directory.path().to_owned();
+    std::fs::create_dir(host_directory.join("doc")).unwrap();
+    let script = format!("ln -s {} $out/share", host_directory.display());
+    assert_eq!(
+        fixture
+            .build_recipe(&create_command("link", &[], &script))
+            .len(),
+        1
+    );
+    assert!(host_directory.join("doc").exists());
+}
+
+#[test]
+fn serial_level_seals_an_isolated_recipe() {
+    let mut fixture = Fixture::new();
+    let mut task = fixture.create_task(&create_command("app", &[], "echo $JOBS $(date +%Y)"));
+    task.build.level = Level::Serial;
+    fixture.run_task(&task).unwrap();
+    assert_eq!(fixture.log, "1 2024\n");
+}
+
+#[test]
+fn local_input_is_built_once_and_again_if_damaged() {
+    let mut fixture = Fixture::new();
+    fixture.bind_outputs(
+        &create_command("first", &[], "echo first; date +%N > $out/time"),
+        &["out"],
+    );
+    fixture.bind_outputs(
+        &create_command("second", &["first"], "echo second; echo > $out/file"),
+        &["out", "doc", "html"],
+    );
+    let recipe = create_command("app", &["second"], "ls /pkg/second");
+    for expected in ["first\nsecond\nfile\n", "file\n"] {
+        fixture.build_recipe(&recipe);
+        assert_eq!(fixture.log, expected);
+    }
+    let store_directory = fixture.directory.path().join("store");
+    for entry in std::fs::read_dir(store_directory.join("derived")).unwrap() {
+        let _ = std::fs::remove_file(entry.unwrap().path().join("trees/out/file"));
+    }
+    fixture.store = LocalStore::open(&store_directory).unwrap();
+    fixture.build_recipe(&recipe);
+    assert_eq!(fixture.log, "second\nfile\n");
+}
+
+#[test]
+fn outputs_of_two_runs_are_never_mounted_together() {
+    let mut fixture = Fixture::new();
+    let script = "echo run; cd $out; mkdir -p share/doc; date +%s%N > a; cat a > share/doc/a";
+    fixture.bind_outputs(&create_command("library", &[], script), &["doc"]);
+    let recipe = create_command(
+        "app",
+        &["library", "library:doc"],
+        "cd /pkg/library; test $(cat a) = $(cat share/doc/a)",
+    );
+    for expected in ["run\nrun\nrun\n", ""] {
+        fixture.build_recipe(&recipe);
+        assert_eq!(fixture.log, expected);
+    }
+}
+
+#[test]
+fn failure_of_a_local_input_is_no_outcome() {
+    let mut fixture = Fixture::new();
+    fixture.bind_outputs(
+        &create_command("library", &[], "exit 5"),
+        &["out", "doc", "html"],
+    );
+    let task = fixture.create_task(&create_command("app", &["library"], "true"));
+    let error = fixture.run_task(&task).unwrap_err().to_string();
+    assert!(error.contains("local build of library failed"), "{error}");
+}
+
+#[test]
+fn root_scripts_compose_a_root_that_recipes_share() {
+    let mut fixture = Fixture::new();
+    fixture.bind_outputs(
+        &create_command("archive", &[], "echo content > $out/file"),
+        &[],
+    );
+    let create_layered = |second_script: &str| {
+        let mut recipe = create_command(
+            "app",
+            &[],
+            "cat /var/lib/file; ls /pkg; test ! -w /bin -a ! -e /bin/date",
+        );
+        recipe
+            .dependencies
+            .insert("archive".parse().unwrap(), DependencyKind::Root(0));
+        if let Job::Command(job) = &mut recipe.job {
+            job.root_scripts = vec![
+                "id -u; mkdir -p /var/lib; cat /pkg/archive/file > /var/lib/file; rm /bin/date"
+                    .into(),
+                second_script.into(),
+            ];
+        }
+        recipe
+    };
+    fixture.build_recipe(&create_layered("echo 1 >> /var/lib/file"));
+    assert_eq!(fixture.log, "0\ncontent\n1\napp\nroot\n");
+    let other = create_layered("echo 2 >> /var/lib/file");
+    assert_eq!(
+        fixture
+            .store
+            .create_plan(&fixture.create_task(&other))
+            .unwrap()
+            .list_blobs()
+            .len(),
+        1
+    );
+    fixture.build_recipe(&other);
+    assert_eq!(fixture.log, "content\n2\napp\nroot\n");
+    assert!(
+        fixture
+            .read_failure_log(&create_layered("exit 3"))
+            .contains("a root script exited with code 3")
+    );
+}
+
+#[test]
+fn only_an_embedded_dependency_passes_on_a_difference() {
+    let build_on_new_machine = |embedded_dependencies| {
+        let mut fixture = Fixture::new();
+        let unique = SyntheticJob {
+            nondeterminism_kind: NondeterminismKind::Unique,
+            nondeterminism_ppm: 1_000_000,
+            ..SyntheticJob::default()
+        };
+        fixture.bind_outputs(
+            &create_recipe("library", &[], Job::Synthetic(unique)),
+            &["out"],
+        );
+        let job = SyntheticJob {
+            embedded_dependencies,
+            ..SyntheticJob::default()
+        };
+        fixture.build_recipe(&create_recipe("app", &["library"], Job::Synthetic(job)))
+    };
+    assert_eq!(
+        build_on_new_machine(Some([].into())),
+        build_on_new_machine(Some([].into()))
+    );
+    assert_ne!(build_on_new_machine(None), build_on_new_machine(None));
+}
+
+#[test]
+fn scheduler_cannot_add_swap_or_mix_inputs() {
+    let mut fixture = Fixture::new();
+    let create_library = |name: &str| {
+        let mut recipe = create_command(name, &[], "true");
+        recipe
+            .dependencies
+            .insert("libc".parse().unwrap(), DependencyKind::Runtime);
+        recipe
+    };
+    for recipe in [
+        create_command("libc", &[], "echo 1 > $out/a"),
+        create_library("lua"),
+        create_library("zlib"),
+        create_library("extra"),
+    ] {
+        fixture.bind_outputs(&recipe, &[]);
+    }
+    let recipe = create_command("app", &["lua", "zlib"], "ls /pkg");
+    let [mut extended, mut incomplete, mut swapped] =
+        [(); 3].map(|()| fixture.create_task(&recipe));
+    fixture.bind_outputs(&create_command("libc", &[], "echo 2 > $out/a"), &[]);
+    fixture.bind_outputs(&create_library("zlib"), &[]);
+    extended.closure.extend(fixture.closures.values().cloned());
+    fixture.run_task(&extended).unwrap();
+    assert_eq!(fixture.log, "app\nlibc\nlua\nroot\nzlib\n");
+
+    incomplete
+        .closure
+        .retain(|node| node.name.as_str() != "libc");
+    incomplete
+        .closure
+        .push(fixture.closures[&fixture.closure_ids[&"libc".parse().unwrap()]].clone());
+    swapped.build.inputs.reverse();
+    for (task, expected) in [
+        (incomplete, "omits"),
+        (swapped, "not the recipe's"),
+        (fixture.create_task(&recipe), "two builds"),
+    ] {
+        let error = fixture.run_task(&task).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn builds_leave_no_temporary_files() {
+    let mut fixture = Fixture::new();
+    fixture.build_recipe(&create_command("app", &[], "mkdir -p $out/share/doc"));
+    fixture.read_failure_log(&create_command("app", &[], "echo > $out/file; false"));
+    let list_entries = |path: &Path| {
+        std::fs::read_dir(path)
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+    };
+    let scratch_directories = list_entries(&fixture.directory.path().join("store/scratch"));
+    assert_eq!(
+        scratch_directories
+            .flat_map(|path| list_entries(&path))
+            .count(),
+        0
+    );
+}
