@@ -102,9 +102,8 @@ async fn authorize_upload(
     let (signer, blob) = (authorization.get_signer(), authorization.get_blob());
     let is_authorized = || {
         let charter = node.get_charter();
-        matches!(authorization, UploadAuthorization::Source(_))
-            && (charter.is_scheduler(&signer)
-                || charter.channels.values().any(|keys| keys.contains(&signer)))
+        charter.is_scheduler(&signer)
+            || charter.channels.values().any(|keys| keys.contains(&signer))
     };
     if !is_authorized() {
         // This replica may not have applied the amendment that added the key.
