@@ -92,7 +92,7 @@ pub struct Assignment {
     pub recipe: Arc<Recipe>,
     /// One id for each of the recipe's dependencies, in name order.
     pub inputs: Vec<ClosureId>,
-    /// The nodes of `inputs` and, for a command job, of their runtime closures, in any order.
+    /// The nodes of `inputs` and of their runtime closures, in any order.
     pub closure: Vec<ClosureNode>,
 }
 

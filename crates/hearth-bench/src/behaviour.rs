@@ -1,9 +1,15 @@
 //! What one run does, given its package and its operator's script. The real fleet and the
 //! simulator both follow these decisions.
 
-use rand::{Rng, RngExt};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, RngExt, SeedableRng};
+use rand_distr::StandardNormal;
 
 use crate::workload::{Behaviour, NondeterminismKind, Package};
+
+/// The standard deviations of the logarithm of a duration, between runs and between revisions.
+const RUN_SIGMA: f64 = 0.2;
+const REVISION_SIGMA: f64 = 0.3;
 
 /// Which bytes a run produces.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -110,6 +116,22 @@ fn choose_honest_variant(package: &Package, rng: &mut impl Rng) -> OutputVariant
     }
 }
 
+/// Samples the duration of one run on a machine of speed 1. Its mean is `cpu_ms` after setup. Setup
+/// builds an earlier revision, whose mean differs by a factor that the package's name determines.
+pub(crate) fn sample_work_ms(package: &Package, is_setup: bool, rng: &mut impl Rng) -> f64 {
+    let mut work_ms = package.cpu_ms * sample_noise(RUN_SIGMA, rng);
+    if is_setup {
+        let seed = blake3::hash(package.name.as_bytes()).into();
+        work_ms *= sample_noise(REVISION_SIGMA, &mut Xoshiro256PlusPlus::from_seed(seed));
+    }
+    work_ms
+}
+
+/// Samples a log-normal factor with mean 1.
+fn sample_noise(sigma: f64, rng: &mut impl Rng) -> f64 {
+    (sigma * rng.sample::<f64, _>(StandardNormal) - sigma * sigma / 2.0).exp()
+}
+
 /// Maps `(domain, key)` to a fixed, uniformly distributed number in `[0, 1)`.
 pub(crate) fn hash_to_fraction(domain: &str, key: &[u8]) -> f64 {
     let mut bytes = [0; 4];
@@ -117,4 +139,31 @@ pub(crate) fn hash_to_fraction(domain: &str, key: &[u8]) -> f64 {
     hasher.update(domain.as_bytes()).update(key);
     hasher.finalize_xof().fill(&mut bytes);
     f64::from(u32::from_le_bytes(bytes)) / (f64::from(u32::MAX) + 1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn durations_vary_by_run_and_the_runs_of_setup_share_a_factor() {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+        let samples: Vec<_> = (0..20_000)
+            .map(|index| {
+                let package = Package::new(format!("package-{index}"), 1.0, 0);
+                [true, true, false, false]
+                    .map(|is_setup| sample_work_ms(&package, is_setup, &mut rng))
+            })
+            .collect();
+        let sample_count = samples.len() as f64;
+        let mean_ms = samples.iter().map(|runs| runs[2]).sum::<f64>() / sample_count;
+        assert!((mean_ms - 1.0).abs() < 0.005, "{mean_ms}");
+        for (left, right, expected_variance) in [(0, 1, 0.08), (2, 3, 0.08), (0, 2, 0.17)] {
+            let squares = samples
+                .iter()
+                .map(|runs| (runs[left] / runs[right]).ln().powi(2));
+            let variance = squares.sum::<f64>() / sample_count;
+            assert!((variance - expected_variance).abs() < 0.01, "{variance}");
+        }
+    }
 }

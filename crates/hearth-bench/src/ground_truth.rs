@@ -1,10 +1,14 @@
 //! What a workload implies, independently of any run: its revisions and the scored set.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 
+use crate::behaviour::hash_to_fraction;
 use crate::workload::{BASE_REVISION, EventKind, Phase, Workload};
+
+/// The share of the invalidated packages whose build time the scheduler has never measured.
+const NO_HISTORY_SHARE: f64 = 0.1;
 
 /// One submitted state of the collection.
 #[derive(Debug, Clone)]
@@ -15,6 +19,8 @@ pub struct Revision {
     pub channel: String,
     /// For each package that differs from `base`, the index of the revision that last changed it.
     pub versions: BTreeMap<usize, usize>,
+    /// Invalidated packages that it publishes under another name than `base`, to have no history.
+    pub renamed_packages: Vec<usize>,
     /// The `at_ms` of the first `rebuild` submission among this revision and its ancestors.
     pub change_start_ms: Option<f64>,
 }
@@ -38,6 +44,16 @@ impl Revision {
     pub fn get_version(&self, package: usize) -> usize {
         self.versions.get(&package).copied().unwrap_or(0)
     }
+
+    /// Returns, per package, whether its action differs from that in `base`.
+    fn mark_invalidated(&self, workload: &Workload) -> Vec<bool> {
+        let mut is_invalidated = vec![false; workload.packages.len()];
+        for &package in self.versions.keys() {
+            is_invalidated[package] = true;
+        }
+        workload.mark_dependents(&mut is_invalidated);
+        is_invalidated
+    }
 }
 
 impl GroundTruth {
@@ -47,11 +63,10 @@ impl GroundTruth {
             Some(name) => find_revision(&revisions, name)?,
             None => revisions.len() - 1,
         };
-        let mut is_invalidated = vec![final_revision == 0; workload.packages.len()];
-        for &package in revisions[final_revision].versions.keys() {
-            is_invalidated[package] = true;
-        }
-        workload.mark_dependents(&mut is_invalidated);
+        let is_invalidated = match final_revision {
+            0 => vec![true; workload.packages.len()],
+            _ => revisions[final_revision].mark_invalidated(workload),
+        };
         let packages = workload.packages.iter();
         let mut is_blocked: Vec<_> = packages.clone().map(|item| item.never_agrees()).collect();
         workload.mark_dependents(&mut is_blocked);
@@ -100,6 +115,26 @@ fn find_revision(revisions: &[Revision], name: &str) -> Result<usize> {
     index.with_context(|| format!("revision {name:?} is used before it is submitted"))
 }
 
+/// Skips the packages that installs request by name, and those that have no build time to learn.
+fn select_renamed_packages(workload: &Workload, revision: &Revision) -> Vec<usize> {
+    let mut roots = HashSet::new();
+    for event in &workload.events {
+        if let EventKind::DefineProfiles { profiles } = &event.kind {
+            roots.extend(profiles.iter().flat_map(|profile| &profile.roots));
+        }
+    }
+    let is_invalidated = revision.mark_invalidated(workload);
+    (workload.packages.iter().enumerate())
+        .filter(|&(index, package)| {
+            is_invalidated[index]
+                && package.cpu_ms > 0.0
+                && !roots.contains(&package.name)
+                && hash_to_fraction("no history", package.name.as_bytes()) < NO_HISTORY_SHARE
+        })
+        .map(|(index, _)| index)
+        .collect()
+}
+
 fn list_revisions(workload: &Workload) -> Result<Vec<Revision>> {
     let mut revisions = Vec::<Revision>::new();
     for event in &workload.events {
@@ -125,6 +160,7 @@ fn list_revisions(workload: &Workload) -> Result<Vec<Revision>> {
             name: name.clone(),
             channel: submitter.clone(),
             versions: BTreeMap::new(),
+            renamed_packages: Vec::new(),
             change_start_ms: (event.phase == Phase::Rebuild).then_some(event.at_ms),
         };
         if let Some(parent) = parent {
@@ -136,6 +172,7 @@ fn list_revisions(workload: &Workload) -> Result<Vec<Revision>> {
             let package = workload.find_package(package)?;
             revision.versions.insert(package, revisions.len());
         }
+        revision.renamed_packages = select_renamed_packages(workload, &revision);
         if let Some(superseded) = supersedes {
             revision.channel = revisions[find_revision(&revisions, superseded)?]
                 .channel

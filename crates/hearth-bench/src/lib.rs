@@ -10,6 +10,7 @@ pub mod generate;
 pub mod ground_truth;
 pub mod host;
 pub mod install;
+mod link;
 pub mod log;
 mod network;
 mod process;

@@ -3,13 +3,16 @@
 //! They state no duration and no nondeterminism, so neither the scheduler nor a client can see
 //! them. Scripted builders look those up by package name.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use hearth_core::{DependencyKind, Job, NondeterminismKind, Platform, Recipe, SyntheticJob};
+use hearth_core::{
+    DependencyKind, Job, NondeterminismKind, PackageName, Platform, Recipe, SyntheticJob,
+};
 
 use crate::ground_truth::Revision;
-use crate::workload::Workload;
+use crate::workload::{RENAME_SUFFIX, Workload};
 
 /// Returns the recipes of `base`, indexed like `workload.packages`.
 pub(crate) fn create_base_recipes(workload: &Workload) -> Result<Vec<Arc<Recipe>>> {
@@ -24,16 +27,34 @@ pub(crate) fn create_base_recipes(workload: &Workload) -> Result<Vec<Arc<Recipe>
     Ok(recipes)
 }
 
-/// Returns `base_recipes` with a new version for each package that `revision` changes.
+/// Returns `base_recipes` with a new version for each package that `revision` changes, and a new
+/// name for each that it renames.
 pub(crate) fn apply_revision(
     base_recipes: &[Arc<Recipe>],
     revision: &Revision,
-) -> Vec<Arc<Recipe>> {
+) -> Result<Vec<Arc<Recipe>>> {
     let mut recipes = base_recipes.to_vec();
     for (&package, version) in &revision.versions {
         Arc::make_mut(&mut recipes[package]).version = version.to_string();
     }
-    recipes
+    let mut new_names = HashMap::<_, PackageName>::new();
+    for &package in &revision.renamed_packages {
+        let name = &base_recipes[package].name;
+        new_names.insert(name, format!("{name}{RENAME_SUFFIX}").parse()?);
+    }
+    for (recipe, base_recipe) in recipes.iter_mut().zip(base_recipes) {
+        if let Some(new_name) = new_names.get(&base_recipe.name) {
+            Arc::make_mut(recipe).name = new_name.clone();
+        }
+        for (name, &kind) in &base_recipe.dependencies {
+            if let Some(new_name) = new_names.get(name) {
+                let dependencies = &mut Arc::make_mut(recipe).dependencies;
+                dependencies.remove(name);
+                dependencies.insert(new_name.clone(), kind);
+            }
+        }
+    }
+    Ok(recipes)
 }
 
 /// Returns a recipe without dependencies, such as a background job's.

@@ -20,6 +20,18 @@ pub fn select_quantile(values: &mut [f64], quantile: f64) -> Option<f64> {
     Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
 }
 
+/// Returns the least value such that the `(value, weight)` pairs up to it have `quantile` of the
+/// total weight, reordering `samples`.
+pub(crate) fn select_weighted_quantile(samples: &mut [(f64, f64)], quantile: f64) -> Option<f64> {
+    samples.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let total_weight: f64 = samples.iter().map(|(_, weight)| weight).sum();
+    let mut cumulative_weight = 0.0;
+    samples.iter().find_map(|&(value, weight)| {
+        cumulative_weight += weight;
+        (cumulative_weight / total_weight >= quantile).then_some(value)
+    })
+}
+
 /// Broken promises. Flatten it into a report.
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct Violations {
@@ -61,6 +73,14 @@ impl ReportOptions {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn weighted_quantile_counts_weight_instead_of_samples() {
+        let mut samples = [(30.0, 1.0), (10.0, 8.0), (20.0, 1.0)];
+        assert_eq!(select_weighted_quantile(&mut samples, 0.8), Some(10.0));
+        assert_eq!(select_weighted_quantile(&mut samples, 0.9), Some(20.0));
+        assert_eq!(select_weighted_quantile(&mut [(1.0, 0.0)], 0.9), None);
+    }
 
     #[test]
     fn quantile_is_the_value_of_rank_ceil_qn() {

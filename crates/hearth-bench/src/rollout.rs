@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::bound::LowerBound;
 use crate::ground_truth::GroundTruth;
-use crate::report::{Violations, select_quantile};
+use crate::report::{Violations, select_quantile, select_weighted_quantile};
 use crate::workload::Workload;
 
 /// What `run` and `simulate` observe between the start of the `rebuild` phase and the end.
@@ -23,6 +23,8 @@ pub struct RolloutMeasurements {
     pub background_start_ms: Vec<f64>,
     /// Per background job: the time from its submission until it was accepted.
     pub background_accept_ms: Vec<f64>,
+    /// The bytes that mirrors sent to builders during the `rebuild` phase.
+    pub mirror_egress_bytes: u64,
     /// In any phase.
     pub forged_accepted_count: u64,
     /// Invalidated actions that were disputed or inconclusive, and not accepted, at the end.
@@ -40,6 +42,8 @@ pub struct RolloutReport {
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub p100_ms: Option<f64>,
+    /// The time until packages with 90% of the scored packages' demand were installable.
+    pub demand_p90_ms: Option<f64>,
     pub p99_bound_ratio: Option<f64>,
     pub p100_bound_ratio: Option<f64>,
     pub lower_bound: LowerBound,
@@ -48,6 +52,7 @@ pub struct RolloutReport {
     pub builds_per_accepted_action: Option<f64>,
     /// Unlike `builds_per_accepted_action`, includes runs of actions that were never accepted.
     pub all_runs_per_accepted_action: Option<f64>,
+    pub mirror_egress_bytes: u64,
     pub background_job_count: usize,
     pub background_start_p99_ms: Option<f64>,
     pub background_accept_p99_ms: Option<f64>,
@@ -75,6 +80,9 @@ impl RolloutReport {
         let mut times: Vec<_> = (ground_truth.list_scored())
             .map(|package| measurements.installable_ms[package].unwrap_or(f64::INFINITY))
             .collect();
+        let mut demands: Vec<_> = (times.iter().zip(ground_truth.list_scored()))
+            .map(|(&time, package)| (time, workload.packages[package].demand))
+            .collect();
         let [p50_ms, p99_ms, p100_ms] = [0.5, 0.99, 1.0]
             .map(|quantile| select_quantile(&mut times, quantile).filter(|time| time.is_finite()));
         let finished = times.iter().copied().filter(|time| time.is_finite());
@@ -90,6 +98,8 @@ impl RolloutReport {
             p50_ms,
             p99_ms,
             p100_ms,
+            demand_p90_ms: select_weighted_quantile(&mut demands, 0.9)
+                .filter(|time| time.is_finite()),
             p99_bound_ratio: p99_ms.and_then(|time| compute_ratio(time, lower_bound.p99.bound_ms)),
             p100_bound_ratio: p100_ms
                 .and_then(|time| compute_ratio(time, lower_bound.p100.bound_ms)),
@@ -101,6 +111,7 @@ impl RolloutReport {
                 accepted_count,
             ),
             all_runs_per_accepted_action: compute_ratio(run_count, accepted_count),
+            mirror_egress_bytes: measurements.mirror_egress_bytes,
             background_job_count: measurements.background_start_ms.len(),
             background_start_p99_ms: select_quantile(&mut measurements.background_start_ms, 0.99),
             background_accept_p99_ms: select_quantile(&mut measurements.background_accept_ms, 0.99),

@@ -67,6 +67,25 @@ fn a_rollout_with_a_colluder_a_crash_and_bad_sources_breaks_no_promise() {
 }
 
 #[test]
+fn a_rollout_is_no_faster_than_the_mirror_links_allow() {
+    let mut workload = create_workload(10);
+    workload
+        .packages
+        .iter_mut()
+        .for_each(|package| package.output_bytes = 20_000);
+    workload.fleet.mirror_mbit_s = Some(1.6);
+    let (status, report) = run_workload(&workload);
+    assert_eq!(status, Some(0), "{report:#}");
+    let get_number = |field| report[field].as_f64().unwrap();
+    // Three mirrors send 600 bytes per millisecond. The count ends shortly after `p100_ms`.
+    let transfer_ms = get_number("mirror_egress_bytes") / 600.0;
+    assert!(
+        (2_000.0..1.5 * get_number("p100_ms")).contains(&transfer_ms),
+        "{report:#}"
+    );
+}
+
+#[test]
 fn more_colluders_than_the_policy_allows_fail_the_run() {
     let mut workload = create_workload(6);
     for operator in &mut workload.fleet.operators[..3] {

@@ -17,7 +17,15 @@ fn simulate_with(workload: &Workload, options: &SimulateOptions) -> SimulationRe
 }
 
 fn simulate(workload: &Workload) -> SimulationReport {
-    simulate_with(workload, &SimulateOptions::default())
+    simulate_with(workload, &create_exact_options())
+}
+
+/// Without noise, a test can attribute a delay to the fault that it injects.
+fn create_exact_options() -> SimulateOptions {
+    SimulateOptions {
+        exact_durations: true,
+        ..Default::default()
+    }
 }
 
 fn get_duration_ms(report: &SimulationReport) -> f64 {
@@ -29,6 +37,7 @@ fn create_options(operator_count: usize) -> GenerateOptions {
     GenerateOptions {
         operator_count: Some(operator_count),
         time_factor: 0.005,
+        unlimited_links: true,
         background_interval_ms: Some(2_000.0),
         ..GenerateOptions::new(Shape::Deep, 0.005)
     }
@@ -128,7 +137,7 @@ fn dependents_of_a_nondeterministic_core_library_are_built_against_the_reference
             &workload,
             &SimulateOptions {
                 subscriber_count: 1,
-                ..SimulateOptions::default()
+                ..create_exact_options()
             },
         );
         assert_eq!(report.rollout.disputed_count, 1);
@@ -166,7 +175,7 @@ fn nondeterminism_of_either_kind_settles_and_disputes_no_other_package() {
                     package.nondeterminism_kind,
                     package.nondeterminism_probability,
                 ) = (kind, probability);
-                let report = simulate_workload(&workload, &SimulateOptions::default()).unwrap();
+                let report = simulate_workload(&workload, &create_exact_options()).unwrap();
                 let case = format!("{operator_count} operators, package {index}, {kind:?}");
                 // Three or four operators can split so that neither value passes. The workload
                 // still scores the dependents, which are then built but blocked.
@@ -237,7 +246,7 @@ fn a_long_build_finishes_once_although_forgers_answer_at_once() {
         &workload,
         &SimulateOptions {
             setup_time_factor: 0.001,
-            ..SimulateOptions::default()
+            ..create_exact_options()
         },
     );
     assert!(
@@ -266,7 +275,7 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
     let options = SimulateOptions {
         slow_forgers: true,
         setup_time_factor: 1.0,
-        ..SimulateOptions::default()
+        ..create_exact_options()
     };
     let report = simulate_with(&workload, &options);
     // Poisoned actions are still built to a verdict, on idle capacity, so they must cost no time.
@@ -426,7 +435,7 @@ fn outputs_that_every_mirror_lost_are_rebuilt() {
         &workload,
         &SimulateOptions {
             lost_output_share: 1.0,
-            ..SimulateOptions::default()
+            ..create_exact_options()
         },
     );
     assert!(report.details.settled_ms.unwrap() as f64 > get_duration_ms(&report) + 10_000.0);
@@ -468,7 +477,7 @@ fn idle_operators_soon_replace_stalled_runs_of_an_action_without_an_answer() {
     for seed in 1..=8 {
         let options = SimulateOptions {
             seed,
-            ..SimulateOptions::default()
+            ..create_exact_options()
         };
         let rollout = simulate_with(&workload, &options).rollout;
         let accept_ms = rollout.background_accept_p99_ms.unwrap();
@@ -485,9 +494,73 @@ fn the_outage_of_a_site_costs_little_more_than_its_capacity() {
     let undisturbed_ms = get_duration_ms(&simulate(&workload));
     let options = SimulateOptions {
         site_outage_at_ms: Some(45_000),
-        ..SimulateOptions::default()
+        ..create_exact_options()
     };
     let delay_ms = get_duration_ms(&simulate_with(&workload, &options)) - undisturbed_ms;
     // A third of the fleet for 45 s is 15 s of the whole.
     assert!((5_000.0..30_000.0).contains(&delay_ms), "{delay_ms}");
+}
+
+#[test]
+fn a_rebuild_with_links_noise_and_faults_completes_and_is_repeatable() {
+    let options = GenerateOptions {
+        unlimited_links: false,
+        faulty_operators: true,
+        supersede: true,
+        node_fault: vec![NodeFault::SchedulerCrash],
+        ..create_options(100)
+    };
+    let workload = generate_workload(&options).unwrap();
+    let [first, second] =
+        [(); 2].map(|()| simulate_with(&workload, &SimulateOptions::default()).rollout);
+    assert_eq!(
+        (first.demand_p90_ms, first.mirror_egress_bytes),
+        (second.demand_p90_ms, second.mirror_egress_bytes)
+    );
+}
+
+#[test]
+fn a_machine_downloads_each_blob_of_a_closure_once() {
+    let mut workload = create_plain_workload(Shape::Chain, 40, 1);
+    workload
+        .packages
+        .iter_mut()
+        .for_each(|package| package.output_bytes = 1);
+    let egress_bytes = simulate(&workload).rollout.mirror_egress_bytes;
+    // Each of the 40 machines needs nearly all 300 outputs, and builds few of them itself.
+    assert!((8_000..12_000).contains(&egress_bytes), "{egress_bytes}");
+}
+
+#[test]
+fn each_kind_of_link_limits_a_rebuild() {
+    let mut unlimited = create_plain_workload(Shape::Deep, 8, 4);
+    unlimited.metadata.size_factor = None;
+    for package in &mut unlimited.packages {
+        package.output_bytes = 1_000_000;
+    }
+    let unlimited_ms = get_duration_ms(&simulate(&unlimited));
+    // The limited links of each case carry 3,000 bytes per millisecond in total.
+    for (download_mbit_s, upload_mbit_s, mirror_mbit_s) in [
+        (Some(3.0), None, None),
+        (None, Some(3.0), None),
+        (None, None, Some(8.0)),
+    ] {
+        let mut workload = unlimited.clone();
+        workload.fleet.mirror_mbit_s = mirror_mbit_s;
+        for operator in &mut workload.fleet.operators {
+            let machine = &mut operator.machines[0];
+            (machine.download_mbit_s, machine.upload_mbit_s) = (download_mbit_s, upload_mbit_s);
+        }
+        let report = simulate(&workload);
+        // Each output is uploaded at least once.
+        let byte_count = match download_mbit_s {
+            Some(_) => report.rollout.mirror_egress_bytes,
+            None => 1_000_000 * report.rollout.scored_count as u64,
+        };
+        let transfer_ms = byte_count as f64 / 3_000.0;
+        assert!(
+            (unlimited_ms..get_duration_ms(&report)).contains(&transfer_ms),
+            "{transfer_ms} ms of transfers, {unlimited_ms} ms without links: {report:?}"
+        );
+    }
 }

@@ -137,3 +137,78 @@ fn a_forward_dependency_is_an_error_that_names_both_packages() {
     let error = load_workload(r#"{"name": "a", "deps": ["b"], "cpu_ms": 1, "output_bytes": 1}"#);
     assert!(format!("{:#}", error.unwrap_err()).contains(r#"package "a" depends on "b""#));
 }
+
+#[test]
+fn links_are_scaled_and_omitting_them_changes_nothing_else() {
+    let mut options = GenerateOptions::new(Shape::Deep, 0.03);
+    let mut workload = generate_workload(&options).unwrap();
+    assert_eq!(workload.fleet.mirror_mbit_s.take(), Some(200.0));
+    let links: Vec<_> = (workload.fleet.operators.iter_mut())
+        .flat_map(|operator| &mut operator.machines)
+        .map(|machine| {
+            machine
+                .download_mbit_s
+                .take()
+                .zip(machine.upload_mbit_s.take())
+        })
+        .collect();
+    for expected in [(10.0, 2.0), (60.0, 10.0), (200.0, 200.0)] {
+        assert_eq!(
+            links.iter().filter(|link| **link == Some(expected)).count(),
+            25
+        );
+    }
+    options.unlimited_links = true;
+    assert!(workload == generate_workload(&options).unwrap());
+}
+
+#[test]
+fn demand_follows_zipfs_law_and_a_tenth_of_the_invalidated_packages_are_renamed() {
+    let workload = generate_workload(&GenerateOptions::new(Shape::Deep, 0.1)).unwrap();
+    let mut demands: Vec<_> = workload
+        .packages
+        .iter()
+        .map(|package| package.demand)
+        .collect();
+    demands.sort_by(|left, right| right.total_cmp(left));
+    assert_eq!(
+        [demands[0] / demands[9], demands[0] / demands[999]],
+        [10.0, 1000.0]
+    );
+
+    let ground_truth = GroundTruth::new(&workload).unwrap();
+    assert!(ground_truth.revisions[0].renamed_packages.is_empty());
+    let renamed = &ground_truth.revisions[1].renamed_packages;
+    assert!((350..450).contains(&renamed.len()), "{}", renamed.len());
+    assert!(
+        renamed
+            .iter()
+            .all(|&package| ground_truth.is_invalidated[package])
+    );
+}
+
+#[test]
+fn bound_counts_colluders_for_the_actions_that_they_do_not_forge() {
+    let create_workload = |forge_probability| {
+        let options = GenerateOptions {
+            forge_probability,
+            ..GenerateOptions::new(Shape::Flat, 0.25)
+        };
+        generate_workload(&options).unwrap()
+    };
+    let compute_work_ms = |workload: Workload| {
+        let roster = FleetRoster::new(&workload.fleet, PolicyName::Default);
+        let ground_truth = GroundTruth::new(&workload).unwrap();
+        compute_lower_bound(&workload, &ground_truth, &roster)
+            .p100
+            .work_ms
+    };
+    let mut honest = create_workload(0.0);
+    for operator in &mut honest.fleet.operators {
+        operator.behaviour = Behaviour::Honest;
+    }
+    let [never_ms, sometimes_ms, always_ms] =
+        [0.0, 0.25, 1.0].map(create_workload).map(compute_work_ms);
+    assert_eq!(never_ms, compute_work_ms(honest));
+    assert!(never_ms < sometimes_ms && sometimes_ms < 0.9 * always_ms);
+}

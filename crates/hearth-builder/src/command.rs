@@ -15,7 +15,7 @@ use crate::sandbox::{CommandOutcome, choose_scratch_directory, run_command_build
 use crate::{Content, Product, Run, RunError};
 
 /// The most inputs that one run downloads at once.
-const FETCH_CONCURRENCY: usize = 8;
+pub(crate) const FETCH_CONCURRENCY: usize = 8;
 
 #[derive(Debug)]
 pub(crate) struct CommandRunner {

@@ -6,18 +6,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::{StreamExt, TryStreamExt};
 use hearth_core::BlobRef;
-use hearth_fetch::{Fetcher, run_blocking};
+use hearth_fetch::{Destination, Fetcher, run_blocking};
 use hearth_io::remove_tree;
 use hearth_sandbox::normalize_tree;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::RunError;
+use crate::command::FETCH_CONCURRENCY;
+use crate::run::resolve_inputs;
+use crate::{Run, RunError};
 
 /// A tree in the cache. It is not evicted while any other reference to it exists.
 #[derive(Debug)]
-pub(crate) struct CachedInput {
+pub struct CachedInput {
     pub(crate) path: PathBuf,
     /// Set once this process has checked the tree. Trees are not synced, so one from an earlier
     /// process may be damaged.
@@ -25,10 +28,12 @@ pub(crate) struct CachedInput {
 }
 
 #[derive(Debug)]
-pub(crate) struct InputCache {
+pub struct InputCache {
     directory: PathBuf,
     scratch_directory: PathBuf,
     max_bytes: u64,
+    /// See [`Self::open_deduplicated`].
+    is_deduplicated: bool,
     /// Each input, and when it was last used.
     inputs: Mutex<HashMap<BlobRef, (Arc<CachedInput>, Instant)>>,
 }
@@ -53,6 +58,7 @@ impl InputCache {
             directory,
             scratch_directory,
             max_bytes,
+            is_deduplicated: false,
             inputs: Mutex::default(),
         };
         for entry in fs_err::read_dir(&cache.directory)? {
@@ -63,6 +69,29 @@ impl InputCache {
             }
         }
         Ok(cache)
+    }
+
+    /// Opens an empty cache that stores each tree once for all caches in `directory`, so that a
+    /// benchmark's fleet fits on one disk. Each cache still downloads and verifies every input that
+    /// it lacks. Eviction removes no files.
+    pub fn open_deduplicated(directory: &Path, max_bytes: u64) -> io::Result<Self> {
+        fs_err::create_dir_all(directory)?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            scratch_directory: directory.to_owned(),
+            max_bytes,
+            is_deduplicated: true,
+            inputs: Mutex::default(),
+        })
+    }
+
+    /// Returns the trees that a command job with the inputs of `run` would mount.
+    pub async fn fetch_closure(&self, run: &Run) -> Result<Vec<Arc<CachedInput>>, RunError> {
+        futures::stream::iter(resolve_inputs(&run.assignment, true)?.into_values())
+            .map(|blob| self.fetch_input(&run.builder.fetcher, blob))
+            .buffered(FETCH_CONCURRENCY)
+            .try_collect()
+            .await
     }
 
     fn pin_input(&self, blob: BlobRef) -> Arc<CachedInput> {
@@ -103,27 +132,41 @@ impl InputCache {
         blob: BlobRef,
         path: &Path,
     ) -> Result<(), RunError> {
+        if self.is_deduplicated && path.exists() {
+            return Ok(fetcher.fetch(blob, Destination::Discard).await?);
+        }
         let existing = path.to_owned();
         let is_intact = run_blocking(move || {
             hearth_blob::hash_path(&existing).is_ok_and(|found| found == blob)
                 && normalize_tree(&existing).is_ok()
         });
-        if is_intact.await {
+        if !self.is_deduplicated && is_intact.await {
             return Ok(());
         }
         let temporary = tempfile::tempdir_in(&self.scratch_directory)?;
-        hearth_io::fs::ignore_not_found(fs_err::rename(path, temporary.path().join("damaged")))?;
+        if !self.is_deduplicated {
+            hearth_io::fs::ignore_not_found(fs_err::rename(
+                path,
+                temporary.path().join("damaged"),
+            ))?;
+        }
         let download = temporary.path().join("download");
         fetcher.fetch_to_path(blob, &download).await?;
         let download = run_blocking(move || normalize_tree(&download).map(|()| download)).await?;
-        Ok(fs_err::rename(download, path)?)
+        match fs_err::rename(download, path) {
+            Err(_) if self.is_deduplicated && path.exists() => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     /// Removes unused inputs until the rest fit in the size limit. It blocks.
-    pub(crate) fn evict_inputs(&self) -> io::Result<()> {
-        let trash = tempfile::tempdir_in(&self.scratch_directory)?;
+    pub fn evict_inputs(&self) -> io::Result<()> {
         let mut inputs = self.inputs.lock();
         let mut total_bytes: u128 = inputs.keys().map(|blob| u128::from(blob.size)).sum();
+        if total_bytes <= self.max_bytes.into() {
+            return Ok(());
+        }
+        let trash = tempfile::tempdir_in(&self.scratch_directory)?;
         let mut unused: Vec<_> = (inputs.iter())
             .filter(|(_, (input, _))| Arc::strong_count(input) == 1)
             .map(|(blob, (input, used_at))| (*used_at, *blob, input.path.clone()))
@@ -133,11 +176,13 @@ impl InputCache {
             if total_bytes <= self.max_bytes.into() {
                 break;
             }
-            // Under the lock, so that no run pins the path while it moves.
-            hearth_io::fs::ignore_not_found(fs_err::rename(
-                path,
-                trash.path().join(index.to_string()),
-            ))?;
+            if !self.is_deduplicated {
+                // Under the lock, so that no run pins the path while it moves.
+                hearth_io::fs::ignore_not_found(fs_err::rename(
+                    path,
+                    trash.path().join(index.to_string()),
+                ))?;
+            }
             inputs.remove(&blob);
             total_bytes -= u128::from(blob.size);
         }

@@ -19,6 +19,7 @@ pub mod synthetic;
 
 pub use builder::{Builder, BuilderOptions};
 pub use hearth_fetch::Content;
+pub use input_cache::{CachedInput, InputCache};
 pub use local::{LocalAction, LocalOutcome, LocalStore, list_mounted_packages};
 pub use node::{Config, run};
 pub use publisher::{Product, Publisher};

@@ -105,12 +105,8 @@ pub(super) fn extend_workload(
         } = &package.recipe;
         let output_bytes = package.blob.size;
         workload.packages.push(workload::Package {
-            name: name.to_string(),
             deps: dependencies.keys().map(ToString::to_string).collect(),
-            cpu_ms: 0.0,
-            output_bytes,
-            nondeterminism_probability: 0.0,
-            nondeterminism_kind: Default::default(),
+            ..workload::Package::new(name.to_string(), 0.0, output_bytes)
         });
         let recipe = Recipe {
             dependencies: dependencies.clone(),

@@ -11,6 +11,9 @@ const STRATUM_SIZE: usize = 32;
 const COLLUDER_KEY_COUNT: u32 = 4;
 const MEAN_ONLINE_MS: f64 = 2.0 * 3_600_000.0;
 const EQUAL_OPERATOR_SLOTS: usize = 16;
+/// Download and upload rates, before scaling.
+const MACHINE_LINKS_MBIT_S: [[f64; 2]; 3] = [[50.0, 10.0], [300.0, 50.0], [1_000.0, 1_000.0]];
+const MIRROR_MBIT_S: f64 = 1_000.0;
 
 /// What `--faulty-operators` adds, each for 1% of the operators.
 const FAULTY_BEHAVIOURS: [Behaviour; 6] = [
@@ -64,7 +67,28 @@ pub(super) fn generate_fleet(options: &GenerateOptions, rng: &mut impl Rng) -> F
     Fleet {
         operators,
         sources: generate_sources(options.shape, rng),
+        mirror_mbit_s: None,
     }
+}
+
+/// Gives each of [`MACHINE_LINKS_MBIT_S`] to an equal share of the machines. Rates are scaled so
+/// that transfers keep their real share of the time.
+pub(super) fn assign_links(options: &GenerateOptions, fleet: &mut Fleet, rng: &mut impl Rng) {
+    let scale_rate = |mbit_s: f64| {
+        let bits_per_second = 1e6 * mbit_s * options.size_factor / options.time_factor;
+        Some(bits_per_second.round().max(1.0) / 1e6)
+    };
+    let mut machines: Vec<_> = (fleet.operators.iter_mut())
+        .flat_map(|operator| &mut operator.machines)
+        .collect();
+    machines.shuffle(rng);
+    for (machine, rates) in machines
+        .into_iter()
+        .zip(MACHINE_LINKS_MBIT_S.iter().cycle())
+    {
+        [machine.download_mbit_s, machine.upload_mbit_s] = rates.map(scale_rate);
+    }
+    fleet.mirror_mbit_s = scale_rate(MIRROR_MBIT_S);
 }
 
 /// The median is 3 machines, and a tenth of the operators have 45% of them.
@@ -104,6 +128,8 @@ fn sample_machine(
         speed: 1.0,
         key_count: 1,
         churn: None,
+        download_mbit_s: None,
+        upload_mbit_s: None,
     };
     if !options.shape.is_overhead_only() {
         machine.slots = rng.random_range(1..=4);

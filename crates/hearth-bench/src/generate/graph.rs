@@ -16,6 +16,7 @@ const MAX_NONDETERMINISTIC_DEPENDENTS: usize = 60;
 const MAX_DIRECT_DEPENDENCIES: usize = 300;
 const MAX_BUILD_MS: f64 = 6.0 * 3_600_000.0;
 const MAX_OUTPUT_BYTES: f64 = 1.5e9;
+const MAX_DEMAND: f64 = 1e6;
 const CHAIN_LENGTH: usize = 300;
 const NOOP_OUTPUT_BYTES: u64 = 256;
 
@@ -41,12 +42,8 @@ pub(super) fn generate_packages(options: &GenerateOptions, rng: &mut impl Rng) -
         .map(|(index, dependencies)| {
             let (cpu_ms, output_bytes) = sample_costs(options, rng);
             Package {
-                name: name_package(index),
                 deps: dependencies.iter().copied().map(name_package).collect(),
-                cpu_ms,
-                output_bytes,
-                nondeterminism_probability: 0.0,
-                nondeterminism_kind: NondeterminismKind::None,
+                ..Package::new(name_package(index), cpu_ms, output_bytes)
             }
         })
         .collect();
@@ -54,6 +51,15 @@ pub(super) fn generate_packages(options: &GenerateOptions, rng: &mut impl Rng) -
         add_nondeterminism(options, &mut packages, &mut reachability, rng);
     }
     packages
+}
+
+/// Assigns demand by Zipf's law with exponent 1, to ranks that are independent of the graph.
+pub(super) fn assign_demand(packages: &mut [Package], rng: &mut impl Rng) {
+    let mut ranks: Vec<_> = (1..=packages.len()).collect();
+    ranks.shuffle(rng);
+    for (package, rank) in packages.iter_mut().zip(ranks) {
+        package.demand = (MAX_DEMAND / rank as f64).ceil();
+    }
 }
 
 /// Samples a build time (median 27 s, mean 79 s) and a size (median 60 kB, mean 1.8 MB), scaled.

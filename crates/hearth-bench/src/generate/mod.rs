@@ -62,6 +62,9 @@ pub struct GenerateOptions {
     /// Multiplies every output size.
     #[arg(long, default_value_t = 0.01)]
     pub size_factor: f64,
+    /// Omit the machines' and the mirrors' link rates.
+    #[arg(long)]
+    pub unlimited_links: bool,
     /// Spread nondeterminism over all packages, not only those with few dependents.
     #[arg(long)]
     pub uniform_nondeterminism: bool,
@@ -175,10 +178,19 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload> {
     options.validate()?;
     // Separate streams keep the graph and the fleet the same when only the other's options change.
     let mut seeds = Xoshiro256PlusPlus::seed_from_u64(options.seed);
-    let [mut graph_rng, mut fleet_rng, mut event_rng] =
-        [(); 3].map(|()| Xoshiro256PlusPlus::seed_from_u64(seeds.random()));
-    let packages = graph::generate_packages(options, &mut graph_rng);
-    let fleet = fleet::generate_fleet(options, &mut fleet_rng);
+    let [
+        mut graph_rng,
+        mut fleet_rng,
+        mut event_rng,
+        mut demand_rng,
+        mut link_rng,
+    ] = [(); 5].map(|()| Xoshiro256PlusPlus::seed_from_u64(seeds.random()));
+    let mut packages = graph::generate_packages(options, &mut graph_rng);
+    graph::assign_demand(&mut packages, &mut demand_rng);
+    let mut fleet = fleet::generate_fleet(options, &mut fleet_rng);
+    if !options.unlimited_links {
+        fleet::assign_links(options, &mut fleet, &mut link_rng);
+    }
     let submissions = events::generate_submissions(&packages);
     let draft = Workload::new(packages, fleet, submissions, Metadata::default())?;
 

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hearth_builder::synthetic::create_output;
-use hearth_builder::{Executor, Product, Run, RunError};
+use hearth_builder::{Executor, InputCache, Product, Run, RunError};
 use hearth_core::ActionId;
+use hearth_fetch::run_blocking;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::script::{CostTable, DriverState};
-use crate::behaviour::{OutputVariant, RunScript, choose_run_script};
-use crate::workload::Behaviour;
+use crate::behaviour::{OutputVariant, RunScript, choose_run_script, sample_work_ms};
+use crate::workload::{Behaviour, strip_rename_suffix};
 
 /// A forgery does not depend on the package, so colluders can sign it from the action id alone.
 const FORGED_OUTPUT_BYTES: u64 = 64;
@@ -49,17 +50,20 @@ pub(super) struct ScriptedExecutor {
     pub(super) machine_index: u32,
     pub(super) behaviour: Behaviour,
     pub(super) speed: f64,
+    pub(super) cache: Arc<InputCache>,
 }
 
 impl Executor for ScriptedExecutor {
     async fn execute(&self, run: &Run) -> Result<Product, RunError> {
         let (host, action) = (&self.host, run.action);
-        let package = host.costs[run.assignment.recipe.name.as_str()].to_package();
+        let name = strip_rename_suffix(run.assignment.recipe.name.as_str());
+        let package = host.costs[name].to_package(name);
         let (is_setup_complete, has_collusion_started) = {
             let state = host.state.borrow();
             (state.is_setup_complete, state.has_collusion_started)
         };
-        let mut duration_ms = package.cpu_ms / self.speed;
+        let mut duration_ms =
+            sample_work_ms(&package, !is_setup_complete, &mut rand::rng()) / self.speed;
         if is_setup_complete {
             host.started_runs.lock().push((action, Instant::now()));
         } else {
@@ -68,7 +72,9 @@ impl Executor for ScriptedExecutor {
         let create_product =
             |variant| Product::from_nar(create_variant_nar(&action, package.output_bytes, variant));
         let build = async |variant| {
-            run.verify_inputs().await?;
+            let _pinned_inputs = self.cache.fetch_closure(run).await?;
+            let cache = self.cache.clone();
+            run_blocking(move || cache.evict_inputs()).await?;
             if duration_ms > 0.0 {
                 let start = Instant::now();
                 tokio::time::sleep(Duration::from_secs_f64(duration_ms / 1000.0)).await;

@@ -2,13 +2,17 @@
 //! with its own key, connections and state.
 
 mod executor;
+mod links;
 pub(crate) mod script;
 
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hearth_api::UrlOverrides;
+use hearth_builder::InputCache;
 use hearth_core::Charter;
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_io::{CancellationToken, ClientOptions, build_client};
@@ -18,6 +22,7 @@ use tokio::time::Instant;
 
 pub(crate) use executor::create_variant_nar;
 use executor::{HostContext, ScriptedExecutor};
+use links::{MirrorLinks, TrafficShaper, forward_reservations};
 use script::*;
 
 use crate::network::create_builder;
@@ -39,6 +44,9 @@ pub struct HostCommand {
     host_index: u32,
     #[arg(long, default_value_t = 1)]
     thread_count: usize,
+    /// Holds the builders' unpacked inputs. Hosts may share it. The default is a temporary one.
+    #[arg(long, value_name = "DIR")]
+    cache_directory: Option<PathBuf>,
 }
 
 impl HostCommand {
@@ -68,15 +76,44 @@ impl HostCommand {
             finished_builds: Default::default(),
         });
         let genesis = Arc::new(script.genesis);
-        let mut machines = JoinSet::new();
+        let temporary_directory;
+        let cache_directory = match &self.cache_directory {
+            Some(directory) => directory.as_path(),
+            None => {
+                temporary_directory = tempfile::tempdir()?;
+                temporary_directory.path()
+            }
+        };
+        let mut tasks = JoinSet::new();
+        let (mirrors, reservations) = MirrorLinks::new();
+        let reservations_url = format!("{}{RESERVATIONS_PATH}", self.driver_url);
+        tasks.spawn(forward_reservations(
+            http.clone(),
+            reservations_url,
+            reservations,
+        ));
         for machine in script.machines {
-            machines.spawn(run_machine(host.clone(), genesis.clone(), machine));
+            let shaper = TrafficShaper::new(
+                &machine.machine,
+                script.are_mirrors_limited,
+                mirrors.clone(),
+                host.state.clone(),
+            );
+            let url_overrides = shaper.start_proxies(&genesis, &mut tasks)?;
+            let cache = InputCache::open_deduplicated(cache_directory, script.max_cache_bytes)?;
+            tasks.spawn(run_machine(
+                host.clone(),
+                genesis.clone(),
+                machine,
+                url_overrides,
+                cache,
+            ));
         }
 
         let measure_age = |time: &std::time::Instant| time.elapsed().as_micros() as u64;
         let report_url = format!("{}{REPORT_PATH}", self.driver_url);
         loop {
-            if let Some(result) = machines.try_join_next() {
+            if let Some(result) = tasks.try_join_next() {
                 result??;
             }
             let started_runs = std::mem::take(&mut *host.started_runs.lock());
@@ -86,6 +123,7 @@ impl HostCommand {
                 let report = HostReport {
                     host_index: self.host_index,
                     state_version,
+                    mirror_egress_bytes: mirrors.egress_bytes.load(Relaxed),
                     started_runs: (started_runs.iter())
                         .map(|(action, start)| (*action, measure_age(start)))
                         .collect(),
@@ -134,6 +172,8 @@ async fn run_machine(
     host: Arc<HostContext>,
     genesis: Arc<Charter>,
     script: MachineScript,
+    url_overrides: UrlOverrides,
+    cache: InputCache,
 ) -> Result<()> {
     let slot_multiplier = match script.behaviour {
         Behaviour::Hoard { slot_multiplier } => slot_multiplier,
@@ -144,13 +184,14 @@ async fn run_machine(
         .next()
         .context("the machine has no key")?;
     let slot_count = script.machine.slots * slot_multiplier;
-    let builder = create_builder(genesis, key, slot_count, UrlOverrides::default())?;
+    let builder = create_builder(genesis, key, slot_count, url_overrides)?;
     let mut state = host.state.clone();
     let executor = Arc::new(ScriptedExecutor {
         host,
         machine_index: script.index,
         behaviour: script.behaviour,
         speed: script.machine.speed,
+        cache: Arc::new(cache),
     });
     let is_offline = |state: &DriverState| state.offline_machines.contains(&script.index);
     loop {

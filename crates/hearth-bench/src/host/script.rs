@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ActionId, Charter, SecretKey};
 use serde::{Deserialize, Serialize};
 
+use crate::link::Direction;
 use crate::workload::{Behaviour, Machine, NondeterminismKind, Package};
 
 /// `GET <path>/<host index>`: a [`HostScript`] as JSON.
@@ -15,6 +16,8 @@ pub(crate) const SCRIPT_PATH: &str = "/script";
 pub(crate) const COSTS_PATH: &str = "/costs";
 /// `POST`: a [`HostReport`] to a [`DriverState`].
 pub(crate) const REPORT_PATH: &str = "/report";
+/// `POST`: a list of [`Reservation`]s to the delay of each, in milliseconds.
+pub(crate) const RESERVATIONS_PATH: &str = "/reservations";
 pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -23,6 +26,9 @@ pub(crate) struct HostScript {
     pub(crate) machines: Vec<MachineScript>,
     /// Multiplies durations before the `rebuild` phase.
     pub(crate) setup_time_factor: f64,
+    /// The size limit of each machine's input cache.
+    pub(crate) max_cache_bytes: u64,
+    pub(crate) are_mirrors_limited: bool,
     pub(crate) report_interval_ms: u64,
 }
 
@@ -64,17 +70,22 @@ impl TrueCost {
         }
     }
 
-    /// Returns a package without a name or dependencies.
-    pub(crate) fn to_package(self) -> Package {
+    /// Returns a package without dependencies.
+    pub(crate) fn to_package(self, name: &str) -> Package {
         Package {
-            name: String::new(),
-            deps: Vec::new(),
-            cpu_ms: self.cpu_ms,
-            output_bytes: self.output_bytes,
             nondeterminism_probability: self.nondeterminism_probability,
             nondeterminism_kind: self.nondeterminism_kind,
+            ..Package::new(name.to_owned(), self.cpu_ms, self.output_bytes)
         }
     }
+}
+
+/// A request to transmit one chunk on a mirror's link.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reservation {
+    pub(crate) mirror_index: u16,
+    pub(crate) direction: Direction,
+    pub(crate) byte_count: u64,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -88,6 +99,8 @@ pub(crate) struct HostReport {
     /// Builds that ran to their end since the last report, each with its machine's index and the
     /// ages of its start and its end.
     pub(crate) finished_builds: Vec<(ActionId, u32, Range<u64>)>,
+    /// The bytes that mirrors sent to this host's builders since the end of setup.
+    pub(crate) mirror_egress_bytes: u64,
 }
 
 /// The effect of the events so far on one host.

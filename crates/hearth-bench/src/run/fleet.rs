@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use crate::host::script::*;
+use crate::link::Link;
 use crate::network::create_operator;
 use crate::roster::FleetRoster;
 use crate::workload::{EventKind, NondeterminismKind, Workload};
@@ -34,6 +35,11 @@ pub(super) struct FleetDriver {
     pub(super) genesis: SetOnce<Charter>,
     setup_time_factor: f64,
     encoded_costs: Bytes,
+    max_cache_bytes: u64,
+    are_mirrors_limited: bool,
+    /// Indexed by mirror, then by direction.
+    mirror_links: Mutex<Vec<[Link; 2]>>,
+    created_at: Instant,
     state: Mutex<FleetState>,
 }
 
@@ -44,6 +50,8 @@ struct FleetState {
     offline_names: HashSet<OfflineName>,
     /// Per host: the state version that it has applied.
     applied_versions: Vec<u64>,
+    /// Per host: its latest [`HostReport::mirror_egress_bytes`].
+    mirror_egress_bytes: Vec<u64>,
     run_starts: HashMap<ActionId, Vec<Instant>>,
     run_count: u64,
     /// The first finished build of each action by each operator.
@@ -58,7 +66,12 @@ pub(super) enum OfflineName {
 }
 
 impl FleetDriver {
-    pub(super) fn new(workload: &Workload, host_count: usize, setup_time_factor: f64) -> Self {
+    pub(super) fn new(
+        workload: &Workload,
+        host_count: usize,
+        mirror_count: usize,
+        setup_time_factor: f64,
+    ) -> Self {
         let machines = (workload.fleet.list_machines().zip(0..))
             .map(|((operator, machine), index)| {
                 let script = MachineScript {
@@ -72,6 +85,7 @@ impl FleetDriver {
             .collect();
         let mut state = FleetState {
             applied_versions: vec![0; host_count],
+            mirror_egress_bytes: vec![0; host_count],
             ..FleetState::default()
         };
         state.common.version = 1;
@@ -80,6 +94,13 @@ impl FleetDriver {
             genesis: SetOnce::new(),
             setup_time_factor,
             encoded_costs: encode(&create_cost_table(workload)).into(),
+            max_cache_bytes: workload.compute_cache_bytes(),
+            are_mirrors_limited: workload.fleet.mirror_mbit_s.is_some(),
+            mirror_links: Mutex::new(vec![
+                [Link::new(workload.fleet.mirror_mbit_s); 2];
+                mirror_count
+            ]),
+            created_at: Instant::now(),
             state: Mutex::new(state),
         }
     }
@@ -113,6 +134,7 @@ impl FleetDriver {
                 get(async |State(fleet): State<Arc<Self>>| fleet.encoded_costs.clone()),
             )
             .route(REPORT_PATH, post(handle_report))
+            .route(RESERVATIONS_PATH, post(handle_reservations))
             .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
             .with_state(self.clone())
     }
@@ -157,6 +179,11 @@ impl FleetDriver {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         Ok(())
+    }
+
+    /// Returns the bytes that mirrors sent to builders since the end of setup.
+    pub(super) fn sum_mirror_egress_bytes(&self) -> u64 {
+        self.state.lock().mirror_egress_bytes.iter().sum()
     }
 
     pub(super) fn get_run_count(&self) -> u64 {
@@ -224,9 +251,26 @@ async fn get_script(
         genesis,
         machines: machines.map(|(_, script)| script.clone()).collect(),
         setup_time_factor: fleet.setup_time_factor,
+        max_cache_bytes: fleet.max_cache_bytes,
+        are_mirrors_limited: fleet.are_mirrors_limited,
         report_interval_ms: (1000 * host_count as u64 / MAX_REPORTS_PER_SECOND)
             .max(MIN_REPORT_INTERVAL_MS),
     }))
+}
+
+async fn handle_reservations(
+    State(fleet): State<Arc<FleetDriver>>,
+    Borsh(reservations): Borsh<Vec<Reservation>>,
+) -> Result<Borsh<Vec<f64>>, HttpError> {
+    let mut mirror_links = fleet.mirror_links.lock();
+    let now_ms = fleet.created_at.elapsed().as_secs_f64() * 1e3;
+    let delays_ms = reservations.into_iter().map(|reservation| {
+        let index = usize::from(reservation.mirror_index);
+        let links = (mirror_links.get_mut(index))
+            .ok_or_else(|| HttpError::not_found(format!("no mirror has index {index}")))?;
+        Ok(links[reservation.direction as usize].reserve_bytes(now_ms, reservation.byte_count))
+    });
+    delays_ms.collect::<Result<_, _>>().map(Borsh)
 }
 
 async fn handle_report(
@@ -247,6 +291,7 @@ async fn handle_report(
         .map(|(_, script)| script.index)
         .collect();
     state.applied_versions[host_index] = report.state_version;
+    state.mirror_egress_bytes[host_index] = report.mirror_egress_bytes;
     state.run_count += report.started_runs.len() as u64;
     let convert_age = |age_us| (now.checked_sub(Duration::from_micros(age_us))).unwrap_or(now);
     for (action, age_us) in report.started_runs {

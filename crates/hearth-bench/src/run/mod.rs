@@ -49,7 +49,7 @@ use crate::rollout::RolloutReport;
 use crate::roster::{FleetRoster, PolicyName};
 use crate::workload::Workload;
 
-const MACHINES_PER_HOST: usize = 160;
+const MACHINES_PER_HOST: usize = 80;
 
 #[derive(Debug, clap::Args)]
 pub struct RunCommand {
@@ -67,7 +67,7 @@ pub struct RunCommand {
     scheduler_count: u16,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     mirror_count: u16,
-    /// The number of builder host processes. The default is one for 160 machines.
+    /// The number of builder host processes. The default is one for 80 machines.
     #[arg(long)]
     host_count: Option<usize>,
     /// Afterwards, repeat background jobs on the idle network, and report how much slower they were.
@@ -180,12 +180,20 @@ impl RunCommand {
             let (setup_times, start) = (driver.network.read_cpu_times(), Instant::now());
             driver.run_rebuild(start).await?;
             let usage = driver.network.read_usage(&setup_times);
+            driver.fleet.synchronize_hosts().await?;
+            let mirror_egress_bytes = driver.fleet.sum_mirror_egress_bytes();
             driver.run_after_rebuild().await?;
             let mut slowdowns = Vec::new();
             if self.compare_idle_jobs {
                 slowdowns = driver.compute_job_slowdowns(&driver.repeat_jobs_when_idle().await?);
             }
-            anyhow::Ok((start - setup_start, start, usage, slowdowns))
+            anyhow::Ok((
+                start - setup_start,
+                start,
+                usage,
+                mirror_egress_bytes,
+                slowdowns,
+            ))
         };
         let result = tokio::select! {
             result = run_phases => result,
@@ -193,10 +201,11 @@ impl RunCommand {
         };
         watchers.shutdown().await;
         driver.network.stop_processes();
-        let (setup_duration, start, usage, mut slowdowns) = result?;
+        let (setup_duration, start, usage, mirror_egress_bytes, mut slowdowns) = result?;
 
         let ground_truth = &driver.ground_truth;
         let (mut measurements, node_faults) = driver.collect_measurements(start);
+        measurements.mirror_egress_bytes = mirror_egress_bytes;
         let level_p50_ms = driver.compute_level_p50_ms();
         let observations = &driver.observer.observations.lock();
         let policy = self.policy;
@@ -269,6 +278,7 @@ impl RunCommand {
         let fleet = Arc::new(FleetDriver::new(
             &workload,
             host_count,
+            self.get_node_count(Role::Mirror),
             self.setup_time_factor,
         ));
         let driver_url = (self
@@ -307,7 +317,7 @@ impl RunCommand {
         let publisher = create_publisher(&devnet, &http);
         let network = Network::new(http, devnet);
         if !self.remote_hosts {
-            network.start_hosts(&driver_url, host_count)?;
+            network.start_hosts(&driver_url, host_count, &directory.join("inputs"))?;
         }
         let driver = Arc::new(Driver {
             installer: Installer::new(&workload, &genesis, self.policy, directory.join("clients"))?,

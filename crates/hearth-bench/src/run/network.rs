@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -48,7 +49,12 @@ impl Network {
         }
     }
 
-    pub(super) fn start_hosts(&self, driver_url: &str, host_count: usize) -> Result<()> {
+    pub(super) fn start_hosts(
+        &self,
+        driver_url: &str,
+        host_count: usize,
+        cache_directory: &Path,
+    ) -> Result<()> {
         for host_index in 0..host_count {
             let mut command = Command::new(std::env::current_exe()?);
             command.args([
@@ -59,6 +65,8 @@ impl Network {
                 &host_index.to_string(),
             ]);
             let child = command
+                .arg("--cache-directory")
+                .arg(cache_directory)
                 .stdin(Stdio::null())
                 .stdout(Stdio::null())
                 .kill_on_drop(true)

@@ -95,7 +95,7 @@ impl Driver {
     }
 
     fn observe_revision(&self, revision: usize) -> Result<()> {
-        let recipes = self.submitter.list_recipes(revision);
+        let recipes = self.submitter.list_recipes(revision)?;
         self.observer
             .observations
             .lock()

@@ -84,13 +84,13 @@ impl Submitter {
         }
     }
 
-    pub(super) fn list_recipes(&self, revision: usize) -> Vec<Arc<Recipe>> {
+    pub(super) fn list_recipes(&self, revision: usize) -> Result<Vec<Arc<Recipe>>> {
         apply_revision(&self.base_recipes, &self.ground_truth.revisions[revision])
     }
 
     /// Hashes the revision's recipes now, which a maintainer does before publishing starts.
     pub(super) fn prepare_revision(&self, revision: usize) -> Result<()> {
-        let collection = Collection::from_recipes(self.list_recipes(revision))?;
+        let collection = Collection::from_recipes(self.list_recipes(revision)?)?;
         self.prepared_collections
             .lock()
             .insert(revision, collection);
@@ -107,7 +107,7 @@ impl Submitter {
         let collection = match prepared {
             Some(collection) => collection,
             None => {
-                let recipes = self.list_recipes(revision);
+                let recipes = self.list_recipes(revision)?;
                 run_blocking(|| Collection::from_recipes(recipes)).await?
             }
         };

@@ -1,6 +1,6 @@
 //! The model of a builder: the poll protocol of the real one, and its operator's script.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 
 use hearth_api::scheduler::{
     ActiveRun, Assignment, FinishedRun, LeaseId, POLL_WAIT_MS, Poll, PollResponse, RunResult,
@@ -9,24 +9,26 @@ use hearth_core::{ActionId, BlobId, BlobRef, KeyIndex, OperatorId, Outcome, Plat
 use hearth_scheduler::Millis;
 use hearth_scheduler::protocol::NodeIndex;
 
+use super::transfer::{Fetch, InputCache};
 use super::world::{Event, World};
-use crate::behaviour::{OutputVariant, RunScript, choose_run_script};
-use crate::workload::{Behaviour, Machine};
+use crate::behaviour::{OutputVariant, RunScript, choose_run_script, sample_work_ms};
+use crate::link::Link;
+use crate::workload::{Behaviour, Machine, strip_rename_suffix};
 
 /// How long the real builder waits for the answer to a poll.
 pub(super) const POLL_TIMEOUT_MS: Millis = POLL_WAIT_MS + 2_000;
-/// How long a fetch looks for a blob that no mirror has.
-const FETCH_FAILURE_MS: Millis = 1_000;
 const FINISHED_LEASE_COUNT: usize = 16;
 
 #[derive(Debug)]
-struct Run {
-    lease: LeaseId,
+pub(super) struct Run {
+    pub lease: LeaseId,
     action: ActionId,
     started_at: Millis,
     script: RunScript,
     output_bytes: u64,
-    missing_input: Option<BlobId>,
+    pub fetch: Fetch,
+    /// The duration after the inputs have arrived.
+    pub build_ms: Millis,
 }
 
 #[derive(Debug)]
@@ -40,10 +42,12 @@ pub(super) struct Builder {
     pub disconnected_until: Millis,
     pub node: NodeIndex,
     sequence: u64,
-    runs: Vec<Run>,
+    pub runs: Vec<Run>,
     unreported_runs: Vec<(u64, FinishedRun)>,
     finished_leases: VecDeque<LeaseId>,
-    cached_blobs: HashSet<u64>,
+    pub cache: InputCache,
+    /// Indexed by direction.
+    pub links: [Link; 2],
 }
 
 impl Builder {
@@ -52,6 +56,7 @@ impl Builder {
         behaviour: Behaviour,
         machine: &Machine,
         node: NodeIndex,
+        link_mbit_s: f64,
     ) -> Self {
         let slot_multiplier = match behaviour {
             Behaviour::Hoard { slot_multiplier } => slot_multiplier,
@@ -69,7 +74,8 @@ impl Builder {
             runs: Vec::new(),
             unreported_runs: Vec::new(),
             finished_leases: VecDeque::new(),
-            cached_blobs: HashSet::new(),
+            cache: InputCache::new(),
+            links: [Link::new(Some(link_mbit_s)); 2],
         }
     }
 
@@ -78,11 +84,13 @@ impl Builder {
     }
 
     pub(super) fn clear_cache(&mut self) {
-        self.cached_blobs.clear();
+        self.cache = InputCache::new();
     }
 
     fn end_run(&mut self, index: usize, result: RunResult) {
         let Run { lease, action, .. } = self.runs.swap_remove(index);
+        self.cache
+            .retain_downloads(self.runs.iter().map(|run| &run.fetch));
         self.finished_leases.truncate(FINISHED_LEASE_COUNT);
         self.finished_leases.push_front(lease);
         self.unreported_runs.push((
@@ -123,6 +131,7 @@ impl World<'_> {
             return self.send_poll(key);
         }
         builder.runs.clear();
+        builder.cache.retain_downloads(std::iter::empty());
         builder.unreported_runs.clear();
         builder.sequence += 1;
         let node = builder.node;
@@ -208,10 +217,8 @@ impl World<'_> {
         {
             return;
         }
-        let (action, package) = (
-            assignment.compute_action_id(),
-            &self.packages[assignment.recipe.name.as_str()],
-        );
+        let package_name = strip_rename_suffix(assignment.recipe.name.as_str());
+        let (action, package) = (assignment.compute_action_id(), &self.packages[package_name]);
         let script = choose_run_script(
             &builder.behaviour,
             package,
@@ -219,56 +226,38 @@ impl World<'_> {
             self.has_collusion_started,
             &mut self.rng,
         );
-        let (mut fetched_bytes, mut missing_input) = (0, None);
-        for input in assignment.closure.iter().map(|node| node.output) {
-            if !self.mirrored_blobs.contains(&truncate_id(&input.id)) {
-                missing_input = Some(input.id);
-            } else if builder.cached_blobs.insert(truncate_id(&input.id)) {
-                fetched_bytes += input.size;
-            }
+        let mut work_ms = match self.options.exact_durations {
+            true => package.cpu_ms,
+            false => sample_work_ms(package, self.is_setup, &mut self.rng),
+        };
+        if self.is_setup {
+            work_ms *= self.options.setup_time_factor;
         }
-        match missing_input {
-            Some(blob) => self.observer.missing_inputs.insert(action, blob),
-            None => self.observer.missing_inputs.remove(&action),
-        };
-        let fetch_ms = match fetched_bytes {
-            0 => 0.0,
-            _ => {
-                2.0 * self.options.network_latency_ms as f64
-                    + fetched_bytes as f64 / self.options.bandwidth / 1e3
-            }
-        };
-        let duration_ms = match script {
-            RunScript::Stall => None,
-            RunScript::Forge if !self.options.slow_forgers => Some(0),
-            RunScript::ReportFailure => Some(0),
-            _ if missing_input.is_some() => Some(FETCH_FAILURE_MS),
-            _ => Some(
-                (fetch_ms + package.cpu_ms * self.time_factor / builder.speed).round() as Millis,
-            ),
-        };
-        let output_bytes = package.output_bytes;
-        builder.runs.push(Run {
+        let mut run = Run {
             lease,
             action,
             started_at: self.now,
             script,
-            output_bytes,
-            missing_input,
-        });
-        let package_name = assignment.recipe.name.as_str();
+            output_bytes: package.output_bytes,
+            fetch: Fetch::default(),
+            build_ms: (work_ms / builder.speed).round() as Millis,
+        };
+        let finish = Event::Finish { key, lease };
+        match script {
+            RunScript::Stall => {}
+            RunScript::Forge if !self.options.slow_forgers => self.push_event(0, finish),
+            RunScript::ReportFailure => self.push_event(0, finish),
+            _ => run.fetch = self.start_fetch(key, assignment),
+        }
+        self.builders[key.0 as usize].runs.push(run);
         if self.observer.count_run(
             self.now,
             self.builders[key.0 as usize].operator,
             action,
             package_name,
-            fetched_bytes,
         ) == 1
         {
             self.publish_unassigned(action, package_name);
-        }
-        if let Some(duration_ms) = duration_ms {
-            self.push_event(duration_ms, Event::Finish { key, lease });
         }
     }
 
@@ -281,9 +270,16 @@ impl World<'_> {
             action,
             script,
             output_bytes,
-            missing_input,
             ..
         } = builder.runs[index];
+        let missing_input = builder.runs[index]
+            .fetch
+            .pending_inputs
+            .last()
+            .map(|blob| blob.id);
+        self.observer
+            .missing_inputs
+            .extend(missing_input.map(|blob| (action, blob)));
         let succeed = |variant| Outcome::Success {
             output: compute_output(&action, variant, output_bytes),
         };
@@ -302,25 +298,18 @@ impl World<'_> {
             .map(|outcome| RunResult::Completed(*outcome)))
         .or(missing_input.map(RunResult::InputUnavailable));
         builder.end_run(index, result.unwrap_or(RunResult::Cancelled));
-        builder.cached_blobs.extend(
-            outcomes
-                .iter()
-                .map(|outcome| truncate_id(&outcome.get_blob().id)),
-        );
+        for outcome in &outcomes {
+            builder.cache.insert_blob(outcome.get_blob());
+        }
         let outage_ms = builder.disconnected_until.saturating_sub(self.now);
         for outcome in outcomes {
-            let mut delay_ms = outage_ms + 2 * self.options.network_latency_ms;
-            if !matches!(script, RunScript::Withhold(_))
-                && self
-                    .mirrored_blobs
-                    .insert(truncate_id(&outcome.get_blob().id))
-            {
-                delay_ms += (output_bytes as f64 / self.options.bandwidth / 1e3) as Millis;
+            let record = Record { action, outcome };
+            if matches!(script, RunScript::Withhold(_)) {
+                let delay_ms = outage_ms + 2 * self.options.network_latency_ms;
+                self.append(delay_ms, Event::AppendRecord(key, Box::new(record)));
+            } else {
+                self.start_upload(key, record);
             }
-            self.append(
-                delay_ms,
-                Event::AppendRecord(key, Box::new(Record { action, outcome })),
-            );
         }
         self.send_poll(key);
     }

@@ -1,13 +1,14 @@
 //! `hearth-bench simulate`: the product's planner, dispatchers, ledger and judge in virtual time.
 //!
-//! The log, the mirrors, the network and the builders are models with fixed latencies and
-//! unlimited throughput. The same workload and options give the same rollout figures.
+//! The log, the mirrors, the network and the builders are models with fixed latencies, and only
+//! links limit throughput. The same workload and options give the same rollout figures.
 
 mod builder;
 mod log;
 mod observer;
 mod schedulers;
 mod script;
+mod transfer;
 mod world;
 
 use std::path::PathBuf;
@@ -42,7 +43,7 @@ pub struct SimulateOptions {
     /// The time from an append until followers see it.
     #[arg(long, default_value_t = 5)]
     pub log_latency_ms: u64,
-    /// Each builder's bandwidth for inputs and outputs, in megabytes per second.
+    /// A builder's bandwidth during setup, or if it has no link, in megabytes per second.
     #[arg(long, default_value_t = 100.0)]
     pub bandwidth: f64,
     /// This many honest operators subscribe to every revision. The first is the reference operator.
@@ -55,6 +56,9 @@ pub struct SimulateOptions {
     /// one site, and the machines are spread evenly over the sites.
     #[arg(long, value_name = "MS")]
     pub site_outage_at_ms: Option<u64>,
+    /// Every run takes exactly `cpu_ms / speed`, and every package has a history.
+    #[arg(long)]
+    pub exact_durations: bool,
     /// Forgers take as long as an honest build, instead of answering at once.
     #[arg(long)]
     pub slow_forgers: bool,
@@ -107,7 +111,12 @@ pub fn simulate_workload(
         "--bandwidth must be positive and --setup-time-factor must not be negative"
     );
     let policy: Policy = toml::from_str(&options.settings.join("\n")).context("invalid --set")?;
-    let ground_truth = GroundTruth::new(workload)?;
+    let mut ground_truth = GroundTruth::new(workload)?;
+    if options.exact_durations {
+        for revision in &mut ground_truth.revisions {
+            revision.renamed_packages.clear();
+        }
+    }
     let roster = FleetRoster::new(&workload.fleet, options.policy);
     let lower_bound = compute_lower_bound(workload, &ground_truth, &roster);
     let mut world = world::World::new(workload, &ground_truth, &roster, options, policy)?;

@@ -80,7 +80,7 @@ pub(super) struct Observer {
     pub submitted_jobs: HashMap<String, (Millis, f64)>,
     started_jobs: HashMap<ActionId, (Millis, f64)>,
     slowdowns: Vec<f64>,
-    /// The input that each action's latest run found on no mirror. It may have been uploaded since.
+    /// The input that a run of each action last found on no mirror. It may have been uploaded since.
     pub missing_inputs: HashMap<ActionId, BlobId>,
     scheduler_time: Duration,
 }
@@ -133,7 +133,6 @@ impl Observer {
         operator: OperatorId,
         action: ActionId,
         package_name: &str,
-        fetched_bytes: u64,
     ) -> u32 {
         let count = self.run_counts.entry(action).or_default();
         if count.operators.is_empty()
@@ -155,9 +154,15 @@ impl Observer {
             count.timed += 1;
             count.timed_idle += u32::from(self.idle_tickets.contains(&(action, operator)));
             self.measurements.run_count += 1;
-            self.details.fetched_input_bytes += fetched_bytes;
         }
         total
+    }
+
+    pub(super) fn count_fetched_bytes(&mut self, byte_count: u64) {
+        if self.is_timing {
+            self.details.fetched_input_bytes += byte_count;
+            self.measurements.mirror_egress_bytes += byte_count;
+        }
     }
 
     /// Follows the latest release of `ledger`, which is the final revision.

@@ -11,7 +11,7 @@ use hearth_scheduler::Millis;
 use super::log::create_release_entries;
 use super::world::{Event, World};
 use crate::recipes::{apply_revision, create_base_recipes, create_recipe};
-use crate::workload::{EventKind, FaultRole, NondeterminismKind, Package, Phase};
+use crate::workload::{EventKind, FaultRole, Package, Phase};
 
 /// Builders connect during this time before the first event.
 const START_UP_MS: Millis = 3_000;
@@ -71,7 +71,8 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
     })?;
     ensure!(is_built, "the scheduler did not finish the base revision");
     let world = &mut *script.world;
-    world.time_factor = 1.0;
+    world.is_setup = false;
+    world.limit_links();
     world.observer.is_timing = true;
     world.observer.change_started_at =
         world.now + world.ground_truth.get_change_start_ms() as Millis;
@@ -146,7 +147,7 @@ impl Script<'_, '_> {
             | EventKind::Resubmit { revision: name, .. } => {
                 let index = ground_truth.find_revision(name)?;
                 let revision = &ground_truth.revisions[index];
-                let recipes = apply_revision(&self.base_recipes, revision);
+                let recipes = apply_revision(&self.base_recipes, revision)?;
                 for entry in create_release_entries(
                     &world.ledger,
                     &revision.channel,
@@ -173,14 +174,7 @@ impl Script<'_, '_> {
                 cpu_ms,
                 output_bytes,
             } => {
-                let package = Package {
-                    name: name.clone(),
-                    deps: Vec::new(),
-                    cpu_ms: *cpu_ms,
-                    output_bytes: *output_bytes,
-                    nondeterminism_probability: 0.0,
-                    nondeterminism_kind: NondeterminismKind::None,
-                };
+                let package = Package::new(name.clone(), *cpu_ms, *output_bytes);
                 world.packages.insert(name.clone(), package);
                 world
                     .observer

@@ -20,8 +20,10 @@ use super::builder::{Builder, compute_output, truncate_id};
 use super::log::{admit_record, derive_evidence};
 use super::observer::{Details, Observer};
 use super::schedulers::Node;
+use super::transfer::Upload;
 use crate::behaviour::{OutputVariant, is_forgery_target};
 use crate::ground_truth::GroundTruth;
+use crate::link::Link;
 use crate::rollout::RolloutMeasurements;
 use crate::roster::FleetRoster;
 use crate::workload::{Behaviour, Package, Workload};
@@ -55,6 +57,11 @@ pub(super) enum Event {
         failed_node: NodeIndex,
         next_node: NodeIndex,
     },
+    Fetch {
+        key: KeyIndex,
+        lease: LeaseId,
+    },
+    Upload(Box<Upload>),
     Finish {
         key: KeyIndex,
         lease: LeaseId,
@@ -94,12 +101,14 @@ pub(super) struct World<'a> {
     /// The log has no leader before this time.
     log_available_at: Millis,
     pub mirrored_blobs: HashSet<u64>,
+    /// Indexed by direction.
+    pub mirror_links: [Link; 2],
     /// Accepted actions whose output no mirror holds.
     pub lost_outputs: Vec<(ActionId, u64)>,
     pub subscribers: Vec<OperatorId>,
     /// The workload's packages and its background jobs.
     pub packages: HashMap<String, Package>,
-    pub time_factor: f64,
+    pub is_setup: bool,
     pub has_collusion_started: bool,
     /// Indexed by key.
     pub builders: Vec<Builder>,
@@ -128,7 +137,13 @@ impl<'a> World<'a> {
             operator_keys.push(KeyIndex(builders.len() as u32));
             builders.extend(operator.machines.iter().map(|machine| {
                 let node = rng.random_range(0..options.scheduler_count);
-                Builder::new(OperatorId(index), operator.behaviour, machine, node)
+                Builder::new(
+                    OperatorId(index),
+                    operator.behaviour,
+                    machine,
+                    node,
+                    8.0 * options.bandwidth,
+                )
             }));
         }
         let mut world = Self {
@@ -146,6 +161,7 @@ impl<'a> World<'a> {
             )?,
             log_available_at: 0,
             mirrored_blobs: HashSet::new(),
+            mirror_links: [Link::new(None); 2],
             lost_outputs: Vec::new(),
             subscribers: ((0..).map(OperatorId).zip(&workload.fleet.operators))
                 .filter(|(_, operator)| operator.behaviour == Behaviour::Honest)
@@ -157,7 +173,7 @@ impl<'a> World<'a> {
                 .iter()
                 .map(|package| (package.name.clone(), package.clone()))
                 .collect(),
-            time_factor: options.setup_time_factor,
+            is_setup: true,
             has_collusion_started: false,
             nodes: (0..options.scheduler_count)
                 .map(|index| Node::new(index, rng.random(), builders.len()))
@@ -246,6 +262,8 @@ impl<'a> World<'a> {
                 failed_node,
                 next_node,
             } => self.switch_node(key, failed_node, next_node),
+            Event::Fetch { key, lease } => self.continue_fetch(key, lease),
+            Event::Upload(upload) => self.continue_upload(upload),
             Event::Finish { key, lease } => self.finish_run(key, lease),
             Event::Orders {
                 node,

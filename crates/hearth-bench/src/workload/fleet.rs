@@ -11,6 +11,9 @@ pub struct Fleet {
     pub operators: Vec<Operator>,
     #[serde(default)]
     pub sources: Vec<Source>,
+    /// Each mirror's link, in each direction. `None` is unlimited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror_mbit_s: Option<f64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -72,6 +75,12 @@ pub struct Machine {
     pub key_count: u32,
     /// Only feeds the capacity: `machine_offline` and `machine_online` events carry it out.
     pub churn: Option<Churn>,
+    /// `None` is unlimited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub download_mbit_s: Option<f64>,
+    /// `None` is unlimited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upload_mbit_s: Option<f64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -144,6 +153,11 @@ impl Fleet {
 
     pub(super) fn validate(&self) -> Result<()> {
         ensure!(!self.operators.is_empty(), "the fleet has no operators");
+        let is_valid_rate = |mbit_s: Option<f64>| mbit_s.is_none_or(|rate| rate > 0.0);
+        ensure!(
+            is_valid_rate(self.mirror_mbit_s),
+            "mirror_mbit_s must be positive"
+        );
         let mut operator_names = HashSet::new();
         for Operator { name, machines, .. } in &self.operators {
             ensure!(
@@ -162,6 +176,10 @@ impl Fleet {
             ensure!(
                 machine.slots > 0 && machine.speed > 0.0 && machine.key_count > 0,
                 "machine {name:?} needs positive slots, speed and key_count"
+            );
+            ensure!(
+                is_valid_rate(machine.download_mbit_s) && is_valid_rate(machine.upload_mbit_s),
+                "download_mbit_s and upload_mbit_s of machine {name:?} must be positive"
             );
         }
         Ok(())

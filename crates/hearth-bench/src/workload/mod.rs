@@ -22,6 +22,17 @@ const PACKAGES_FILE: &str = "packages.jsonl";
 const FLEET_FILE: &str = "fleet.json";
 const EVENTS_FILE: &str = "events.jsonl";
 const BOUNDS_FILE: &str = "bounds.json";
+/// The disk space that a machine has for inputs, before the size factor.
+const MACHINE_CACHE_BYTES: u64 = 20 << 30;
+/// A revision appends this to the names of the packages that must have no history.
+pub(crate) const RENAME_SUFFIX: &str = "--renamed";
+
+/// Returns the name in `packages.jsonl` of the package whose recipe has `recipe_name`.
+pub(crate) fn strip_rename_suffix(recipe_name: &str) -> &str {
+    recipe_name
+        .strip_suffix(RENAME_SUFFIX)
+        .unwrap_or(recipe_name)
+}
 
 /// One line of `packages.jsonl`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -36,9 +47,29 @@ pub struct Package {
     pub nondeterminism_probability: f64,
     #[serde(default)]
     pub nondeterminism_kind: NondeterminismKind,
+    /// How often users ask for the package, relative to the others.
+    #[serde(default = "get_default_demand")]
+    pub demand: f64,
+}
+
+fn get_default_demand() -> f64 {
+    1.0
 }
 
 impl Package {
+    /// Returns a deterministic package without dependencies.
+    pub(crate) fn new(name: String, cpu_ms: f64, output_bytes: u64) -> Self {
+        Self {
+            name,
+            deps: Vec::new(),
+            cpu_ms,
+            output_bytes,
+            nondeterminism_probability: 0.0,
+            nondeterminism_kind: NondeterminismKind::None,
+            demand: get_default_demand(),
+        }
+    }
+
     pub fn is_deterministic(&self) -> bool {
         self.nondeterminism_kind == NondeterminismKind::None
             || self.nondeterminism_probability <= 0.0
@@ -96,8 +127,12 @@ impl Workload {
             resolved.dedup();
             dependencies.push(resolved);
             ensure!(
-                package.cpu_ms >= 0.0,
-                "package {name:?} has a negative cpu_ms"
+                !name.ends_with(RENAME_SUFFIX),
+                "package {name:?} ends with the reserved suffix {RENAME_SUFFIX:?}"
+            );
+            ensure!(
+                package.cpu_ms >= 0.0 && package.demand >= 0.0,
+                "package {name:?} has a negative cpu_ms or demand"
             );
             ensure!(
                 package_indexes.insert(name.clone(), index).is_none(),
@@ -143,11 +178,17 @@ impl Workload {
         write_json(&directory.join(BOUNDS_FILE), bounds)
     }
 
+    /// Accepts the name in `packages.jsonl` or in a recipe.
     pub fn find_package(&self, name: &str) -> Result<usize> {
-        let index = self.package_indexes.get(name);
+        let index = self.package_indexes.get(strip_rename_suffix(name));
         index
             .copied()
             .with_context(|| format!("unknown package {name:?}"))
+    }
+
+    /// Returns the size limit of a machine's input cache, scaled like outputs.
+    pub(crate) fn compute_cache_bytes(&self) -> u64 {
+        (MACHINE_CACHE_BYTES as f64 * self.metadata.size_factor.unwrap_or(1.0)) as u64
     }
 
     pub(crate) fn get_phase_events(&self, phase: Phase) -> impl Iterator<Item = &Event> {

@@ -211,8 +211,7 @@ impl ReleaseSearch {
                 variants.push(variant);
             }
             if orphans.remove(&id) {
-                let closure =
-                    self.list_nodes(&inputs, crate::protocol::get_profile(recipe).is_some());
+                let closure = self.list_nodes(&inputs);
                 tasks.push(Task {
                     action: id,
                     recipe: recipe.clone(),
@@ -225,15 +224,11 @@ impl ReleaseSearch {
         worlds.len()
     }
 
-    fn list_nodes(&self, inputs: &[ClosureId], includes_closures: bool) -> Vec<ClosureNode> {
+    fn list_nodes(&self, inputs: &[ClosureId]) -> Vec<ClosureNode> {
         let (mut visited, mut stack, mut nodes) = (HashSet::new(), inputs.to_vec(), Vec::new());
         while let Some(id) = stack.pop() {
             if let Some(node) = self.nodes.get(&id).filter(|_| visited.insert(id)) {
-                stack.extend(
-                    node.runtime_dependencies
-                        .iter()
-                        .filter(|_| includes_closures),
-                );
+                stack.extend(&node.runtime_dependencies);
                 nodes.push(node.clone());
             }
         }

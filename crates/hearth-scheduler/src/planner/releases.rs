@@ -14,7 +14,7 @@ use super::forecast::Forecast;
 use super::job::{Admission, Job, Owner, Stage};
 use super::speculation::Outputs;
 use crate::Millis;
-use crate::protocol::{Task, get_profile};
+use crate::protocol::Task;
 
 #[derive(Debug)]
 pub(super) struct ReleaseState {
@@ -69,18 +69,11 @@ impl ReleaseState {
             &graph.get_package(package).recipe,
             graph.get_dependencies(package),
         );
-        let closure = match get_profile(recipe) {
-            Some(_) => resolution.list_closure_nodes(dependencies),
-            None => dependencies
-                .iter()
-                .map(|&index| resolution.get_closure_node(index))
-                .collect(),
-        };
         Some(Task {
             action: resolution.get_action(package)?,
             recipe: recipe.clone(),
             inputs: resolution.list_inputs(package)?,
-            closure: closure?,
+            closure: resolution.list_closure_nodes(dependencies)?,
         })
     }
 }

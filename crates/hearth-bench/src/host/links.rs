@@ -1,0 +1,300 @@
+//! Loopback TCP proxies that limit a builder's traffic to its machine's link and the mirrors' links.
+//!
+//! They do not parse the traffic, so polls, records, retries and blobs all compete for a link. All
+//! hosts share the mirrors' links, so the driver holds those and hosts reserve bytes from it.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hearth_api::UrlOverrides;
+use hearth_core::Charter;
+use hearth_io::wire::{encode, fetch_borsh};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::retry_request;
+use super::script::{DriverState, MAX_MESSAGE_BYTES, Reservation};
+use crate::link::{Direction, Link};
+use crate::workload::Machine;
+
+/// Ethernet's TCP segment size. With loopback's, a sender's kernel buffers megabytes of an upload.
+const SEGMENT_BYTES: u32 = 1460;
+const INITIAL_CHUNK_BYTES: u32 = 10 * SEGMENT_BYTES;
+const MAX_CHUNK_BYTES: u32 = 64 << 10;
+/// A connection's chunk size halves after a longer delay and doubles after a shorter one, so a
+/// congested link delivers single segments and a fast one needs few reservations.
+const TARGET_CHUNK_DELAY: Duration = Duration::from_millis(10);
+const LISTEN_BACKLOG: u32 = 1024;
+
+/// A reservation, and the channel for its delay in milliseconds.
+type PendingReservation = (Reservation, oneshot::Sender<f64>);
+
+/// One host's access to the mirrors' links.
+pub(super) struct MirrorLinks {
+    /// Holds at most one reservation for each direction of each connection.
+    reservations: mpsc::UnboundedSender<PendingReservation>,
+    /// The bytes that mirrors sent to this host's builders since the end of setup.
+    pub(super) egress_bytes: AtomicU64,
+}
+
+impl MirrorLinks {
+    /// Also returns the receiver for [`forward_reservations`].
+    pub(super) fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<PendingReservation>) {
+        let (reservations, receiver) = mpsc::unbounded_channel();
+        let links = Self {
+            reservations,
+            egress_bytes: AtomicU64::new(0),
+        };
+        (Arc::new(links), receiver)
+    }
+
+    async fn reserve_bytes(&self, reservation: Reservation) -> Result<f64> {
+        let (sender, delay_ms) = oneshot::channel();
+        self.reservations.send((reservation, sender))?;
+        Ok(delay_ms.await?)
+    }
+}
+
+/// Posts the pending reservations to the driver's `url` in batches.
+pub(super) async fn forward_reservations(
+    http: reqwest::Client,
+    url: String,
+    mut receiver: mpsc::UnboundedReceiver<PendingReservation>,
+) -> Result<()> {
+    let mut batch = Vec::new();
+    while receiver.recv_many(&mut batch, usize::MAX).await > 0 {
+        let (reservations, senders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+        let send_batch = || {
+            fetch_borsh(
+                http.post(&url).body(encode(&reservations)),
+                MAX_MESSAGE_BYTES,
+            )
+        };
+        let delays_ms: Vec<f64> = retry_request(send_batch).await?;
+        for (sender, delay_ms) in senders.into_iter().zip(delays_ms) {
+            // The connection may have closed.
+            let _ = sender.send(delay_ms);
+        }
+    }
+    Ok(())
+}
+
+/// Limits the traffic of one machine, once setup is complete.
+pub(super) struct TrafficShaper {
+    /// Indexed by [`Direction`].
+    links: Mutex<[Link; 2]>,
+    created_at: Instant,
+    is_machine_limited: bool,
+    are_mirrors_limited: bool,
+    mirrors: Arc<MirrorLinks>,
+    state: watch::Receiver<DriverState>,
+}
+
+impl TrafficShaper {
+    pub(super) fn new(
+        machine: &Machine,
+        are_mirrors_limited: bool,
+        mirrors: Arc<MirrorLinks>,
+        state: watch::Receiver<DriverState>,
+    ) -> Arc<Self> {
+        let rates = [machine.download_mbit_s, machine.upload_mbit_s];
+        Arc::new(Self {
+            links: Mutex::new(rates.map(Link::new)),
+            created_at: Instant::now(),
+            is_machine_limited: rates.iter().any(Option::is_some),
+            are_mirrors_limited,
+            mirrors,
+            state,
+        })
+    }
+
+    /// Spawns proxies into `tasks`, and returns the URLs through which the builder reaches the
+    /// nodes. Mirrors always have a proxy, which counts their egress.
+    pub(super) fn start_proxies(
+        self: &Arc<Self>,
+        charter: &Charter,
+        tasks: &mut JoinSet<Result<()>>,
+    ) -> Result<UrlOverrides> {
+        let mirrors = (charter.services.mirror_urls.iter()).zip((0..).map(Some));
+        let other_nodes = (charter.replicas.iter().map(|replica| &replica.url))
+            .chain(charter.services.schedulers.iter().map(|each| &each.url))
+            .filter(|_| self.is_machine_limited);
+        let mut overrides = UrlOverrides::default();
+        for (url, mirror_index) in mirrors.chain(other_nodes.map(|url| (url, None))) {
+            let listener = self.bind_listener()?;
+            let proxy_url = format!("http://{}", listener.local_addr()?);
+            overrides.0.insert(url.clone(), proxy_url);
+            let address = url.trim_start_matches("http://").to_owned();
+            tasks.spawn(self.clone().run_proxy(listener, address, mirror_index));
+        }
+        Ok(overrides)
+    }
+
+    fn bind_listener(&self) -> std::io::Result<TcpListener> {
+        let socket = TcpSocket::new_v4()?;
+        if self.is_machine_limited {
+            socket.set_recv_buffer_size(MAX_CHUNK_BYTES)?;
+            socket2::SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES)?;
+        }
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        socket.listen(LISTEN_BACKLOG)
+    }
+
+    async fn run_proxy(
+        self: Arc<Self>,
+        listener: TcpListener,
+        node_address: String,
+        mirror_index: Option<u16>,
+    ) -> Result<()> {
+        loop {
+            let (builder, _) = (listener.accept().await)
+                .context("a link's proxy cannot accept a connection; raise --host-count")?;
+            // An error closes the connection, which the builder handles.
+            tokio::spawn((self.clone()).forward_connection(
+                builder,
+                node_address.clone(),
+                mirror_index,
+            ));
+        }
+    }
+
+    async fn forward_connection(
+        self: Arc<Self>,
+        mut builder: TcpStream,
+        node_address: String,
+        mirror_index: Option<u16>,
+    ) -> Result<()> {
+        let mut node = TcpStream::connect(node_address).await?;
+        builder.set_nodelay(true)?;
+        node.set_nodelay(true)?;
+        let (builder_reader, builder_writer) = builder.split();
+        let (node_reader, node_writer) = node.split();
+        tokio::try_join!(
+            self.forward_bytes(builder_reader, node_writer, Direction::Upload, mirror_index),
+            self.forward_bytes(
+                node_reader,
+                builder_writer,
+                Direction::Download,
+                mirror_index
+            ),
+        )?;
+        Ok(())
+    }
+
+    async fn forward_bytes(
+        &self,
+        mut reader: ReadHalf<'_>,
+        mut writer: WriteHalf<'_>,
+        direction: Direction,
+        mirror_index: Option<u16>,
+    ) -> Result<()> {
+        let mut chunk_limit = INITIAL_CHUNK_BYTES;
+        let mut chunk = Vec::with_capacity(chunk_limit as usize);
+        loop {
+            chunk.clear();
+            let mut limited_reader = (&mut reader).take(chunk_limit.into());
+            let byte_count = limited_reader.read_buf(&mut chunk).await? as u64;
+            if byte_count == 0 {
+                return Ok(writer.shutdown().await?);
+            }
+            if self.state.borrow().is_setup_complete {
+                let delay = self
+                    .wait_for_links(direction, mirror_index, byte_count)
+                    .await?;
+                if delay > TARGET_CHUNK_DELAY {
+                    chunk_limit = (chunk_limit / 2).max(SEGMENT_BYTES);
+                } else if byte_count == u64::from(chunk_limit) {
+                    chunk_limit = (chunk_limit * 2).min(MAX_CHUNK_BYTES);
+                    chunk.reserve(chunk_limit as usize - chunk.len());
+                }
+            }
+            writer.write_all(&chunk).await?;
+        }
+    }
+
+    /// Waits until the machine's link and the mirror's have both transmitted `byte_count` bytes,
+    /// and returns the delay that they imposed.
+    async fn wait_for_links(
+        &self,
+        direction: Direction,
+        mirror_index: Option<u16>,
+        byte_count: u64,
+    ) -> Result<Duration> {
+        let now = Instant::now();
+        let now_ms = (now - self.created_at).as_secs_f64() * 1e3;
+        let mut delay_ms = self.links.lock()[direction as usize].reserve_bytes(now_ms, byte_count);
+        if let Some(mirror_index) = mirror_index {
+            if direction == Direction::Download {
+                self.mirrors.egress_bytes.fetch_add(byte_count, Relaxed);
+            }
+            if self.are_mirrors_limited {
+                let reservation = Reservation {
+                    mirror_index,
+                    direction,
+                    byte_count,
+                };
+                delay_ms = delay_ms.max(self.mirrors.reserve_bytes(reservation).await?);
+            }
+        }
+        let delay = Duration::from_secs_f64(delay_ms / 1e3);
+        if now.elapsed() < delay {
+            tokio::time::sleep_until(now + delay).await;
+        }
+        Ok(delay)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn connections_to_a_mirror_and_to_another_node_share_the_machine_link() {
+        const BYTE_COUNT: usize = 100_000;
+        let machine = Machine {
+            name: String::new(),
+            slots: 1,
+            speed: 1.0,
+            key_count: 1,
+            churn: None,
+            download_mbit_s: None,
+            upload_mbit_s: Some(8.0),
+        };
+        let (_sender, state) = watch::channel(DriverState {
+            is_setup_complete: true,
+            ..DriverState::default()
+        });
+        let shaper = TrafficShaper::new(&machine, false, MirrorLinks::new().0, state);
+        let exchange_bytes = async |mirror_index| {
+            let node = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+            let listener = shaper.bind_listener()?;
+            let mut builder = TcpStream::connect(listener.local_addr()?).await?;
+            let node_address = node.local_addr()?.to_string();
+            tokio::spawn(
+                shaper
+                    .clone()
+                    .run_proxy(listener, node_address, mirror_index),
+            );
+            let (mut node, _) = node.accept().await?;
+            let (request, mut received) = (vec![7; BYTE_COUNT], vec![0; BYTE_COUNT]);
+            tokio::try_join!(builder.write_all(&request), node.read_exact(&mut received))?;
+            assert!(received == request);
+            node.write_u32(9).await?;
+            builder.read_u32().await
+        };
+        let start = Instant::now();
+        let responses = tokio::try_join!(exchange_bytes(Some(0)), exchange_bytes(None));
+        assert_eq!(responses.unwrap(), (9, 9));
+        assert!(start.elapsed() >= Duration::from_millis(195));
+        assert_eq!(shaper.mirrors.egress_bytes.load(Relaxed), 4);
+    }
+}

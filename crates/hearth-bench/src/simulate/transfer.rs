@@ -1,0 +1,224 @@
+//! The model of a builder's input cache, downloads and uploads.
+
+use std::collections::HashMap;
+
+use hearth_api::scheduler::{Assignment, LeaseId};
+use hearth_core::{BlobRef, KeyIndex, Record};
+use hearth_scheduler::Millis;
+use lru::LruCache;
+
+use super::builder::truncate_id;
+use super::world::{Event, World};
+use crate::link::{Direction, Link};
+
+/// Every mirror holds every blob, so the mirrors act as one with the sum of their links.
+const MIRROR_COUNT: f64 = 3.0;
+const CHUNK_BYTES: u64 = 16 << 10;
+/// The real builder requests this many inputs of a run at once.
+const FETCH_CONCURRENCY: usize = 8;
+/// How long a fetch looks for a blob that no mirror has.
+const FETCH_FAILURE_MS: Millis = 1_000;
+const FETCH_RETRY_DELAY_MS: Millis = 50;
+/// The real builder uploads a blob of up to this size even if the mirror has it.
+const MAX_UNPROBED_BYTES: u64 = 16 << 10;
+
+/// Blobs are keyed by [`truncate_id`].
+#[derive(Debug)]
+pub(super) struct InputCache {
+    sizes: LruCache<u64, u64>,
+    total_bytes: u64,
+    /// The bytes received of each incomplete blob. The runs of one machine share a download.
+    partial_downloads: HashMap<u64, u64>,
+}
+
+impl InputCache {
+    pub(super) fn new() -> Self {
+        Self {
+            sizes: LruCache::unbounded(),
+            total_bytes: 0,
+            partial_downloads: HashMap::new(),
+        }
+    }
+
+    pub(super) fn insert_blob(&mut self, blob: BlobRef) {
+        if self.sizes.put(truncate_id(&blob.id), blob.size).is_none() {
+            self.total_bytes += blob.size;
+        }
+    }
+
+    /// Discards the incomplete blobs that none of `fetches` is downloading.
+    pub(super) fn retain_downloads<'a>(
+        &mut self,
+        fetches: impl Iterator<Item = &'a Fetch> + Clone,
+    ) {
+        let blobs = fetches.filter_map(|fetch| fetch.pending_inputs.last());
+        self.partial_downloads
+            .retain(|id, _| blobs.clone().any(|blob| truncate_id(&blob.id) == *id));
+    }
+
+    /// Receives up to `max_bytes` more of `blob`, and returns their number.
+    fn receive_bytes(&mut self, blob: BlobRef, max_bytes: u64) -> u64 {
+        let id = truncate_id(&blob.id);
+        let offset = self.partial_downloads.remove(&id).unwrap_or(0);
+        let byte_count = max_bytes.min(blob.size - offset);
+        if offset + byte_count == blob.size {
+            self.insert_blob(blob);
+        } else {
+            self.partial_downloads.insert(id, offset + byte_count);
+        }
+        byte_count
+    }
+
+    fn evict_blobs(&mut self, max_bytes: u64) {
+        while self.total_bytes > max_bytes
+            && let Some((_, size)) = self.sizes.pop_lru()
+        {
+            self.total_bytes -= size;
+        }
+    }
+}
+
+/// The download of one run's closure.
+#[derive(Debug, Default)]
+pub(super) struct Fetch {
+    /// Downloaded from last to first. If any remain when the run ends, the last was unavailable.
+    pub pending_inputs: Vec<BlobRef>,
+    closure_bytes: u64,
+    retry_ms: Millis,
+}
+
+#[derive(Debug)]
+pub(super) struct Upload {
+    key: KeyIndex,
+    record: Record,
+    remaining_bytes: u64,
+}
+
+impl World<'_> {
+    /// Applies the workload's links, which setup does not have.
+    pub(super) fn limit_links(&mut self) {
+        let fleet = &self.workload.fleet;
+        self.mirror_links = [Link::new(fleet.mirror_mbit_s.map(|rate| rate * MIRROR_COUNT)); 2];
+        for (builder, (_, machine)) in self.builders.iter_mut().zip(fleet.list_machines()) {
+            let rates = [machine.download_mbit_s, machine.upload_mbit_s];
+            for (link, rate) in builder.links.iter_mut().zip(rates) {
+                if rate.is_some() {
+                    *link = Link::new(rate);
+                }
+            }
+        }
+    }
+
+    /// Returns the time until the machine's link and the mirrors' have transmitted `byte_count`
+    /// bytes. The links carry the fraction of a millisecond over to the next chunk.
+    fn reserve_chunk(&mut self, key: KeyIndex, direction: Direction, byte_count: u64) -> Millis {
+        let links = [
+            &mut self.builders[key.0 as usize].links,
+            &mut self.mirror_links,
+        ];
+        let [machine_ms, mirror_ms] =
+            links.map(|links| links[direction as usize].reserve_bytes(self.now as f64, byte_count));
+        machine_ms.max(mirror_ms) as Millis
+    }
+
+    /// Returns the fetch of the inputs that the machine lacks, and schedules its first chunk after
+    /// the transmission of `assignment` itself and the round trips of the requests.
+    pub(super) fn start_fetch(&mut self, key: KeyIndex, assignment: &Assignment) -> Fetch {
+        let builder = &mut self.builders[key.0 as usize];
+        let inputs = assignment.closure.iter().map(|node| node.output);
+        let pending_inputs: Vec<_> = (inputs.clone())
+            .filter(|blob| builder.cache.sizes.get(&truncate_id(&blob.id)).is_none())
+            .collect();
+        let assignment_bytes = borsh::object_length(assignment).expect("it fits in memory");
+        let assignment_ms = builder.links[Direction::Download as usize]
+            .reserve_bytes(self.now as f64, assignment_bytes as u64);
+        let round_trip_count = pending_inputs.len().div_ceil(FETCH_CONCURRENCY) as u64;
+        let lease = assignment.lease;
+        self.push_event(
+            assignment_ms as Millis + round_trip_count * 2 * self.options.network_latency_ms,
+            Event::Fetch { key, lease },
+        );
+        Fetch {
+            pending_inputs,
+            closure_bytes: inputs.map(|blob| blob.size).sum(),
+            retry_ms: 0,
+        }
+    }
+
+    /// Downloads chunks until one has to wait for a link. After the last one, starts the build.
+    pub(super) fn continue_fetch(&mut self, key: KeyIndex, lease: LeaseId) {
+        let outage_ms = (self.builders[key.0 as usize].disconnected_until).saturating_sub(self.now);
+        let mut delay_ms = 0;
+        while delay_ms == 0 {
+            let builder = &mut self.builders[key.0 as usize];
+            let Some(run) = builder.runs.iter_mut().find(|run| run.lease == lease) else {
+                return;
+            };
+            let (fetch, cache, mut byte_count) = (&mut run.fetch, &mut builder.cache, 0);
+            while let Some(&blob) = fetch.pending_inputs.last() {
+                let id = truncate_id(&blob.id);
+                if cache.sizes.contains(&id) {
+                    fetch.pending_inputs.pop();
+                    fetch.retry_ms = 0;
+                } else if byte_count < CHUNK_BYTES
+                    && outage_ms == 0
+                    && self.mirrored_blobs.contains(&id)
+                {
+                    byte_count += cache.receive_bytes(blob, CHUNK_BYTES - byte_count);
+                } else {
+                    break;
+                }
+            }
+            delay_ms = if byte_count > 0 {
+                self.observer.count_fetched_bytes(byte_count);
+                self.reserve_chunk(key, Direction::Download, byte_count)
+            } else if fetch.pending_inputs.is_empty() {
+                cache.evict_blobs(self.workload.compute_cache_bytes().max(fetch.closure_bytes));
+                let build_ms = run.build_ms;
+                return self.push_event(build_ms, Event::Finish { key, lease });
+            } else if fetch.retry_ms < FETCH_FAILURE_MS {
+                fetch.retry_ms += FETCH_RETRY_DELAY_MS;
+                FETCH_RETRY_DELAY_MS.max(outage_ms)
+            } else {
+                return self.finish_run(key, lease);
+            };
+        }
+        self.push_event(delay_ms, Event::Fetch { key, lease });
+    }
+
+    /// Uploads the blob that `record` names, and then appends `record`.
+    pub(super) fn start_upload(&mut self, key: KeyIndex, record: Record) {
+        let blob = record.outcome.get_blob();
+        let is_skipped =
+            blob.size > MAX_UNPROBED_BYTES && self.mirrored_blobs.contains(&truncate_id(&blob.id));
+        let remaining_bytes = if is_skipped { 0 } else { blob.size };
+        self.continue_upload(Box::new(Upload {
+            key,
+            record,
+            remaining_bytes,
+        }));
+    }
+
+    pub(super) fn continue_upload(&mut self, mut upload: Box<Upload>) {
+        let builder = &self.builders[upload.key.0 as usize];
+        if !builder.is_online {
+            return;
+        }
+        let mut delay_ms = builder.disconnected_until.saturating_sub(self.now);
+        while delay_ms == 0 && upload.remaining_bytes > 0 {
+            let byte_count = upload.remaining_bytes.min(CHUNK_BYTES);
+            upload.remaining_bytes -= byte_count;
+            delay_ms = self.reserve_chunk(upload.key, Direction::Upload, byte_count);
+        }
+        if delay_ms > 0 {
+            return self.push_event(delay_ms, Event::Upload(upload));
+        }
+        let Upload { key, record, .. } = *upload;
+        self.mirrored_blobs
+            .insert(truncate_id(&record.outcome.get_blob().id));
+        self.append(
+            2 * self.options.network_latency_ms,
+            Event::AppendRecord(key, Box::new(record)),
+        );
+    }
+}
