@@ -1,14 +1,12 @@
 //! Unpacked inputs and sources, shared by runs and evicted least recently used first.
 
-use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
 
 use hearth_core::BlobRef;
 use hearth_fetch::{Fetcher, run_blocking};
-use hearth_io::remove_tree;
+use hearth_io::{SizedLru, remove_tree};
 use hearth_sandbox::normalize_tree;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -29,8 +27,7 @@ pub(crate) struct InputCache {
     directory: PathBuf,
     scratch_directory: PathBuf,
     max_bytes: u64,
-    /// Each input, and when it was last used.
-    inputs: Mutex<HashMap<BlobRef, (Arc<CachedInput>, Instant)>>,
+    inputs: Mutex<SizedLru<BlobRef, Arc<CachedInput>>>,
 }
 
 fn parse_file_name(path: &Path) -> Option<BlobRef> {
@@ -67,18 +64,14 @@ impl InputCache {
 
     fn pin_input(&self, blob: BlobRef) -> Arc<CachedInput> {
         let mut inputs = self.inputs.lock();
-        let (input, used_at) = inputs.entry(blob).or_insert_with(|| {
-            let path = self.directory.join(format!("{}-{}", blob.id, blob.size));
-            (
-                Arc::new(CachedInput {
-                    path,
-                    is_verified: OnceCell::new(),
-                }),
-                Instant::now(),
-            )
-        });
-        *used_at = Instant::now();
-        input.clone()
+        inputs.get(&blob).cloned().unwrap_or_else(|| {
+            let input = Arc::new(CachedInput {
+                path: self.directory.join(format!("{}-{}", blob.id, blob.size)),
+                is_verified: OnceCell::new(),
+            });
+            inputs.insert(blob, input.clone(), blob.size);
+            input
+        })
     }
 
     /// Returns the verified tree of `blob`. Concurrent calls share one download.
@@ -123,23 +116,11 @@ impl InputCache {
     pub(crate) fn evict_inputs(&self) -> io::Result<()> {
         let trash = tempfile::tempdir_in(&self.scratch_directory)?;
         let mut inputs = self.inputs.lock();
-        let mut total_bytes: u128 = inputs.keys().map(|blob| u128::from(blob.size)).sum();
-        let mut unused: Vec<_> = (inputs.iter())
-            .filter(|(_, (input, _))| Arc::strong_count(input) == 1)
-            .map(|(blob, (input, used_at))| (*used_at, *blob, input.path.clone()))
-            .collect();
-        unused.sort_unstable();
-        for (index, (_, blob, path)) in unused.into_iter().enumerate() {
-            if total_bytes <= self.max_bytes.into() {
-                break;
-            }
+        let evicted = inputs.evict_entries(self.max_bytes, |input| Arc::strong_count(input) == 1);
+        for (index, (_, input)) in evicted.into_iter().enumerate() {
             // Under the lock, so that no run pins the path while it moves.
-            hearth_io::fs::ignore_not_found(fs_err::rename(
-                path,
-                trash.path().join(index.to_string()),
-            ))?;
-            inputs.remove(&blob);
-            total_bytes -= u128::from(blob.size);
+            let destination = trash.path().join(index.to_string());
+            hearth_io::fs::ignore_not_found(fs_err::rename(&input.path, destination))?;
         }
         drop(inputs);
         remove_tree(trash.path())

@@ -4,24 +4,18 @@
 //! action id from the recipe and the inputs that it verified itself.
 
 mod builder;
-mod command;
 mod executor;
 mod input_cache;
-mod input_role;
-mod local;
 mod metrics;
 mod node;
 mod outbox;
 mod poller;
 mod publisher;
+mod reservation;
 mod run;
-mod sandbox;
-pub mod synthetic;
 
 pub use builder::{Builder, BuilderOptions};
 pub use hearth_fetch::Content;
-pub use input_role::InputRole;
-pub use local::{LocalAction, LocalInputs, LocalOutcome, LocalStore, list_mounted_packages};
 pub use node::{Config, run};
 pub use publisher::{Product, Publisher};
 pub use run::{Executor, Run, RunError};

@@ -12,6 +12,8 @@ pub(crate) struct Metrics {
     pub(crate) completed_runs: Counter,
     pub(crate) abandoned_runs: Counter,
     pub(crate) unpublished_records: Gauge,
+    pub(crate) restored_outputs: Counter,
+    pub(crate) upload_backlog_seconds: Gauge,
     /// Whether the latest poll failed.
     pub(crate) is_disconnected: AtomicBool,
 }
@@ -39,6 +41,14 @@ impl Metrics {
             "unpublished_records",
             help,
             self.unpublished_records.clone(),
+        );
+        let help = "Kept outputs that were uploaded because a mirror lacked them";
+        registry.register("restored_outputs", help, self.restored_outputs.clone());
+        let help = "Time that the link needs for the unfinished uploads";
+        registry.register(
+            "upload_backlog_seconds",
+            help,
+            self.upload_backlog_seconds.clone(),
         );
         registry
     }

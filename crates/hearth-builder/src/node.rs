@@ -11,16 +11,17 @@ use hearth_core::{Platform, SandboxProfile};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
 use hearth_io::{
-    CancellationToken, ClientOptions, Listener, TlsConfig, build_client, create_monitoring_router,
+    CancellationToken, ClientOptions, Listener, SourceLocation, TlsConfig, build_client,
+    create_monitoring_router,
 };
 use hearth_sandbox::Limits;
 use serde::{Deserialize, Serialize};
 
-use crate::command::CommandRunner;
 use crate::executor::HostExecutor;
 use crate::{Builder, BuilderOptions};
 
 const DEFAULT_MAX_CACHE_BYTES: u64 = 20 << 30;
+const DEFAULT_MAX_OUTPUT_BYTES: u64 = 5 << 30;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +34,12 @@ pub struct Config {
     /// The total size of the unpacked inputs that are kept between builds.
     #[serde(default = "get_default_max_cache_bytes")]
     pub max_cache_bytes: u64,
+    /// The total compressed size of the outputs that are kept, in case the mirrors lose them.
+    #[serde(default = "get_default_max_output_bytes")]
+    pub max_output_bytes: u64,
+    /// The operator's own cache nodes, which are asked for inputs before the mirrors.
+    #[serde(default)]
+    pub cache_urls: Vec<String>,
     /// Limits on each build.
     #[serde(default)]
     pub limits: Limits,
@@ -47,16 +54,20 @@ fn get_default_max_cache_bytes() -> u64 {
     DEFAULT_MAX_CACHE_BYTES
 }
 
+fn get_default_max_output_bytes() -> u64 {
+    DEFAULT_MAX_OUTPUT_BYTES
+}
+
 /// Returns the profiles that work on this machine. The builder refuses commands in any other.
 fn probe_profiles(directory: &Path) -> Vec<SandboxProfile> {
     let is_supported = |profile: &SandboxProfile| {
         hearth_sandbox::probe(directory, profile)
             .inspect_err(
-                |error| tracing::error!(?profile, %error, "refusing builds in this profile"),
+                |error| tracing::warn!(?profile, %error, "refusing builds in this profile"),
             )
             .is_ok()
     };
-    [SandboxProfile::ISOLATED, SandboxProfile::default()]
+    SandboxProfile::list_executable()
         .into_iter()
         .filter(is_supported)
         .collect()
@@ -65,23 +76,28 @@ fn probe_profiles(directory: &Path) -> Vec<SandboxProfile> {
 /// Runs a builder until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let genesis = Arc::new(read_trust_file(&config.trust_file)?);
+    for url in &config.cache_urls {
+        anyhow::ensure!(
+            matches!(SourceLocation::parse(url), SourceLocation::Http(_)),
+            "`cache_urls` has {url:?}, which does not start with http:// or https://"
+        );
+    }
     let key = read_key_file(&config.key_file)?;
     let directory = std::path::absolute(&config.data_directory)?;
     let _lock = DirectoryLock::acquire(&directory)?;
-    let commands = Arc::new(CommandRunner::open(
-        &directory,
-        config.max_cache_bytes,
-        config.limits,
-    )?);
+    let executor = HostExecutor::open(&directory, config.max_cache_bytes, config.limits)?;
     tracing::info!(key = %key.public_key(), slot_count = config.slot_count, "starting the builder");
     let options = BuilderOptions {
         genesis,
         key,
         platform: Platform::get_host(),
         slot_count: config.slot_count.get(),
+        capacity: executor.get_capacity(),
         profiles: probe_profiles(&directory.join("scratch")),
         url_overrides: config.url_overrides,
-        outbox_directory: Some(directory.join("outbox")),
+        cache_urls: config.cache_urls,
+        data_directory: Some(directory),
+        max_output_bytes: config.max_output_bytes,
     };
     let builder = Builder::new(options, build_client(&ClientOptions::default())?)?;
     if let Some(address) = config.listen {
@@ -93,7 +109,5 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         let router = create_monitoring_router(builder.metrics.create_registry(), check_health);
         tokio::spawn(Listener::bind(address, config.tls.as_ref())?.serve(router, shutdown.clone()));
     }
-    Ok(builder
-        .run(Arc::new(HostExecutor { commands }), shutdown)
-        .await?)
+    Ok(builder.run(Arc::new(executor), shutdown).await?)
 }

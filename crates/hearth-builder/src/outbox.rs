@@ -1,13 +1,15 @@
-//! Finished records on disk, kept until the log acknowledges them and a mirror holds their blob.
+//! Finished records on disk, kept until the log acknowledges them and a mirror holds their blobs.
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-use hearth_core::{Record, Signed, decode, encode, hash_in_domain};
+use hearth_core::{BlobRef, Record, Signed, decode, encode, hash_in_domain};
 use hearth_io::fs::{create_directory, ignore_not_found, write_durable};
 use hearth_io::remove_tree;
 
 use crate::Content;
+
+pub(crate) type Contents = Vec<(BlobRef, Content)>;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Outbox {
@@ -27,23 +29,33 @@ impl Outbox {
         self.directory.join(format!("{name}.{extension}"))
     }
 
-    /// Stores `record` durably, and moves its output tree, if it has one, into the outbox.
+    /// Returns each blob of `record`, and the path of its tree.
+    fn list_tree_paths(&self, record: &Signed<Record>) -> Vec<(BlobRef, PathBuf)> {
+        let get_tree_path = |(index, blob)| match index {
+            0 => (blob, self.get_path(record, "output")),
+            _ => (blob, self.get_path(record, &format!("output-{index}"))),
+        };
+        let blobs = record.body.outcome.list_blobs();
+        blobs.into_iter().enumerate().map(get_tree_path).collect()
+    }
+
+    /// Stores `record` durably, and moves the trees among `contents` into the outbox.
     ///
-    /// The tree is not synced: an upload checks its hash, and another run can replace it.
+    /// The trees are not synced: an upload checks their hashes, and another run can replace them.
     pub(crate) fn insert(
         &self,
         record: &Signed<Record>,
-        content: &mut Option<Content>,
+        contents: &mut Contents,
     ) -> io::Result<()> {
-        write_durable(&self.get_path(record, "record"), &encode(record))?;
-        let destination = self.get_path(record, "output");
-        if let Some(Content::Path(path)) = content
-            && !destination.exists()
-        {
-            fs_err::rename(&path, &destination)?;
-            *path = destination;
+        for (blob, destination) in self.list_tree_paths(record) {
+            if let Some((_, Content::Path(path))) = contents.iter_mut().find(|each| each.0 == blob)
+                && destination.symlink_metadata().is_err()
+            {
+                fs_err::rename(&path, &destination)?;
+                *path = destination;
+            }
         }
-        Ok(())
+        write_durable(&self.get_path(record, "record"), &encode(record))
     }
 
     pub(crate) fn remove(&self, record: &Signed<Record>) -> io::Result<()> {
@@ -51,7 +63,7 @@ impl Outbox {
     }
 
     /// Returns what an earlier process left, and deletes everything else in the directory.
-    pub(crate) fn load(&self) -> io::Result<Vec<(Signed<Record>, Option<Content>)>> {
+    pub(crate) fn load(&self) -> io::Result<Vec<(Signed<Record>, Contents)>> {
         let mut records = Vec::new();
         for entry in fs_err::read_dir(&self.directory)? {
             let path = entry?.path();
@@ -59,10 +71,16 @@ impl Outbox {
                 .and_then(|bytes| decode::<Signed<Record>>(&bytes).ok());
             match record {
                 Some(record) if path == self.get_path(&record, "record") => {
-                    let output = self.get_path(&record, "output");
-                    records.push((record, output.exists().then_some(Content::Path(output))));
+                    let contents = (self.list_tree_paths(&record).into_iter())
+                        .filter(|(_, path)| path.symlink_metadata().is_ok())
+                        .map(|(blob, path)| (blob, Content::Path(path)));
+                    records.push((record, contents.collect()));
                 }
-                Some(record) if path == self.get_path(&record, "output") => {}
+                Some(record)
+                    if self
+                        .list_tree_paths(&record)
+                        .iter()
+                        .any(|each| each.1 == path) => {}
                 _ => remove_tree(&path)?,
             }
         }
@@ -72,38 +90,37 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{ActionId, NetworkId, Outcome, SecretKey};
+    use hearth_core::{ActionId, Level, NetworkId, Outcome, SecretKey};
 
     use super::*;
 
     #[test]
-    fn record_and_output_survive_a_restart() {
+    fn record_and_outputs_survive_a_restart() {
         let directory = tempfile::tempdir().unwrap();
-        let (tree, outbox_path) = (
-            directory.path().join("tree"),
-            directory.path().join("outbox"),
-        );
-        fs_err::create_dir(&tree).unwrap();
-        let output = hearth_blob::hash_path(&tree).unwrap();
-        let body = Record {
-            action: ActionId([1; 32]),
-            outcome: Outcome::Success { output },
-        };
+        let (outbox_path, mut contents) = (directory.path().join("outbox"), Vec::new());
+        let outputs = ["doc", "out"].map(|name| {
+            let path = directory.path().join(name);
+            fs_err::write(&path, name).unwrap();
+            let blob = hearth_blob::hash_path(&path).unwrap();
+            contents.push((blob, Content::Path(path)));
+            (name.parse().unwrap(), blob)
+        });
+        let outputs = outputs.into_iter().collect();
+        let body = Record::new(ActionId([1; 32]), Level::Base, Outcome::Success { outputs });
         let record = Signed::new(&NetworkId([2; 32]), &SecretKey::generate(), body);
         Outbox::open(&outbox_path)
             .unwrap()
-            .insert(&record, &mut Some(Content::Path(tree)))
+            .insert(&record, &mut contents)
             .unwrap();
         fs_err::write(outbox_path.join("torn.record"), [1, 2, 3]).unwrap();
 
         let outbox = Outbox::open(&outbox_path).unwrap();
-        let [(loaded, Some(Content::Path(path)))] = &outbox.load().unwrap()[..] else {
-            panic!("expected one record with its output");
-        };
-        assert_eq!(
-            (loaded, hearth_blob::hash_path(path).unwrap()),
-            (&record, output)
-        );
+        assert_eq!(outbox.load().unwrap(), [(record.clone(), contents.clone())]);
+        for (blob, content) in contents {
+            assert!(
+                matches!(content, Content::Path(path) if hearth_blob::hash_path(&path).unwrap() == blob)
+            );
+        }
         outbox.remove(&record).unwrap();
         assert!(outbox.load().unwrap().is_empty());
         assert_eq!(fs_err::read_dir(&outbox_path).unwrap().count(), 0);

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
+use hearth_api::Backoff;
 use hearth_api::scheduler::{
     ActiveRun, Assignment, FinishedRun, LeaseId, MAX_POLL_RESPONSE_BYTES, POLL_PATH, POLL_WAIT_MS,
     Poll, PollResponse, RunResult,
 };
-use hearth_core::{ActionId, Signed};
+use hearth_core::{ActionId, Level, Signed};
 use hearth_io::wire::{encode, fetch_borsh};
 use hearth_io::{CancellationToken, RequestError};
 use reqwest::StatusCode;
@@ -17,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::run::BuildClock;
 use crate::{Builder, Executor, Run};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(POLL_WAIT_MS + 2_000);
@@ -24,7 +26,9 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(POLL_WAIT_MS + 2_000);
 const MAX_POLLS_IN_FLIGHT: usize = 2;
 /// After an assignment the next poll waits this long, so that a short run costs one poll, not two.
 const SHORT_RUN_DELAY: Duration = Duration::from_millis(20);
-const RETRY_DELAY_STEP: Duration = Duration::from_millis(50);
+/// A builder takes no new run while its link needs longer than this for its unfinished uploads.
+const MAX_UPLOAD_BACKLOG: Duration = Duration::from_secs(60);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A scheduler refuses a key until an operator delegates to it, which may never happen.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(10);
@@ -37,7 +41,8 @@ const FINISHED_LEASE_COUNT: usize = 256;
 
 struct Lease {
     action: ActionId,
-    received_at: Instant,
+    level: Level,
+    clock: BuildClock,
     cancel: CancellationToken,
 }
 
@@ -60,8 +65,9 @@ pub(crate) struct Poller<E> {
     scheduler_index: usize,
     /// Consecutive polls that failed or were redirected.
     failure_count: u32,
-    /// Consecutive polls that were answered with 403.
-    refusal_count: u32,
+    failure_backoff: Backoff,
+    /// For polls that were answered with 403.
+    refusal_backoff: Backoff,
     /// When to send the next poll. `None` while the newest one in flight is up to date.
     next_poll_at: Option<Instant>,
 }
@@ -80,7 +86,8 @@ impl<E: Executor> Poller<E> {
             sequence: 0,
             scheduler_index: rand::random::<u16>().into(),
             failure_count: 0,
-            refusal_count: 0,
+            failure_backoff: Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY),
+            refusal_backoff: Backoff::new(FIRST_RETRY_DELAY, MAX_REFUSAL_DELAY),
             next_poll_at: Some(Instant::now()),
         }
     }
@@ -114,16 +121,25 @@ impl<E: Executor> Poller<E> {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.sequence = (unix_time.as_micros() as u64).max(self.sequence + 1);
         let options = &self.builder.options;
-        let describe_lease = |(id, lease): (&LeaseId, &Lease)| ActiveRun {
-            lease: *id,
-            action: lease.action,
-            elapsed_ms: lease.received_at.elapsed().as_millis() as u64,
+        let describe_lease = |(id, lease): (&LeaseId, &Lease)| {
+            let (phase, build_ms) = lease.clock.read_progress();
+            ActiveRun {
+                lease: *id,
+                action: lease.action,
+                level: lease.level,
+                phase,
+                build_ms,
+            }
         };
+        let backlog = self.builder.get_uploader().estimate_backlog();
+        (self.builder.metrics.upload_backlog_seconds).set(backlog.as_secs() as i64);
         let poll = Poll {
             sequence: self.sequence,
             platform: options.platform.clone(),
             profiles: options.profiles.clone(),
             slot_count: options.slot_count,
+            capacity: options.capacity,
+            is_accepting_runs: backlog <= MAX_UPLOAD_BACKLOG,
             active_runs: self.leases.iter().map(describe_lease).collect(),
             finished_runs: self.unreported_runs.clone(),
         };
@@ -151,19 +167,14 @@ impl<E: Executor> Poller<E> {
     }
 
     fn handle_poll(&mut self, poll: AnsweredPoll) {
-        self.refusal_count = match &poll.result {
-            Err(error) if error.get_status() == Some(StatusCode::FORBIDDEN) => {
-                self.refusal_count + 1
-            }
-            _ => 0,
-        };
         let response = match poll.result {
             Ok(response) => response,
             Err(error) => {
+                let is_refused = error.get_status() == Some(StatusCode::FORBIDDEN);
                 if !self.builder.metrics.is_disconnected.swap(true, Relaxed) {
                     tracing::warn!("cannot poll a scheduler: {:#}", anyhow::Error::from(error));
                 }
-                return self.switch_scheduler(self.scheduler_index + 1);
+                return self.switch_scheduler(self.scheduler_index + 1, is_refused);
             }
         };
         self.builder.metrics.is_disconnected.store(false, Relaxed);
@@ -174,9 +185,11 @@ impl<E: Executor> Poller<E> {
                 .schedulers
                 .iter()
                 .position(|each| each.url == url);
-            return self.switch_scheduler(index.unwrap_or(self.scheduler_index + 1));
+            return self.switch_scheduler(index.unwrap_or(self.scheduler_index + 1), false);
         }
         self.failure_count = 0;
+        self.failure_backoff.reset();
+        self.refusal_backoff.reset();
         let delay = if response.assignments.is_empty() {
             Duration::ZERO
         } else {
@@ -201,11 +214,15 @@ impl<E: Executor> Poller<E> {
     }
 
     /// Abandons the polls in flight. The next one repeats everything that they reported.
-    fn switch_scheduler(&mut self, index: usize) {
+    fn switch_scheduler(&mut self, index: usize, is_refused: bool) {
         self.polls = JoinSet::new();
         self.scheduler_index = index;
-        let delay = compute_retry_delay(self.failure_count, self.refusal_count);
-        self.next_poll_at = Some(Instant::now() + delay.mul_f64(rand::random_range(0.5..1.0)));
+        let delay = match self.failure_count {
+            0 => Duration::ZERO,
+            _ if is_refused => self.refusal_backoff.get_next_delay(),
+            _ => self.failure_backoff.get_next_delay(),
+        };
+        self.next_poll_at = Some(Instant::now() + delay);
         self.failure_count += 1;
         if self
             .failure_count
@@ -216,7 +233,7 @@ impl<E: Executor> Poller<E> {
     }
 
     fn start_run(&mut self, assignment: Assignment) {
-        let lease = assignment.lease;
+        let (lease, level) = (assignment.lease, assignment.task.build.level);
         let max_run_count = MAX_ACTIVE_RUNS_PER_SLOT * self.builder.options.slot_count as usize;
         if self.leases.contains_key(&lease)
             || self.finished_leases.contains(&lease)
@@ -225,12 +242,13 @@ impl<E: Executor> Poller<E> {
             return;
         }
         let run = Run::new(self.builder.clone(), assignment);
-        let (action, cancel) = (run.action, run.cancel.clone());
+        let (action, cancel, clock) = (run.action, run.cancel.clone(), run.clock.clone());
         self.leases.insert(
             lease,
             Lease {
                 action,
-                received_at: Instant::now(),
+                level,
+                clock: clock.clone(),
                 cancel,
             },
         );
@@ -240,6 +258,8 @@ impl<E: Executor> Poller<E> {
             FinishedRun {
                 lease,
                 action,
+                level,
+                build_ms: clock.read_progress().1,
                 result,
             }
         });
@@ -264,31 +284,11 @@ impl<E: Executor> Poller<E> {
     }
 }
 
-/// Grows linearly with `failure_count`, and doubles with each refusal.
-fn compute_retry_delay(failure_count: u32, refusal_count: u32) -> Duration {
-    let failure_delay = (RETRY_DELAY_STEP * failure_count).min(MAX_RETRY_DELAY);
-    let refusal_delay = RETRY_DELAY_STEP * (2u32.saturating_pow(refusal_count) - 1);
-    failure_delay.max(refusal_delay.min(MAX_REFUSAL_DELAY))
-}
-
 /// Completes at `deadline`, without the timer's millisecond rounding if it has passed.
 async fn wait_until(deadline: Option<Instant>) {
     match deadline {
         Some(deadline) if deadline <= Instant::now() => {}
         Some(deadline) => tokio::time::sleep_until(deadline).await,
         None => std::future::pending().await,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_refusals_back_off_beyond_one_second() {
-        assert_eq!(compute_retry_delay(0, 0), Duration::ZERO);
-        assert_eq!(compute_retry_delay(1_000, 0), MAX_RETRY_DELAY);
-        assert_eq!(compute_retry_delay(1_000, 1), MAX_RETRY_DELAY);
-        assert_eq!(compute_retry_delay(1_000, 1_000), MAX_REFUSAL_DELAY);
     }
 }

@@ -1,14 +1,13 @@
 //! The state that a builder's tasks share, and its top-level loop.
 
-use std::collections::HashSet;
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides};
-use hearth_core::{BlobRef, Charter, NetworkId, Platform, SandboxProfile, SecretKey};
-use hearth_fetch::{Fetcher, Source, Uploader};
+use hearth_core::{Charter, NetworkId, Platform, Resources, SandboxProfile, SecretKey};
+use hearth_fetch::{FetchOptions, Fetcher, Source, SourceRole, Uploader};
 use hearth_io::CancellationToken;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -16,9 +15,12 @@ use tokio::sync::Notify;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::poller::Poller;
+use crate::publisher::{OutputStore, restore_outputs_forever};
 use crate::{Executor, Publisher};
 
 const CHARTER_REFRESH_INTERVAL: Duration = Duration::from_secs(600);
+/// How long a run waits for an input that a mirror or a cache is still receiving.
+const INPUT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Clone)]
 pub struct BuilderOptions {
@@ -27,11 +29,29 @@ pub struct BuilderOptions {
     pub key: SecretKey,
     pub platform: Platform,
     pub slot_count: u32,
+    /// The most that one run may use.
+    pub capacity: Resources,
     /// The profiles in which the executor can run commands.
     pub profiles: Vec<SandboxProfile>,
     pub url_overrides: UrlOverrides,
-    /// Where finished records wait for the log. Without it they are lost with the process.
-    pub outbox_directory: Option<PathBuf>,
+    /// The operator's own caches, which are asked for inputs before the mirrors.
+    pub cache_urls: Vec<String>,
+    /// Holds unpublished records and kept outputs. Without it they are lost with the process.
+    pub data_directory: Option<PathBuf>,
+    /// The total size of the outputs that are kept after their upload.
+    pub max_output_bytes: u64,
+}
+
+impl BuilderOptions {
+    fn list_sources(&self, charter: &Charter) -> Vec<Source> {
+        let mut sources = Source::list_nodes(charter, |url| self.url_overrides.resolve_url(url));
+        sources.extend(
+            self.cache_urls
+                .iter()
+                .map(|url| Source::new(url, SourceRole::Cache)),
+        );
+        sources
+    }
 }
 
 /// One machine. Clones share everything.
@@ -45,9 +65,8 @@ pub struct Shared {
     pub(crate) log: LogClient,
     pub(crate) fetcher: Fetcher,
     pub(crate) outbox: Option<Outbox>,
+    pub(crate) outputs: OutputStore,
     pub(crate) metrics: Metrics,
-    /// Inputs of synthetic jobs that this process has verified or built.
-    pub(crate) verified_inputs: Mutex<HashSet<BlobRef>>,
     /// Cancelled when the current [`Builder::run`] call ends.
     stop: Mutex<CancellationToken>,
     pub(crate) charter_refresh: Notify,
@@ -66,17 +85,28 @@ impl Builder {
     pub fn new(options: BuilderOptions, http: reqwest::Client) -> std::io::Result<Self> {
         let genesis = &options.genesis;
         let resolve_url = |url: &str| options.url_overrides.resolve_url(url);
+        let get_directory = |name| options.data_directory.as_ref().map(|path| path.join(name));
+        let fetch_options = FetchOptions {
+            pending_window: INPUT_UPLOAD_TIMEOUT,
+            ..FetchOptions::default()
+        };
         Ok(Self(Arc::new(Shared {
             network: genesis.compute_network_id(),
             log: LogClient::new(http.clone(), genesis, options.url_overrides.clone()),
-            fetcher: Fetcher::new(http.clone(), Source::list_nodes(genesis, resolve_url)),
-            outbox: options
-                .outbox_directory
+            fetcher: Fetcher::with_options(
+                http.clone(),
+                options.list_sources(genesis),
+                fetch_options,
+            ),
+            outbox: get_directory("outbox")
                 .as_deref()
                 .map(Outbox::open)
                 .transpose()?,
+            outputs: OutputStore::open(
+                get_directory("outputs").as_deref(),
+                options.max_output_bytes,
+            )?,
             metrics: Metrics::default(),
-            verified_inputs: Mutex::default(),
             stop: Mutex::default(),
             charter_refresh: Notify::new(),
             charter: RwLock::new((
@@ -119,6 +149,7 @@ impl Builder {
         tokio::select! {
             () = shutdown.cancelled() => {}
             () = self.follow_charter() => {}
+            () = restore_outputs_forever(self) => {}
             () = Poller::new(self.clone(), executor).poll_forever() => {}
         }
         Ok(())
@@ -144,10 +175,13 @@ impl Builder {
             let resolve_url = |url: &str| self.options.url_overrides.resolve_url(url);
             self.log.update_replicas(&charter);
             self.fetcher
-                .set_sources(Source::list_nodes(&charter, resolve_url));
+                .set_sources(self.options.list_sources(&charter));
             let uploader = Uploader::new(self.http.clone(), &charter, resolve_url);
             *self.charter.write() = (Arc::new(charter), uploader);
         }
         Ok(())
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests;

@@ -1,0 +1,255 @@
+//! A whole builder against one mock node that is its scheduler, its log and its mirror.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::routing::{get, post, put};
+use hearth_api::log::{APPEND_PATH, AppendResult, Receipt};
+use hearth_api::mirror::{MISSING_BLOBS_PATH, MissingBlobsPage};
+use hearth_api::scheduler::{Assignment, Build, LeaseId, POLL_PATH, Poll, PollResponse, Task};
+use hearth_core::{
+    ActionId, BlobId, BlobRef, DrawPolicy, Format, Job, Level, Outcome, Quorum, Recipe, Record,
+    Replica, Scheduler, Services, Signed, Submission, VrfKey, hash_in_domain,
+};
+use hearth_fetch::server::{BLOB_ROUTE, BlobPath};
+use hearth_fetch::{ChunkRequest, ChunkResponse};
+use hearth_io::{Borsh, Listener};
+
+use super::*;
+use crate::{Product, Run, RunError};
+
+/// Returns a builder whose charter names `url` for every role.
+pub(crate) fn create_builder(url: &str, data_directory: Option<&Path>) -> Builder {
+    let key = SecretKey::from_seed([1; 32]);
+    let genesis = Charter {
+        origin: String::new(),
+        sequence: 0,
+        curators: Quorum {
+            threshold: 0,
+            keys: [].into(),
+        },
+        channels: [].into(),
+        replicas: vec![Replica {
+            id: 1,
+            url: url.into(),
+            key: key.public_key(),
+            cosigner_key: key.public_key(),
+            vrf_key: VrfKey([0; 32]),
+        }],
+        services: Services {
+            mirror_urls: vec![url.into()],
+            schedulers: vec![Scheduler {
+                url: url.into(),
+                key: key.public_key(),
+            }],
+            target_policy: DrawPolicy::DEFAULT,
+        },
+    };
+    let options = BuilderOptions {
+        genesis: genesis.into(),
+        key,
+        platform: Platform::get_host(),
+        slot_count: 1,
+        capacity: Resources::default(),
+        profiles: Vec::new(),
+        url_overrides: UrlOverrides::default(),
+        cache_urls: Vec::new(),
+        data_directory: data_directory.map(Path::to_owned),
+        max_output_bytes: 1 << 20,
+    };
+    Builder::new(
+        options,
+        hearth_io::build_client(&Default::default()).unwrap(),
+    )
+    .unwrap()
+}
+
+pub(crate) fn create_assignment(lease_id: u64) -> Assignment {
+    let job = Job::Import(BlobRef::from_nar(b""));
+    let build = Build {
+        recipe: Recipe::new("app".parse().unwrap(), "1", job).into(),
+        inputs: Vec::new(),
+        level: Level::Base,
+        resources: Resources::default(),
+    };
+    Assignment {
+        lease: LeaseId(lease_id),
+        timeout_ms: 60_000,
+        task: Arc::new(Task {
+            build,
+            closure: Vec::new(),
+            local_builds: Vec::new(),
+        }),
+    }
+}
+
+#[derive(Default)]
+struct MockNode {
+    records: Mutex<Vec<Submission>>,
+    stored_ids: Mutex<Vec<BlobId>>,
+    missing_blobs: Mutex<Vec<BlobRef>>,
+    /// While it is false, chunked uploads make no progress.
+    accepts_chunks: AtomicBool,
+    last_poll: Mutex<Option<Poll>>,
+}
+
+impl MockNode {
+    fn start() -> (Arc<Self>, String) {
+        type Node = State<Arc<MockNode>>;
+        let handle_poll = async |node: Node, Borsh(poll): Borsh<Signed<Poll>>| {
+            *node.last_poll.lock() = Some(poll.body);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            Borsh(PollResponse::default())
+        };
+        let append_records = async |node: Node, Borsh(records): Borsh<Vec<Submission>>| {
+            let receipt = Receipt {
+                index: 0,
+                is_duplicate: false,
+            };
+            let results: Vec<AppendResult> = vec![Ok(receipt); records.len()];
+            node.records.lock().extend(records);
+            Borsh(results)
+        };
+        let put_blob = async |node: Node, BlobPath(id), _: Bytes| node.stored_ids.lock().push(id);
+        let patch_blob = async |node: Node, headers| {
+            Borsh(match node.accepts_chunks.load(Relaxed) {
+                true => ChunkResponse::Stored,
+                false => ChunkResponse::Incomplete {
+                    assigned_range: 0..0,
+                    remaining_bytes: ChunkRequest::from_headers(&headers)
+                        .unwrap()
+                        .encoding
+                        .stored_size,
+                    uploader_count: 1,
+                },
+            })
+        };
+        let list_missing_blobs = async |node: Node| {
+            let blobs = std::mem::take(&mut *node.missing_blobs.lock());
+            Borsh(MissingBlobsPage { blobs, cursor: 0 })
+        };
+        let node = Arc::new(Self::default());
+        let router = Router::new()
+            .route(POLL_PATH, post(handle_poll))
+            .route(APPEND_PATH, post(append_records))
+            .route(BLOB_ROUTE, put(put_blob).patch(patch_blob))
+            .route(MISSING_BLOBS_PATH, get(list_missing_blobs))
+            .with_state(node.clone());
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let url = listener.get_url();
+        tokio::spawn(listener.serve(router, CancellationToken::new()));
+        (node, url)
+    }
+}
+
+struct UnusedExecutor;
+
+impl Executor for UnusedExecutor {
+    async fn execute(&self, _: &Run) -> Result<Product, RunError> {
+        std::future::pending().await
+    }
+}
+
+fn start_builder(url: &str, data_directory: Option<&Path>) -> Builder {
+    let builder = create_builder(url, data_directory);
+    let running = builder.clone();
+    tokio::spawn(async move {
+        running
+            .run(Arc::new(UnusedExecutor), CancellationToken::new())
+            .await
+    });
+    builder
+}
+
+/// The timeout only keeps a broken test from hanging.
+async fn wait_until(condition: impl Fn() -> bool) {
+    let poll = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), poll)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn a_long_upload_stops_new_runs_but_not_its_record() {
+    let (node, url) = MockNode::start();
+    let mut log = vec![0; 32 << 20];
+    blake3::Hasher::new().finalize_xof().fill(&mut log);
+    let publisher = start_builder(&url, None).get_publisher();
+    publisher.start_publishing(
+        ActionId([1; 32]),
+        Level::Base,
+        Product::from_failure_log(log),
+    );
+    let is_accepting_runs = || {
+        node.last_poll
+            .lock()
+            .as_ref()
+            .map(|poll| poll.is_accepting_runs)
+    };
+    wait_until(|| node.records.lock().len() == 1 && is_accepting_runs() == Some(false)).await;
+    node.accepts_chunks.store(true, Relaxed);
+    wait_until(|| is_accepting_runs() == Some(true)).await;
+}
+
+#[tokio::test]
+async fn uploads_a_lost_output_again_after_a_restart() {
+    let ((node, url), directory) = (MockNode::start(), tempfile::tempdir().unwrap());
+    let create_nar = |name: &str| {
+        (
+            name.parse().unwrap(),
+            hearth_blob::Tree::from_contents(name).to_nar(),
+        )
+    };
+    let product = Product::from_nars(["doc", "out"].map(create_nar));
+    let blobs = product.outcome.list_blobs();
+    let publisher = create_builder(&url, Some(directory.path())).get_publisher();
+    publisher
+        .publish(ActionId([1; 32]), Level::Base, product)
+        .await;
+    assert_eq!(node.stored_ids.lock().drain(..).count(), 2);
+
+    start_builder(&url, Some(directory.path()));
+    *node.missing_blobs.lock() = vec![BlobRef::from_nar(b"another builder's"), blobs[1]];
+    wait_until(|| !node.stored_ids.lock().is_empty()).await;
+    assert_eq!(node.stored_ids.lock()[0], blobs[1].id);
+    assert_eq!(node.records.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn delivers_a_version_1_outbox() {
+    let ((node, url), directory) = (MockNode::start(), tempfile::tempdir().unwrap());
+    let output = BlobRef::from_nar(&hearth_blob::Tree::from_contents("output").to_nar());
+    let body = Record {
+        format: Format::V1,
+        ..Record::new(
+            ActionId([1; 32]),
+            Level::Base,
+            Outcome::Success {
+                outputs: output.into(),
+            },
+        )
+    };
+    let record = Signed::new(&NetworkId([2; 32]), &SecretKey::from_seed([1; 32]), body);
+    let path = directory
+        .path()
+        .join("outbox")
+        .join(blake3::Hash::from(hash_in_domain("outbox", &record)).to_string());
+    hearth_io::fs::write_atomic(
+        &path.with_extension("record"),
+        &hearth_core::encode(&record),
+    )
+    .unwrap();
+    fs_err::write(path.with_extension("output"), "output").unwrap();
+
+    start_builder(&url, Some(directory.path()));
+    wait_until(|| directory.path().join("outbox").read_dir().unwrap().count() == 0).await;
+    assert_eq!(*node.records.lock(), [Submission::Record(record)]);
+    assert_eq!(*node.stored_ids.lock(), [output.id]);
+}

@@ -1,0 +1,113 @@
+//! Uploads kept outputs again when a mirror lists them as missing, which spares their rebuilds.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_api::mirror::{MAX_MISSING_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage};
+use hearth_core::BlobRef;
+use hearth_fetch::COPY_COUNT;
+use hearth_io::wire::fetch_borsh;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use super::output_store::PinnedOutput;
+use crate::Builder;
+
+/// Each blob's list is read at one of its mirrors about this often.
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_PAGE_BYTES: usize = 64 + MAX_MISSING_BLOB_COUNT * size_of::<BlobRef>();
+const MAX_CONCURRENT_UPLOAD_COUNT: usize = 16;
+/// The mirror that listed a blob gets this long, plus the blob's time at the rate, to copy it from
+/// the mirror that confirmed it.
+const COPY_TIMEOUT: Duration = Duration::from_secs(2);
+const COPY_BYTES_PER_SECOND: u64 = 10 << 20;
+
+/// What the polls and the uploads share.
+struct Restorer {
+    builder: Builder,
+    /// The position in each mirror's list, by charter URL.
+    cursors: Mutex<HashMap<String, u64>>,
+    active_blobs: Mutex<HashSet<BlobRef>>,
+    upload_permits: Semaphore,
+}
+
+/// Never returns.
+pub(crate) async fn restore_outputs_forever(builder: &Builder) {
+    let restorer = Arc::new(Restorer {
+        builder: builder.clone(),
+        cursors: Mutex::default(),
+        active_blobs: Mutex::default(),
+        upload_permits: Semaphore::new(MAX_CONCURRENT_UPLOAD_COUNT),
+    });
+    for poll_index in usize::from(rand::random::<u16>()).. {
+        let urls = &builder.get_charter().services.mirror_urls;
+        tokio::time::sleep(POLL_INTERVAL / urls.len().div_ceil(COPY_COUNT).max(1) as u32).await;
+        if !urls.is_empty() && builder.outputs.get_total_size() > 0 {
+            builder.spawn_task(
+                restorer
+                    .clone()
+                    .poll_mirror(urls[poll_index % urls.len()].clone()),
+            );
+        }
+    }
+}
+
+impl Restorer {
+    async fn poll_mirror(self: Arc<Self>, charter_url: String) {
+        let builder = &self.builder;
+        let url = builder.options.url_overrides.resolve_url(&charter_url);
+        let deadline = Instant::now() + POLL_INTERVAL;
+        while Instant::now() < deadline {
+            let cursor = self.cursors.lock().get(&charter_url).copied().unwrap_or(0);
+            let request = builder
+                .http
+                .get(format!("{url}{MISSING_BLOBS_PATH}?cursor={cursor}"));
+            let Ok(MissingBlobsPage { blobs, cursor }) =
+                fetch_borsh(request.timeout(REQUEST_TIMEOUT), MAX_PAGE_BYTES).await
+            else {
+                return;
+            };
+            self.cursors.lock().insert(charter_url.clone(), cursor);
+            for &blob in &blobs {
+                if let Some(content) = builder.outputs.pin_output(blob)
+                    && self.active_blobs.lock().insert(blob)
+                {
+                    builder.spawn_task(self.clone().restore_output(
+                        blob,
+                        content,
+                        charter_url.clone(),
+                    ));
+                }
+            }
+            if blobs.len() < MAX_MISSING_BLOB_COUNT {
+                return;
+            }
+        }
+    }
+
+    /// Uploads in the usual order first, so that the vouchers share the upload. That mirror may claim
+    /// a blob that it does not deliver, so the one at `charter_url` is then offered the blob too.
+    async fn restore_output(
+        self: Arc<Self>,
+        blob: BlobRef,
+        content: PinnedOutput,
+        charter_url: String,
+    ) {
+        let publisher = self.builder.get_publisher();
+        let permit = self.upload_permits.acquire().await;
+        if publisher.upload_blob(blob, &content, None).await {
+            drop(permit);
+            self.builder.metrics.restored_outputs.inc();
+            let copy_duration = Duration::from_secs(blob.size / COPY_BYTES_PER_SECOND);
+            tokio::time::sleep(COPY_TIMEOUT + copy_duration).await;
+            let _permit = self.upload_permits.acquire().await;
+            publisher
+                .upload_blob(blob, &content, Some(&charter_url))
+                .await;
+        }
+        self.active_blobs.lock().remove(&blob);
+    }
+}
