@@ -30,7 +30,7 @@ def encode_ids(ids: list[str]) -> bytes:
 def encode_bundle_request(package: str, detail: int) -> bytes:
     """Encodes the `BundleRequest` of a new client that accepts the network's target policy."""
     packages = struct.pack("<I", 1) + encode_string(package)
-    return FORMAT_VERSION + encode_string(CHANNEL) + b"\0" + packages + struct.pack("<QBIBI", 0, 0, 0, detail, 0)
+    return FORMAT_VERSION + encode_string(CHANNEL) + b"\0" + packages + struct.pack("<QQBIBI", 0, 0, 0, 0, detail, 0)
 
 
 def time_gets(role: str, url: str, paths: list[str]) -> None:
@@ -65,7 +65,8 @@ def time_mirror(package: str, closure: list[dict[str, Any]]) -> None:
     time_request("mirror", "POST", url, "/v1/has-blobs", encode_ids([output["id"] for output in outputs]))
     time_request("mirror", "POST", url, "/v1/peers", struct.pack("<H", int(url.rsplit(":", 1)[1])))
     for text in ("", package):
-        time_request("mirror", "POST", url, "/v1/search", FORMAT_VERSION + encode_string(CHANNEL) + encode_string(text))
+        body = FORMAT_VERSION + encode_string(CHANNEL) + b"\0" + encode_string(text)
+        time_request("mirror", "POST", url, "/v1/search", body)
     for detail, name in enumerate(("minimal", "roots", "graph")):
         time_request(f"mirror, {name}:", "POST", url, "/v1/bundle", encode_bundle_request(package, detail))
 

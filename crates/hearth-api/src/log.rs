@@ -35,6 +35,9 @@ pub const RECORDS_PATH: &str = "/v1/records";
 pub const MAX_RECORD_QUERY_LENGTH: usize = 4096;
 /// `GET`: every revoked builder key in log order, as a linearizable `Vec<(KeyIndex, PublicKey)>`.
 pub const REVOKED_KEYS_PATH: &str = "/v1/revoked-keys";
+/// `POST`: a `hearth_verify::ConfirmationRequest` to this replica's linearizable
+/// `Signed<Confirmation>`. The answer is 409 if the log does not extend the request's checkpoint.
+pub const CONFIRM_PATH: &str = "/v1/confirm";
 /// `GET`: a [`ReplicaStatus`] as JSON, also during recovery.
 pub const STATUS_PATH: &str = "/v1/status";
 

@@ -29,6 +29,8 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const FOLLOW_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An append is expected to take as long as its body does at this rate.
 const UPLOAD_BYTES_PER_SECOND: f64 = 1e6;
+/// An append does not time out at this rate: 1 Mbit/s, shared by hedged requests to five replicas.
+const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 25e3;
 
 /// Maps a URL in the charter to the URL that this node dials instead.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,10 +143,14 @@ impl LogClient {
                 .post([url, APPEND_PATH].concat())
                 .body(body.clone())
         };
-        let response = self
+        let [wait, upload_time] = [UPLOAD_BYTES_PER_SECOND, MIN_UPLOAD_BYTES_PER_SECOND]
+            .map(|rate| Duration::from_secs_f64(body.len() as f64 / rate));
+        let response = (self.replicas.set)
             .send(
                 leader_index,
-                Duration::from_secs_f64(body.len() as f64 / UPLOAD_BYTES_PER_SECOND),
+                self.timeout,
+                wait,
+                upload_time,
                 create_request,
             )
             .await?;
@@ -314,7 +320,13 @@ impl LogClient {
     ) -> Result<Bytes, LogError> {
         self.replicas
             .set
-            .send(preferred_index, self.timeout, wait, create_request)
+            .send(
+                preferred_index,
+                self.timeout,
+                wait,
+                Duration::ZERO,
+                create_request,
+            )
             .await
     }
 }

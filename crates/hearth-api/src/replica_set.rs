@@ -56,17 +56,19 @@ impl ReplicaSet {
     }
 
     /// Tries the replicas from `preferred_index` on until one succeeds or `timeout` passes, and
-    /// leaves `preferred_index` at the one that succeeded. A healthy replica may take `wait`.
+    /// leaves `preferred_index` at the one that succeeded. A healthy replica may take `wait`, and a
+    /// slow link `upload_time` on top of every timeout.
     pub(crate) async fn send(
         &self,
         preferred_index: &AtomicUsize,
         timeout: Duration,
         wait: Duration,
+        upload_time: Duration,
         create_request: impl Fn(&str) -> RequestBuilder,
     ) -> Result<Bytes, LogError> {
         let (ids, urls): (Vec<u64>, Vec<String>) = self.endpoints.read().iter().cloned().unzip();
         let (deadline, mut attempts, mut busy_indexes) = (
-            Instant::now() + timeout,
+            Instant::now() + timeout + upload_time,
             FuturesUnordered::new(),
             BTreeSet::new(),
         );
@@ -84,7 +86,8 @@ impl ReplicaSet {
             if let Some(index) = selected.filter(|_| next_time <= Instant::now()) {
                 let attempt_timeout =
                     (FIRST_ATTEMPT_TIMEOUT * (1 << timeout_count.min(4))).min(timeout);
-                let request = create_request(&urls[index]).timeout(attempt_timeout + wait);
+                let request =
+                    create_request(&urls[index]).timeout(attempt_timeout + wait + upload_time);
                 let is_hinted = hinted_index.take().is_some();
                 attempts.push(async move { (index, is_hinted, send_once(request).await) });
                 busy_indexes.insert(index);

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides, format_trust_file, read_trust_file};
 use hearth_core::Charter;
-use hearth_evidence::{FetchError, Preview};
+use hearth_evidence::{FetchError, GraphFetcher, Preview, Recency};
 use hearth_fetch::run_blocking;
 use hearth_io::{ClientOptions, SourceLocation, build_client};
-use hearth_verify::{Policy, Query, VerifiedGraph, Verifier};
+use hearth_verify::{Freshness, Policy, Query, VerifiedGraph, Verifier};
 use rand::seq::SliceRandom;
 
 use crate::state::{SavedState, StateDirectory, get_state_directory, read_state};
@@ -143,8 +143,10 @@ impl Client {
 
     /// Fetches and verifies the build graph of `query` under this client's policy. The newest
     /// checkpoint, release and accepted results are on stable storage before it returns.
+    /// A refusal that the log has not confirmed has the status `NotKnown`.
     pub async fn fetch_graph(&self, query: Query) -> Result<VerifiedGraph, ClientError> {
-        self.fetch_graph_with_preview(query, |_, _| {}).await
+        self.fetch_graph_with_preview(query, |_| Recency::PreferConfirmed, |_, _| {})
+            .await
     }
 
     /// `on_preview` receives closures whose signatures are not checked yet, each with the newest
@@ -152,6 +154,7 @@ impl Client {
     pub(crate) async fn fetch_graph_with_preview(
         &self,
         query: Query,
+        get_recency: impl Fn(&VerifiedGraph) -> Recency,
         on_preview: impl Fn(Preview, &Charter) + Clone + Send + Sync + 'static,
     ) -> Result<VerifiedGraph, ClientError> {
         let path = get_state_directory(&self.directories, &self.genesis.compute_network_id());
@@ -166,37 +169,54 @@ impl Client {
             state.verified.clone(),
             query,
         ));
-        let fetch_from_mirrors = |charter: Charter| {
-            let (verifier, on_preview) = (verifier.clone(), on_preview.clone());
-            async move {
-                let sources = self.create_evidence_sources(&charter);
-                let on_preview = move |preview| on_preview(preview, &charter);
-                hearth_evidence::fetch_graph(&self.http, &sources, verifier, on_preview).await
-            }
-        };
         let charter = state.get_charter(&self.genesis);
-        let mut result = fetch_from_mirrors(charter.clone()).await;
-        if matches!(result, Err(FetchError::Unavailable { .. }))
-            && let Some(charter) = self.fetch_newer_mirrors(&charter).await
-        {
-            result = fetch_from_mirrors(charter).await;
+        let log_charter = self.settings.use_mirrors.then(|| charter.clone());
+        let mut fetcher = GraphFetcher::new(&self.http, verifier, log_charter);
+        let bind_charter = |charter: Charter| {
+            let on_preview = on_preview.clone();
+            move |preview| on_preview(preview, &charter)
+        };
+        let sources = self.create_evidence_sources(&charter);
+        let mut result = fetcher
+            .fetch_graph(&sources, &get_recency, bind_charter(charter.clone()))
+            .await;
+        let may_have_newer_mirrors = match &result {
+            Ok(graph) => graph.freshness == Freshness::Outdated,
+            Err(error) => matches!(
+                error,
+                FetchError::Unavailable(_) | FetchError::NotKnown { .. }
+            ),
+        };
+        if may_have_newer_mirrors && let Some(charter) = self.fetch_newer_mirrors(&charter).await {
+            let sources = self.create_evidence_sources(&charter);
+            result = match fetcher
+                .fetch_graph(&sources, &get_recency, bind_charter(charter))
+                .await
+            {
+                Err(FetchError::Unavailable(_)) if result.is_ok() => result,
+                newer_result => newer_result,
+            };
         }
-        run_blocking(move || match result {
-            Ok(graph) => {
-                let mut next = SavedState {
-                    charter: Some(graph.charter.clone()),
-                    ..state.clone()
-                };
-                next.verified.record_graph(&graph);
-                if next != state {
-                    directory.write_state(&next)?;
-                }
-                Ok(graph)
+        let mut next = SavedState {
+            verified: fetcher.get_state().clone(),
+            charter: state.charter.clone(),
+        };
+        run_blocking(move || {
+            if let Ok(graph) = &result {
+                next.verified.record_graph(graph);
+                next.charter = Some(graph.charter.clone());
             }
-            Err(FetchError::Fork(proof)) => Err(ClientError::InconsistentLog(
-                directory.write_fork_proof(&proof)?,
-            )),
-            Err(error) => Err(ClientError::Evidence(error)),
+            if next != state {
+                directory.write_state(&next)?;
+            }
+            result.or_else(|error| {
+                Err(match error {
+                    FetchError::Fork(proof) => {
+                        ClientError::InconsistentLog(directory.write_fork_proof(&proof)?)
+                    }
+                    error => ClientError::Evidence(error),
+                })
+            })
         })
         .await
     }

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hearth_core::{BlobRef, ChannelName, Charter, ClosureId, PackageName};
-use hearth_evidence::Preview;
+use hearth_evidence::{Preview, Recency};
 use hearth_fetch::run_blocking;
 use hearth_verify::{ClosurePackage, Query, Status, VerifiedGraph};
 
 use crate::download::Downloader;
 use crate::report::describe_change;
 use crate::store::StoreWriter;
+use crate::unchanged::select_recency;
 use crate::{
     Client, ClientError, InstallReport, InstalledPackage, InstalledRoot, Manifest, Profile,
     ProfileName, ReleaseReport, Store,
@@ -55,7 +56,7 @@ impl Client {
         options: &InstallOptions,
         reporter: Arc<dyn Reporter>,
     ) -> Result<InstallReport, ClientError> {
-        self.change_profile(options, reporter, |_| {
+        self.change_profile(options, reporter, Recency::PreferConfirmed, |_| {
             let channel = options.channel.as_ref().unwrap_or(&self.settings.channel);
             Ok(options
                 .packages
@@ -72,7 +73,7 @@ impl Client {
         options: &InstallOptions,
         reporter: Arc<dyn Reporter>,
     ) -> Result<InstallReport, ClientError> {
-        self.change_profile(options, reporter, |manifest| {
+        self.change_profile(options, reporter, Recency::RequireConfirmed, |manifest| {
             if let Some(package) = options
                 .packages
                 .iter()
@@ -102,6 +103,7 @@ impl Client {
         &self,
         options: &InstallOptions,
         reporter: Arc<dyn Reporter>,
+        unchanged_recency: Recency,
         select_roots: impl FnOnce(&Manifest) -> Result<Vec<(ChannelName, PackageName)>, ClientError>,
     ) -> Result<InstallReport, ClientError> {
         let (store, profile) = (
@@ -133,18 +135,25 @@ impl Client {
                 release_sequence: options.release_sequence,
                 ..Query::new(roots[0].0.clone(), names)
             };
-            if let Some((head, closure)) = self.confirm_installed(&query, &current).await? {
+            if let Some((head, closure)) = self
+                .confirm_installed(&query, &current, unchanged_recency)
+                .await?
+            {
                 report
                     .releases
                     .push(ReleaseReport::new(&head, self.get_policy()));
                 report.closure.extend(closure);
                 continue;
             }
-            let (graph, closure, blobs) =
-                match self.stage_query(query, &mut downloader, &*reporter).await {
-                    Ok(result) => result,
-                    Err(error) => return Err(release_disk_space(writer, error).await),
-                };
+            let get_recency =
+                |graph: &VerifiedGraph| select_recency(graph, &current.manifest, unchanged_recency);
+            let (graph, closure, blobs) = match self
+                .stage_query(query, get_recency, &mut downloader, &*reporter)
+                .await
+            {
+                Ok(result) => result,
+                Err(error) => return Err(release_disk_space(writer, error).await),
+            };
             staged_blobs.extend(blobs);
             self.add_closure(&graph, closure, manifest.to_mut(), &mut report);
         }
@@ -180,6 +189,7 @@ impl Client {
     async fn stage_query(
         &self,
         query: Query,
+        get_recency: impl Fn(&VerifiedGraph) -> Recency,
         downloader: &mut Downloader<'_>,
         reporter: &dyn Reporter,
     ) -> Result<(VerifiedGraph, Vec<ClosurePackage>, Vec<BlobRef>), ClientError> {
@@ -188,7 +198,9 @@ impl Client {
         let on_preview =
             move |preview, charter: &Charter| drop(sender.try_send((preview, charter.clone())));
         let verify = async {
-            let graph = self.fetch_graph_with_preview(query, on_preview).await?;
+            let graph = self
+                .fetch_graph_with_preview(query, get_recency, on_preview)
+                .await?;
             Ok::<_, ClientError>((graph.to_closure()?, graph))
         };
         let prefetch = async {

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use hearth_core::{BlobRef, ChannelName, OperatorName, PackageName, Platform};
 use hearth_fetch::SourceReport;
-use hearth_verify::{ClosurePackage, DrawRule, Policy, VerifiedGraph};
+use hearth_verify::{ClosurePackage, CosignedTime, DrawRule, Freshness, Policy, VerifiedGraph};
 use serde::Serialize;
 
 use crate::{Manifest, ProfileName};
@@ -27,6 +27,8 @@ pub struct ReleaseReport {
     pub channel: ChannelName,
     pub sequence: u64,
     pub checkpoint_size: u64,
+    pub cosigned_at: CosignedTime,
+    pub freshness: Freshness,
     /// The release has expired, so the sources may be hiding a newer one.
     pub is_stale: bool,
     /// The number of actions in the verified build graph, or 0 if the packages were installed from
@@ -60,6 +62,8 @@ impl ReleaseReport {
             channel: graph.release.channel.clone(),
             sequence: graph.release.sequence,
             checkpoint_size: graph.checkpoint.checkpoint.size,
+            cosigned_at: graph.cosigned_at,
+            freshness: graph.freshness,
             is_stale: graph.is_stale(get_unix_seconds()),
             action_count: graph.packages.len(),
             excess_forgery_risk: Self::compute_excess_risk(graph, policy),

@@ -4,10 +4,29 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hearth_core::hash_in_domain;
+use hearth_evidence::Recency;
 use hearth_fetch::run_blocking;
 use hearth_verify::{ClosurePackage, Query, VerifiedGraph};
 
-use crate::{Client, ClientError, Generation, InstalledRoot, Store};
+use crate::{Client, ClientError, Generation, InstalledRoot, Manifest, Store};
+
+/// Returns `unchanged_recency` if `graph` leaves a package of `manifest` as it is, because that
+/// answer claims that no newer release exists.
+pub(crate) fn select_recency(
+    graph: &VerifiedGraph,
+    manifest: &Manifest,
+    unchanged_recency: Recency,
+) -> Recency {
+    let is_any_unchanged = graph.list_roots().any(|package| {
+        (manifest.roots.get(&package.recipe.name))
+            .is_some_and(|root| Some(root.closure_id) == package.closure_id)
+    });
+    match unchanged_recency {
+        _ if is_any_unchanged => unchanged_recency,
+        Recency::RequireConfirmed => Recency::PreferConfirmed,
+        _ => Recency::Current,
+    }
+}
 
 impl Client {
     /// Returns the release and the closure if `current` satisfies `query` already, which takes the
@@ -16,6 +35,7 @@ impl Client {
         &self,
         query: &Query,
         current: &Arc<Generation>,
+        unchanged_recency: Recency,
     ) -> Result<Option<(VerifiedGraph, Vec<ClosurePackage>)>, ClientError> {
         let known_sequence = self
             .read_state()?
@@ -59,7 +79,12 @@ impl Client {
             packages: BTreeSet::new(),
             ..query.clone()
         };
-        let (head, closure) = tokio::join!(self.fetch_graph(head_query), list_stored_closure);
+        let get_recency = |head: &VerifiedGraph| match Some(head.release.sequence) == sequence {
+            true => unchanged_recency,
+            false => Recency::Current,
+        };
+        let fetch_head = self.fetch_graph_with_preview(head_query, get_recency, |_, _| {});
+        let (head, closure) = tokio::join!(fetch_head, list_stored_closure);
         let head = Some(head?).filter(|head| Some(head.release.sequence) == sequence);
         Ok(head.zip(closure))
     }

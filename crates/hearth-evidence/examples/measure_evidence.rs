@@ -261,7 +261,15 @@ fn main() {
     println!();
     for label in ["search, first time", "search"] {
         let summaries = measure(label, 1, || {
-            runtime.block_on(search_packages(&http, &mirror, &get_channel(), "p5999"))
+            runtime.block_on(search_packages(
+                &http,
+                &mirror,
+                SearchRequest {
+                    channel: get_channel(),
+                    release_sequence: None,
+                    text: "p5999".into(),
+                },
+            ))
         });
         assert_eq!(summaries.unwrap().len(), 11);
     }

@@ -33,8 +33,9 @@ impl Snapshot {
         request: &BundleRequest,
     ) -> Result<(Bundle, bool), ReadError> {
         let (size, known_size) = (self.head.get_size(), request.known_size);
-        if size < known_size {
-            return Err(ReadError::Behind { size, known_size });
+        let min_size = request.get_required_size();
+        if size < min_size {
+            return Err(ReadError::Behind { size, min_size });
         }
         let (release_leaf, release) =
             self.read_release(&request.channel, request.release_sequence)?;

@@ -131,6 +131,7 @@ mod tests {
         )
         .create_request();
         let search = SearchRequest {
+            release_sequence: None,
             channel: get_channel(),
             text: String::new(),
         };

@@ -1,11 +1,14 @@
-//! Errors of reading and writing the evidence files.
+//! Errors of reading, writing and fetching evidence.
+
+use std::fmt::Write;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ChannelName, CharterError, DecodeError, PackageName};
-use hearth_io::RequestError;
-use hearth_verify::{EvidenceError, MAX_BUNDLE_BYTES};
+use hearth_io::{RequestError, SourceLocation};
+use hearth_verify::{CosignedTime, EvidenceError, ForkProof, MAX_BUNDLE_BYTES};
+use reqwest::StatusCode;
 
-/// A source's claim that a request has no answer. It is not proved, so a client asks the others.
+/// A source's claim that a request has no answer. It is not proved, so a client asks the log.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum LookupError {
     #[error("channel {0} has no release")]
@@ -25,8 +28,8 @@ pub enum LookupError {
 pub enum ReadError {
     #[error(transparent)]
     Lookup(#[from] LookupError),
-    #[error("it has {size} log entries, but this client has seen {known_size}")]
-    Behind { size: u64, known_size: u64 },
+    #[error("it has {size} log entries, but this client has seen {min_size}")]
+    Behind { size: u64, min_size: u64 },
     #[error("the evidence is corrupt: {0}")]
     Corrupt(String),
     #[error(transparent)]
@@ -38,6 +41,11 @@ pub enum ReadError {
 }
 
 impl ReadError {
+    /// Whether a mirror answered 503, because it lags or is overloaded.
+    pub(crate) fn is_unavailable(&self) -> bool {
+        matches!(self, Self::Request(cause) if cause.get_status() == Some(StatusCode::SERVICE_UNAVAILABLE))
+    }
+
     pub(crate) fn corrupt(cause: impl ToString) -> Self {
         Self::Corrupt(cause.to_string())
     }
@@ -72,4 +80,46 @@ pub enum WriteError {
     RootMismatch(u64),
     #[error(transparent)]
     Read(#[from] ReadError),
+}
+
+/// Why no source gave a valid answer.
+#[derive(Debug, thiserror::Error)]
+pub enum FetchError {
+    /// Stop, and save the proof: the log's replicas have shown two histories.
+    #[error(
+        "the log signed two inconsistent checkpoints, of sizes {} and {}",
+        .0.known.checkpoint.size,
+        .0.received.checkpoint.size
+    )]
+    Fork(Box<ForkProof>),
+    /// No source gave an answer. `as_of` is set if the log was not to be asked about the cause.
+    #[error("{claim}{}", .as_of.map(|time| format!(", as of {time}")).unwrap_or_default())]
+    NotFound {
+        claim: LookupError,
+        as_of: Option<CosignedTime>,
+    },
+    /// No source gave an answer, and the log did not confirm the cause.
+    #[error(
+        "the answer is not known: the log did not confirm the evidence of {cosigned_at}, by which {claim}"
+    )]
+    NotKnown {
+        claim: LookupError,
+        cosigned_at: CosignedTime,
+    },
+    /// Each source with the cause of its failure, which may hold text from the source.
+    #[error("no source gave valid evidence{}", format_failures(.0))]
+    Unavailable(Vec<(SourceLocation, String)>),
+}
+
+fn format_failures(failures: &[(SourceLocation, String)]) -> String {
+    failures
+        .iter()
+        .fold(String::new(), |mut text, (source, cause)| {
+            let _ = write!(
+                text,
+                "\n  {source}: {}",
+                hearth_io::hint::escape_control_characters(cause)
+            );
+            text
+        })
 }

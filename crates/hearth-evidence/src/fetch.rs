@@ -1,44 +1,46 @@
-//! Gets verified evidence from untrusted sources, bypassing any that fails, stalls or is invalid.
+//! Gets a verified graph from untrusted sources, and from the log what no source can prove.
+//!
+//! Each verified bundle advances the client's state at once, and the other sources are then asked
+//! to extend that state. So no answer goes backward within a query, and a fork between two sources
+//! is found.
 
-use std::fmt::Write;
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use hearth_core::ChannelName;
+use futures::future::join_all;
+use hearth_core::Charter;
 use hearth_io::SourceLocation;
-use hearth_io::wire::fetch_bytes;
-use hearth_verify::{Bundle, ClosurePackage, EvidenceError, ForkProof, VerifiedGraph, Verifier};
-use reqwest::StatusCode;
-use tokio::time::{Instant, sleep_until};
+use hearth_verify::{
+    ClientState, ClosurePackage, Confirmation, ConfirmationRequest, Confirmations, CosignedTime,
+    Detail, EvidenceError, ForkProof, Freshness, MAX_CONFIRMED_PACKAGE_COUNT, PackageReport,
+    Status, VerifiedGraph, Verifier,
+};
+use tokio::time::timeout;
 
-use crate::files::{BufferBudget, ByteCounter};
-use crate::service::SIZE_PATH;
-use crate::source::{Request, send_request};
-use crate::{LookupError, PackageSummary, ReadError, SearchRequest};
+use crate::confirm::fetch_confirmations;
+use crate::race::Race;
+use crate::{FetchError, LookupError, ReadError};
 
-/// After each such interval without progress, the number of sources being asked doubles.
-const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
-/// How often progress is sampled, which is the precision of [`HEDGE_INTERVAL`].
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
-/// The bytes in one hedge interval that count as progress: 256 KiB/s.
-const MIN_PROGRESS_BYTES: u64 = 64 << 10;
-/// A source is dropped once it is this far behind [`MIN_BYTES_PER_SECOND`]. Sending faster earns it
-/// no credit, so one that stalls in the middle of an answer is dropped as soon as one that sends nothing.
-const BASE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Replaces [`BASE_TIMEOUT`] once another source has given a negative answer.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
-/// A source that answers 503 is asked once more, if none has refused and the race is younger
-/// than this. With [`BASE_TIMEOUT`], a refusal still comes within 30 s.
-const RETRY_WINDOW: Duration = Duration::from_secs(13);
-/// The most sources that are asked at once.
-const MAX_ACTIVE_SOURCE_COUNT: usize = 32;
-/// A source is slow if its unfinished request is this many times as old as one that has finished.
-/// Under overload all requests are slow, and a late one rarely overtakes by this much.
-const SLOW_SOURCE_FACTOR: u32 = 2;
+/// How long the log is asked about an answer that holds without it.
+const OPTIONAL_LOG_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the log is asked about an answer that needs it. It covers a leader election.
+const REQUIRED_LOG_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a source is asked for its checkpoint alone.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// The log is asked again only if every refused action was accepted since the last request.
+const MAX_CONFIRMATION_COUNT: usize = 16;
+
+/// What an installable graph needs besides valid evidence. A refusal always needs the log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Recency {
+    /// A current checkpoint. With an older one, the log and the other sources are asked.
+    Current,
+    /// The log is asked briefly, even if the checkpoint is current.
+    PreferConfirmed,
+    /// The caller gives no answer without the log's confirmation.
+    RequireConfirmed,
+}
 
 /// What a client needs to start downloads while the signatures are checked.
 #[derive(Debug, Clone)]
@@ -49,364 +51,460 @@ pub struct Preview {
     pub slow_sources: Vec<SourceLocation>,
 }
 
-/// Why no source gave a valid answer.
-#[derive(Debug, thiserror::Error)]
-pub enum FetchError {
-    /// Stop, and save the proof: the log's replicas have shown two histories.
-    #[error(
-        "the log signed two inconsistent checkpoints, of sizes {} and {}",
-        .0.known.checkpoint.size,
-        .0.received.checkpoint.size
-    )]
-    Fork(Box<ForkProof>),
-    /// A source says so, and none gave an answer.
-    #[error(transparent)]
-    NotFound(LookupError),
-    /// Each source with the cause of its failure, which may hold text from the source.
-    #[error("no source gave valid evidence{}", format_failures(.0))]
-    Unavailable(Vec<(SourceLocation, String)>),
+/// Answers one query.
+pub struct GraphFetcher<'a> {
+    http: &'a reqwest::Client,
+    verifier: Arc<Verifier>,
+    /// The newest verified charter, or `None` if the log is not to be asked.
+    charter: Option<Charter>,
+    confirmations: Option<Confirmations>,
+    remaining_confirmation_count: usize,
+    /// Set once a refusal concerns a bound action, whose votes only a detailed bundle shows in full.
+    needs_all_votes: bool,
 }
 
-fn format_failures(failures: &[(SourceLocation, String)]) -> String {
-    failures
-        .iter()
-        .fold(String::new(), |mut text, (source, cause)| {
-            let _ = write!(
-                text,
-                "\n  {source}: {}",
-                hearth_io::hint::escape_control_characters(cause)
-            );
-            text
-        })
+/// What the sources have answered so far.
+#[derive(Default)]
+struct Responses<'a> {
+    best: Option<(&'a SourceLocation, VerifiedGraph)>,
+    claims: Vec<(&'a SourceLocation, LookupError)>,
+    /// Whether the log has yet to be asked about one of `claims`.
+    has_new_claim: bool,
+    failures: Vec<(SourceLocation, String)>,
+    lagging_sources: Vec<&'a SourceLocation>,
 }
 
-/// Returns the first graph that verifies and is installable, or else the most informative graph
-/// that verifies. A source can withhold records, so every source is asked before a refusal.
-///
-/// `on_preview` may be called for several sources.
+enum NextStep {
+    Finish,
+    AskRemainingSources,
+    /// The log holds entries that the graph lacks.
+    AskAllSources,
+}
+
+/// Returns the answer of `sources` alone, as of its checkpoint's time.
 pub async fn fetch_graph(
     http: &reqwest::Client,
     sources: &[SourceLocation],
     verifier: Arc<Verifier>,
     on_preview: impl Fn(Preview) + Send + Sync + 'static,
 ) -> Result<VerifiedGraph, FetchError> {
-    let on_preview = Arc::new(on_preview);
-    let mut race = Race::new(http, sources, verifier.create_request());
-    let mut best_refusal: Option<(Bundle, VerifiedGraph)> = None;
-    while let Some((source, bundle)) = race.receive_response().await {
-        if best_refusal
-            .as_ref()
-            .is_some_and(|(best, _)| best.leaves == bundle.leaves)
-        {
-            continue;
-        }
-        let (verifier, on_preview) = (verifier.clone(), on_preview.clone());
-        let slow_sources = race.list_slow_sources();
-        let task = tokio::task::spawn_blocking(move || {
-            let graph = verifier.verify_with_preview(&bundle, |closure| {
-                on_preview(Preview {
-                    closure,
-                    slow_sources,
-                });
-            })?;
-            Ok((bundle, graph))
-        });
-        match task
-            .await
-            .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-        {
-            Ok((_, graph)) if graph.find_refusal().is_none() => return Ok(graph),
-            Ok((bundle, graph)) => {
-                race.ask_all_sources();
-                if best_refusal
-                    .as_ref()
-                    .is_none_or(|(_, best)| rank_refusal(&graph) > rank_refusal(best))
-                {
-                    best_refusal = Some((bundle, graph));
-                }
-            }
-            Err(EvidenceError::Fork(proof)) => return Err(FetchError::Fork(proof)),
-            Err(error) => race.record_failure(source, &error),
-        }
-    }
-    best_refusal
-        .map(|(_, graph)| graph)
-        .ok_or_else(|| race.into_error())
+    GraphFetcher::new(http, verifier, None)
+        .fetch_graph(sources, |_| Recency::Current, on_preview)
+        .await
 }
 
-/// Prefers the newer release, then more usable outputs, then a proved cause, then the newer log.
-fn rank_refusal(graph: &VerifiedGraph) -> impl Ord + use<> {
-    let statuses = graph.packages.iter().map(|package| &package.status);
-    (
-        graph.release.sequence,
-        statuses
-            .clone()
-            .filter(|status| status.get_output().is_some())
-            .count(),
-        statuses.filter(|status| status.is_proved_refusal()).count(),
-        graph.checkpoint.checkpoint.size,
-    )
-}
-
-/// Lists the packages of the latest release of `channel` whose name or description contains
-/// `text`. The listing is not verified; an install verifies the package that it names.
-pub async fn search_packages(
-    http: &reqwest::Client,
-    sources: &[SourceLocation],
-    channel: &ChannelName,
-    text: &str,
-) -> Result<Vec<PackageSummary>, FetchError> {
-    let mut race = Race::new(
-        http,
-        sources,
-        SearchRequest {
-            channel: channel.clone(),
-            text: text.to_owned(),
-        },
-    );
-    match race.receive_response().await {
-        Some((_, summaries)) => Ok(summaries),
-        None => Err(race.into_error()),
-    }
-}
-
-/// Returns the log size up to which the Hearth mirror at `url` serves evidence, once that reaches
-/// `min_size` or `wait` has passed.
-pub async fn fetch_served_size(
-    http: &reqwest::Client,
-    url: &str,
-    min_size: u64,
-    wait: Duration,
-) -> Result<u64, ReadError> {
-    let url = format!(
-        "{url}{SIZE_PATH}?min_size={min_size}&wait_ms={}",
-        wait.as_millis()
-    );
-    let body = fetch_bytes(http.get(url).timeout(wait + BASE_TIMEOUT), 64).await?;
-    String::from_utf8_lossy(&body)
-        .parse()
-        .map_err(ReadError::corrupt)
-}
-
-/// A request in flight.
-struct Attempt {
-    source_index: usize,
-    started_at: Instant,
-    is_slow: bool,
-    /// The time up to which the source has sent at the minimum rate.
-    min_rate_met_until: Instant,
-    received_bytes: ByteCounter,
-    /// `received_bytes` at the last sample, and at the start of the hedge interval.
-    previous_byte_count: u64,
-    interval_start_byte_count: u64,
-    abort: futures::future::AbortHandle,
-}
-
-type AttemptResult<R> = (usize, Result<<R as Request>::Response, ReadError>);
-
-/// Sends one request to the sources in order, to more of them at once while none makes progress.
-struct Race<'a, R: Request> {
-    http: &'a reqwest::Client,
-    sources: &'a [SourceLocation],
-    request: Arc<R>,
-    started_count: usize,
-    /// `None` once any source has given a negative answer.
-    retry_deadline: Option<Instant>,
-    retried_indexes: Vec<usize>,
-    /// The number of sources to ask at once.
-    concurrency: usize,
-    /// When `concurrency` doubles, unless a source makes progress before.
-    hedge_time: Instant,
-    base_timeout: Duration,
-    attempts: Vec<Attempt>,
-    buffers: BufferBudget,
-    responses: FuturesUnordered<BoxFuture<'a, AttemptResult<R>>>,
-    failures: Vec<(SourceLocation, String)>,
-    lookup_error: Option<LookupError>,
-}
-
-impl<'a, R: Request> Race<'a, R> {
-    fn new(http: &'a reqwest::Client, sources: &'a [SourceLocation], request: R) -> Self {
+impl<'a> GraphFetcher<'a> {
+    /// The replicas of `charter`, or of a newer one, confirm the answer. Without a charter, it is
+    /// as of the sources' checkpoint.
+    pub fn new(
+        http: &'a reqwest::Client,
+        verifier: Arc<Verifier>,
+        charter: Option<Charter>,
+    ) -> Self {
         Self {
             http,
-            sources,
-            request: Arc::new(request),
-            started_count: 0,
-            retry_deadline: Some(Instant::now() + RETRY_WINDOW),
-            retried_indexes: Vec::new(),
-            concurrency: 1,
-            hedge_time: Instant::now(),
-            base_timeout: BASE_TIMEOUT,
-            attempts: Vec::new(),
-            buffers: BufferBudget::default(),
-            responses: FuturesUnordered::new(),
-            failures: Vec::new(),
-            lookup_error: None,
+            verifier,
+            charter,
+            confirmations: None,
+            remaining_confirmation_count: MAX_CONFIRMATION_COUNT,
+            needs_all_votes: false,
         }
     }
 
-    /// Returns the next response, or `None` once every source has answered or failed.
-    async fn receive_response(&mut self) -> Option<(&'a SourceLocation, R::Response)> {
-        self.start_hedge_interval();
-        // No source was read while the caller verified the previous response.
-        self.attempts
-            .iter_mut()
-            .for_each(|attempt| attempt.min_rate_met_until = Instant::now());
+    /// Includes every graph that was verified and not returned, also after an error.
+    pub fn get_state(&self) -> &ClientState {
+        self.verifier.get_state()
+    }
+
+    /// Returns the first graph that is as recent as `get_recency` requires of it, or else the most
+    /// informative one. `on_preview` may be called for several sources.
+    pub async fn fetch_graph(
+        &mut self,
+        sources: &[SourceLocation],
+        get_recency: impl Fn(&VerifiedGraph) -> Recency,
+        on_preview: impl Fn(Preview) + Send + Sync + 'static,
+    ) -> Result<VerifiedGraph, FetchError> {
+        let on_preview: Arc<dyn Fn(Preview) + Send + Sync> = Arc::new(on_preview);
+        let (mut remaining, mut responses) = (Vec::from_iter(sources), Responses::default());
         loop {
-            while self.attempts.len() < self.concurrency && self.started_count < self.sources.len()
-            {
-                self.start_attempt(self.started_count);
-                self.started_count += 1;
+            let received = self
+                .receive_graph(&mut remaining, &mut responses, &on_preview)
+                .await?;
+            let Some((source, graph)) = received else {
+                if !self.refute_claims(&mut responses).await? {
+                    break;
+                }
+                remaining = Vec::from_iter(sources);
+                continue;
+            };
+            let recency = match graph.packages.iter().any(PackageReport::depends_on_absence) {
+                true => Recency::RequireConfirmed,
+                false => get_recency(&graph),
+            };
+            match self.check_recency(&graph, recency).await {
+                NextStep::Finish => {
+                    responses.best = Some((source, graph));
+                    break;
+                }
+                NextStep::AskRemainingSources => {}
+                NextStep::AskAllSources => remaining = Vec::from_iter(sources),
             }
-            let (source_index, result) = tokio::select! {
-                biased;
-                response = self.responses.next() => response?,
-                () = sleep_until(self.hedge_time.min(Instant::now() + SAMPLE_INTERVAL)) => {
-                    self.check_progress();
+            Arc::make_mut(&mut self.verifier).record_graph(&graph);
+            let is_below_policy =
+                |each: &PackageReport| matches!(each.status, Status::BelowPolicy { .. });
+            if !self.needs_all_votes
+                && self.confirmations.is_some()
+                && graph.packages.iter().any(is_below_policy)
+            {
+                (self.needs_all_votes, remaining) = (true, Vec::from_iter(sources));
+            }
+            if (responses.best.as_ref())
+                .is_none_or(|(_, best)| rank_graph(&graph) > rank_graph(best))
+            {
+                responses.best = Some((source, graph));
+            }
+        }
+        let Some((source, mut graph)) = responses.best.take() else {
+            return Err(self.explain_failure(responses).await);
+        };
+        if !responses.lagging_sources.is_empty() {
+            // Replicas that this graph's charter has replaced cannot prove a fork.
+            Arc::make_mut(&mut self.verifier).record_graph(&graph);
+        }
+        let comparisons = (responses.lagging_sources.iter())
+            .map(|lagging_source| self.find_fork(lagging_source, source));
+        if let Some(proof) = join_all(comparisons).await.into_iter().flatten().next() {
+            return Err(FetchError::Fork(proof));
+        }
+        graph.freshness = self.get_freshness(&graph);
+        if self.charter.is_some() {
+            graph.has_all_votes = (self.confirmations.as_ref()).is_some_and(|confirmations| {
+                confirmations.confirms_release(&graph)
+                    && graph
+                        .list_roots()
+                        .all(|root| confirmations.confirms_package(root))
+            });
+            graph.mark_unconfirmed(self.confirmations.as_ref());
+        }
+        Ok(graph)
+    }
+
+    /// Returns the first valid graph from `remaining`, and removes each source that has answered.
+    async fn receive_graph<'s>(
+        &self,
+        remaining: &mut Vec<&'s SourceLocation>,
+        responses: &mut Responses<'s>,
+        on_preview: &Arc<dyn Fn(Preview) + Send + Sync>,
+    ) -> Result<Option<(&'s SourceLocation, VerifiedGraph)>, FetchError>
+    where
+        'a: 's,
+    {
+        let mut request = self.verifier.create_request();
+        request.min_size = (self.confirmations.as_ref())
+            .and_then(|each| each.get_lower_bound(|response| response.log_size))
+            .unwrap_or(0);
+        if self.needs_all_votes {
+            request.detail = Detail::Graph;
+        }
+        let mut race = Race::new(self.http, remaining.clone(), request);
+        if responses.best.is_some() {
+            race.ask_all_sources();
+        }
+        while let Some((source, result)) = race.receive_response().await {
+            remaining.retain(|other| *other != source);
+            let bundle = match result {
+                Ok(bundle) => bundle,
+                Err(error) => {
+                    responses.record_error(source, error);
                     continue;
                 }
             };
-            self.finish_attempt(source_index, result.is_ok());
-            let source = &self.sources[source_index];
-            match result {
-                Ok(response) => return Some((source, response)),
-                Err(ReadError::Lookup(error)) => {
-                    self.retry_deadline = None;
-                    self.lookup_error.get_or_insert(error);
-                    self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
-                }
-                Err(error) if self.should_retry(source_index, &error) => {
-                    self.retried_indexes.push(source_index);
-                    // The retry does not take the slot of a source that has not been asked.
-                    self.concurrency = (self.concurrency + 1).min(MAX_ACTIVE_SOURCE_COUNT);
-                    self.start_attempt(source_index);
-                }
-                Err(error) => self.record_failure(source, &error),
+            let (verifier, on_preview) = (self.verifier.clone(), on_preview.clone());
+            let slow_sources = race.list_slow_sources();
+            let task = tokio::task::spawn_blocking(move || {
+                verifier.verify_with_preview(&bundle, |closure| {
+                    on_preview(Preview {
+                        closure,
+                        slow_sources,
+                    });
+                })
+            });
+            match (task.await).unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+            {
+                Ok(graph) => return Ok(Some((source, graph))),
+                Err(EvidenceError::Fork(proof)) => return Err(FetchError::Fork(proof)),
+                Err(error) => responses.failures.push(describe_failure(source, &error)),
             }
         }
+        Ok(None)
     }
 
-    fn should_retry(&self, source_index: usize, error: &ReadError) -> bool {
-        matches!(error, ReadError::Request(cause) if cause.get_status() == Some(StatusCode::SERVICE_UNAVAILABLE))
-            && self
-                .retry_deadline
-                .is_some_and(|deadline| Instant::now() < deadline)
-            && !self.retried_indexes.contains(&source_index)
-    }
-
-    fn start_attempt(&mut self, source_index: usize) {
-        let received_bytes = self.buffers.create_counter();
-        let response = send_request(
-            &self.sources[source_index],
-            self.http,
-            self.request.clone(),
-            received_bytes.clone(),
-        );
-        let (response, abort) = futures::future::abortable(response);
-        let response =
-            response.map(move |result| (source_index, result.unwrap_or(Err(ReadError::TimedOut))));
-        self.responses.push(response.boxed());
-        self.attempts.push(Attempt {
-            source_index,
-            started_at: Instant::now(),
-            is_slow: false,
-            min_rate_met_until: Instant::now(),
-            received_bytes,
-            previous_byte_count: 0,
-            interval_start_byte_count: 0,
-            abort,
-        });
-    }
-
-    fn finish_attempt(&mut self, source_index: usize, has_response: bool) {
-        let is_finished = |attempt: &mut Attempt| attempt.source_index == source_index;
-        let finished = self.attempts.extract_if(.., is_finished).next();
-        if let Some(finished) = finished.filter(|_| has_response) {
-            let max_age = (finished.started_at.elapsed() * SLOW_SOURCE_FACTOR).max(HEDGE_INTERVAL);
-            for attempt in &mut self.attempts {
-                attempt.is_slow |= attempt.started_at.elapsed() >= max_age;
+    async fn check_recency(&mut self, graph: &VerifiedGraph, recency: Recency) -> NextStep {
+        let query = self.verifier.get_query();
+        let (is_pinned, detail) = (query.release_sequence.is_some(), query.detail);
+        let packages = list_packages_to_confirm(graph, detail);
+        let is_current = is_pinned || is_current(graph);
+        if is_pinned && packages.is_empty() {
+            return NextStep::Finish;
+        }
+        let is_complete = |confirmations: &Confirmations| {
+            confirmations.confirms_release(graph)
+                && (packages.iter()).all(|each| {
+                    !confirmations.is_requested(each) || confirmations.confirms_package(each)
+                })
+        };
+        match &self.confirmations {
+            None if recency == Recency::Current && is_current => return NextStep::Finish,
+            Some(earlier) if !is_complete(earlier) => return NextStep::AskRemainingSources,
+            // During a rollout every bundle has new open actions, and one refusal is an answer.
+            Some(earlier)
+                if packages.is_empty()
+                    || packages.iter().any(|each| earlier.is_requested(each)) =>
+            {
+                return NextStep::Finish;
             }
+            _ => {}
         }
-    }
-
-    fn list_slow_sources(&self) -> Vec<SourceLocation> {
-        (self.attempts.iter().filter(|attempt| attempt.is_slow))
-            .map(|attempt| self.sources[attempt.source_index].clone())
-            .collect()
-    }
-
-    fn check_progress(&mut self) {
-        let mut has_progress = false;
-        for attempt in &mut self.attempts {
-            let byte_count = attempt.received_bytes.get_count();
-            let new_byte_count =
-                byte_count - std::mem::replace(&mut attempt.previous_byte_count, byte_count);
-            has_progress |= byte_count - attempt.interval_start_byte_count >= MIN_PROGRESS_BYTES;
-            let credit = Duration::from_secs_f64(new_byte_count as f64 / MIN_BYTES_PER_SECOND);
-            attempt.min_rate_met_until = (attempt.min_rate_met_until + credit).min(Instant::now());
-            // Reads of a directory are not counted, and cannot be cancelled.
-            let is_remote = matches!(self.sources[attempt.source_index], SourceLocation::Http(_));
-            if is_remote && attempt.min_rate_met_until.elapsed() > self.base_timeout {
-                attempt.abort.abort();
-            }
-        }
-        if has_progress {
-            self.start_hedge_interval();
-        } else if self.hedge_time <= Instant::now() {
-            self.concurrency = (2 * self.concurrency).min(MAX_ACTIVE_SOURCE_COUNT);
-            self.start_hedge_interval();
-        }
-    }
-
-    fn start_hedge_interval(&mut self) {
-        self.hedge_time = Instant::now() + HEDGE_INTERVAL;
-        for attempt in &mut self.attempts {
-            attempt.interval_start_byte_count = attempt.received_bytes.get_count();
-        }
-    }
-
-    fn ask_all_sources(&mut self) {
-        self.retry_deadline = None;
-        self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
-        self.base_timeout = CONFIRMATION_TIMEOUT;
-    }
-
-    fn record_failure(&mut self, source: &SourceLocation, error: &dyn std::error::Error) {
-        let mut cause = error.to_string();
-        // A transport error says only that a request failed; its root cause says why.
-        if let Some(root) = std::iter::successors(error.source(), |inner| inner.source()).last()
-            && !cause.contains(&root.to_string())
+        if let Some(charter) = &mut self.charter
+            && charter.sequence < graph.charter.sequence
         {
-            cause = format!("{cause}: {root}");
+            charter.clone_from(&graph.charter);
         }
-        tracing::info!(%source, ?cause, "no valid evidence from this source");
-        self.failures.push((source.clone(), cause));
+        let actions = packages.iter().filter_map(|package| package.action);
+        let mut request = self
+            .verifier
+            .create_confirmation_request(rand::random(), actions);
+        let checkpoint = &graph.checkpoint.checkpoint;
+        request.checkpoint = Some((checkpoint.size, checkpoint.root));
+        match self.ask_log(request, recency, is_complete).await {
+            Some(true) => NextStep::Finish,
+            Some(false) => NextStep::AskAllSources,
+            None if recency != Recency::RequireConfirmed && is_current => NextStep::Finish,
+            None => NextStep::AskRemainingSources,
+        }
     }
 
-    fn into_error(self) -> FetchError {
-        self.lookup_error
-            .map_or(FetchError::Unavailable(self.failures), FetchError::NotFound)
+    /// Returns whether the log's answer satisfies `is_sufficient`, or `None` if there is no answer.
+    async fn ask_log(
+        &mut self,
+        request: ConfirmationRequest,
+        recency: Recency,
+        is_sufficient: impl Fn(&Confirmations) -> bool,
+    ) -> Option<bool> {
+        // A log that stays silent is not asked again.
+        let remaining_count =
+            std::mem::take(&mut self.remaining_confirmation_count).checked_sub(1)?;
+        let timeout = match recency {
+            Recency::RequireConfirmed => REQUIRED_LOG_TIMEOUT,
+            _ => OPTIONAL_LOG_TIMEOUT,
+        };
+        let (network, charter) = (self.verifier.compute_network_id(), self.charter.as_ref()?);
+        let confirmations = fetch_confirmations(
+            self.http,
+            network,
+            charter,
+            request,
+            timeout,
+            &is_sufficient,
+        )
+        .await?;
+        self.remaining_confirmation_count = remaining_count;
+        Some(is_sufficient(self.confirmations.insert(confirmations)))
+    }
+
+    fn get_freshness(&self, graph: &VerifiedGraph) -> Freshness {
+        let sequence = graph.release.sequence;
+        match &self.confirmations {
+            _ if self.charter.is_none() => Freshness::AsOf,
+            _ if self.verifier.get_query().release_sequence.is_some() => Freshness::Confirmed,
+            Some(all) if all.has_majority(|each| each.latest_sequence <= sequence) => {
+                Freshness::Confirmed
+            }
+            Some(_) => Freshness::Outdated,
+            None if is_current(graph) => Freshness::Current,
+            None => Freshness::Old,
+        }
+    }
+
+    /// Asks the log about the sources' claims that the query has no answer. Fails if it agrees.
+    /// Returns whether the sources should be asked again.
+    async fn refute_claims(&mut self, responses: &mut Responses<'_>) -> Result<bool, FetchError> {
+        if !std::mem::take(&mut responses.has_new_claim) {
+            return Ok(false);
+        }
+        let queried_names = &self.verifier.get_query().packages;
+        let names: BTreeSet<_> = (responses.claims.iter())
+            .filter_map(|(_, claim)| match claim {
+                LookupError::UnknownPackage(name) => queried_names.get(name).cloned(),
+                _ => None,
+            })
+            .collect();
+        // The response replaces the one that may have confirmed a part of the best graph.
+        let actions = (responses.best.iter())
+            .flat_map(|(_, graph)| {
+                list_packages_to_confirm(graph, self.verifier.get_query().detail)
+            })
+            .filter_map(|package| package.action);
+        let mut request = self
+            .verifier
+            .create_confirmation_request(rand::random(), actions);
+        request.packages = names
+            .into_iter()
+            .take(MAX_CONFIRMED_PACKAGE_COUNT)
+            .collect();
+        let verifier = self.verifier.clone();
+        let is_confirmed =
+            |all: &Confirmations| responses.find_confirmed_claim(&verifier, all).is_some();
+        let is_refuted = self
+            .ask_log(request, Recency::RequireConfirmed, is_confirmed)
+            .await
+            == Some(false);
+        match (self.confirmations.as_ref())
+            .and_then(|all| responses.find_confirmed_claim(&verifier, all))
+        {
+            Some(claim) => Err(FetchError::NotFound { claim, as_of: None }),
+            None => Ok(is_refuted),
+        }
+    }
+
+    async fn explain_failure(&self, responses: Responses<'_>) -> FetchError {
+        let verifier = self.verifier.to_head_verifier();
+        let date_claim = async |(source, claim): &(&SourceLocation, LookupError)| {
+            let head = self
+                .fetch_head(source, &verifier)
+                .await
+                .and_then(Result::ok);
+            (
+                head.map_or(CosignedTime(None), |head| head.cosigned_at),
+                claim.clone(),
+            )
+        };
+        let claims = join_all(responses.claims.iter().map(date_claim)).await;
+        match claims.into_iter().max_by_key(|(time, _)| *time) {
+            None => FetchError::Unavailable(responses.failures),
+            Some((_, claim @ LookupError::TooLarge)) => FetchError::NotFound { claim, as_of: None },
+            Some((time, claim)) if self.charter.is_none() => FetchError::NotFound {
+                claim,
+                as_of: Some(time),
+            },
+            Some((cosigned_at, claim)) => FetchError::NotKnown { claim, cosigned_at },
+        }
+    }
+
+    /// Checks that the checkpoint of `newer_source` extends that of `lagging_source`.
+    async fn find_fork(
+        &self,
+        lagging_source: &SourceLocation,
+        newer_source: &SourceLocation,
+    ) -> Option<Box<ForkProof>> {
+        let mut verifier = self.verifier.to_head_verifier();
+        let older = self.fetch_head(lagging_source, &verifier).await?.ok()?;
+        verifier.record_graph(&older);
+        match self.fetch_head(newer_source, &verifier).await? {
+            Err(EvidenceError::Fork(proof)) => Some(proof),
+            _ => None,
+        }
+    }
+
+    async fn fetch_head(
+        &self,
+        source: &SourceLocation,
+        verifier: &Verifier,
+    ) -> Option<Result<VerifiedGraph, EvidenceError>> {
+        let mut race = Race::new(self.http, vec![source], verifier.create_request());
+        let (_, bundle) = timeout(HEAD_TIMEOUT, race.receive_response())
+            .await
+            .ok()??;
+        Some(verifier.verify_bundle(&bundle.ok()?))
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_source_that_is_overtaken_by_far_is_slow() {
-        let http = hearth_io::build_client(&Default::default()).unwrap();
-        let sources = ["stalled", "busy", "winner"].map(SourceLocation::parse);
-        let request = SearchRequest {
-            channel: "stable".parse().unwrap(),
-            text: String::new(),
-        };
-        let mut race = Race::new(&http, &sources, request);
-        for (index, age_seconds) in [60, 30, 20].into_iter().enumerate() {
-            race.start_attempt(index);
-            race.attempts[index].started_at -= Duration::from_secs(age_seconds);
+impl<'a> Responses<'a> {
+    fn record_error(&mut self, source: &'a SourceLocation, error: ReadError) {
+        let is_lagging = matches!(error, ReadError::Behind { .. }) || error.is_unavailable();
+        if is_lagging && !self.lagging_sources.contains(&source) {
+            self.lagging_sources.push(source);
         }
-        race.finish_attempt(2, true);
-        assert_eq!(race.list_slow_sources(), sources[..1]);
+        match error {
+            ReadError::Lookup(claim) => {
+                self.has_new_claim |= self.claims.iter().all(|(_, known)| *known != claim);
+                self.claims.push((source, claim));
+            }
+            error => self.failures.push(describe_failure(source, &error)),
+        }
     }
+
+    /// The log's own reason that the query has no answer. A source only names the package to check.
+    fn find_confirmed_claim(
+        &self,
+        verifier: &Verifier,
+        confirmations: &Confirmations,
+    ) -> Option<LookupError> {
+        let query = verifier.get_query();
+        let channel = query.channel.clone();
+        if confirmations.has_majority(|each| each.latest_sequence == 0) {
+            return Some(LookupError::UnknownChannel(channel));
+        }
+        if let Some(sequence) = query.release_sequence
+            && confirmations.has_majority(|each| !(1..=each.latest_sequence).contains(&sequence))
+        {
+            return Some(LookupError::UnknownRelease { channel, sequence });
+        }
+        let supports = |response: &Confirmation, claim: &LookupError| matches!(claim, LookupError::UnknownPackage(name) if response.missing_packages.contains(name));
+        let mut claims = self.claims.iter().map(|(_, claim)| claim);
+        claims
+            .find(|claim| confirmations.has_majority(|each| supports(each, claim)))
+            .cloned()
+    }
+}
+
+fn is_current(graph: &VerifiedGraph) -> bool {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    graph.cosigned_at.is_current(now.as_secs())
+}
+
+/// The resolved packages whose report a withheld entry could change, proved refusals first.
+fn list_packages_to_confirm(graph: &VerifiedGraph, detail: Detail) -> Vec<&PackageReport> {
+    let mut packages: Vec<_> = (graph.packages.iter())
+        .filter(|package| package.action.is_some())
+        .filter(|package| {
+            package.depends_on_absence()
+                || detail != Detail::Minimal && graph.roots.contains(&package.recipe.name)
+        })
+        .collect();
+    packages.sort_by_key(|package| !package.status.is_proved_refusal());
+    packages
+}
+
+/// Prefers the newer release, then more usable outputs, a proved cause, and the newer checkpoint.
+fn rank_graph(graph: &VerifiedGraph) -> impl Ord + use<> {
+    let count_statuses = |predicate: fn(&Status) -> bool| {
+        graph
+            .packages
+            .iter()
+            .filter(|package| predicate(&package.status))
+            .count()
+    };
+    (
+        graph.release.sequence,
+        count_statuses(|status| status.get_output().is_some()),
+        count_statuses(Status::is_proved_refusal),
+        graph.checkpoint.checkpoint.size,
+        graph.cosigned_at,
+    )
+}
+
+pub(crate) fn describe_failure(
+    source: &SourceLocation,
+    error: &dyn std::error::Error,
+) -> (SourceLocation, String) {
+    let mut cause = error.to_string();
+    // A transport error says only that a request failed; its root cause says why.
+    if let Some(root) = std::iter::successors(error.source(), |inner| inner.source()).last()
+        && !cause.contains(&root.to_string())
+    {
+        cause = format!("{cause}: {root}");
+    }
+    tracing::info!(%source, ?cause, "no valid evidence from this source");
+    (source.clone(), cause)
 }

@@ -70,7 +70,7 @@ impl EvidenceService {
                 // A request meets the same failure, and reports it.
                 let _ = self
                     .read_snapshot(move |snapshot| {
-                        snapshot.read_listing(&channel).map(|_| Bytes::new())
+                        snapshot.read_listing(&channel, None).map(|_| Bytes::new())
                     })
                     .await;
             }
@@ -118,13 +118,18 @@ impl EvidenceService {
         next_leaves: &mut Vec<Vec<u8>>,
     ) -> Result<(), RoundError> {
         let mut size = self.use_writer(|writer| Ok(writer.get_size())).await?;
-        let min_size = size.max(self.get_served_size() + 1);
-        let signed =
-            SignedCheckpoint::parse(&log.fetch_checkpoint(Some(min_size), POLL_WAIT).await?)
-                .map_err(RoundError::Checkpoint)?;
+        let next_size = size.max(self.get_served_size() + 1);
+        let note = match log.fetch_checkpoint(Some(next_size), POLL_WAIT).await {
+            // An idle log is cosigned again, and clients judge a mirror by that time.
+            Err(LogError::Unavailable { .. }) => {
+                log.fetch_checkpoint(Some(size), Duration::ZERO).await?
+            }
+            result => result?,
+        };
+        let signed = SignedCheckpoint::parse(&note).map_err(RoundError::Checkpoint)?;
         let next_round_time = Instant::now() + MIN_PUBLISH_INTERVAL;
         let target_size = signed.checkpoint.size;
-        if target_size < min_size {
+        if target_size < size {
             return Err(LogError::InvalidResponse.into());
         }
         while size < target_size {

@@ -2,12 +2,13 @@
 //!
 //! [`EvidenceWriter`] turns log leaves into static files. [`Snapshot`] assembles a bundle from
 //! those files, inside a mirror ([`EvidenceService`]) or inside a client that reads them from a
-//! web server or a directory ([`fetch_graph`]). Nothing here is trusted: `hearth-verify` judges
+//! web server or a directory ([`GraphFetcher`]). Nothing here is trusted: `hearth-verify` judges
 //! every bundle.
 
 mod assemble;
 mod cache;
 mod check;
+mod confirm;
 mod error;
 mod fetch;
 mod files;
@@ -17,6 +18,7 @@ mod follower;
 mod index;
 mod layout;
 mod objects;
+mod race;
 mod response_cache;
 mod search;
 mod service;
@@ -25,10 +27,10 @@ mod source;
 mod writer;
 
 pub use check::check_directory;
-pub use error::{LookupError, ReadError, WriteError};
-pub use fetch::{FetchError, Preview, fetch_graph, fetch_served_size, search_packages};
+pub use error::{FetchError, LookupError, ReadError, WriteError};
+pub use fetch::{GraphFetcher, Preview, Recency, fetch_graph};
 pub use layout::EVIDENCE_DIRECTORY;
-pub use search::{PackageSummary, SearchRequest};
-pub use service::{BUNDLE_PATH, EvidenceService, SEARCH_PATH};
+pub use search::{PackageSummary, SearchRequest, search_packages};
+pub use service::{BUNDLE_PATH, EvidenceService, SEARCH_PATH, fetch_served_size};
 pub use snapshot::Snapshot;
 pub use writer::EvidenceWriter;

@@ -1,11 +1,14 @@
-//! Searches the names and descriptions of a channel's latest release.
+//! Searches the names and descriptions of a release.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ChannelName, PackageName, TrieLink};
+use hearth_io::SourceLocation;
 
-use crate::{ReadError, Snapshot};
+use crate::fetch::describe_failure;
+use crate::race::Race;
+use crate::{FetchError, ReadError, Snapshot};
 
 /// The most packages that one search returns.
 const MAX_SEARCH_RESULT_COUNT: usize = 100_000;
@@ -15,6 +18,8 @@ const MAX_SUMMARY_LENGTH: usize = 200;
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SearchRequest {
     pub channel: ChannelName,
+    /// `None` asks for the latest release that the source has.
+    pub release_sequence: Option<u64>,
     /// Matches a part of a name or of a description, ignoring ASCII case.
     pub text: String,
 }
@@ -27,6 +32,26 @@ pub struct PackageSummary {
     pub description: String,
 }
 
+/// Returns the first source's answer to `request`. It is not verified; an install verifies the
+/// package that it names.
+pub async fn search_packages(
+    http: &reqwest::Client,
+    sources: &[SourceLocation],
+    request: SearchRequest,
+) -> Result<Vec<PackageSummary>, FetchError> {
+    let (mut race, mut failures) = (
+        Race::new(http, sources.iter().collect(), request),
+        Vec::new(),
+    );
+    while let Some((source, result)) = race.receive_response().await {
+        match result {
+            Ok(summaries) => return Ok(summaries),
+            Err(error) => failures.push(describe_failure(source, &error)),
+        }
+    }
+    Err(FetchError::Unavailable(failures))
+}
+
 /// Every package of the release with `root`.
 pub(crate) struct Listing {
     pub(crate) root: TrieLink,
@@ -37,13 +62,13 @@ pub(crate) struct Listing {
 }
 
 impl Snapshot {
-    /// Lists the matching packages of the channel's latest release, by name.
+    /// Lists the matching packages of the requested release, by name.
     pub fn search_packages(
         &mut self,
         request: &SearchRequest,
     ) -> Result<Vec<PackageSummary>, ReadError> {
         let text = request.text.trim().to_ascii_lowercase();
-        let listing = self.read_listing(&request.channel)?;
+        let listing = self.read_listing(&request.channel, request.release_sequence)?;
         let summaries = (listing.packages.iter())
             .filter(|(searched_text, _)| searched_text.contains(&text))
             .take(MAX_SEARCH_RESULT_COUNT)
@@ -54,8 +79,9 @@ impl Snapshot {
     pub(crate) fn read_listing(
         &mut self,
         channel: &ChannelName,
+        sequence: Option<u64>,
     ) -> Result<Arc<Listing>, ReadError> {
-        let root = self.read_release(channel, None)?.1.root;
+        let root = self.read_release(channel, sequence)?.1.root;
         if let Some(listing) = self.cache.find_listing(root) {
             return Ok(listing);
         }

@@ -29,13 +29,13 @@ use crate::response_cache::ResponseCache;
 use crate::{EvidenceWriter, LookupError, ReadError, SearchRequest, Snapshot, WriteError};
 
 /// `POST`: a `BundleRequest` to a `Result<Bundle, LookupError>`, both as `hearth_core::encode`
-/// writes them. A mirror that has not reached the request's `known_size` answers 503.
+/// writes them. A mirror that has not reached the request's required size answers 503.
 pub const BUNDLE_PATH: &str = "/v1/bundle";
 /// `POST`: a [`SearchRequest`] to a `Result<Vec<PackageSummary>, LookupError>`, encoded likewise.
 pub const SEARCH_PATH: &str = "/v1/search";
 /// `GET`, optionally with `min_size` and `wait_ms`: the size of the served checkpoint in decimal,
 /// once it reaches `min_size` or the wait ends.
-pub(crate) const SIZE_PATH: &str = "/v1/evidence-size";
+const SIZE_PATH: &str = "/v1/evidence-size";
 
 /// Enough for 100,000 package names and the maximum number of fingerprints.
 const MAX_REQUEST_BYTES: usize = 4 << 20;
@@ -194,7 +194,7 @@ async fn serve_bundle(
 ) -> Result<Bytes, HttpError> {
     let request: BundleRequest = decode(&body).map_err(HttpError::bad_request)?;
     service
-        .wait_for_size(request.known_size.max(1), CATCH_UP_TIMEOUT)
+        .wait_for_size(request.get_required_size().max(1), CATCH_UP_TIMEOUT)
         .await;
     let (state, hash, head) = (
         service.0.clone(),
@@ -240,4 +240,23 @@ async fn serve_size(
         .wait_for_size(query.min_size.unwrap_or(0), wait)
         .await;
     service.get_served_size().to_string()
+}
+
+/// Returns the log size up to which the Hearth mirror at `url` serves evidence, once that reaches
+/// `min_size` or `wait` has passed.
+pub async fn fetch_served_size(
+    http: &reqwest::Client,
+    url: &str,
+    min_size: u64,
+    wait: Duration,
+) -> Result<u64, ReadError> {
+    let url = format!(
+        "{url}{SIZE_PATH}?min_size={min_size}&wait_ms={}",
+        wait.as_millis()
+    );
+    let body =
+        hearth_io::wire::fetch_bytes(http.get(url).timeout(wait + QUEUE_TIMEOUT), 64).await?;
+    String::from_utf8_lossy(&body)
+        .parse()
+        .map_err(ReadError::corrupt)
 }

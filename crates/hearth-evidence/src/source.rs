@@ -45,18 +45,6 @@ impl Request for SearchRequest {
     }
 }
 
-/// Whether `status` is how a static web server answers a `POST`.
-fn is_unsupported(status: StatusCode) -> bool {
-    [
-        StatusCode::FORBIDDEN,
-        StatusCode::NOT_FOUND,
-        StatusCode::METHOD_NOT_ALLOWED,
-        StatusCode::PAYLOAD_TOO_LARGE,
-        StatusCode::NOT_IMPLEMENTED,
-    ]
-    .contains(&status)
-}
-
 /// Returns whether `prefix` may be the start of an encoded `T`, but is not all of one.
 fn is_truncated<T: BorshDeserialize>(prefix: &[u8]) -> bool {
     let after_version = prefix.get(1..).unwrap_or_default();
@@ -73,38 +61,57 @@ pub(crate) async fn send_request<R: Request>(
     request: Arc<R>,
     received_bytes: ByteCounter,
 ) -> Result<R::Response, ReadError> {
+    let url = match source {
+        SourceLocation::Directory(path) => {
+            return read_files(DirectoryFiles(path.join(EVIDENCE_DIRECTORY)), request).await;
+        }
+        SourceLocation::Http(url) => url,
+    };
+    let post = http.post([url, R::PATH].concat()).body(encode(&*request));
+    let needs_more = is_truncated::<Result<R::Response, LookupError>>;
+    let post_error: ReadError = match received_bytes
+        .read_response(post, |_| R::MAX_RESPONSE_BYTES, needs_more)
+        .await
+    {
+        Ok((_, body)) => match decode::<Result<R::Response, LookupError>>(&body) {
+            Ok(response) => return Ok(response?),
+            Err(error) => error.into(),
+        },
+        // Range reads would load a busy mirror further.
+        Err(error)
+            if matches!(
+                error.get_status(),
+                Some(StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS)
+            ) =>
+        {
+            return Err(error.into());
+        }
+        Err(error) => error.into(),
+    };
+    // A static web server refuses a `POST` with any status, a page or a reset.
     let cancellation = CancellationToken::new();
     let _guard = cancellation.clone().drop_guard();
-    let files: Arc<dyn FileSource> = match source {
-        SourceLocation::Directory(path) => Arc::new(DirectoryFiles(path.join(EVIDENCE_DIRECTORY))),
-        SourceLocation::Http(url) => {
-            let post = http.post([url, R::PATH].concat()).body(encode(&*request));
-            match received_bytes
-                .read_response(
-                    post,
-                    |_| R::MAX_RESPONSE_BYTES,
-                    is_truncated::<Result<R::Response, LookupError>>,
-                )
-                .await
-            {
-                Ok((_, body)) => {
-                    return Ok(decode::<Result<R::Response, LookupError>>(&body)??);
-                }
-                Err(error) if !error.get_status().is_some_and(is_unsupported) => {
-                    return Err(error.into());
-                }
-                Err(_) => Arc::new(HttpFiles {
-                    http: http.clone(),
-                    url: format!("{url}/{EVIDENCE_DIRECTORY}"),
-                    runtime: tokio::runtime::Handle::current(),
-                    received_bytes,
-                    cancellation,
-                }),
-            }
-        }
+    let files = HttpFiles {
+        http: http.clone(),
+        url: format!("{url}/{EVIDENCE_DIRECTORY}"),
+        runtime: tokio::runtime::Handle::current(),
+        received_bytes,
+        cancellation,
     };
+    read_files(files, request)
+        .await
+        .map_err(|error| match error {
+            ReadError::Request(_) => post_error,
+            error => error,
+        })
+}
+
+async fn read_files<R: Request>(
+    files: impl FileSource + 'static,
+    request: Arc<R>,
+) -> Result<R::Response, ReadError> {
     let task = tokio::task::spawn_blocking(move || {
-        request.read_response(&mut Snapshot::read_head(files)?)
+        request.read_response(&mut Snapshot::read_head(Arc::new(files))?)
     });
     task.await.map_err(std::io::Error::other)?
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use hearth_core::{Charter, Entry, NetworkId, decode, encode};
 use hearth_io::fs::{ignore_not_found, remove_temporary_files, write_atomic};
 use hearth_tlog::{Frontier, Hash, SignedCheckpoint, hash_leaf};
-use hearth_verify::{CheckpointRule, verify_checkpoint};
+use hearth_verify::{CheckpointRule, verify_checkpoint, verify_cosigned_time};
 
 use crate::WriteError;
 use crate::check::read_checked_state;
@@ -80,6 +80,7 @@ impl LogPrefix {
     /// Checks that a majority of the replicas signed exactly these leaves.
     pub(crate) fn verify_checkpoint(&self, signed: &SignedCheckpoint) -> Result<(), WriteError> {
         verify_checkpoint(signed, &self.charter, &CheckpointRule::default())?;
+        verify_cosigned_time(signed, &self.charter)?;
         let checkpoint = &signed.checkpoint;
         if (checkpoint.size, checkpoint.root)
             != (self.frontier.size(), self.frontier.compute_root())
@@ -184,9 +185,17 @@ impl EvidenceWriter {
     }
 
     /// Replaces the head, if a majority of the replicas signed `checkpoint` and it covers exactly
-    /// the appended leaves.
+    /// the appended leaves. A checkpoint that was cosigned before the published one is ignored.
     pub fn publish(&mut self, checkpoint: SignedCheckpoint) -> Result<(), WriteError> {
         self.prefix.verify_checkpoint(&checkpoint)?;
+        let get_time = |signed| verify_cosigned_time(signed, &self.prefix.charter);
+        if let Some(head) = &self.head
+            && head.get_size() == self.get_size()
+            && (head.checkpoint == checkpoint
+                || get_time(&checkpoint)? < get_time(&head.checkpoint)?)
+        {
+            return Ok(());
+        }
         self.leaf_file.flush()?;
         self.hash_files.iter_mut().try_for_each(Write::flush)?;
         for index in &mut self.indexes {

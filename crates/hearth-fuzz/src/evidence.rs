@@ -250,6 +250,7 @@ pub(crate) fn check_mirror_files(input: &[u8]) {
             check_verdicts(&bundle);
         }
         let request = SearchRequest {
+            release_sequence: None,
             channel: get_channel(),
             text: String::new(),
         };

@@ -1,7 +1,8 @@
 //! A replica's three keys, which derive from its one key file.
 
-use hearth_core::{Charter, Replica, SecretKey, VrfKey, VrfProof};
+use hearth_core::{Charter, NetworkId, Replica, SecretKey, Signed, VrfKey, VrfProof};
 use hearth_tlog::{Checkpoint, NoteKey, NoteSignature, NoteSigner};
+use hearth_verify::Confirmation;
 
 /// Signs checkpoints and produces seed shares.
 pub struct ReplicaKeys {
@@ -25,6 +26,14 @@ impl ReplicaKeys {
 
     pub(crate) fn get_verifier_key(&self, origin: &str) -> NoteKey {
         NoteKey::for_log(origin, self.key.public_key().0)
+    }
+
+    pub(crate) fn sign_confirmation(
+        &self,
+        network: &NetworkId,
+        confirmation: Confirmation,
+    ) -> Signed<Confirmation> {
+        Signed::new(network, &self.key, confirmation)
     }
 
     pub fn prove_share(&self, input: &[u8; 32]) -> VrfProof {

@@ -14,7 +14,7 @@ mod tree;
 
 pub use checkpoint::{Checkpoint, SignedCheckpoint};
 pub use error::Error;
-pub use note::{KeyType, MAX_NOTE_BYTES, NoteKey, NoteSignature, NoteSigner};
+pub use note::{KeyType, MAX_NOTE_BYTES, MAX_NOTE_SIGNATURES, NoteKey, NoteSignature, NoteSigner};
 pub use proof::{
     MultiProof, SubtreeReader, compute_root, prove_consistency, prove_inclusion,
     verify_consistency, verify_inclusion,

@@ -12,7 +12,7 @@ use crate::Error;
 /// The largest signed note. 64 ML-DSA-44 cosignatures fit.
 pub const MAX_NOTE_BYTES: usize = 256 * 1024;
 /// The most signature lines in one note.
-pub(crate) const MAX_NOTE_SIGNATURES: usize = 64;
+pub const MAX_NOTE_SIGNATURES: usize = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -143,6 +143,13 @@ pub struct NoteSignature {
     pub key_id: [u8; 4],
     /// The signature, preceded by the timestamp in a cosignature.
     pub bytes: Vec<u8>,
+}
+
+impl NoteSignature {
+    /// The Unix time in seconds of a verified [`KeyType::Cosignature`].
+    pub fn get_timestamp(&self) -> Option<u64> {
+        self.bytes.first_chunk().copied().map(u64::from_be_bytes)
+    }
 }
 
 impl fmt::Display for NoteSignature {

@@ -22,8 +22,8 @@ const MAX_RECIPE_FIELD_COUNT: usize = 1 << 20;
 /// The maximum number of [`BundleRequest::accepted_fingerprints`].
 pub(crate) const MAX_FINGERPRINT_COUNT: usize = 32_768;
 
-/// Says which evidence a client needs. A source that ignores any part of it can only cause a
-/// refusal.
+/// Says which evidence a client needs. A source that ignores any part of it can only fail to give
+/// an answer.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct BundleRequest {
     pub channel: ChannelName,
@@ -32,6 +32,8 @@ pub struct BundleRequest {
     pub packages: BTreeSet<PackageName>,
     /// The size of the client's newest checkpoint, or 0.
     pub known_size: u64,
+    /// A size that the log has confirmed to the client, or 0.
+    pub min_size: u64,
     /// If the network's target policy does not imply this one, single records are included.
     pub draw: Option<DrawPolicy>,
     /// The operators of the client's named rules, whose single records are included.
@@ -39,6 +41,13 @@ pub struct BundleRequest {
     pub detail: Detail,
     /// [`compute_fingerprint`] of results for which the client needs no evidence.
     pub accepted_fingerprints: BTreeSet<u64>,
+}
+
+impl BundleRequest {
+    /// The size below which a source's checkpoint is of no use.
+    pub fn get_required_size(&self) -> u64 {
+        self.known_size.max(self.min_size)
+    }
 }
 
 /// Which actions a bundle shows in full: with every record, and even if the client has verified

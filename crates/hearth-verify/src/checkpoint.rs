@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::Charter;
-use hearth_tlog::{NoteKey, SignedCheckpoint, verify_consistency};
+use hearth_tlog::{KeyType, NoteKey, SignedCheckpoint, verify_consistency};
 
-use crate::{CheckpointRule, Consistency, EvidenceError};
+use crate::{CheckpointRule, Consistency, CosignedTime, EvidenceError};
 
 /// Two signed checkpoints, and a proof that the larger tree does not extend the smaller one.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,6 +56,30 @@ pub fn verify_checkpoint(
         }
     }
     Ok(())
+}
+
+/// Returns the latest time at or after which a majority of the replicas of `charter` cosigned
+/// `signed`. A minority's clocks cannot advance it.
+pub fn verify_cosigned_time(
+    signed: &SignedCheckpoint,
+    charter: &Charter,
+) -> Result<CosignedTime, EvidenceError> {
+    let (text, mut times) = (signed.checkpoint.to_string(), Vec::new());
+    for replica in &charter.replicas {
+        let key = NoteKey {
+            name: charter.get_cosigner_name(replica),
+            key_type: KeyType::Cosignature,
+            public_key: replica.cosigner_key.0,
+        };
+        if let Some(line) = signed.signatures.iter().find(|line| key.matches(line)) {
+            key.verify(&text, line)?;
+            times.extend(line.get_timestamp());
+        }
+    }
+    times.sort_unstable();
+    Ok(CosignedTime(
+        times.into_iter().nth_back(charter.get_majority() - 1),
+    ))
 }
 
 /// Checks that `received`, whose signatures are valid, extends `known`.

@@ -1,8 +1,8 @@
 //! Why a bundle proves nothing.
 
 use hearth_core::{
-    CharterError, DecodeError, InvalidSignature, KeyIndex, PackageName, QuorumError, RosterError,
-    TrieError,
+    CharterError, DecodeError, InvalidSignature, KeyIndex, PackageName, PublicKey, QuorumError,
+    RosterError, TrieError,
 };
 
 use crate::ForkProof;
@@ -54,6 +54,8 @@ pub enum EvidenceError {
     MissingDelegation(KeyIndex),
     #[error("the bundle lacks the recipe of {0}, or lists it after a dependent")]
     MissingRecipe(PackageName),
+    #[error("the confirmation by key {0} answers another request, or that key is no replica's")]
+    UnrelatedConfirmation(PublicKey),
     #[error("malformed bundle: {0}")]
     Malformed(&'static str),
 }

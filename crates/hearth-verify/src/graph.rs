@@ -12,7 +12,7 @@ use hearth_core::{
 use hearth_tlog::SignedCheckpoint;
 use serde::Serialize;
 
-use crate::{DrawRule, Vote};
+use crate::{ActionSummary, CosignedTime, DrawRule, Freshness, Vote};
 
 /// Resolves `recipe` to an action, or returns the first dependency that has no closure.
 pub fn compute_action_id<'a>(
@@ -75,6 +75,11 @@ pub enum Status {
     Blocked {
         dependency: PackageName,
     },
+    /// The log did not confirm that it holds nothing which changes the status `evidence`.
+    NotKnown {
+        evidence: Box<Status>,
+        cosigned_at: CosignedTime,
+    },
 }
 
 impl Status {
@@ -84,6 +89,14 @@ impl Status {
             Self::Accepted { output } | Self::Waived { output, .. } => Some(*output),
             _ => None,
         }
+    }
+
+    pub fn is_known(&self) -> bool {
+        !matches!(self, Self::NotKnown { .. })
+    }
+
+    pub fn is_known_refusal(&self) -> bool {
+        self.is_known() && self.get_output().is_none()
     }
 
     /// Whether signed records prove a refusal, as opposed to records being absent.
@@ -119,6 +132,13 @@ impl fmt::Display for Status {
             Self::Blocked { dependency } => {
                 write!(formatter, "blocked by its dependency {dependency}")
             }
+            Self::NotKnown {
+                evidence,
+                cosigned_at,
+            } => write!(
+                formatter,
+                "not known: the log did not confirm the evidence of {cosigned_at}, by which it was {evidence}"
+            ),
         }
     }
 }
@@ -178,6 +198,8 @@ pub struct PackageReport {
     pub draw: Option<ActionDraw>,
     /// The records that the bundle shows. Only a detailed query asks for all of them.
     pub records: Vec<RecordReport>,
+    pub(crate) has_evidence: bool,
+    pub(crate) has_fixed_output: bool,
 }
 
 /// A package to install.
@@ -204,6 +226,8 @@ pub struct Refusal {
     /// The dependents through which it is needed, from a requested package down. It is empty if
     /// `package` was requested.
     pub required_by: Vec<PackageName>,
+    /// The time of the evidence, if the user chose the sources.
+    pub as_of: Option<CosignedTime>,
 }
 
 impl fmt::Display for Refusal {
@@ -216,7 +240,9 @@ impl fmt::Display for Refusal {
         if let Some(root) = self.required_by.first() {
             write!(formatter, ", required by {root}")?;
         }
-        write!(formatter, ") is {}", self.status)
+        write!(formatter, ") is {}", self.status)?;
+        self.as_of
+            .map_or(Ok(()), |time| write!(formatter, ", as of {time}"))
     }
 }
 
@@ -224,6 +250,10 @@ impl fmt::Display for Refusal {
 #[derive(Debug, Clone)]
 pub struct VerifiedGraph {
     pub checkpoint: SignedCheckpoint,
+    pub cosigned_at: CosignedTime,
+    pub freshness: Freshness,
+    /// False if the log, which was to be asked, did not confirm the votes on the requested packages.
+    pub has_all_votes: bool,
     pub charter: Charter,
     pub roster: Roster,
     pub release: Release,
@@ -241,6 +271,11 @@ impl VerifiedGraph {
         self.package_indexes
             .get(name)
             .map(|&index| &self.packages[index])
+    }
+
+    /// The requested packages.
+    pub fn list_roots(&self) -> impl Iterator<Item = &PackageReport> {
+        self.roots.iter().filter_map(|name| self.get_package(name))
     }
 
     /// Whether the release has expired. That does not change what is accepted.
@@ -266,27 +301,43 @@ impl VerifiedGraph {
         Ok(closure)
     }
 
-    /// A package that blocks the installation, preferring one whose refusal is proved.
+    /// A package that blocks the installation, preferring one whose refusal is proved, and then one whose refusal is known.
     pub fn find_refusal(&self) -> Option<Refusal> {
-        let refused_packages = (self.packages.iter().enumerate())
-            .filter(|(_, package)| package.status.get_output().is_none())
-            .filter_map(|(index, package)| Some((index, package, package.action?)));
-        let (index, package, action) =
-            refused_packages.min_by_key(|(_, package, _)| !package.status.is_proved_refusal())?;
-        let mut required_by = Vec::new();
-        let mut name = &package.recipe.name;
-        for dependent in &self.packages[index + 1..] {
-            if !self.roots.contains(name) && dependent.recipe.dependencies.contains_key(name) {
-                name = &dependent.recipe.name;
-                required_by.push(name.clone());
+        self.find_refusal_below(self.roots.iter().collect())
+    }
+
+    /// [`Self::find_refusal`] for one of the requested packages.
+    pub fn find_root_refusal(&self, root: &PackageName) -> Option<Refusal> {
+        self.find_refusal_below([root].into())
+    }
+
+    fn find_refusal_below(&self, roots: BTreeSet<&PackageName>) -> Option<Refusal> {
+        let is_refused = |package: &PackageReport| package.status.get_output().is_none();
+        if !self.packages.iter().any(is_refused) {
+            return None;
+        }
+        // Each required package, with the dependent through which it is required.
+        let mut dependents: HashMap<_, _> = roots.into_iter().map(|root| (root, None)).collect();
+        for package in self.packages.iter().rev() {
+            if dependents.contains_key(&package.recipe.name) {
+                for name in package.recipe.dependencies.keys() {
+                    dependents.entry(name).or_insert(Some(&package.recipe.name));
+                }
             }
         }
+        let (package, action) = (self.packages.iter())
+            .filter(|package| is_refused(package) && dependents.contains_key(&package.recipe.name))
+            .filter_map(|package| Some((package, package.action?)))
+            .min_by_key(|(each, _)| (!each.status.is_proved_refusal(), !each.status.is_known()))?;
+        let path = std::iter::successors(dependents[&package.recipe.name], |name| dependents[name]);
+        let mut required_by: Vec<_> = path.cloned().collect();
         required_by.reverse();
         Some(Refusal {
             package: package.recipe.name.clone(),
             action,
             status: package.status.clone(),
             required_by,
+            as_of: (self.freshness == Freshness::AsOf).then_some(self.cosigned_at),
         })
     }
 
@@ -299,6 +350,28 @@ impl VerifiedGraph {
 }
 
 impl PackageReport {
+    /// Whether an entry that the bundle omits could change the status. A `Provisional` entry would
+    /// restrict a waiver to its own variant.
+    pub fn depends_on_absence(&self) -> bool {
+        match self.status {
+            Status::Accepted { .. } => false,
+            Status::Waived { .. } => !self.has_fixed_output,
+            _ => true,
+        }
+    }
+
+    pub(crate) fn summarize_action(&self) -> ActionSummary {
+        let votes = self.records.iter().filter_map(RecordReport::to_vote);
+        ActionSummary {
+            has_draw: self.draw.is_some(),
+            has_evidence: self.has_evidence,
+            has_fixed_output: self.has_fixed_output,
+            votes: votes
+                .map(|vote| (vote.operator, vote.output.is_some()))
+                .collect(),
+        }
+    }
+
     fn to_closure_package(&self) -> Option<ClosurePackage> {
         Some(ClosurePackage {
             name: self.recipe.name.clone(),

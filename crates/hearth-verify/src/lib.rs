@@ -3,46 +3,46 @@
 //! [`DrawRule`] and [`Judge`] decide what a set of votes proves. [`Verifier`] takes a [`Bundle`]
 //! from an untrusted source and returns a [`VerifiedGraph`] under the client's [`Policy`].
 
-#[cfg(false)]
 mod assess;
 mod bundle;
 mod checkpoint;
-#[cfg(false)]
 mod client_state;
+mod confirmation;
 mod decision;
 mod draw;
 mod error;
-#[cfg(false)]
+mod freshness;
 mod graph;
 mod judge;
-#[cfg(false)]
 mod log_view;
 mod policy;
+mod report;
+mod resolve;
 mod risk;
 mod rule;
-#[cfg(false)]
 mod signatures;
-#[cfg(false)]
+mod status;
 mod verifier;
 pub mod weights;
 
 pub use bundle::{
     Bundle, BundleRequest, Consistency, Detail, Leaf, MAX_BUNDLE_BYTES, compute_fingerprint,
 };
-pub use checkpoint::{ForkProof, verify_checkpoint};
-#[cfg(false)]
+pub use checkpoint::{ForkProof, verify_checkpoint, verify_cosigned_time};
 pub use client_state::ClientState;
+pub use confirmation::{
+    ActionSummary, Confirmation, ConfirmationRequest, Confirmations, MAX_CONFIRMED_ACTION_COUNT,
+    MAX_CONFIRMED_PACKAGE_COUNT,
+};
 pub use decision::{ActionVotes, Decision};
 pub use draw::{DrawOrder, DrawTable};
 pub use error::EvidenceError;
-#[cfg(false)]
-pub use graph::{
-    ActionDraw, ClosurePackage, PackageReport, RecordReport, Refusal, Status, VerifiedGraph,
-    compute_action_id, compute_closure_id,
-};
+pub use freshness::{CosignedTime, Freshness};
+pub use graph::{ClosurePackage, VerifiedGraph};
 pub use judge::{Judge, Verdict, Vote};
 pub use policy::{CheckpointRule, NamedRule, Policy, Waiver};
+pub use report::{ActionDraw, OutputReport, PackageReport, RecordReport};
 pub use risk::{compute_forgery_risk, count_colluders};
 pub use rule::{DrawRule, Passage, get_half_points};
-#[cfg(false)]
+pub use status::{Refusal, Status};
 pub use verifier::{Query, Verifier};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use hearth_core::{ChannelName, Charter, ObjectId, PackageName, Release};
+use hearth_core::{ActionId, ChannelName, Charter, NetworkId, ObjectId, PackageName, Release};
 use hearth_tlog::hash_leaf;
 
 use crate::assess::Assessor;
@@ -10,8 +10,9 @@ use crate::checkpoint::verify_extension;
 use crate::log_view::{LogView, replay_amendments};
 use crate::signatures::SignatureQueue;
 use crate::{
-    Bundle, BundleRequest, ClientState, ClosurePackage, Detail, EvidenceError, PackageReport,
-    Policy, Status, VerifiedGraph, compute_action_id, compute_closure_id, verify_checkpoint,
+    Bundle, BundleRequest, ClientState, ClosurePackage, ConfirmationRequest, Detail, EvidenceError,
+    Freshness, MAX_CONFIRMED_ACTION_COUNT, PackageReport, Policy, Status, VerifiedGraph,
+    compute_action_id, compute_closure_id, verify_checkpoint, verify_cosigned_time,
 };
 
 /// The packages that a client asks about.
@@ -58,6 +59,51 @@ impl Verifier {
         }
     }
 
+    pub fn get_query(&self) -> &Query {
+        &self.query
+    }
+
+    pub fn get_state(&self) -> &ClientState {
+        &self.state
+    }
+
+    pub fn compute_network_id(&self) -> NetworkId {
+        self.genesis.compute_network_id()
+    }
+
+    /// Makes every later bundle extend `graph`.
+    pub fn record_graph(&mut self, graph: &VerifiedGraph) {
+        self.state.record_graph(graph);
+    }
+
+    /// A verifier of any checkpoint by the known charter's replicas, with no package.
+    pub fn to_head_verifier(&self) -> Self {
+        let mut state = ClientState::default();
+        state.charter = self.state.charter;
+        let query = Query::new(self.query.channel.clone(), []);
+        Self::new(self.genesis.clone(), self.policy.clone(), state, query)
+    }
+
+    /// Asks about the first [`MAX_CONFIRMED_ACTION_COUNT`] of `actions`.
+    pub fn create_confirmation_request(
+        &self,
+        nonce: [u8; 16],
+        actions: impl IntoIterator<Item = ActionId>,
+    ) -> ConfirmationRequest {
+        ConfirmationRequest {
+            nonce,
+            checkpoint: (self.state.checkpoint.as_ref())
+                .map(|signed| (signed.checkpoint.size, signed.checkpoint.root)),
+            channel: self.query.channel.clone(),
+            release_sequence: self.query.release_sequence,
+            packages: BTreeSet::new(),
+            actions: actions
+                .into_iter()
+                .take(MAX_CONFIRMED_ACTION_COUNT)
+                .collect(),
+        }
+    }
+
     pub fn create_request(&self) -> BundleRequest {
         let Query {
             channel,
@@ -70,6 +116,7 @@ impl Verifier {
             release_sequence,
             packages,
             known_size: self.state.get_known_size(),
+            min_size: 0,
             draw: self.policy.draw,
             root_keys: self
                 .policy
@@ -137,7 +184,12 @@ impl Verifier {
                 .get_output()
                 .and_then(|output| compute_closure_id(recipe, output, get_closure));
             package_indexes.insert(recipe.name.clone(), packages.len());
+            let entries = action.and_then(|action| view.actions.get(&action));
+            let has_evidence = entries.is_some_and(|each| each.evidence.is_some());
             packages.push(PackageReport {
+                has_evidence,
+                has_fixed_output: has_evidence
+                    || entries.is_some_and(|each| each.provisional.is_some()),
                 recipe_id,
                 recipe: recipe.clone(),
                 action,
@@ -150,6 +202,9 @@ impl Verifier {
 
         let graph = VerifiedGraph {
             checkpoint: bundle.checkpoint.clone(),
+            cosigned_at: verify_cosigned_time(&bundle.checkpoint, &view.charter)?,
+            freshness: Freshness::AsOf,
+            has_all_votes: true,
             charter: view.charter,
             roster: view.roster,
             release,

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::context::{Context, print_on_stderr};
 use crate::exit::ExitStatus;
 use crate::format::format_release_options;
+use crate::freshness::NOT_KNOWN_HINT;
 use crate::progress::ProgressBar;
 
 #[derive(clap::Args)]
@@ -38,6 +39,10 @@ impl ProfileArguments {
 /// Opens the client. `policy` replaces the policy of the settings.
 pub(crate) fn open_client(context: &Context, policy: Option<&str>) -> anyhow::Result<Client> {
     let client = Client::open(&context.get_directories()?).map_err(convert_client_error)?;
+    override_policy(client, policy)
+}
+
+pub(crate) fn override_policy(client: Client, policy: Option<&str>) -> anyhow::Result<Client> {
     Ok(match policy {
         Some(name) => client.with_policy(load_policy(name, Path::new(""))?),
         None => client,
@@ -90,6 +95,10 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
             "the profile is unchanged; free some space, for example with `hearth gc`",
         ),
         ClientError::Configuration(diagnostic) => return diagnostic.clone().into(),
+        ClientError::Refused(refusal) if !refusal.status.is_known() => {
+            (Unavailable, NOT_KNOWN_HINT)
+        }
+        ClientError::Evidence(FetchError::NotKnown { .. }) => (Unavailable, NOT_KNOWN_HINT),
         ClientError::Refused(refusal) => {
             let release_options =
                 format_release_options(options.channel.as_ref(), options.release_sequence);
@@ -137,13 +146,13 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
 }
 
 fn describe_evidence_error(error: &FetchError) -> (ExitStatus, &'static str) {
-    let FetchError::NotFound(error) = error else {
+    let FetchError::NotFound { claim, .. } = error else {
         return (
             ExitStatus::Unavailable,
             "retry, or add a source with --source",
         );
     };
-    let hint = match error {
+    let hint = match claim {
         LookupError::UnknownChannel(_) => {
             "choose another channel with --channel, or publish a release on this one"
         }

@@ -11,7 +11,9 @@ use crate::client::{convert_client_error, open_client};
 use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::format_release_options;
-use crate::selection::QueryArguments;
+use crate::freshness::{create_not_known_error, print_graph_freshness};
+use crate::network::NetworkArguments;
+use crate::selection::{QueryArguments, SourceArguments};
 
 #[derive(clap::Args)]
 pub(crate) struct PackageArguments {
@@ -19,6 +21,10 @@ pub(crate) struct PackageArguments {
     package: PackageName,
     #[command(flatten)]
     query: QueryArguments,
+    #[command(flatten)]
+    sources: SourceArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 /// A package's verified build graph, with every record of the package itself.
@@ -32,12 +38,28 @@ pub(crate) struct Inspection {
 
 impl PackageArguments {
     pub(crate) async fn inspect_package(self, context: &Context) -> anyhow::Result<Inspection> {
-        Inspection::fetch(self.package, self.query, context).await
+        let mut client = self.network.open_client(
+            context,
+            self.query.channel.clone(),
+            self.query.policy.as_deref(),
+        )?;
+        self.sources.apply_to(client.get_settings_mut())?;
+        Inspection::fetch_with_client(client, self.package, self.query, context).await
     }
 }
 
 impl Inspection {
     pub(crate) async fn fetch(
+        name: PackageName,
+        arguments: QueryArguments,
+        context: &Context,
+    ) -> anyhow::Result<Self> {
+        let client = open_client(context, arguments.policy.as_deref())?;
+        Self::fetch_with_client(client, name, arguments, context).await
+    }
+
+    async fn fetch_with_client(
+        client: Client,
         name: PackageName,
         arguments: QueryArguments,
         context: &Context,
@@ -49,7 +71,6 @@ impl Inspection {
         } = arguments;
         let mut options = format_release_options(channel.as_ref(), release);
         options.extend(policy.iter().map(|policy| format!(" --policy {policy}")));
-        let client = open_client(context, policy.as_deref())?;
         let channel = channel.unwrap_or_else(|| client.get_settings().channel.clone());
         let query = Query {
             release_sequence: release,
@@ -60,6 +81,10 @@ impl Inspection {
             .fetch_graph(query)
             .await
             .map_err(convert_client_error)?;
+        if let Some(refusal) = graph.find_refusal().filter(|each| !each.status.is_known()) {
+            return Err(convert_client_error(Box::new(refusal).into()));
+        }
+        print_graph_freshness(&graph, context);
         Ok(Self {
             client,
             graph,
@@ -91,6 +116,14 @@ impl Inspection {
             return Err(ExitStatus::Refused.wrap_with_hint(error, hint));
         }
         Ok(package)
+    }
+
+    /// Fails if a source may have withheld a vote that answers `question`.
+    pub(crate) fn require_all_votes(&self, question: &str) -> anyhow::Result<()> {
+        match self.graph.has_all_votes {
+            true => Ok(()),
+            false => Err(create_not_known_error(question, self.graph.cosigned_at)),
+        }
     }
 
     pub(crate) fn create_fetcher(&self) -> Fetcher {

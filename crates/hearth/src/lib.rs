@@ -8,6 +8,7 @@ mod commands;
 mod context;
 mod exit;
 mod format;
+mod freshness;
 mod governance;
 mod inspection;
 mod local_build;

@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::anyhow;
 use hearth_api::log::{LogState, Rejection};
 use hearth_api::{LogClient, LogError, UrlOverrides, read_trust_file};
-use hearth_client::Settings;
+use hearth_client::{Client, Directories, Settings};
 use hearth_core::{ChannelName, Charter};
 use hearth_io::{ClientOptions, build_client};
 
+use crate::client::{convert_client_error, open_client, override_policy};
 use crate::context::Context;
 use crate::exit::ExitStatus;
 
@@ -36,6 +37,29 @@ pub(crate) struct Network {
 }
 
 impl NetworkArguments {
+    /// Opens the client of the selected network. If `init` set up another network or none, its
+    /// settings do not apply, and `channel` or else the only channel is used.
+    pub(crate) fn open_client(
+        &self,
+        context: &Context,
+        channel: Option<ChannelName>,
+        policy: Option<&str>,
+    ) -> anyhow::Result<Client> {
+        let directories = context.get_directories()?;
+        let genesis = self
+            .trust_file
+            .as_deref()
+            .map(read_trust_file)
+            .transpose()?;
+        let Some(genesis) = genesis.filter(|genesis| !is_initialized_for(genesis, &directories))
+        else {
+            return open_client(context, policy);
+        };
+        let channel = channel.map_or_else(|| require_channel(None, &genesis), Ok)?;
+        let client = Client::new(&directories, genesis, Settings::new(channel));
+        override_policy(client.map_err(convert_client_error)?, policy)
+    }
+
     /// Reads the trust file. It sends nothing yet.
     pub(crate) fn connect(&self, context: &Context) -> anyhow::Result<Network> {
         let path = match &self.trust_file {
@@ -74,8 +98,7 @@ impl Network {
     ) -> anyhow::Result<ChannelName> {
         let read_configured_channel = || {
             let directories = context.get_directories().ok()?;
-            let is_same_network =
-                read_trust_file(&directories.get_trust_path()).ok()? == self.genesis;
+            let is_same_network = is_initialized_for(&self.genesis, &directories);
             Some(
                 Settings::read(&directories)
                     .ok()
@@ -85,6 +108,10 @@ impl Network {
         };
         require_channel(channel.or_else(read_configured_channel), charter)
     }
+}
+
+fn is_initialized_for(genesis: &Charter, directories: &Directories) -> bool {
+    read_trust_file(&directories.get_trust_path()).is_ok_and(|stored| stored == *genesis)
 }
 
 /// Returns `channel` if the charter lists it. `None` stands for the charter's only channel.

@@ -65,7 +65,8 @@ impl StatusArguments {
 
 #[derive(Default, clap::Args)]
 pub(crate) struct WaitArguments {
-    /// Wait until every package is installable or has a known reason not to be.
+    /// Wait until every package is installable or has a known reason not to be. The exit status is 3 if
+    /// another release supersedes this one first.
     #[arg(long)]
     pub(crate) wait: bool,
     /// Stop waiting after this many seconds, with exit status 4.
@@ -134,6 +135,26 @@ pub(crate) async fn fetch_status(
 /// A superseded release may never settle, because nothing new is scheduled for it.
 fn is_final(status: &ReleaseStatus) -> bool {
     status.progress.is_settled() || status.is_superseded || status.error.is_some()
+}
+
+/// Fails if a wait ended although the release will not be finished.
+pub(crate) fn require_finished(status: &ReleaseStatus) -> anyhow::Result<()> {
+    let release = format!("{} release {}", status.channel, status.sequence);
+    let (error, hint) = match &status.error {
+        Some(cause) => (
+            anyhow!("{release} cannot be built: {cause}"),
+            "publish a corrected release".to_owned(),
+        ),
+        None if status.progress.is_settled() => return Ok(()),
+        None => (
+            anyhow!("{release} was superseded before it was built"),
+            format!(
+                "`hearth status --channel {} --wait` waits for the latest release",
+                status.channel
+            ),
+        ),
+    };
+    Err(ExitStatus::Refused.wrap_with_hint(error, hint))
 }
 
 fn format_progress(status: &ReleaseStatus) -> String {

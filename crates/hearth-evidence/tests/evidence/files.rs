@@ -96,6 +96,7 @@ fn incremental_writes_give_the_same_bundles_as_one_write() {
     );
 
     let request = SearchRequest {
+        release_sequence: None,
         channel: get_channel(),
         text: "THE P249".into(),
     };

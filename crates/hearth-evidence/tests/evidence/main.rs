@@ -1,5 +1,6 @@
 //! The writer, the assembler and the verifier together, on logs that the tests compose.
 
+mod confirmation;
 mod files;
 mod history;
 mod policies;

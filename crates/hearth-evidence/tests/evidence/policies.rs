@@ -7,18 +7,18 @@ use hearth_verify::{ClientState, EvidenceError, Policy, Status};
 
 use crate::*;
 
-fn parse_policy(text: &str) -> Policy {
+pub(crate) fn parse_policy(text: &str) -> Policy {
     toml::from_str(text).unwrap()
 }
 
-fn format_root_key(operator: u32) -> String {
+pub(crate) fn format_root_key(operator: u32) -> String {
     format!(
         "\"{}\"",
         derive_key(&format!("root-{operator}")).public_key()
     )
 }
 
-fn create_waiver(operator: u32) -> Policy {
+pub(crate) fn create_waiver(operator: u32) -> Policy {
     parse_policy(&format!(
         "[[waivers]]\nroot_key = {}",
         format_root_key(operator)
@@ -47,7 +47,7 @@ fn closure_holds_runtime_dependencies_but_build_dependencies_must_be_accepted_to
         .to_closure()
         .unwrap_err();
     let expected = format!(
-        "package compiler (action {compiler}, required by app) is pending: too few operators have vouched for an output"
+        "package compiler (action {compiler}, required by app) is pending: too few operators have vouched for an output, as of an unknown time"
     );
     assert_eq!(refusal.to_string(), expected);
 

@@ -21,20 +21,20 @@ use crate::{
     Status, VerifiedGraph, assemble_bundle, build_pair, create_default_verifier, publish_pair,
 };
 
-async fn serve_router(router: Router) -> SourceLocation {
+pub(crate) async fn serve_router(router: Router) -> SourceLocation {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async { axum::serve(listener, router).await });
     SourceLocation::Http(url)
 }
 
-fn write_mirror(log: &TestLog) -> TempDir {
+pub(crate) fn write_mirror(log: &TestLog) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     log.write_mirror(directory.path());
     directory
 }
 
-fn create_client() -> reqwest::Client {
+pub(crate) fn create_client() -> reqwest::Client {
     build_client(&ClientOptions::default()).unwrap()
 }
 
@@ -81,14 +81,40 @@ async fn a_mirror_a_web_server_and_a_directory_give_the_same_closure() {
         assert!(
             matches!(
                 result,
-                Err(FetchError::NotFound(LookupError::UnknownPackage(_)))
+                Err(FetchError::NotFound {
+                    claim: LookupError::UnknownPackage(_),
+                    ..
+                })
             ),
             "{source:?}"
         );
-        let summaries = search_packages(&create_client(), source, &get_channel(), "p199")
+        let request = SearchRequest {
+            channel: get_channel(),
+            release_sequence: None,
+            text: "p199".into(),
+        };
+        let summaries = search_packages(&create_client(), source, request)
             .await
             .unwrap();
         assert_eq!(summaries.len(), 11);
+    }
+}
+
+#[tokio::test]
+async fn a_web_server_may_refuse_a_post_in_any_way() {
+    let (log, _) = build_pair(4);
+    let directory = write_mirror(&log);
+    for status in [200, 302, 400, 411, 500, 502] {
+        let refuse = async move || {
+            (
+                reqwest::StatusCode::from_u16(status).unwrap(),
+                "<html></html>",
+            )
+        };
+        let router = (Router::new().route(BUNDLE_PATH, post(refuse)))
+            .fallback_service(tower_http::services::ServeDir::new(directory.path()));
+        let graph = fetch_package(&log, &[serve_router(router).await], "app").await;
+        assert!(graph.unwrap().to_closure().is_ok(), "{status}");
     }
 }
 

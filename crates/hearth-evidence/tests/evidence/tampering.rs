@@ -10,7 +10,7 @@ use hearth_verify::{Bundle, ClientState, EvidenceError, Leaf, Policy};
 use crate::*;
 
 /// Replaces the leaves of `bundle` with those of `log` at `indexes`, under a valid proof.
-fn select_leaves(log: &TestLog, bundle: &mut Bundle, indexes: &[u64]) {
+pub(crate) fn select_leaves(log: &TestLog, bundle: &mut Bundle, indexes: &[u64]) {
     let tree: MemoryTree = log.leaves.iter().map(|leaf| hash_leaf(leaf)).collect();
     bundle.leaves = indexes
         .iter()

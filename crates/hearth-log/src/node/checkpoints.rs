@@ -9,7 +9,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::{join, join_all};
 use hearth_core::{Charter, Replica};
-use hearth_tlog::{Checkpoint, KeyType, NoteKey, NoteSignature, SignedCheckpoint};
+use hearth_tlog::{
+    Checkpoint, KeyType, MAX_NOTE_SIGNATURES, NoteKey, NoteSignature, SignedCheckpoint,
+};
+use hearth_verify::verify_cosigned_time;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -24,6 +27,8 @@ const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
 const MINORITY_WAIT: Duration = Duration::from_millis(3);
 /// How often an unchanged checkpoint is sent again, for replicas that restarted.
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// How often an idle log is cosigned again. Clients take a checkpoint as current for 30 s.
+const COSIGN_INTERVAL: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The signatures collected for one checkpoint.
@@ -74,6 +79,16 @@ fn is_signed_by(charter: &Charter, replica: &Replica, signed: &SignedCheckpoint)
         NoteKey::for_log(&charter.origin, replica.key.0),
         cosigner_key,
     ]) == Ok(2)
+}
+
+fn add_missing_signers(signed: &mut SignedCheckpoint, earlier: &SignedCheckpoint) {
+    for line in &earlier.signatures {
+        let has_signer = (signed.signatures.iter())
+            .any(|other| (&other.name, other.key_id) == (&line.name, line.key_id));
+        if !has_signer && signed.signatures.len() < MAX_NOTE_SIGNATURES {
+            signed.signatures.push(line.clone());
+        }
+    }
 }
 
 /// Runs while this replica leads and the charter is unchanged.
@@ -160,13 +175,19 @@ async fn publish_proposals(
         .await;
         let mut next_is_due = std::pin::pin!(async {
             sleep_until(start_time + MIN_CHECKPOINT_INTERVAL).await;
-            let _ = size.wait_for(|size| *size > proposed_size).await;
+            let has_grown = size.wait_for(|size| *size > proposed_size);
+            let has_grown = timeout(COSIGN_INTERVAL, has_grown).await.is_ok();
+            match has_grown {
+                true => Ok(()),
+                // A deposed leader must not have an old size cosigned with a new time.
+                false => node.wait_for_barrier().await,
+            }
         });
         loop {
             let signed = updates.borrow_and_update().to_signed_checkpoint();
             node.publish_checkpoint(signed);
             tokio::select! {
-                () = &mut next_is_due => break,
+                result = &mut next_is_due => break result?,
                 _ = updates.changed() => {}
             }
         }
@@ -330,14 +351,20 @@ impl Node {
         self.run_blocking(adopt).await?
     }
 
-    /// The published checkpoint never shrinks, and at one size never loses signatures.
-    fn publish_checkpoint(&self, signed: SignedCheckpoint) {
-        let get_rank =
-            |signed: &SignedCheckpoint| (signed.checkpoint.size, signed.signatures.len());
+    /// The published checkpoint never shrinks. At one size it never gets older and never loses a
+    /// signer, which a client's policy may require.
+    fn publish_checkpoint(&self, mut signed: SignedCheckpoint) {
+        let charter = self.get_charter();
+        let get_time = |signed: &SignedCheckpoint| verify_cosigned_time(signed, &charter).ok();
         self.checkpoint.send_if_modified(|current| {
-            let is_newer = current
-                .as_deref()
-                .is_none_or(|current| get_rank(current) <= get_rank(&signed) && *current != signed);
+            let is_newer = match current.as_deref() {
+                Some(current) if current.checkpoint == signed.checkpoint => {
+                    add_missing_signers(&mut signed, current);
+                    *current != signed && get_time(current) <= get_time(&signed)
+                }
+                Some(current) => current.checkpoint.size < signed.checkpoint.size,
+                None => true,
+            };
             if is_newer {
                 self.metrics
                     .checkpoint_size

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::{ConnectInfo, DefaultBodyLimit, Path, Query, State};
-use axum::http::{Extensions, HeaderMap, header};
+use axum::http::{Extensions, HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use hearth_api::log::{
-    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH,
-    EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES,
+    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, CHECKPOINT_PATH, CONFIRM_PATH, CheckpointQuery,
+    ENTRIES_PATH, EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES,
     MAX_RECORD_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery,
     ReplicaStatus, STATE_PATH, STATUS_PATH,
 };
@@ -20,6 +20,7 @@ use hearth_consensus::Role;
 use hearth_core::{ActionId, ObjectId};
 use hearth_io::{Borsh, HttpError};
 use hearth_tlog::{SignedCheckpoint, TileId, TileKind, split_bundle};
+use hearth_verify::{ConfirmationRequest, MAX_CONFIRMED_ACTION_COUNT, MAX_CONFIRMED_PACKAGE_COUNT};
 use serde_json::json;
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
@@ -53,6 +54,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route(AMENDMENTS_PATH, get(get_amendments))
         .route(REVOKED_KEYS_PATH, get(get_revoked_keys))
         .route(RECORDS_PATH, post(list_records))
+        .route(CONFIRM_PATH, post(confirm_query))
         .route(STATUS_PATH, get(get_status))
         .route(HAS_OBJECTS_PATH, post(check_objects))
         .route(&format!("{ACTIONS_PATH}/{{action}}"), get(get_action))
@@ -306,6 +308,33 @@ async fn list_records(
         Ok(Borsh(page).into_response())
     };
     node.run_read(read_page).await
+}
+
+async fn confirm_query(
+    State(node): NodeState,
+    Borsh(request): Borsh<ConfirmationRequest>,
+) -> Result<Response, NodeError> {
+    if request.actions.len() > MAX_CONFIRMED_ACTION_COUNT
+        || request.packages.len() > MAX_CONFIRMED_PACKAGE_COUNT
+    {
+        return Err(HttpError::bad_request(format!(
+            "a request names at most {MAX_CONFIRMED_ACTION_COUNT} actions and {MAX_CONFIRMED_PACKAGE_COUNT} packages"
+        ))
+        .into());
+    }
+    node.check_recovered()?;
+    node.wait_for_barrier().await?;
+    let confirm = move |node: &Node| {
+        if let Some((size, root)) = request.checkpoint
+            && (size > *node.size.borrow() || node.files.compute_root(size)? != root)
+        {
+            let message = format!("the log does not extend the client's checkpoint of size {size}");
+            return Ok(HttpError::new(StatusCode::CONFLICT, message).into_response());
+        }
+        let confirmation = node.machine.read().create_confirmation(&request)?;
+        Ok(Borsh(node.keys.sign_confirmation(&node.network, confirmation)).into_response())
+    };
+    node.run_read(confirm).await
 }
 
 async fn get_action(

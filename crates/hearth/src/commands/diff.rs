@@ -60,6 +60,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             let result =
                 diff_outputs(&fetcher, report.left.blob, right.blob, arguments.max_size).await;
             report.difference = Some(result.map_err(convert_artifact_error)?);
+        } else {
+            inspection.require_all_votes(&format!("whether {name} has a second output"))?;
         }
         Ok(report)
     })?;
@@ -77,6 +79,9 @@ fn select_output(
         inspection.format_command("why", package)
     );
     let Some(selector) = selector.map(str::trim) else {
+        if groups.is_empty() {
+            inspection.require_all_votes(&format!("whether an operator has built {package}"))?;
+        }
         let error =
             || ExitStatus::Refused.wrap_with_hint(anyhow!("no operator has built {package}"), hint);
         return groups.first().cloned().ok_or_else(error);
@@ -91,6 +96,7 @@ fn select_output(
     match (groups.iter().find(has_operator), &matches[..]) {
         (Some(group), _) | (None, &[group]) => Ok(group.clone()),
         (None, _) => {
+            inspection.require_all_votes(&format!("whether {selector:?} matches one output"))?;
             let error = anyhow!(
                 "{selector:?} matches {} of {package}",
                 format_count(matches.len(), "output")

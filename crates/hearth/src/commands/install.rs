@@ -7,6 +7,7 @@ use indicatif::DecimalBytes;
 use crate::client::{ProfileArguments, ProgressReporter, convert_install_error, open_client};
 use crate::context::Context;
 use crate::format::format_count;
+use crate::freshness::{is_conclusive, print_freshness};
 use crate::selection::{QueryArguments, SourceArguments};
 
 /// Verify packages and install them with everything that they need at run time.
@@ -44,7 +45,7 @@ impl SelectionArguments {
             &InstallOptions,
             Arc<dyn Reporter>,
         ) -> Result<InstallReport, ClientError>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<InstallReport> {
         // Huge pages double the resident memory of a short, many-threaded run and do not speed it
         // up (journal/install-pipeline.md). A kernel that refuses this only costs memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
@@ -61,7 +62,8 @@ impl SelectionArguments {
             let result = operation(&client, &options, reporter).await;
             result.map_err(|error| convert_install_error(error, &options))
         })?;
-        print_install_report(&report, context)
+        print_install_report(&report, context)?;
+        Ok(report)
     }
 }
 
@@ -70,7 +72,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         packages,
         selection,
     } = arguments;
-    selection.change_profile(packages, context, Client::install)
+    selection
+        .change_profile(packages, context, Client::install)
+        .map(drop)
 }
 
 fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Result<()> {
@@ -89,6 +93,12 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
     }
     for release in &report.releases {
         let (channel, sequence) = (&release.channel, release.sequence);
+        print_freshness(
+            (channel, sequence),
+            release.freshness,
+            release.cosigned_at,
+            context,
+        );
         if release.is_stale {
             context.print_warning(format_args!(
                 "{channel} release {sequence} is stale: it has expired, and the sources may be \
@@ -114,18 +124,24 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
             DecimalBytes(report.fetched_bytes)
         ));
     }
+    let is_latest = (report.releases.iter()).all(|release| is_conclusive(release.freshness));
     context.print_report(report, |report| {
-        report.packages.iter().map(format_change).collect()
+        report
+            .packages
+            .iter()
+            .map(|change| format_change(change, is_latest))
+            .collect()
     })
 }
 
-fn format_change(change: &PackageChange) -> String {
+fn format_change(change: &PackageChange, is_latest: bool) -> String {
     let PackageChange { name, version, .. } = change;
     let text = match &change.previous_version {
         None => format!("Installed {name} {version}"),
         Some(previous) if previous != version => format!("Changed {name} {previous} -> {version}"),
         Some(_) if change.is_changed => format!("Rebuilt {name} {version}"),
-        Some(_) => format!("Unchanged {name} {version}"),
+        Some(_) if is_latest => format!("Unchanged {name} {version}"),
+        Some(_) => format!("Kept {name} {version}"),
     };
     text.trim_end().replace('\n', "\\n") + "\n"
 }

@@ -71,6 +71,9 @@ async fn find_log(
                 .is_none_or(|selected| selected == *operator)
         })
         .collect();
+    if runs.is_empty() {
+        inspection.require_all_votes(&format!("whether {name} has such a run"))?;
+    }
     let is_success = |record: &RecordReport| matches!(record.outcome, Outcome::Success { .. });
     let is_accepted = |record: &RecordReport| {
         package

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::format_count;
 use crate::network::{Network, NetworkArguments, convert_log_error, require_channel};
-use crate::release_status::{WaitArguments, fetch_status, format_status};
+use crate::release_status::{WaitArguments, fetch_status, format_status, require_finished};
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 
@@ -136,7 +136,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         }
         Ok(report)
     })?;
-    context.print_report(&report, format_report)
+    context.print_report(&report, format_report)?;
+    report.status.as_ref().map_or(Ok(()), require_finished)
 }
 
 fn format_report(

@@ -1,9 +1,12 @@
 use hearth_client::ClientError;
 use hearth_core::ChannelName;
+use hearth_evidence::{SearchRequest, search_packages};
+use hearth_verify::Query;
 
 use crate::client::{convert_client_error, open_client};
 use crate::context::Context;
 use crate::format::format_table;
+use crate::freshness::{create_not_known_error, is_conclusive, print_graph_freshness};
 use crate::selection::SourceArguments;
 
 /// Find packages by a part of their name or description.
@@ -28,15 +31,26 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         .as_ref()
         .unwrap_or(&client.get_settings().channel);
     let text = arguments.text.as_deref().unwrap_or_default().trim();
-    let sources = client
-        .list_evidence_sources()
-        .map_err(convert_client_error)?;
-    let packages = context.block_on(async {
-        let result =
-            hearth_evidence::search_packages(client.get_http(), &sources, channel, text).await;
-        result.map_err(|error| convert_client_error(ClientError::Evidence(error)))
+    let (head, packages) = context.block_on(async {
+        let search = async {
+            let head = client.fetch_graph(Query::new(channel.clone(), [])).await?;
+            let request = SearchRequest {
+                channel: channel.clone(),
+                release_sequence: Some(head.release.sequence),
+                text: text.to_owned(),
+            };
+            let result =
+                search_packages(client.get_http(), &client.list_evidence_sources()?, request).await;
+            Ok((head, result.map_err(ClientError::Evidence)?))
+        };
+        search.await.map_err(convert_client_error)
     })?;
+    print_graph_freshness(&head, context);
     if packages.is_empty() {
+        if !is_conclusive(head.freshness) {
+            let question = format!("whether a package of {channel} matches {text:?}");
+            return Err(create_not_known_error(&question, head.cosigned_at));
+        }
         context.print_progress(format_args!("No package of {channel} matches {text:?}"));
     }
     context.print_report(&packages, |packages| {

@@ -2,7 +2,7 @@ use hearth_core::PackageName;
 
 use crate::context::Context;
 use crate::network::NetworkArguments;
-use crate::release_status::{StatusArguments, WaitArguments, format_status};
+use crate::release_status::{StatusArguments, WaitArguments, format_status, require_finished};
 
 /// Show how far a release is built, and what it waits for.
 ///
@@ -29,5 +29,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let network = network.connect(context)?;
     let status =
         context.block_on(release.fetch_release_status(network, package, &wait, context))?;
-    context.print_report(&status, format_status)
+    context.print_report(&status, format_status)?;
+    if wait.wait {
+        require_finished(&status)?;
+    }
+    Ok(())
 }

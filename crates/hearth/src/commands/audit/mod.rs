@@ -16,6 +16,7 @@ use crate::client::{ProfileArguments, convert_client_error, open_client};
 use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::{format_count, format_operators, format_table};
+use crate::freshness::create_not_known_error;
 use crate::network::NetworkArguments;
 
 /// After this long without an answer from the log, the audit depends on the mirrors alone.
@@ -215,7 +216,11 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
                 Some(_) => {
                     "now resolves to another closure; `hearth upgrade` installs that one".to_owned()
                 }
-                None => format!("is {}", package.status),
+                None if package.status.is_known() => format!("is {}", package.status),
+                None => {
+                    let question = format!("whether {name} satisfies the policy");
+                    return Err(create_not_known_error(&question, graph.cosigned_at));
+                }
             };
             changed_packages.insert(name.clone(), cause);
         }

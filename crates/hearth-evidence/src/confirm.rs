@@ -1,0 +1,71 @@
+//! Asks every log replica at once for its signed confirmation.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hearth_api::Backoff;
+use hearth_api::log::{CONFIRM_PATH, MAX_BODY_BYTES};
+use hearth_core::{Charter, NetworkId, Signed};
+use hearth_io::wire::{encode, fetch_bytes};
+use hearth_verify::{Confirmation, ConfirmationRequest, Confirmations};
+use reqwest::StatusCode;
+use tokio::time::{Instant, timeout_at};
+
+/// How long the other replicas may take once a majority has answered, in case a faulty one is in it.
+const MINORITY_TIMEOUT: Duration = Duration::from_millis(250);
+/// The delays between requests to a replica that waits for a leader.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+
+/// Collects responses until `is_sufficient` holds. Returns `None` unless a majority of the replicas
+/// of `charter` answers within `timeout`.
+pub(crate) async fn fetch_confirmations(
+    http: &reqwest::Client,
+    network: NetworkId,
+    charter: &Charter,
+    request: ConfirmationRequest,
+    timeout: Duration,
+    is_sufficient: impl Fn(&Confirmations) -> bool,
+) -> Option<Confirmations> {
+    let body = encode(&request);
+    let mut responses: FuturesUnordered<_> = (charter.replicas.iter())
+        .map(|replica| fetch_confirmation(http, &replica.url, &body))
+        .collect();
+    let mut confirmations = Confirmations::new(request, network, charter);
+    let mut deadline = Instant::now() + timeout;
+    while !is_sufficient(&confirmations)
+        && let Ok(Some(response)) = timeout_at(deadline, responses.next()).await
+    {
+        if let Some(Err(error)) = response.map(|signed| confirmations.add_response(signed)) {
+            tracing::info!(%error, "ignoring a confirmation");
+        }
+        if confirmations.has_majority(|_| true) {
+            deadline = deadline.min(Instant::now() + MINORITY_TIMEOUT);
+        }
+    }
+    confirmations
+        .has_majority(|_| true)
+        .then_some(confirmations)
+}
+
+async fn fetch_confirmation(
+    http: &reqwest::Client,
+    url: &str,
+    body: &[u8],
+) -> Option<Signed<Confirmation>> {
+    let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+    loop {
+        let request = http.post([url, CONFIRM_PATH].concat()).body(body.to_vec());
+        match fetch_bytes(request, MAX_BODY_BYTES).await {
+            Ok(response) => return borsh::from_slice(&response).ok(),
+            Err(error) if error.get_status() == Some(StatusCode::SERVICE_UNAVAILABLE) => {
+                backoff.wait().await;
+            }
+            Err(error) => {
+                tracing::info!(url, %error, "no confirmation from this replica");
+                return None;
+            }
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! Sends one request to untrusted sources, bypassing any that fails or stalls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hearth_io::SourceLocation;
+use tokio::time::{Instant, sleep_until};
+
+use crate::ReadError;
+use crate::files::{BufferBudget, ByteCounter};
+use crate::source::{Request, send_request};
+
+/// After each such interval without progress, the number of sources being asked doubles.
+const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
+/// How often progress is sampled, which is the precision of [`HEDGE_INTERVAL`].
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
+/// The bytes in one hedge interval that count as progress: 256 KiB/s.
+const MIN_PROGRESS_BYTES: u64 = 64 << 10;
+/// A source is dropped once it is this far behind [`MIN_BYTES_PER_SECOND`]. Sending faster earns it
+/// no credit, so one that stalls in the middle of an answer is dropped as soon as one that sends nothing.
+const BASE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Replaces [`BASE_TIMEOUT`] once another source has given valid evidence.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
+/// A source that answers 503 is asked once more, if none has refused and the race is younger
+/// than this. With [`BASE_TIMEOUT`], a refusal still comes within 30 s.
+const RETRY_WINDOW: Duration = Duration::from_secs(13);
+/// The most sources that are asked at once.
+const MAX_ACTIVE_SOURCE_COUNT: usize = 32;
+/// A source is slow if its unfinished request is this many times as old as one that has finished.
+/// Under overload all requests are slow, and a late one rarely overtakes by this much.
+const SLOW_SOURCE_FACTOR: u32 = 2;
+
+/// A request in flight.
+struct Attempt {
+    source_index: usize,
+    started_at: Instant,
+    is_slow: bool,
+    /// The time up to which the source has sent at the minimum rate.
+    min_rate_met_until: Instant,
+    received_bytes: ByteCounter,
+    /// `received_bytes` at the last sample, and at the start of the hedge interval.
+    previous_byte_count: u64,
+    interval_start_byte_count: u64,
+    abort: futures::future::AbortHandle,
+}
+
+type AttemptResult<R> = (usize, Result<<R as Request>::Response, ReadError>);
+
+/// Sends one request to the sources in order, to more of them at once while none makes progress.
+pub(crate) struct Race<'a, R: Request> {
+    http: &'a reqwest::Client,
+    sources: Vec<&'a SourceLocation>,
+    request: Arc<R>,
+    started_count: usize,
+    /// `None` once any source has given a negative answer.
+    retry_deadline: Option<Instant>,
+    retried_indexes: Vec<usize>,
+    /// The number of sources to ask at once.
+    concurrency: usize,
+    /// When `concurrency` doubles, unless a source makes progress before.
+    hedge_time: Instant,
+    base_timeout: Duration,
+    attempts: Vec<Attempt>,
+    buffers: BufferBudget,
+    responses: FuturesUnordered<BoxFuture<'a, AttemptResult<R>>>,
+}
+
+impl<'a, R: Request> Race<'a, R> {
+    pub(crate) fn new(
+        http: &'a reqwest::Client,
+        sources: Vec<&'a SourceLocation>,
+        request: R,
+    ) -> Self {
+        Self {
+            http,
+            sources,
+            request: Arc::new(request),
+            started_count: 0,
+            retry_deadline: Some(Instant::now() + RETRY_WINDOW),
+            retried_indexes: Vec::new(),
+            concurrency: 1,
+            hedge_time: Instant::now(),
+            base_timeout: BASE_TIMEOUT,
+            attempts: Vec::new(),
+            buffers: BufferBudget::default(),
+            responses: FuturesUnordered::new(),
+        }
+    }
+
+    /// Returns the next response or failure, or `None` once every source has given one.
+    pub(crate) async fn receive_response(
+        &mut self,
+    ) -> Option<(&'a SourceLocation, Result<R::Response, ReadError>)> {
+        self.start_hedge_interval();
+        // No source was read while the caller verified the previous response.
+        self.attempts
+            .iter_mut()
+            .for_each(|attempt| attempt.min_rate_met_until = Instant::now());
+        loop {
+            while self.attempts.len() < self.concurrency && self.started_count < self.sources.len()
+            {
+                self.start_attempt(self.started_count);
+                self.started_count += 1;
+            }
+            let (source_index, result) = tokio::select! {
+                biased;
+                response = self.responses.next() => response?,
+                () = sleep_until(self.hedge_time.min(Instant::now() + SAMPLE_INTERVAL)) => {
+                    self.check_progress();
+                    continue;
+                }
+            };
+            self.finish_attempt(source_index, result.is_ok());
+            let source = self.sources[source_index];
+            match result {
+                Err(ReadError::Lookup(_)) => {
+                    self.retry_deadline = None;
+                    self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
+                    return Some((source, result));
+                }
+                Err(error) if self.should_retry(source_index, &error) => {
+                    self.retried_indexes.push(source_index);
+                    // The retry does not take the slot of a source that has not been asked.
+                    self.concurrency = (self.concurrency + 1).min(MAX_ACTIVE_SOURCE_COUNT);
+                    self.start_attempt(source_index);
+                }
+                _ => return Some((source, result)),
+            }
+        }
+    }
+
+    fn should_retry(&self, source_index: usize, error: &ReadError) -> bool {
+        error.is_unavailable()
+            && self
+                .retry_deadline
+                .is_some_and(|deadline| Instant::now() < deadline)
+            && !self.retried_indexes.contains(&source_index)
+    }
+
+    fn start_attempt(&mut self, source_index: usize) {
+        let received_bytes = self.buffers.create_counter();
+        let response = send_request(
+            self.sources[source_index],
+            self.http,
+            self.request.clone(),
+            received_bytes.clone(),
+        );
+        let (response, abort) = futures::future::abortable(response);
+        let response =
+            response.map(move |result| (source_index, result.unwrap_or(Err(ReadError::TimedOut))));
+        self.responses.push(response.boxed());
+        self.attempts.push(Attempt {
+            source_index,
+            started_at: Instant::now(),
+            is_slow: false,
+            min_rate_met_until: Instant::now(),
+            received_bytes,
+            previous_byte_count: 0,
+            interval_start_byte_count: 0,
+            abort,
+        });
+    }
+
+    fn finish_attempt(&mut self, source_index: usize, has_response: bool) {
+        let is_finished = |attempt: &mut Attempt| attempt.source_index == source_index;
+        let finished = self.attempts.extract_if(.., is_finished).next();
+        if let Some(finished) = finished.filter(|_| has_response) {
+            let max_age = (finished.started_at.elapsed() * SLOW_SOURCE_FACTOR).max(HEDGE_INTERVAL);
+            for attempt in &mut self.attempts {
+                attempt.is_slow |= attempt.started_at.elapsed() >= max_age;
+            }
+        }
+    }
+
+    pub(crate) fn list_slow_sources(&self) -> Vec<SourceLocation> {
+        (self.attempts.iter().filter(|attempt| attempt.is_slow))
+            .map(|attempt| self.sources[attempt.source_index].clone())
+            .collect()
+    }
+
+    fn check_progress(&mut self) {
+        let mut has_progress = false;
+        for attempt in &mut self.attempts {
+            let byte_count = attempt.received_bytes.get_count();
+            let new_byte_count =
+                byte_count - std::mem::replace(&mut attempt.previous_byte_count, byte_count);
+            has_progress |= byte_count - attempt.interval_start_byte_count >= MIN_PROGRESS_BYTES;
+            let credit = Duration::from_secs_f64(new_byte_count as f64 / MIN_BYTES_PER_SECOND);
+            attempt.min_rate_met_until = (attempt.min_rate_met_until + credit).min(Instant::now());
+            // Reads of a directory are not counted, and cannot be cancelled.
+            let is_remote = matches!(self.sources[attempt.source_index], SourceLocation::Http(_));
+            if is_remote && attempt.min_rate_met_until.elapsed() > self.base_timeout {
+                attempt.abort.abort();
+            }
+        }
+        if has_progress {
+            self.start_hedge_interval();
+        } else if self.hedge_time <= Instant::now() {
+            self.concurrency = (2 * self.concurrency).min(MAX_ACTIVE_SOURCE_COUNT);
+            self.start_hedge_interval();
+        }
+    }
+
+    fn start_hedge_interval(&mut self) {
+        self.hedge_time = Instant::now() + HEDGE_INTERVAL;
+        for attempt in &mut self.attempts {
+            attempt.interval_start_byte_count = attempt.received_bytes.get_count();
+        }
+    }
+
+    /// For a client that already holds an answer, and looks for a better one.
+    pub(crate) fn ask_all_sources(&mut self) {
+        self.retry_deadline = None;
+        self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
+        self.base_timeout = SHORT_TIMEOUT;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SearchRequest;
+
+    #[test]
+    fn only_a_source_that_is_overtaken_by_far_is_slow() {
+        let http = hearth_io::build_client(&Default::default()).unwrap();
+        let sources = ["stalled", "busy", "winner"].map(SourceLocation::parse);
+        let request = SearchRequest {
+            channel: "stable".parse().unwrap(),
+            release_sequence: None,
+            text: String::new(),
+        };
+        let mut race = Race::new(&http, sources.iter().collect(), request);
+        for (index, age_seconds) in [60, 30, 20].into_iter().enumerate() {
+            race.start_attempt(index);
+            race.attempts[index].started_at -= Duration::from_secs(age_seconds);
+        }
+        race.finish_attempt(2, true);
+        assert_eq!(race.list_slow_sources(), sources[..1]);
+    }
+}

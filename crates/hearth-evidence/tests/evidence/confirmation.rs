@@ -1,0 +1,358 @@
+//! Answers that depend on the absence of entries, from sources that lag or withhold.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use axum::Router;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::post;
+use hearth_api::log::CONFIRM_PATH;
+use hearth_core::{Charter, Entry, KeyIndex, OperatorId, Signed, decode, encode};
+use hearth_evidence::fixture::derive_key;
+use hearth_evidence::{BUNDLE_PATH, FetchError, GraphFetcher, LookupError, Recency};
+use hearth_io::{Borsh, SourceLocation};
+use hearth_verify::{BundleRequest, ConfirmationRequest, CosignedTime, Freshness};
+use parking_lot::Mutex;
+
+use crate::policies::{create_waiver, format_root_key, parse_policy};
+use crate::sources::{create_client, serve_router, write_mirror};
+use crate::tampering::select_leaves;
+use crate::*;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Behavior {
+    Honest,
+    Down,
+    /// Returns what it signed for another nonce.
+    Replayed,
+    /// Signs with a key that the charter does not list.
+    Forged,
+    /// Signs as the first replica.
+    Duplicated,
+    /// Claims entries that do not exist.
+    Inflated,
+}
+
+struct Replicas {
+    log: TestLog,
+    behaviors: Mutex<[Behavior; 5]>,
+    request_count: AtomicUsize,
+}
+
+/// Five replicas that confirm queries on `log`, and a client of them.
+struct Network {
+    replicas: Arc<Replicas>,
+    charter: Option<Charter>,
+    policy: Policy,
+}
+
+impl Network {
+    async fn start(log: &TestLog) -> Self {
+        let replicas = Arc::new(Replicas {
+            log: log.clone(),
+            behaviors: Mutex::new([Behavior::Honest; 5]),
+            request_count: AtomicUsize::new(0),
+        });
+        let confirm = async |State(replicas): State<Arc<Replicas>>,
+                             Path(id): Path<usize>,
+                             Borsh(mut request): Borsh<ConfirmationRequest>| {
+            replicas.request_count.fetch_add(1, Relaxed);
+            let behavior = replicas.behaviors.lock()[id - 1];
+            request.nonce[0] ^= u8::from(behavior == Behavior::Replayed);
+            let mut body = replicas.log.create_confirmation(&request);
+            if behavior == Behavior::Inflated {
+                (body.log_size, body.latest_sequence) = (u64::MAX, u64::MAX);
+            }
+            let label = match behavior {
+                Behavior::Down => return Err(StatusCode::NOT_FOUND),
+                Behavior::Forged => format!("stranger-{id}"),
+                Behavior::Duplicated => "replica-1".to_owned(),
+                _ => format!("replica-{id}"),
+            };
+            Ok(Borsh(Signed::new(
+                &replicas.log.network,
+                &derive_key(&label),
+                body,
+            )))
+        };
+        let router = Router::new().route(&format!("/{{id}}{CONFIRM_PATH}"), post(confirm));
+        let url = serve_router(router.with_state(replicas.clone())).await;
+        let mut charter = log.charter.clone();
+        for replica in &mut charter.replicas {
+            replica.url = format!("{url}/{}", replica.id);
+        }
+        Self {
+            replicas,
+            charter: Some(charter),
+            policy: Policy::default(),
+        }
+    }
+
+    fn set_behaviors(&self, behaviors: [Behavior; 5]) {
+        *self.replicas.behaviors.lock() = behaviors;
+    }
+
+    async fn fetch_graph(
+        &self,
+        sources: &[SourceLocation],
+        query: Query,
+        recency: Recency,
+    ) -> Result<VerifiedGraph, FetchError> {
+        let verifier = create_verifier(
+            &self.replicas.log,
+            &self.policy,
+            &ClientState::default(),
+            query,
+        );
+        GraphFetcher::new(&create_client(), Arc::new(verifier), self.charter.clone())
+            .fetch_graph(sources, |_| recency, |_| {})
+            .await
+    }
+
+    async fn fetch_status(&self, sources: &[SourceLocation], package: &str) -> Status {
+        let graph = self
+            .fetch_graph(sources, create_query(package), Recency::Current)
+            .await;
+        graph.unwrap().list_roots().next().unwrap().status.clone()
+    }
+}
+
+/// A source of `log` that omits the entries for which `is_hidden` holds, under a valid proof.
+async fn serve_withholding(log: &TestLog, is_hidden: fn(&Entry) -> bool) -> SourceLocation {
+    let state = Arc::new((log.clone(), write_mirror(log)));
+    let assemble = async move |body: bytes::Bytes| {
+        let request: BundleRequest = decode(&body).unwrap();
+        let mut bundle = match Snapshot::open(state.1.path())
+            .unwrap()
+            .assemble_bundle(&request)
+        {
+            Ok(bundle) => bundle,
+            Err(hearth_evidence::ReadError::Lookup(claim)) => {
+                return Ok(encode(&Err::<(), _>(claim)));
+            }
+            Err(_) => return Err(StatusCode::SERVICE_UNAVAILABLE),
+        };
+        let shown = bundle
+            .leaves
+            .iter()
+            .filter(|leaf| !is_hidden(&decode(&leaf.bytes).unwrap()));
+        let indexes = Vec::from_iter(shown.map(|leaf| leaf.index));
+        select_leaves(&state.0, &mut bundle, &indexes);
+        Ok(encode(&Ok::<_, LookupError>(bundle)))
+    };
+    serve_router(Router::new().route(
+        BUNDLE_PATH,
+        post(move |body| async move { assemble(body).await }),
+    ))
+    .await
+}
+
+async fn serve_source(log: &TestLog) -> SourceLocation {
+    serve_withholding(log, |_| false).await
+}
+
+fn get_unix_seconds() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+#[tokio::test]
+async fn a_refusal_needs_a_majority_of_fresh_replica_signatures() {
+    use Behavior::*;
+    let (mut log, _) = publish_pair(4, DrawPolicy::DEFAULT);
+    log.cosigned_at = Some(get_unix_seconds());
+    let (network, sources) = (Network::start(&log).await, [serve_source(&log).await]);
+    for behaviors in [
+        [Honest, Down, Honest, Down, Honest],
+        [Inflated, Inflated, Honest, Honest, Honest],
+    ] {
+        network.set_behaviors(behaviors);
+        assert_eq!(network.fetch_status(&sources, "lib").await, Status::Pending);
+        assert!(
+            network
+                .fetch_status(&sources, "app")
+                .await
+                .is_known_refusal()
+        );
+    }
+    for faulty in [Down, Replayed, Forged, Duplicated] {
+        network.set_behaviors([Honest, Honest, faulty, faulty, faulty]);
+        let expected = Status::NotKnown {
+            evidence: Box::new(Status::Pending),
+            cosigned_at: CosignedTime(log.cosigned_at),
+        };
+        assert_eq!(network.fetch_status(&sources, "lib").await, expected);
+        assert!(!network.fetch_status(&sources, "app").await.is_known());
+    }
+}
+
+#[tokio::test]
+async fn withheld_entries_never_change_a_status() {
+    let (mut log, [lib, _]) = publish_pair(4, DrawPolicy::DEFAULT);
+    let (mut accepted_log, action) = (log.clone(), log.schedule_recipe(&lib));
+    (0..4).for_each(|key| log.add_record(KeyIndex(key), action, Some(key)));
+    log.fix_provisional(&lib, action, OperatorId(0), 0);
+    accepted_log.build_recipe(&lib);
+    let last_key = accepted_log.list_drawn_keys(&action, 4)[3];
+    accepted_log.add_record(last_key, action, Some(0));
+    let named_rule = parse_policy(&format!(
+        "[[rules]]\nname = \"friend\"\nthreshold = 1\nroot_keys = [{}]",
+        format_root_key(last_key.0)
+    ));
+    let is_record: fn(&Entry) -> bool = |entry| matches!(entry, Entry::Record(_));
+    let cases = [
+        (&log, Policy::default(), is_record),
+        (&log, create_waiver(1), |entry| {
+            matches!(entry, Entry::Provisional(_))
+        }),
+        (&accepted_log, Policy::default(), |entry| {
+            matches!(entry, Entry::Evidence(_))
+        }),
+        (&accepted_log, named_rule, is_record),
+    ];
+    for (log, policy, is_hidden) in cases {
+        let expected = get_status(log, &policy, "lib");
+        let network = Network {
+            policy,
+            ..Network::start(log).await
+        };
+        let sources = [
+            serve_withholding(log, is_hidden).await,
+            serve_source(log).await,
+        ];
+        assert!(
+            !network.fetch_status(&sources[..1], "lib").await.is_known(),
+            "{expected}"
+        );
+        assert_eq!(network.fetch_status(&sources, "lib").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn only_an_old_checkpoint_makes_an_install_ask_further() {
+    let (mut old_log, recipes) = build_pair(4);
+    let mut log = old_log.clone();
+    log.publish_release(&recipes);
+    log.cosigned_at = Some(get_unix_seconds());
+    let network = Network::start(&log).await;
+    let fetch_release = async |sources: &[SourceLocation], recency| {
+        let graph = network
+            .fetch_graph(sources, create_query("app"), recency)
+            .await
+            .unwrap();
+        assert!(graph.to_closure().is_ok());
+        (graph.release.sequence, graph.freshness)
+    };
+    let current_source = serve_source(&log).await;
+    let release = fetch_release(std::slice::from_ref(&current_source), Recency::Current).await;
+    assert_eq!(
+        (release, network.replicas.request_count.load(Relaxed)),
+        ((2, Freshness::Current), 0)
+    );
+
+    for (offset, recency) in [
+        (-40, Recency::Current),
+        (3600, Recency::Current),
+        (0, Recency::RequireConfirmed),
+    ] {
+        old_log.cosigned_at = get_unix_seconds().checked_add_signed(offset);
+        let sources = [serve_source(&old_log).await, current_source.clone()];
+        for behavior in [Behavior::Honest, Behavior::Down] {
+            network.set_behaviors([behavior; 5]);
+            assert_eq!(fetch_release(&sources, recency).await.0, 2);
+        }
+        let expected = if offset == 0 {
+            Freshness::Current
+        } else {
+            Freshness::Old
+        };
+        assert_eq!(fetch_release(&sources[..1], recency).await, (1, expected));
+        network.set_behaviors([Behavior::Honest; 5]);
+        assert_eq!(
+            fetch_release(&sources[..1], Recency::RequireConfirmed).await,
+            (1, Freshness::Outdated)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_missing_channel_release_or_package_needs_the_log() {
+    let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+    let empty_source = serve_source(&log).await;
+    log.publish_release(&[create_recipe("old", &[])]);
+    let old_source = serve_source(&log).await;
+    log.publish_release(&[create_recipe("new", &[])]);
+    let (network, sources) = (
+        Network::start(&log).await,
+        [empty_source, old_source, serve_source(&log).await],
+    );
+    let fetch = async |source_count: usize, release_sequence, package| {
+        let query = Query {
+            release_sequence,
+            ..create_query(package)
+        };
+        network
+            .fetch_graph(&sources[..source_count], query, Recency::Current)
+            .await
+    };
+    for sequence in [None, Some(2)] {
+        for source_count in [1, 2] {
+            assert!(matches!(
+                fetch(source_count, sequence, "new").await,
+                Err(FetchError::NotKnown { .. })
+            ));
+        }
+        assert_eq!(fetch(3, sequence, "new").await.unwrap().release.sequence, 2);
+    }
+    for (sequence, package) in [
+        (None, "absent"),
+        (None, "old"),
+        (Some(1), "new"),
+        (Some(3), "new"),
+    ] {
+        let result = fetch(3, sequence, package).await;
+        assert!(
+            matches!(result, Err(FetchError::NotFound { as_of: None, .. })),
+            "{package}: {result:?}"
+        );
+    }
+    network.set_behaviors([Behavior::Down; 5]);
+    assert!(matches!(
+        fetch(3, None, "absent").await,
+        Err(FetchError::NotKnown { .. })
+    ));
+}
+
+#[tokio::test]
+async fn the_sources_of_one_query_must_extend_each_other() {
+    let (old_log, [mut lib, app]) = build_pair(4);
+    let (mut log, mut forked_log) = (old_log.clone(), old_log.clone());
+    lib.retry = 1;
+    log.publish_release(&[lib, app]);
+    forked_log.delegate_key(OperatorId(0));
+    let network = Network {
+        charter: None,
+        ..Network::start(&log).await
+    };
+    let fetch_from = async |logs: [&TestLog; 2]| {
+        let sources = [serve_source(logs[0]).await, serve_source(logs[1]).await];
+        network
+            .fetch_graph(&sources, create_query("app"), Recency::Current)
+            .await
+    };
+    for logs in [[&log, &old_log], [&old_log, &log]] {
+        let graph = fetch_from(logs).await.unwrap();
+        let refusal = graph.find_refusal().unwrap();
+        assert_eq!(
+            (
+                graph.release.sequence,
+                refusal.status,
+                refusal.as_of.is_some()
+            ),
+            (2, Status::Pending, true)
+        );
+    }
+    for logs in [[&log, &forked_log], [&forked_log, &log]] {
+        assert!(matches!(fetch_from(logs).await, Err(FetchError::Fork(_))));
+    }
+}

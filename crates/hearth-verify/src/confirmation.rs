@@ -1,0 +1,148 @@
+//! The log's statement of what it does not hold, which no bundle can prove.
+//!
+//! Each replica signs its answer together with the client's nonce, after it has applied every entry
+//! that was acknowledged before the request. A claim counts once a majority of replicas supports it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{
+    ActionId, ChannelName, Charter, NetworkId, OperatorId, PackageName, PublicKey, Signable,
+    Signed, hash_in_domain,
+};
+use hearth_tlog::Hash;
+
+use crate::{EvidenceError, PackageReport, VerifiedGraph};
+
+/// The maximum length of [`ConfirmationRequest::actions`].
+pub const MAX_CONFIRMED_ACTION_COUNT: usize = 1024;
+/// The maximum length of [`ConfirmationRequest::packages`].
+pub const MAX_CONFIRMED_PACKAGE_COUNT: usize = 16;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ConfirmationRequest {
+    /// Random, so that no earlier response matches the request.
+    pub nonce: [u8; 16],
+    /// The size and the root of the client's newest checkpoint.
+    pub checkpoint: Option<(u64, Hash)>,
+    pub channel: ChannelName,
+    /// The release in which `packages` are looked up. `None` means the latest.
+    pub release_sequence: Option<u64>,
+    pub packages: BTreeSet<PackageName>,
+    pub actions: BTreeSet<ActionId>,
+}
+
+impl ConfirmationRequest {
+    pub fn compute_hash(&self) -> [u8; 32] {
+        hash_in_domain("confirmation-request", self)
+    }
+}
+
+/// One replica's answer to a [`ConfirmationRequest`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Confirmation {
+    pub request_hash: [u8; 32],
+    pub log_size: u64,
+    pub charter_sequence: u32,
+    pub roster_sequence: u32,
+    /// The sequence of the channel's latest release, or 0.
+    pub latest_sequence: u64,
+    /// The requested packages that the requested release lacks.
+    pub missing_packages: BTreeSet<PackageName>,
+    pub actions: BTreeMap<ActionId, ActionSummary>,
+}
+
+impl Signable for Confirmation {
+    const DOMAIN: &'static str = "confirmation";
+}
+
+/// Which of the entries that decide an action's status exist. Each field only grows with the log.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ActionSummary {
+    pub has_draw: bool,
+    pub has_evidence: bool,
+    /// Whether an `Evidence` or a `Provisional` entry exists.
+    pub has_fixed_output: bool,
+    /// The operator of each vote, and whether its build succeeded.
+    pub votes: BTreeSet<(OperatorId, bool)>,
+}
+
+impl ActionSummary {
+    fn covers(&self, other: &Self) -> bool {
+        self.has_draw >= other.has_draw
+            && self.has_evidence >= other.has_evidence
+            && self.has_fixed_output >= other.has_fixed_output
+            && self.votes.is_superset(&other.votes)
+    }
+}
+
+/// The verified responses to one request.
+#[derive(Debug, Clone)]
+pub struct Confirmations {
+    request: ConfirmationRequest,
+    network: NetworkId,
+    replica_keys: BTreeSet<PublicKey>,
+    majority: usize,
+    responses: BTreeMap<PublicKey, Confirmation>,
+}
+
+impl Confirmations {
+    pub fn new(request: ConfirmationRequest, network: NetworkId, charter: &Charter) -> Self {
+        Self {
+            request,
+            network,
+            replica_keys: charter.replicas.iter().map(|replica| replica.key).collect(),
+            majority: charter.get_majority(),
+            responses: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_response(&mut self, signed: Signed<Confirmation>) -> Result<(), EvidenceError> {
+        if !self.replica_keys.contains(&signed.signer)
+            || signed.body.request_hash != self.request.compute_hash()
+        {
+            return Err(EvidenceError::UnrelatedConfirmation(signed.signer));
+        }
+        signed.verify(&self.network)?;
+        self.responses.insert(signed.signer, signed.body);
+        Ok(())
+    }
+
+    /// Whether the responses of a majority of the replicas satisfy `predicate`.
+    pub fn has_majority(&self, predicate: impl Fn(&Confirmation) -> bool) -> bool {
+        let supporters = self.responses.values().filter(|each| predicate(each));
+        supporters.count() >= self.majority
+    }
+
+    /// The largest value of a field that a majority has reached, so no minority can raise it.
+    pub fn get_lower_bound(&self, get_field: impl Fn(&Confirmation) -> u64) -> Option<u64> {
+        let mut values: Vec<_> = self.responses.values().map(get_field).collect();
+        values.sort_unstable();
+        values.into_iter().nth_back(self.majority - 1)
+    }
+
+    /// Whether `graph` has the release, the charter and the roster that the log had, or later ones.
+    pub fn confirms_release(&self, graph: &VerifiedGraph) -> bool {
+        self.has_majority(|response| {
+            (self.request.release_sequence.is_some()
+                || graph.release.sequence >= response.latest_sequence)
+                && graph.charter.sequence >= response.charter_sequence
+                && graph.roster.sequence >= response.roster_sequence
+        })
+    }
+
+    /// Whether the status of `package` was judged on every entry that the log had for its action.
+    pub fn confirms_package(&self, package: &PackageReport) -> bool {
+        let summary = package.summarize_action();
+        self.has_majority(|response| {
+            (package.action)
+                .and_then(|action| response.actions.get(&action))
+                .is_some_and(|logged| summary.covers(logged))
+        })
+    }
+
+    /// Whether the request names the action of `package`.
+    pub fn is_requested(&self, package: &PackageReport) -> bool {
+        (package.action).is_some_and(|action| self.request.actions.contains(&action))
+    }
+}

@@ -1,0 +1,135 @@
+//! No command says that something is absent, unfinished or up to date unless the log confirms it.
+
+use std::time::{Duration, Instant};
+
+use hearth_devnet::Role;
+
+use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_recipes};
+
+fn stop_role(network: &mut TestNetwork, role: Role) {
+    for index in network.devnet.list_indexes(role) {
+        network.devnet.nodes[index].kill();
+    }
+}
+
+#[test]
+fn stale_first_source_hides_no_release() {
+    let mut network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.run("install libc");
+    network.copy_mirror("old");
+    let mut recipes = list_sample_recipes("2.37");
+    recipes.push(format_recipe("fix", "1", &[], ""));
+    network.publish(&recipes);
+    let mut transcript = network.record(&["upgrade --source old"]);
+    for (index, line) in ["install fix", "install libc --release 2", "search fix"]
+        .iter()
+        .enumerate()
+    {
+        network.run(&format!(
+            "--home client-{index} init --trust-file network/trust.toml --source old"
+        ));
+        transcript += &network.record(&[&format!("--home client-{index} {line}")]);
+    }
+    assert_transcript!(transcript);
+}
+
+#[test]
+fn without_the_log_only_acceptance_is_an_answer() {
+    let mut network = TestNetwork::start();
+    let mut recipes = list_sample_recipes("2.36");
+    network.publish(&recipes);
+    stop_role(&mut network, Role::Builder);
+    recipes.push(format_recipe("late", "1", &[], ""));
+    network.write_file("recipes/all.toml", recipes.concat());
+    network.run("publish recipes --channel stable");
+    network.wait_for_mirror();
+    let lines = [
+        "install data",
+        "upgrade",
+        "install late",
+        "install absent",
+        "search absent",
+        "diff data",
+    ];
+    let mut transcript = network.record(&lines);
+    stop_role(&mut network, Role::Log);
+    transcript += &network.record(&lines);
+    let options = format!(
+        "--no-mirrors --source {}",
+        network.devnet.genesis.services.mirror_urls[0]
+    );
+    transcript += &network.record(&[
+        "why late",
+        "install data --release 3",
+        &format!("upgrade {options}"),
+        &format!("install late {options}"),
+        &format!("install absent {options}"),
+    ]);
+    // Whether the evidence is older than 30 s by now depends on the machine's speed.
+    let lines = transcript
+        .split_inclusive('\n')
+        .filter(|line| !line.contains("may not be the latest"));
+    assert_transcript!(lines.collect::<String>());
+}
+
+#[test]
+fn idle_log_is_cosigned_again_and_mirrors_follow() {
+    let network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    let fetch_checkpoint = || {
+        let release = &network.run_json("install data")["releases"][0];
+        ["checkpoint_size", "cosigned_at"].map(|field| release[field].as_u64().unwrap())
+    };
+    let (mut previous, deadline) = (fetch_checkpoint(), Instant::now() + Duration::from_secs(30));
+    loop {
+        std::thread::sleep(Duration::from_millis(500));
+        let [size, time] = fetch_checkpoint();
+        if size == previous[0] && time > previous[1] {
+            return;
+        }
+        assert!(
+            Instant::now() < deadline,
+            "the checkpoint of size {size} is no longer current"
+        );
+        previous = [size, time];
+    }
+}
+
+#[test]
+fn waiting_for_a_superseded_release_fails_unless_it_was_built() {
+    let mut network = TestNetwork::start();
+    network.publish(&[format_recipe("data", "1", &[], "")]);
+    stop_role(&mut network, Role::Builder);
+    for version in ["2", "3"] {
+        network.write_file("recipes/all.toml", format_recipe("data", version, &[], ""));
+        network.run("publish recipes --channel stable");
+    }
+    let wait_for_release = |sequence| {
+        let line = format!("status --release {sequence} --wait --timeout 120");
+        network
+            .create_command(&line)
+            .output()
+            .unwrap()
+            .status
+            .code()
+    };
+    assert_eq!([1, 2].map(wait_for_release), [Some(0), Some(3)]);
+}
+
+#[test]
+fn inspection_answers_from_the_network_of_the_trust_file() {
+    let (network, other_network) = (TestNetwork::start(), TestNetwork::start());
+    network.publish(&[format_recipe("data", "1", &[], "")]);
+    other_network.publish(&[format_recipe("data", "2", &[], "")]);
+    let mut command = network.create_command("--json why data --channel stable");
+    let output = command
+        .env(
+            "HEARTH_TRUST_FILE",
+            other_network.get_path("network/trust.toml"),
+        )
+        .output();
+    let report: serde_json::Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+    assert_eq!(report["version"], "2");
+    assert_eq!(network.run_json("why data")["version"], "1");
+}
