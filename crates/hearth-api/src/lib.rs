@@ -9,6 +9,7 @@ pub mod scheduler;
 pub mod status;
 
 mod backoff;
+mod confirmation;
 mod follower;
 mod log_client;
 mod release_report;
@@ -16,6 +17,7 @@ mod replica_set;
 mod trust_file;
 
 pub use backoff::Backoff;
+pub use confirmation::create_confirmation;
 pub use follower::{LogFollower, LogPage, open_state};
 pub use log_client::{LogClient, LogError, UrlOverrides};
 pub use release_report::{UnknownName, report_package, report_release};

@@ -1,18 +1,19 @@
 //! The bundle assembler: selects the leaves that a request needs and proves them.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hearth_core::{
-    ActionId, CharterChange, ClosureId, DrawPolicy, Entry, KeyIndex, PackageName, PublicKey,
+    ActionId, CharterChange, ClosureId, Content, DrawPolicy, Entry, KeyIndex, OutputName,
+    OutputRef, PublicKey, Recipe, Signed, resolve_action,
 };
 use hearth_tlog::{MultiProof, compute_root, hash_leaf, prove_consistency, verify_consistency};
 use hearth_verify::{
-    Bundle, BundleRequest, Consistency, Detail, Leaf, MAX_BUNDLE_BYTES, compute_action_id,
-    compute_closure_id, compute_fingerprint,
+    Bundle, BundleRequest, Consistency, Detail, Leaf, MAX_BUNDLE_BYTES, compute_fingerprint,
 };
 
 use crate::layout::Key;
-use crate::objects::IdentifiedRecipe;
+use crate::objects::IdentifiedPackage;
 use crate::snapshot::DecodedLeaf;
 use crate::{LookupError, ReadError, Snapshot};
 
@@ -39,23 +40,24 @@ impl Snapshot {
         }
         let (release_leaf, release) =
             self.read_release(&request.channel, request.release_sequence)?;
-        let (layers, trie_proof) = self.read_graph(release.root, &request.packages)?;
+        let (layers, trie_proof) = self.read_graph(&release, request)?;
         let mut selection = Selection {
             snapshot: self,
             request,
             leaves: vec![release_leaf],
             key_indexes: BTreeSet::new(),
             bound_actions: Vec::new(),
-            unbound_actions: Vec::new(),
+            voted_actions: Vec::new(),
+            unbound_actions: HashSet::new(),
             detailed_actions: Vec::new(),
         };
         let is_evidence_sufficient = selection.select_governance()?;
         selection.select_bindings(&layers)?;
-        selection.select_draws()?;
+        selection.select_yanks(&layers)?;
         selection.select_records(is_evidence_sufficient)?;
         selection.select_keys()?;
 
-        let is_final = selection.unbound_actions.is_empty()
+        let is_final = selection.voted_actions.is_empty()
             && is_evidence_sufficient
             && request.root_keys.is_empty()
             && request.detail == Detail::Minimal;
@@ -72,10 +74,10 @@ impl Snapshot {
                 .transpose()?,
             inclusion_proof: self.prove_inclusion(&leaves)?,
             leaves,
-            recipes: layers
+            packages: layers
                 .into_iter()
                 .flatten()
-                .map(|(_, recipe)| recipe)
+                .map(|(_, package)| package)
                 .collect(),
             trie_proof,
         };
@@ -120,16 +122,18 @@ struct Selection<'a> {
     leaves: Vec<Leaf>,
     /// The builder keys that signed the chosen witnesses and records.
     key_indexes: BTreeSet<KeyIndex>,
-    /// Actions with and without an `Evidence` entry, except those that the client has verified.
+    /// Actions that the witnesses of a binding prove, except those that the client has verified.
     bound_actions: Vec<ActionId>,
-    unbound_actions: Vec<ActionId>,
-    /// Actions that are shown in full. None of them is in `bound_actions`.
+    /// The other actions, which are shown with every vote.
+    voted_actions: Vec<ActionId>,
+    /// Those of `voted_actions` that have no binding, and those that are shown in full.
+    unbound_actions: HashSet<ActionId>,
     detailed_actions: Vec<ActionId>,
 }
 
 impl Selection<'_> {
-    /// Selects the charter and roster chains. Returns whether the witnesses of every `Evidence`
-    /// entry satisfy the request's draw rule.
+    /// Selects the charter and roster chains. Returns whether the witnesses of every binding
+    /// satisfy the request's draw rule.
     fn select_governance(&mut self) -> Result<bool, ReadError> {
         let mut target_policies = Vec::new();
         for (leaf, entry) in self.snapshot.find_leaves(&[Key::Governance])? {
@@ -163,109 +167,118 @@ impl Selection<'_> {
         }))
     }
 
-    /// Resolves the graph one layer at a time, against the outputs that the log binds.
-    fn select_bindings(&mut self, layers: &[Vec<IdentifiedRecipe>]) -> Result<(), ReadError> {
-        let mut closures: HashMap<&PackageName, ClosureId> = HashMap::new();
-        for layer in layers {
-            let resolved: Vec<_> = (layer.iter())
-                .filter_map(|(id, recipe)| {
-                    Some((
-                        compute_action_id(id, recipe, |name| closures.get(name).copied()).ok()?,
-                        recipe,
-                    ))
-                })
-                .collect();
-            let keys: Vec<_> = resolved
+    /// Selects the current yanks of the packages in `layers`, or all if there is no package.
+    fn select_yanks(&mut self, layers: &[Vec<IdentifiedPackage>]) -> Result<(), ReadError> {
+        let names = LazyCell::new(|| -> HashSet<_> {
+            layers
                 .iter()
-                .map(|(action, _)| Key::Bindings(*action))
-                .collect();
-            // An `Evidence` entry follows the action's `Provisional` entry and replaces it.
-            let mut bindings = HashMap::with_capacity(keys.len());
-            for (leaf, entry) in self.snapshot.find_leaves(&keys)? {
-                match entry {
-                    Entry::Evidence(evidence) => bindings.insert(
-                        evidence.action,
-                        (leaf, evidence.output, Some(evidence.witnesses)),
-                    ),
-                    Entry::Provisional(signed) => {
-                        bindings.insert(signed.body.action, (leaf, signed.body.output, None))
-                    }
-                    _ => {
-                        return Err(ReadError::corrupt(
-                            "the index names another entry as a binding",
-                        ));
-                    }
-                };
-            }
-            for (action, recipe) in resolved {
-                let is_detailed = match self.request.detail {
-                    Detail::Minimal => false,
-                    Detail::Roots => self.request.packages.contains(&recipe.name),
-                    Detail::Graph => true,
-                };
-                self.detailed_actions.extend(is_detailed.then_some(action));
-                let Some((leaf, output, witnesses)) = bindings.remove(&action) else {
-                    self.unbound_actions.push(action);
-                    continue;
-                };
-                if let Some(closure) =
-                    compute_closure_id(recipe, output, |name| closures.get(name).copied())
-                {
-                    closures.insert(&recipe.name, closure);
-                }
-                if !is_detailed
-                    && witnesses.is_some()
-                    && self
-                        .request
-                        .accepted_fingerprints
-                        .contains(&compute_fingerprint(&action, &output))
-                {
-                    continue;
-                }
+                .flatten()
+                .map(|(_, each)| &each.recipe.name)
+                .collect()
+        });
+        let mut versions = HashSet::new();
+        let advisories = self
+            .snapshot
+            .find_leaves(&[Key::Advisories(&self.request.channel)])?;
+        for (leaf, entry) in advisories.into_iter().rev() {
+            if let Entry::Advisory(Signed { body, .. }) = entry
+                && (layers.is_empty() || names.contains(&body.package))
+                && versions.insert((body.package, body.version))
+                && body.is_yanked
+            {
                 self.leaves.push(leaf);
-                self.key_indexes
-                    .extend(witnesses.iter().flatten().map(|witness| witness.key_index));
-                match witnesses {
-                    Some(_) if is_detailed => {}
-                    Some(_) => self.bound_actions.push(action),
-                    None => self.unbound_actions.push(action),
-                }
             }
         }
         Ok(())
     }
 
-    /// Selects the first `Schedule` entry of each unbound action, and its `Seed` entry.
-    fn select_draws(&mut self) -> Result<(), ReadError> {
-        let keys: Vec<_> = self
-            .unbound_actions
-            .iter()
-            .copied()
-            .map(Key::Schedules)
-            .collect();
-        let locations = self.snapshot.find_locations(&keys)?;
-        let schedules = self
-            .snapshot
-            .read_leaves(locations.iter().filter_map(|all| all.first().copied()))?;
-        let keys: Vec<_> = schedules
-            .iter()
-            .map(|(leaf, _)| Key::Seed {
-                schedule_index: leaf.index,
-            })
-            .collect();
-        let seeds = self.snapshot.find_leaves(&keys)?;
-        self.leaves
-            .extend(schedules.into_iter().chain(seeds).map(|(leaf, _)| leaf));
+    /// Resolves the graph one layer at a time, against the outputs that the log binds.
+    fn select_bindings(&mut self, layers: &[Vec<IdentifiedPackage>]) -> Result<(), ReadError> {
+        let mut closures: HashMap<OutputRef, ClosureId> = HashMap::new();
+        for layer in layers {
+            let resolved: Vec<_> = (layer.iter().map(|(_, package)| &package.recipe))
+                .filter_map(|recipe| {
+                    let get_closure = |input: &OutputRef| closures.get(input).copied();
+                    Some((
+                        resolve_action(recipe.compute_id(), recipe, get_closure)?,
+                        recipe,
+                    ))
+                })
+                .collect();
+            let keys = Vec::from_iter(
+                resolved
+                    .iter()
+                    .map(|((action, _), _)| Key::Bindings(*action)),
+            );
+            let mut all_bindings = group_bindings(self.snapshot.find_leaves(&keys)?)?;
+            for ((action, spec), recipe) in resolved {
+                let bindings = all_bindings.remove(&action).unwrap_or_default();
+                for (output, content) in &bindings.outputs {
+                    let closure_id = spec.create_closure(recipe, output, *content).compute_id();
+                    closures.insert(
+                        OutputRef {
+                            package: recipe.name.clone(),
+                            output: output.clone(),
+                        },
+                        closure_id,
+                    );
+                }
+                self.select_action(action, recipe, bindings);
+            }
+        }
         Ok(())
     }
 
-    /// Selects the votes on unbound actions, and those on bound actions that the request needs.
+    fn select_action(&mut self, action: ActionId, recipe: &Recipe, bindings: ActionBindings) {
+        let is_detailed = match self.request.detail {
+            Detail::Minimal => false,
+            Detail::Roots => self.request.packages.contains(&recipe.name),
+            Detail::Graph => true,
+        };
+        let fingerprint = compute_fingerprint(&action, bindings.outputs.into_values());
+        if !is_detailed
+            && bindings.has_binding
+            && self.request.accepted_fingerprints.contains(&fingerprint)
+        {
+            return;
+        }
+        self.detailed_actions.extend(is_detailed.then_some(action));
+        self.unbound_actions
+            .extend((!bindings.has_binding).then_some(action));
+        match is_detailed || bindings.witness_keys.is_empty() {
+            true => self.voted_actions.push(action),
+            false => self.bound_actions.push(action),
+        }
+        self.leaves.extend(bindings.leaves);
+        self.key_indexes.extend(bindings.witness_keys);
+    }
+
+    /// Selects the `Schedule` entry that `records` name for each unbound action, and its `Seed` entry.
+    fn select_draws(&mut self, records: &[DecodedLeaf]) -> Result<(), ReadError> {
+        let mut schedules = BTreeMap::new();
+        for (_, entry) in records {
+            if let Entry::Record(logged) = entry
+                && self.unbound_actions.contains(&logged.record.action)
+            {
+                schedules.insert(logged.schedule_index, logged.record.action);
+            }
+        }
+        let keys = (schedules.iter()).flat_map(|(&schedule_index, &action)| {
+            [Key::Schedules(action), Key::Seed { schedule_index }]
+        });
+        for (leaf, entry) in self.snapshot.find_leaves(&Vec::from_iter(keys))? {
+            if matches!(entry, Entry::Seed(_)) || schedules.contains_key(&leaf.index) {
+                self.leaves.push(leaf);
+            }
+        }
+        Ok(())
+    }
+
+    /// Selects the votes on `voted_actions`, and those on `bound_actions` that the request needs.
     fn select_records(&mut self, is_evidence_sufficient: bool) -> Result<(), ReadError> {
         let list_keys =
             |actions: &[ActionId]| actions.iter().copied().map(Key::Votes).collect::<Vec<_>>();
-        let mut records = self.snapshot.find_leaves(&list_keys(
-            &[&self.unbound_actions[..], &self.detailed_actions].concat(),
-        ))?;
+        let mut records = self.snapshot.find_leaves(&list_keys(&self.voted_actions))?;
         if !is_evidence_sufficient {
             records.extend(self.snapshot.find_leaves(&list_keys(&self.bound_actions))?);
         } else if !self.request.root_keys.is_empty() {
@@ -296,6 +309,7 @@ impl Selection<'_> {
         let locations = self.snapshot.find_locations(&keys)?.into_iter();
         let locations = locations.flat_map(|all| all.into_iter().take(MAX_OTHER_RECORD_COUNT));
         records.extend(self.snapshot.read_leaves(locations)?);
+        self.select_draws(&records)?;
         self.key_indexes
             .extend(records.iter().filter_map(get_key_index));
         self.leaves
@@ -303,7 +317,7 @@ impl Selection<'_> {
         Ok(())
     }
 
-    /// Selects the delegation of each key that signed, and its revocation as an advisory.
+    /// Selects the delegation of each key that signed, and any revocation of it.
     fn select_keys(&mut self) -> Result<(), ReadError> {
         let mut keys = HashSet::<PublicKey>::new();
         for (leaf, entry) in read_delegations(self.snapshot, &self.key_indexes)? {
@@ -320,6 +334,47 @@ impl Selection<'_> {
         }
         Ok(())
     }
+}
+
+/// The entries that fix the outputs of one action.
+#[derive(Default)]
+struct ActionBindings {
+    leaves: Vec<Leaf>,
+    outputs: BTreeMap<OutputName, Content>,
+    witness_keys: Vec<KeyIndex>,
+    has_binding: bool,
+}
+
+fn group_bindings(
+    leaves: Vec<DecodedLeaf>,
+) -> Result<HashMap<ActionId, ActionBindings>, ReadError> {
+    let mut groups = HashMap::<_, ActionBindings>::with_capacity(leaves.len());
+    for (leaf, entry) in leaves {
+        if let Entry::ProvisionalV1(Signed { body, .. }) = entry {
+            let group = groups.entry(body.action).or_default();
+            group.outputs.insert(
+                OutputName::get_default().clone(),
+                Content::Blob(body.output),
+            );
+            group.leaves.push(leaf);
+            continue;
+        }
+        let binding = (entry.to_binding())
+            .ok_or_else(|| ReadError::corrupt("the index names another entry as a binding"))?;
+        let group = groups.entry(binding.action).or_default();
+        group.outputs.extend(
+            binding
+                .outputs
+                .iter()
+                .map(|(name, content)| (name.clone(), *content)),
+        );
+        group
+            .witness_keys
+            .extend(binding.witnesses.iter().map(|witness| witness.key_index));
+        group.leaves.push(leaf);
+        group.has_binding = true;
+    }
+    Ok(groups)
 }
 
 fn read_delegations(

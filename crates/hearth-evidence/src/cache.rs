@@ -4,7 +4,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use hearth_core::{ChannelName, Object, ObjectId, Recipe, TrieLink};
+use hearth_core::{ChannelName, Object, ObjectId, Package, Recipe, TrieLink};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 
@@ -19,8 +19,9 @@ const MAX_LISTING_BYTES: usize = 128 << 20;
 pub(crate) const MAX_LISTING_COUNT: usize = 8;
 /// Estimates of the memory that an object takes besides its encoded bytes.
 const OBJECT_OVERHEAD_BYTES: usize = 96;
-const RECIPE_OVERHEAD_BYTES: usize = size_of::<Recipe>() + 448;
-const DEPENDENCY_OVERHEAD_BYTES: usize = 48;
+const RECIPE_OVERHEAD_BYTES: usize = size_of::<(Package, Recipe)>() + 640;
+const DEPENDENCY_OVERHEAD_BYTES: usize = 64;
+const OUTPUT_OVERHEAD_BYTES: usize = 576;
 
 #[derive(Clone)]
 pub(crate) struct ObjectWeighter;
@@ -29,8 +30,10 @@ impl Weighter<ObjectId, Object> for ObjectWeighter {
     fn weight(&self, _: &ObjectId, object: &Object) -> u64 {
         let recipe_bytes = match object {
             Object::Node(_) => 0,
-            Object::Recipe(recipe) => {
-                RECIPE_OVERHEAD_BYTES + DEPENDENCY_OVERHEAD_BYTES * recipe.dependencies.len()
+            Object::Package(package) => {
+                RECIPE_OVERHEAD_BYTES
+                    + DEPENDENCY_OVERHEAD_BYTES * package.recipe.dependencies.len()
+                    + OUTPUT_OVERHEAD_BYTES * package.recipe.outputs.len()
             }
         };
         (OBJECT_OVERHEAD_BYTES + recipe_bytes + compute_encoded_size(object)) as u64
@@ -132,6 +135,7 @@ mod tests {
         .create_request();
         let search = SearchRequest {
             release_sequence: None,
+            platform: hearth_core::Platform::get_host(),
             channel: get_channel(),
             text: String::new(),
         };

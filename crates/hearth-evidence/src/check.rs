@@ -4,14 +4,14 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{BufReader, Read};
 use std::path::Path;
 
-use hearth_core::{Charter, decode};
+use hearth_core::{Charter, Entry, decode};
 use hearth_io::fs::{ignore_not_found, read_limited};
-use hearth_tlog::Hash;
+use hearth_tlog::{Frontier, Hash};
 
 use crate::index::IndexEntry;
-use crate::layout::{EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, Head, MAX_HEAD_BYTES};
+use crate::layout::{EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, Head, Key, MAX_HEAD_BYTES};
 use crate::writer::{HASH_LEVEL_COUNT, LogPrefix};
-use crate::{ReadError, WriteError};
+use crate::{ReadError, Snapshot, WriteError};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -20,6 +20,36 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 pub fn check_directory(mirror_directory: &Path, genesis: &Charter) -> Result<u64, WriteError> {
     let state = read_checked_state(&mirror_directory.join(EVIDENCE_DIRECTORY), genesis)?;
     Ok(state.map_or(0, |(head, _)| head.get_size()))
+}
+
+/// Checks only the charter, the checkpoint, the right edge of the tree and the end of the leaf file.
+pub(crate) fn read_unchecked_state(
+    mirror_directory: &Path,
+    genesis: &Charter,
+) -> Result<(Head, LogPrefix), WriteError> {
+    let mut snapshot = Snapshot::open(mirror_directory)?;
+    let (head, mut prefix) = (Head::clone(&snapshot.head), LogPrefix::new(genesis));
+    for (_, entry) in snapshot.find_leaves(&[Key::Governance])? {
+        match entry {
+            Entry::Genesis(charter) if *charter != *genesis => {
+                return Err(ReadError::corrupt("leaf 0 is another network's charter").into());
+            }
+            Entry::Amendment(amendment) => {
+                prefix.charter = prefix
+                    .charter
+                    .apply_amendment(&genesis.compute_network_id(), &amendment)?
+            }
+            _ => {}
+        }
+    }
+    prefix.frontier = snapshot.create_proof(|reader| Frontier::read(reader, head.get_size()))?;
+    prefix.leaf_file_size = head.leaf_file_size;
+    prefix.verify_checkpoint(&head.checkpoint)?;
+    snapshot.read_ranges(&[(
+        FileName::Leaves,
+        head.leaf_file_size.saturating_sub(1)..head.leaf_file_size,
+    )])?;
+    Ok((head, prefix))
 }
 
 pub(crate) fn read_checked_state(
@@ -56,6 +86,18 @@ pub(crate) fn read_checked_state(
     let hash_entry =
         |kind: usize, entry: IndexEntry| hasher.hash_one((kind, entry.key, entry.location.0));
     let mut difference = 0u64;
+    // The runs come first, because a running writer removes them two minutes after a merge.
+    for (kind, index) in head.indexes.iter().enumerate() {
+        let mut subtract_entries = |entries: &[IndexEntry]| {
+            entries
+                .iter()
+                .for_each(|&entry| difference = difference.wrapping_sub(hash_entry(kind, entry)));
+        };
+        subtract_entries(&index.tail);
+        for run in &index.runs {
+            subtract_entries(&run.read_entries(directory)?);
+        }
+    }
     let mut prefix = LogPrefix::new(genesis);
     let (mut header, mut leaf, mut hashes) = ([0; FRAME_HEADER_BYTES], Vec::new(), Vec::new());
     for _ in 0..head.get_size() {
@@ -78,17 +120,6 @@ pub(crate) fn read_checked_state(
     }
     prefix.verify_checkpoint(&head.checkpoint)?;
 
-    for (kind, index) in head.indexes.iter().enumerate() {
-        let mut subtract_entries = |entries: &[IndexEntry]| {
-            entries
-                .iter()
-                .for_each(|&entry| difference = difference.wrapping_sub(hash_entry(kind, entry)));
-        };
-        subtract_entries(&index.tail);
-        for run in &index.runs {
-            subtract_entries(&run.read_entries(directory)?);
-        }
-    }
     require(
         difference == 0 && head.leaf_file_size == prefix.leaf_file_size,
         FileName::Head,

@@ -21,6 +21,9 @@ pub enum LookupError {
     Cycle(PackageName),
     #[error("the evidence exceeds the limit of {} MiB", MAX_BUNDLE_BYTES >> 20)]
     TooLarge,
+    /// Only the log gives this answer.
+    #[error("the release cannot be built: {0}")]
+    InvalidRelease(String),
 }
 
 /// Why a source gave no bundle.

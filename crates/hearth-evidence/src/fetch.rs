@@ -150,11 +150,17 @@ impl<'a> GraphFetcher<'a> {
                 NextStep::AskAllSources => remaining = Vec::from_iter(sources),
             }
             Arc::make_mut(&mut self.verifier).record_graph(&graph);
-            let is_below_policy =
-                |each: &PackageReport| matches!(each.status, Status::BelowPolicy { .. });
+            let is_bound_and_refused = |each: &PackageReport| {
+                matches!(
+                    each.status,
+                    Status::BelowPolicy { .. }
+                        | Status::NoSuchOutput
+                        | Status::OtherPlatform { .. }
+                )
+            };
             if !self.needs_all_votes
                 && self.confirmations.is_some()
-                && graph.packages.iter().any(is_below_policy)
+                && graph.packages.iter().any(is_bound_and_refused)
             {
                 (self.needs_all_votes, remaining) = (true, Vec::from_iter(sources));
             }
@@ -313,13 +319,10 @@ impl<'a> GraphFetcher<'a> {
     }
 
     fn get_freshness(&self, graph: &VerifiedGraph) -> Freshness {
-        let sequence = graph.release.sequence;
         match &self.confirmations {
             _ if self.charter.is_none() => Freshness::AsOf,
             _ if self.verifier.get_query().release_sequence.is_some() => Freshness::Confirmed,
-            Some(all) if all.has_majority(|each| each.latest_sequence <= sequence) => {
-                Freshness::Confirmed
-            }
+            Some(all) if all.confirms_release(graph) => Freshness::Confirmed,
             Some(_) => Freshness::Outdated,
             None if is_current(graph) => Freshness::Current,
             None => Freshness::Old,
@@ -332,7 +335,8 @@ impl<'a> GraphFetcher<'a> {
         if !std::mem::take(&mut responses.has_new_claim) {
             return Ok(false);
         }
-        let queried_names = &self.verifier.get_query().packages;
+        let queried_names =
+            BTreeSet::from_iter(self.verifier.get_query().list_package_names().cloned());
         let names: BTreeSet<_> = (responses.claims.iter())
             .filter_map(|(_, claim)| match claim {
                 LookupError::UnknownPackage(name) => queried_names.get(name).cloned(),
@@ -450,6 +454,9 @@ impl<'a> Responses<'a> {
         {
             return Some(LookupError::UnknownRelease { channel, sequence });
         }
+        if let Some(cause) = confirmations.find_release_error() {
+            return Some(LookupError::InvalidRelease(cause.clone()));
+        }
         let supports = |response: &Confirmation, claim: &LookupError| matches!(claim, LookupError::UnknownPackage(name) if response.missing_packages.contains(name));
         let mut claims = self.claims.iter().map(|(_, claim)| claim);
         claims
@@ -465,11 +472,12 @@ fn is_current(graph: &VerifiedGraph) -> bool {
 
 /// The resolved packages whose report a withheld entry could change, proved refusals first.
 fn list_packages_to_confirm(graph: &VerifiedGraph, detail: Detail) -> Vec<&PackageReport> {
+    let root_names = BTreeSet::from_iter(graph.roots.iter().map(|root| &root.package));
     let mut packages: Vec<_> = (graph.packages.iter())
         .filter(|package| package.action.is_some())
         .filter(|package| {
             package.depends_on_absence()
-                || detail != Detail::Minimal && graph.roots.contains(&package.recipe.name)
+                || detail != Detail::Minimal && root_names.contains(&package.recipe.name)
         })
         .collect();
     packages.sort_by_key(|package| !package.status.is_proved_refusal());
@@ -487,7 +495,7 @@ fn rank_graph(graph: &VerifiedGraph) -> impl Ord + use<> {
     };
     (
         graph.release.sequence,
-        count_statuses(|status| status.get_output().is_some()),
+        count_statuses(Status::is_usable),
         count_statuses(Status::is_proved_refusal),
         graph.checkpoint.checkpoint.size,
         graph.cosigned_at,

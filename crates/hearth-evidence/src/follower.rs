@@ -8,14 +8,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hearth_api::{LogClient, LogError};
+use hearth_api::{LogClient, LogError, LogFollower};
 use hearth_io::CancellationToken;
 use hearth_tlog::SignedCheckpoint;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cache::MAX_LISTING_COUNT;
 use crate::layout::Head;
-use crate::{EvidenceService, EvidenceWriter, WriteError};
+use crate::{EvidenceService, EvidenceWriter, WriteError, check_directory};
 
 /// The shortest time between two heads. It bounds the follower's cost at a high append rate.
 const MIN_PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
@@ -43,6 +43,13 @@ impl EvidenceService {
     pub async fn follow_log(self, log: LogClient, shutdown: CancellationToken) {
         // A call that outlasts this only waits for entries that do not exist yet.
         let log = log.with_timeout(POLL_WAIT);
+        let service = self.0.clone();
+        // A detached thread, so that a shutdown does not wait for the check.
+        std::thread::spawn(move || {
+            if check_directory(&service.mirror_directory, &service.genesis).is_err() {
+                service.needs_check.store(true, Relaxed);
+            }
+        });
         shutdown
             .run_until_cancelled(futures::future::join(
                 self.run_rounds(&log),
@@ -79,10 +86,9 @@ impl EvidenceService {
     }
 
     async fn run_rounds(&self, log: &LogClient) {
-        // Leaves that were fetched but lie beyond the last checkpoint.
-        let mut next_leaves = Vec::new();
+        let mut position = None;
         loop {
-            let is_damaged = match self.run_round(log, &mut next_leaves).await {
+            let is_damaged = match self.run_round(log, &mut position).await {
                 Ok(()) => false,
                 Err(RoundError::Log(error @ LogError::Unavailable { .. })) => {
                     tracing::debug!(%error, "no new checkpoint");
@@ -99,7 +105,8 @@ impl EvidenceService {
                 }
             };
             if self.0.needs_check.swap(false, Relaxed) || is_damaged {
-                next_leaves.clear();
+                position = None;
+                self.0.has_caught_up.store(false, Relaxed);
                 while let Err(error) = self.reopen_writer().await {
                     tracing::error!(
                         error = &error as &dyn Error,
@@ -112,16 +119,26 @@ impl EvidenceService {
         }
     }
 
+    /// `position` has the leaves that were fetched but lie beyond the last checkpoint.
     async fn run_round(
         &self,
         log: &LogClient,
-        next_leaves: &mut Vec<Vec<u8>>,
+        position: &mut Option<(LogFollower, Vec<Vec<u8>>)>,
     ) -> Result<(), RoundError> {
-        let mut size = self.use_writer(|writer| Ok(writer.get_size())).await?;
-        let next_size = size.max(self.get_served_size() + 1);
-        let note = match log.fetch_checkpoint(Some(next_size), POLL_WAIT).await {
+        let (mut size, charter) = self
+            .use_writer(|writer| {
+                writer.check_files_exist()?;
+                Ok((writer.get_size(), writer.get_charter().clone()))
+            })
+            .await?;
+        let (follower, next_leaves) = position
+            .get_or_insert_with(|| (LogFollower::new(log.clone(), &charter, size), Vec::new()));
+        // The first checkpoint is read linearizably, so it covers all that preceded the start.
+        let next_size =
+            (self.0.has_caught_up.load(Relaxed)).then(|| size.max(self.get_served_size() + 1));
+        let note = match log.fetch_checkpoint(next_size, POLL_WAIT).await {
             // An idle log is cosigned again, and clients judge a mirror by that time.
-            Err(LogError::Unavailable { .. }) => {
+            Err(LogError::Unavailable { .. }) if next_size.is_some() => {
                 log.fetch_checkpoint(Some(size), Duration::ZERO).await?
             }
             result => result?,
@@ -134,7 +151,7 @@ impl EvidenceService {
         }
         while size < target_size {
             if next_leaves.is_empty() {
-                *next_leaves = log.fetch_leaves(size, POLL_WAIT).await?.leaves;
+                *next_leaves = follower.try_fetch_page().await?.leaves;
                 if next_leaves.is_empty() {
                     return Ok(());
                 }
@@ -152,8 +169,10 @@ impl EvidenceService {
             })
             .await?;
         *self.0.channels.lock() = charter.channels.keys().cloned().collect();
-        self.0.head.send_replace(head);
-        log.update_replicas(&charter);
+        self.0.head.send_modify(|served| {
+            *served = head;
+            self.0.has_caught_up.store(true, Relaxed);
+        });
         sleep_until(next_round_time).await;
         Ok(())
     }

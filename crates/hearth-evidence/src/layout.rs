@@ -7,7 +7,7 @@ use std::fmt;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{ActionId, ChannelName, Entry, KeyIndex, ObjectId, Standing, hash_in_domain};
+use hearth_core::{ActionId, ChannelName, Entry, KeyIndex, ObjectId, hash_in_domain};
 use hearth_tlog::SignedCheckpoint;
 
 use crate::index::{IndexEntry, IndexManifest};
@@ -77,7 +77,8 @@ pub(crate) enum IndexKind {
 
 pub(crate) const INDEX_COUNT: usize = 4;
 
-/// What can be looked up. Keys are 64-bit hashes, so a reader checks what it finds.
+/// What can be looked up. Keys are 64-bit hashes, so a reader checks what it finds. A hash covers the
+/// variant's position, so add variants at the end.
 #[derive(Debug, Clone, Copy, BorshSerialize)]
 pub(crate) enum Key<'a> {
     /// The genesis charter, and every amendment and roster update.
@@ -88,16 +89,17 @@ pub(crate) enum Key<'a> {
     Releases(&'a ChannelName),
     Delegation(KeyIndex),
     Object(ObjectId),
-    /// The `Evidence` and `Provisional` entries.
+    /// The bindings, and version 1 `Provisional` entries.
     Bindings(ActionId),
     Schedules(ActionId),
     Seed {
         schedule_index: u64,
     },
-    /// Records that vouch or are a first failure. An operator has at most two.
+    /// Records that vouch or are a first failure. An operator has at most two at each level.
     Votes(ActionId),
     /// Repeated records and records by revoked keys.
     OtherRecords(ActionId),
+    Advisories(&'a ChannelName),
 }
 
 impl Key<'_> {
@@ -107,6 +109,7 @@ impl Key<'_> {
             | Self::Revocations
             | Self::Subscriptions
             | Self::Releases(_)
+            | Self::Advisories(_)
             | Self::Delegation(_) => IndexKind::Control,
             Self::Object(_) => IndexKind::Objects,
             Self::Bindings(_) => IndexKind::Bindings,
@@ -168,7 +171,11 @@ pub(crate) fn index_leaf(
         Entry::Revocation(_) => add(Key::Revocations),
         Entry::Subscription(_) => add(Key::Subscriptions),
         Entry::Release(release) => add(Key::Releases(&release.body.channel)),
+        Entry::Advisory(advisory) => add(Key::Advisories(&advisory.body.channel)),
         Entry::Schedule { schedule, .. } => {
+            (schedule.body.actions.iter()).for_each(|(_, action)| add(Key::Schedules(*action)));
+        }
+        Entry::ScheduleV1 { schedule, .. } => {
             schedule
                 .body
                 .compute_action_ids()
@@ -177,12 +184,13 @@ pub(crate) fn index_leaf(
         Entry::Seed(seed) => add(Key::Seed {
             schedule_index: seed.schedule_index,
         }),
-        Entry::Record(logged) => add(match logged.standing {
-            Standing::Vouches | Standing::FirstFailure => Key::Votes(logged.record.action),
-            Standing::Repeated | Standing::RevokedKey => Key::OtherRecords(logged.record.action),
+        Entry::Record(logged) => add(match logged.vote_status.is_counted() {
+            true => Key::Votes(logged.record.action),
+            false => Key::OtherRecords(logged.record.action),
         }),
-        Entry::Evidence(evidence) => add(Key::Bindings(evidence.action)),
-        Entry::Provisional(provisional) => add(Key::Bindings(provisional.body.action)),
+        Entry::Binding(binding) => add(Key::Bindings(binding.action)),
+        Entry::EvidenceV1(evidence) => add(Key::Bindings(evidence.action)),
+        Entry::ProvisionalV1(provisional) => add(Key::Bindings(provisional.body.action)),
         Entry::Objects(batch) => {
             // The objects are followed by the signer and the signature only.
             let mut end =

@@ -1,21 +1,21 @@
-//! Reads a release: its entry, the build graph of some packages, or all of its recipes.
+//! Reads a release: its entry, the build graph of some packages, or all of its packages.
 
 use std::cell::RefCell;
 use std::collections::hash_map::Entry as MapEntry;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    ChannelName, Entry, Object, ObjectId, ObjectSource, PackageName, Recipe, Release, TrieError,
-    TrieLink, TrieProof, find_recipe, list_recipes,
+    ChannelName, Entry, Object, ObjectId, ObjectSource, Package, PackageName, Release, TrieError,
+    TrieLink, TrieProof, find_package, list_packages,
 };
-use hearth_verify::Leaf;
+use hearth_verify::{BundleRequest, Leaf};
 
 use crate::cache::Cache;
 use crate::layout::{FileName, Key};
 use crate::{LookupError, ReadError, Snapshot};
 
-pub(crate) type IdentifiedRecipe = (ObjectId, Arc<Recipe>);
+pub(crate) type IdentifiedPackage = (ObjectId, Arc<Package>);
 
 /// The objects that one request has used, which the cache may evict meanwhile.
 struct PinnedObjects {
@@ -100,28 +100,28 @@ impl Snapshot {
 
     /// Finds `packages` and all that they depend on. Each round trip advances every unresolved
     /// name by one trie level.
-    fn collect_recipes(
+    fn collect_packages(
         &mut self,
         pinned: &mut PinnedObjects,
-        root: TrieLink,
-        packages: &BTreeSet<PackageName>,
-    ) -> Result<Vec<IdentifiedRecipe>, ReadError> {
-        let mut seen_names: HashSet<_> = packages.iter().cloned().collect();
-        let mut unresolved_names: Vec<_> = packages.iter().cloned().collect();
-        let mut recipes = Vec::new();
+        release: &Release,
+        request: &BundleRequest,
+    ) -> Result<Vec<IdentifiedPackage>, ReadError> {
+        let mut seen_names: HashSet<_> = request.packages.iter().cloned().collect();
+        let mut unresolved_names: Vec<_> = request.packages.iter().cloned().collect();
+        let mut packages = Vec::new();
         while !unresolved_names.is_empty() {
             let mut missing_ids = HashSet::new();
             let mut stack = std::mem::take(&mut unresolved_names);
             while let Some(name) = stack.pop() {
-                match find_recipe(pinned, root, &name) {
-                    Ok((id, recipe)) => {
-                        let names = recipe.dependencies.keys();
+                match find_package(pinned, release.get_trie(), &name, &request.platform) {
+                    Ok((id, package)) => {
+                        let names = list_dependencies(&package);
                         stack.extend(
                             names
                                 .filter(|&name| seen_names.insert(name.clone()))
                                 .cloned(),
                         );
-                        recipes.push((id, recipe));
+                        packages.push((id, package));
                     }
                     Err(TrieError::MissingObject(id))
                         if !pinned.objects.get_mut().contains_key(&id) =>
@@ -137,28 +137,30 @@ impl Snapshot {
             }
             self.load_objects(pinned, &missing_ids)?;
         }
-        Ok(recipes)
+        Ok(packages)
     }
 
     /// Returns the build graph of `packages` in layers, each depending on earlier layers only, and
     /// the proof that it belongs to `root`.
     pub(crate) fn read_graph(
         &mut self,
-        root: TrieLink,
-        packages: &BTreeSet<PackageName>,
-    ) -> Result<(Vec<Vec<IdentifiedRecipe>>, TrieProof), ReadError> {
+        release: &Release,
+        request: &BundleRequest,
+    ) -> Result<(Vec<Vec<IdentifiedPackage>>, TrieProof), ReadError> {
         let mut pinned = PinnedObjects::new(self.cache.clone());
-        let recipes = self.collect_recipes(&mut pinned, root, packages)?;
-        let names = recipes.iter().map(|(id, recipe)| (&recipe.name, *id));
-        let proof = TrieProof::new(&pinned, root, names).map_err(ReadError::corrupt)?;
-        Ok((sort_into_layers(&recipes)?, proof))
+        let packages = self.collect_packages(&mut pinned, release, request)?;
+        let leaves = packages
+            .iter()
+            .map(|(id, package)| (package.recipe.compute_path(), *id));
+        let proof = TrieProof::new(&pinned, release.root, leaves).map_err(ReadError::corrupt)?;
+        Ok((sort_into_layers(&packages)?, proof))
     }
 
     /// Reads the trie under `root` level by level.
-    pub(crate) fn read_all_recipes(
+    pub(crate) fn read_all_packages(
         &mut self,
         root: TrieLink,
-    ) -> Result<Vec<IdentifiedRecipe>, ReadError> {
+    ) -> Result<Vec<IdentifiedPackage>, ReadError> {
         let mut pinned = PinnedObjects::new(self.cache.clone());
         let mut links = vec![root];
         while !links.is_empty() {
@@ -166,7 +168,7 @@ impl Snapshot {
             let ids: HashSet<_> = (links.drain(..))
                 .filter_map(|link| match link {
                     TrieLink::Empty => None,
-                    TrieLink::Recipe(id) | TrieLink::Node(id) => Some(id),
+                    TrieLink::Package(id) | TrieLink::Node(id) => Some(id),
                 })
                 .filter(|id| !pinned.objects.borrow().contains_key(id))
                 .collect();
@@ -177,36 +179,42 @@ impl Snapshot {
             let nodes = ids.iter().filter_map(|id| pinned.get_node(id).ok());
             links.extend(nodes.flat_map(|node| node.children));
         }
-        list_recipes(&pinned, root).map_err(ReadError::corrupt)
+        list_packages(&pinned, root).map_err(ReadError::corrupt)
     }
 }
 
-/// Kahn's algorithm, one layer at a time. `recipes` holds every dependency of its members.
+/// Names a package once for each of its outputs that `package` needs.
+fn list_dependencies(package: &Package) -> impl Iterator<Item = &PackageName> {
+    package
+        .recipe
+        .dependencies
+        .keys()
+        .map(|input| &input.package)
+}
+
+/// Kahn's algorithm, one layer at a time. `packages` holds every dependency of its members.
 fn sort_into_layers(
-    recipes: &[IdentifiedRecipe],
-) -> Result<Vec<Vec<IdentifiedRecipe>>, LookupError> {
-    let indexes: HashMap<_, _> = recipes
+    packages: &[IdentifiedPackage],
+) -> Result<Vec<Vec<IdentifiedPackage>>, LookupError> {
+    let indexes: HashMap<_, _> = packages
         .iter()
-        .map(|(_, recipe)| &recipe.name)
+        .map(|(_, package)| &package.recipe.name)
         .zip(0..)
         .collect();
-    let mut dependents = vec![Vec::<usize>::new(); recipes.len()];
-    let mut waiting_counts = Vec::with_capacity(recipes.len());
-    for (index, (_, recipe)) in recipes.iter().enumerate() {
-        waiting_counts.push(recipe.dependencies.len());
-        recipe
-            .dependencies
-            .keys()
-            .for_each(|name| dependents[indexes[name]].push(index));
+    let mut dependents = vec![Vec::<usize>::new(); packages.len()];
+    let mut waiting_counts = Vec::with_capacity(packages.len());
+    for (index, (_, package)) in packages.iter().enumerate() {
+        waiting_counts.push(package.recipe.dependencies.len());
+        list_dependencies(package).for_each(|name| dependents[indexes[name]].push(index));
     }
-    let mut ready: Vec<_> = (0..recipes.len())
+    let mut ready: Vec<_> = (0..packages.len())
         .filter(|&index| waiting_counts[index] == 0)
         .collect();
     let mut layers = Vec::new();
     while !ready.is_empty() {
         // The order is canonical, so that honest sources return equal bundles.
-        ready.sort_unstable_by_key(|&index| recipes[index].0);
-        layers.push(ready.iter().map(|&index| recipes[index].clone()).collect());
+        ready.sort_unstable_by_key(|&index| packages[index].0);
+        layers.push(ready.iter().map(|&index| packages[index].clone()).collect());
         let candidates = ready
             .iter()
             .flat_map(|&index| dependents[index].iter().copied());
@@ -217,7 +225,7 @@ fn sort_into_layers(
         ready = candidates.filter(is_ready).collect();
     }
     match waiting_counts.iter().position(|&count| count > 0) {
-        Some(index) => Err(LookupError::Cycle(recipes[index].1.name.clone())),
+        Some(index) => Err(LookupError::Cycle(packages[index].1.recipe.name.clone())),
         None => Ok(layers),
     }
 }

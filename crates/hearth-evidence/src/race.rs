@@ -232,6 +232,7 @@ mod tests {
         let request = SearchRequest {
             channel: "stable".parse().unwrap(),
             release_sequence: None,
+            platform: hearth_core::Platform::get_host(),
             text: String::new(),
         };
         let mut race = Race::new(&http, sources.iter().collect(), request);

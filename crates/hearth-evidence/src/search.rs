@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{ChannelName, PackageName, TrieLink};
+use hearth_core::{ChannelName, PackageName, Platform, TrieLink};
 use hearth_io::SourceLocation;
 
 use crate::fetch::describe_failure;
@@ -20,6 +20,7 @@ pub struct SearchRequest {
     pub channel: ChannelName,
     /// `None` asks for the latest release that the source has.
     pub release_sequence: Option<u64>,
+    pub platform: Platform,
     /// Matches a part of a name or of a description, ignoring ASCII case.
     pub text: String,
 }
@@ -56,7 +57,7 @@ pub async fn search_packages(
 pub(crate) struct Listing {
     pub(crate) root: TrieLink,
     /// Sorted by name. The text is the package's name and whole description in lower case.
-    packages: Vec<(String, PackageSummary)>,
+    packages: Vec<(Platform, String, PackageSummary)>,
     /// An estimate of the memory that `packages` takes.
     pub(crate) byte_count: usize,
 }
@@ -70,9 +71,11 @@ impl Snapshot {
         let text = request.text.trim().to_ascii_lowercase();
         let listing = self.read_listing(&request.channel, request.release_sequence)?;
         let summaries = (listing.packages.iter())
-            .filter(|(searched_text, _)| searched_text.contains(&text))
+            .filter(|(platform, searched_text, _)| {
+                *platform == request.platform && searched_text.contains(&text)
+            })
             .take(MAX_SEARCH_RESULT_COUNT)
-            .map(|(_, summary)| summary.clone());
+            .map(|(.., summary)| summary.clone());
         Ok(summaries.collect())
     }
 
@@ -87,18 +90,20 @@ impl Snapshot {
         }
         let truncate = |field: &str| field.chars().take(MAX_SUMMARY_LENGTH).collect();
         let (mut packages, mut byte_count) = (Vec::new(), 0);
-        for (_, recipe) in self.read_all_recipes(root)? {
-            let text = format!("{}\n{}", recipe.name, recipe.description).to_ascii_lowercase();
+        for (_, package) in self.read_all_packages(root)? {
+            let (recipe, description) = (&package.recipe, &package.metadata.description);
+            let text = format!("{}\n{}", recipe.name, description).to_ascii_lowercase();
             let summary = PackageSummary {
                 name: recipe.name.clone(),
                 version: truncate(&recipe.version),
-                description: truncate(&recipe.description),
+                description: truncate(description),
             };
-            byte_count +=
-                size_of::<(String, PackageSummary)>() + 2 * text.len() + summary.version.len();
-            packages.push((text, summary));
+            byte_count += size_of::<(Platform, String, PackageSummary)>()
+                + 2 * text.len()
+                + summary.version.len();
+            packages.push((recipe.platform.clone(), text, summary));
         }
-        packages.sort_unstable_by(|(_, left), (_, right)| left.name.cmp(&right.name));
+        packages.sort_unstable_by(|(.., left), (.., right)| left.name.cmp(&right.name));
         let listing = Arc::new(Listing {
             root,
             packages,

@@ -55,6 +55,8 @@ pub(crate) struct ServiceState {
     pub(crate) cache: Arc<Cache>,
     /// Set when a request finds the files damaged. The follower then checks and rebuilds them.
     pub(crate) needs_check: AtomicBool,
+    /// Whether a round has succeeded since the writer was opened.
+    pub(crate) has_caught_up: AtomicBool,
     responses: Mutex<ResponseCache>,
     /// The channels of the latest charter.
     pub(crate) channels: Mutex<Vec<ChannelName>>,
@@ -64,9 +66,9 @@ pub(crate) struct ServiceState {
 }
 
 impl EvidenceService {
-    /// Checks the files in `mirror_directory`, which takes about a second for a million leaves.
+    /// Resumes from the files in `mirror_directory`. [`Self::follow_log`] checks them in full.
     pub fn open(mirror_directory: impl AsRef<Path>, genesis: Charter) -> Result<Self, WriteError> {
-        let writer = EvidenceWriter::open(mirror_directory.as_ref(), &genesis)?;
+        let writer = EvidenceWriter::resume(mirror_directory.as_ref(), &genesis)?;
         Ok(Self(Arc::new(ServiceState {
             mirror_directory: mirror_directory.as_ref().to_owned(),
             genesis,
@@ -75,6 +77,7 @@ impl EvidenceService {
             writer: Mutex::new(Some(writer)),
             cache: Arc::default(),
             responses: Mutex::default(),
+            has_caught_up: AtomicBool::new(false),
             needs_check: AtomicBool::new(false),
             permits: Arc::new(Semaphore::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
@@ -135,6 +138,14 @@ impl EvidenceService {
         head.ok_or_else(|| HttpError::unavailable("the mirror has not read the log yet"))
     }
 
+    pub(crate) fn create_snapshot(&self, head: Arc<Head>) -> Snapshot {
+        Snapshot::new(
+            Arc::new(DirectoryFiles(self.get_directory())),
+            head,
+            self.0.cache.clone(),
+        )
+    }
+
     /// Runs `read` on the newest snapshot, once a core is free.
     pub(crate) async fn read_snapshot(
         &self,
@@ -144,11 +155,7 @@ impl EvidenceService {
         else {
             return Err(HttpError::unavailable("the mirror is overloaded"));
         };
-        let (files, cache) = (
-            Arc::new(DirectoryFiles(self.get_directory())),
-            self.0.cache.clone(),
-        );
-        let mut snapshot = Snapshot::new(files, self.get_head()?, cache);
+        let mut snapshot = self.create_snapshot(self.get_head()?);
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
             snapshot.cache.trim_runs(&snapshot.head);

@@ -1,7 +1,8 @@
 //! Appends log leaves to an evidence directory and publishes them under a checkpoint.
 //!
 //! Nothing is synced: the files are a function of the log, so [`EvidenceWriter::open`] checks them
-//! in full and starts again from the first leaf if any is damaged.
+//! in full and starts again from the first leaf if any is damaged. A mirror that starts checks only
+//! their ends, and the rest in the background.
 
 use std::collections::VecDeque;
 use std::io::{BufWriter, Seek, SeekFrom, Write};
@@ -14,13 +15,13 @@ use hearth_io::fs::{ignore_not_found, remove_temporary_files, write_atomic};
 use hearth_tlog::{Frontier, Hash, SignedCheckpoint, hash_leaf};
 use hearth_verify::{CheckpointRule, verify_checkpoint, verify_cosigned_time};
 
-use crate::WriteError;
-use crate::check::read_checked_state;
+use crate::check::{read_checked_state, read_unchecked_state};
 use crate::index::{IndexEntry, IndexManifest, Run};
 use crate::layout::{
     EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, HASH_LEVEL_HEIGHT, Head, INDEX_COUNT,
     IndexKind, RUN_DIRECTORY, index_leaf,
 };
+use crate::{ReadError, WriteError};
 
 /// How long a merged run stays on disk for readers of an older head.
 const RETIRED_RUN_LIFETIME: Duration = Duration::from_secs(120);
@@ -123,6 +124,26 @@ impl EvidenceWriter {
                 (None, LogPrefix::new(genesis))
             }
         };
+        Self::open_files(directory, head, prefix)
+    }
+
+    /// Like [`Self::open`], in time that does not grow with the log if the files end as the head says.
+    pub(crate) fn resume(mirror_directory: &Path, genesis: &Charter) -> Result<Self, WriteError> {
+        match read_unchecked_state(mirror_directory, genesis) {
+            Ok((head, prefix)) => Self::open_files(
+                mirror_directory.join(EVIDENCE_DIRECTORY),
+                Some(head),
+                prefix,
+            ),
+            Err(_) => Self::open(mirror_directory, genesis),
+        }
+    }
+
+    fn open_files(
+        directory: PathBuf,
+        head: Option<Head>,
+        prefix: LogPrefix,
+    ) -> Result<Self, WriteError> {
         let indexes = head
             .as_ref()
             .map(|head| head.indexes.clone())
@@ -160,6 +181,19 @@ impl EvidenceWriter {
 
     pub(crate) fn get_charter(&self) -> &Charter {
         &self.prefix.charter
+    }
+
+    /// Fails if the leaf file or the head was deleted or truncated since the last publication.
+    pub(crate) fn check_files_exist(&self) -> Result<(), WriteError> {
+        let get_size = |file: FileName| {
+            fs_err::metadata(self.directory.join(file.to_string())).map(|each| each.len())
+        };
+        if let Some(head) = &self.head
+            && (get_size(FileName::Leaves)? < head.leaf_file_size || get_size(FileName::Head)? == 0)
+        {
+            return Err(ReadError::corrupt("the leaf file or the head is truncated").into());
+        }
+        Ok(())
     }
 
     /// Appends the next leaves of the log. Readers do not see them before [`Self::publish`].

@@ -1,16 +1,23 @@
-//! Applies a policy to the entries of one action.
+//! Applies a policy's rules to the entries of one action. Waivers come later, in `resolve`.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use hearth_core::{ActionId, BlobRef, KeyIndex, Outcome, Platform, Recipe, Signable, Standing};
+use hearth_core::{
+    ActionId, Binding, Content, Format, KeyIndex, Level, OutputName, Platform, Recipe, Record,
+    Signable, VoteStatus,
+};
 
 use crate::log_view::{ActionEntries, LogView};
 use crate::signatures::SignatureQueue;
-use crate::{ActionDraw, DrawRule, EvidenceError, Policy, RecordReport, Status, Verdict};
+use crate::{
+    ActionDraw, ActionVotes, Decision, DrawRule, EvidenceError, Judge, Policy, RecordReport,
+    Status, Verdict, Vote,
+};
 
 pub(crate) struct Assessment {
-    pub(crate) status: Status,
+    /// One for each of [`Recipe::list_output_names`].
+    pub(crate) statuses: Vec<Status>,
     pub(crate) draw: Option<ActionDraw>,
     pub(crate) records: Vec<RecordReport>,
 }
@@ -20,7 +27,7 @@ pub(crate) struct Assessor<'a> {
     policy: &'a Policy,
     view: &'a LogView,
     signatures: &'a mut SignatureQueue,
-    rules: HashMap<(u32, Platform), Arc<DrawRule>>,
+    rules: HashMap<(u32, Platform, Format), Arc<DrawRule>>,
 }
 
 /// One action with its verified records.
@@ -28,8 +35,9 @@ struct ResolvedAction<'a> {
     action: ActionId,
     recipe: &'a Recipe,
     entries: &'a ActionEntries,
-    draw: Option<ActionDraw>,
-    records: Vec<RecordReport>,
+    draw: ActionDraw,
+    records: &'a [RecordReport],
+    votes: Vec<Vote>,
 }
 
 impl<'a> Assessor<'a> {
@@ -50,85 +58,97 @@ impl<'a> Assessor<'a> {
         &mut self,
         action: ActionId,
         recipe: &Recipe,
+        entries: &ActionEntries,
     ) -> Result<Assessment, EvidenceError> {
-        let Some(entries) = self.view.actions.get(&action) else {
+        let records = self.resolve_records(entries, recipe.get_format())?;
+        let Some((seed, roster_sequence)) = self.view.find_draw(entries) else {
+            let statuses = recipe
+                .list_output_names()
+                .map(|_| Status::Pending)
+                .collect();
             return Ok(Assessment {
-                status: Status::Pending,
+                statuses,
                 draw: None,
-                records: Vec::new(),
+                records,
             });
-        };
-        let draw = match self.view.find_draw(entries) {
-            Some((seed, roster_sequence)) => Some(ActionDraw {
-                seed,
-                roster_sequence,
-                rule: self.get_rule(roster_sequence, &recipe.platform)?,
-            }),
-            None => None,
         };
         let resolved = ResolvedAction {
             action,
             recipe,
             entries,
-            draw,
-            records: self.resolve_records(entries)?,
+            draw: ActionDraw {
+                seed,
+                roster_sequence,
+                rule: self.get_rule(roster_sequence, recipe)?,
+            },
+            records: &records,
+            votes: records.iter().filter_map(RecordReport::to_vote).collect(),
         };
-        let status = self.decide_status(&resolved)?;
+        let statuses = match recipe.get_format() {
+            Format::V1 => vec![self.assess_v1_output(&resolved)?],
+            Format::V2 => self.assess_outputs(&resolved)?,
+        };
         Ok(Assessment {
-            status,
-            draw: resolved.draw,
-            records: resolved.records,
+            statuses,
+            draw: Some(resolved.draw),
+            records,
         })
     }
 
     fn get_rule(
         &mut self,
         roster_sequence: u32,
-        platform: &Platform,
+        recipe: &Recipe,
     ) -> Result<Arc<DrawRule>, EvidenceError> {
-        let key = (roster_sequence, platform.clone());
+        let key = (
+            roster_sequence,
+            recipe.platform.clone(),
+            recipe.get_format(),
+        );
         if let Some(rule) = self.rules.get(&key) {
             return Ok(rule.clone());
         }
-        let policy = self
-            .policy
-            .draw
-            .unwrap_or(self.view.charter.services.target_policy);
+        let policy = (self.policy.draw).unwrap_or(self.view.charter.services.target_policy);
         let rule = Arc::new(DrawRule::new(
-            self.view.get_weights(roster_sequence, platform)?,
-            &policy,
+            self.view.get_weights(roster_sequence, &recipe.platform)?,
+            &policy.to_single_draw(recipe.get_format()),
         ));
         self.rules.insert(key, rule.clone());
         Ok(rule)
     }
 
-    /// Resolves each key to its operator and queues each signature. Witnesses of the `Evidence`
-    /// entry come first.
+    /// Resolves each key to its operator and queues each signature. A binding's witnesses come first.
     fn resolve_records(
         &mut self,
         entries: &ActionEntries,
+        format: Format,
     ) -> Result<Vec<RecordReport>, EvidenceError> {
         let view = self.view;
-        let create_report = |key_index: KeyIndex, signature, outcome, standing| {
+        let create_report = |key_index: KeyIndex, signature, record: &Record, vote_status| {
             view.get_key(key_index).map(|builder| RecordReport {
                 operator: builder.operator,
                 key: builder.key,
                 signature,
                 root_key: builder.root_key,
-                outcome,
-                standing,
+                level: record.level,
+                outcome: record.outcome.clone(),
+                vote_status,
                 is_revoked: view.revoked_keys.contains(&builder.key),
             })
         };
         let mut reports = Vec::new();
-        if let Some(evidence) = &entries.evidence {
-            let record = evidence.to_record();
-            for witness in &evidence.witnesses {
+        if let Some(binding) = entries
+            .bindings
+            .iter()
+            .find(|each| !each.witnesses.is_empty())
+        {
+            let record = binding.to_record(format);
+            for witness in &binding.witnesses {
                 reports.push(create_report(
                     witness.key_index,
                     witness.signature,
-                    record.outcome,
-                    Standing::Vouches,
+                    &record,
+                    VoteStatus::Vouches,
                 )?);
             }
             self.signatures.push(
@@ -141,8 +161,8 @@ impl<'a> Assessor<'a> {
             let report = create_report(
                 logged.key_index,
                 logged.signature,
-                logged.record.outcome,
-                logged.standing,
+                &logged.record,
+                logged.vote_status,
             )?;
             if !reports[..witness_count].contains(&report) {
                 self.signatures.push(
@@ -155,67 +175,143 @@ impl<'a> Assessor<'a> {
         Ok(reports)
     }
 
-    fn decide_status(&mut self, resolved: &ResolvedAction<'_>) -> Result<Status, EvidenceError> {
-        let mut first_unmet_rule = None;
-        for output in resolved.list_outputs() {
-            match self.find_unmet_rule(resolved, output)? {
-                None => return Ok(Status::Accepted { output }),
+    /// Only a bound output is usable, whatever else the votes would pass.
+    fn assess_outputs(
+        &mut self,
+        resolved: &ResolvedAction<'_>,
+    ) -> Result<Vec<Status>, EvidenceError> {
+        let mut statuses = Vec::new();
+        for name in resolved.recipe.list_output_names() {
+            let mut status = None;
+            for binding in &resolved.entries.bindings {
+                if binding.outputs.contains_key(name)
+                    && !status.as_ref().is_some_and(Status::is_usable)
+                {
+                    let result = self.assess_binding(resolved, binding, name)?;
+                    status = status.filter(|_| !result.is_usable()).or(Some(result));
+                }
+            }
+            statuses.push(status);
+        }
+        if statuses.iter().all(Option::is_some) {
+            return Ok(statuses.into_iter().flatten().collect());
+        }
+        let bindings = resolved.entries.bindings.iter();
+        let bound_outputs: BTreeMap<_, _> =
+            bindings.flat_map(|each| each.outputs.clone()).collect();
+        let names = resolved.recipe.list_output_names();
+        let unbound_outputs = names
+            .clone()
+            .filter(|name| !bound_outputs.contains_key(*name));
+        let latest_rule = self.get_rule(self.view.roster.sequence, resolved.recipe)?;
+        let judge = resolved.create_judge().with_later_rule(&latest_rule);
+        let decision = judge.decide_action(&ActionVotes {
+            action: resolved.action,
+            votes: &resolved.votes,
+            bound_outputs: &bound_outputs,
+            unbound_outputs: &Vec::from_iter(unbound_outputs.cloned()),
+            skips_serial: resolved.recipe.skips_serial,
+        });
+        let assess_unbound = |name| match decision {
+            Decision::Failed => Status::Failed,
+            Decision::Inconclusive => Status::Inconclusive,
+            _ if judge.is_disputed(&resolved.votes, Level::Base, name) => Status::Disputed,
+            _ => Status::Pending,
+        };
+        Ok((statuses.into_iter().zip(names))
+            .map(|(status, name)| status.unwrap_or_else(|| assess_unbound(name)))
+            .collect())
+    }
+
+    fn assess_binding(
+        &mut self,
+        resolved: &ResolvedAction<'_>,
+        binding: &Binding,
+        name: &OutputName,
+    ) -> Result<Status, EvidenceError> {
+        let content = binding.outputs[name];
+        let is_disputed = |judge: Judge<'_>| judge.is_disputed(&resolved.votes, Level::Base, name);
+        if (content.is_local() || binding.level == Level::Serial)
+            && !self.check_draw_rule(resolved, is_disputed)?
+        {
+            let rule = format!(
+                "{}, as a proof of the dispute",
+                resolved.describe_draw_rule()
+            );
+            return Ok(Status::BelowPolicy { rule });
+        }
+        match content {
+            Content::Local(action) if action == resolved.action => Ok(Status::BuiltLocally),
+            Content::Local(_) => Err(EvidenceError::Malformed(
+                "a binding names another action's local output",
+            )),
+            _ => Ok(
+                match self.find_unmet_rule(resolved, binding.level, &binding.outputs)? {
+                    Some(rule) => Status::BelowPolicy { rule },
+                    None => Status::Accepted {
+                        output: content.get_blob(),
+                    },
+                },
+            ),
+        }
+    }
+
+    /// Version 1 accepts any output whose vouchers pass, the one that the log fixed first.
+    fn assess_v1_output(&mut self, resolved: &ResolvedAction<'_>) -> Result<Status, EvidenceError> {
+        let name = OutputName::get_default();
+        let runs = resolved
+            .records
+            .iter()
+            .filter_map(RecordReport::get_vouched_outputs);
+        let blobs = (resolved.entries.get_v1_output().into_iter())
+            .chain(runs.filter_map(|run| run.get_default()));
+        let (mut seen_blobs, mut first_unmet_rule) = (BTreeSet::new(), None);
+        for blob in blobs.filter(|blob| seen_blobs.insert(*blob)) {
+            let outputs = [(name.clone(), Content::Blob(blob))].into();
+            match self.find_unmet_rule(resolved, Level::Base, &outputs)? {
+                None => return Ok(Status::Accepted { output: Some(blob) }),
                 Some(rule) => first_unmet_rule.get_or_insert(rule),
             };
         }
-        let Some(draw) = &resolved.draw else {
-            return Ok(Status::Pending);
-        };
-        let latest_rule = self.get_rule(self.view.roster.sequence, &resolved.recipe.platform)?;
-        let judge = draw
-            .rule
-            .create_judge(draw.seed, resolved.action)
-            .with_later_rule(&latest_rule);
-        let votes: Vec<_> = resolved
-            .records
-            .iter()
-            .filter_map(RecordReport::to_vote)
-            .collect();
-        let is_bound = resolved.entries.evidence.is_some();
-        Ok(match (judge.judge_votes(&votes), first_unmet_rule) {
-            (Verdict::Disputed, _) => self.find_waiver(resolved).unwrap_or(Status::Disputed),
-            (Verdict::Accepted { .. }, Some(rule)) => Status::BelowPolicy { rule },
-            (_, Some(rule)) if is_bound => Status::BelowPolicy { rule },
-            (Verdict::Failed, _) => Status::Failed,
-            (Verdict::Inconclusive, _) => Status::Inconclusive,
-            _ => Status::Pending,
-        })
+        let latest_rule = self.get_rule(self.view.roster.sequence, resolved.recipe)?;
+        let judge = resolved.create_judge().with_later_rule(&latest_rule);
+        Ok(
+            match (
+                judge.judge_output(&resolved.votes, Level::Base, name),
+                first_unmet_rule,
+            ) {
+                (Verdict::Disputed, _) => Status::Disputed,
+                (Verdict::Accepted { .. }, Some(rule)) => Status::BelowPolicy { rule },
+                (_, Some(rule)) if !resolved.entries.bindings.is_empty() => {
+                    Status::BelowPolicy { rule }
+                }
+                (Verdict::Failed, _) => Status::Failed,
+                (Verdict::Inconclusive, _) => Status::Inconclusive,
+                _ => Status::Pending,
+            },
+        )
     }
 
-    /// Describes the first rule of the policy that the vouchers of `output` do not satisfy.
+    /// Describes the first rule of the policy that the vouchers of all `outputs` do not satisfy.
     fn find_unmet_rule(
         &mut self,
         resolved: &ResolvedAction<'_>,
-        output: BlobRef,
+        level: Level,
+        outputs: &BTreeMap<OutputName, Content>,
     ) -> Result<Option<String>, EvidenceError> {
-        let vouchers: Vec<_> = resolved
-            .records
-            .iter()
-            .filter(|record| record.vouches_for(output))
-            .collect();
-        if self.policy.draw.is_some() && !self.check_draw_rule(resolved, &vouchers)? {
-            let threshold = resolved
-                .draw
-                .as_ref()
-                .map(|draw| format!(" with threshold {}", draw.rule.threshold()));
-            return Ok(Some(format!(
-                "the draw rule{}",
-                threshold.unwrap_or_default()
-            )));
+        let passes = |judge: Judge<'_>| {
+            judge
+                .check_outputs(&resolved.votes, level, outputs)
+                .is_some()
+        };
+        if self.policy.draw.is_some() && !self.check_draw_rule(resolved, passes)? {
+            return Ok(Some(resolved.describe_draw_rule()));
         }
         Ok(self.policy.rules.iter().find_map(|rule| {
-            let pinned = vouchers
-                .iter()
-                .filter(|record| rule.root_keys.contains(&record.root_key));
-            let count = pinned
-                .map(|record| record.operator)
-                .collect::<BTreeSet<_>>()
-                .len();
+            let pinned = (resolved.records.iter()).filter(|record| {
+                rule.root_keys.contains(&record.root_key) && record.vouches_for(level, outputs)
+            });
+            let count = BTreeSet::from_iter(pinned.map(|record| record.operator)).len();
             (count < rule.threshold as usize).then(|| {
                 format!(
                     "rule {:?} ({count} of {} required operators vouch)",
@@ -226,82 +322,36 @@ impl<'a> Assessor<'a> {
     }
 
     /// Tries the count clause of every later roster, not only the latest, so that a roster update
-    /// never withdraws an acceptance.
+    /// never withdraws an acceptance or a dispute proof.
     fn check_draw_rule(
         &mut self,
         resolved: &ResolvedAction<'_>,
-        vouchers: &[&RecordReport],
+        passes: impl Fn(Judge<'_>) -> bool,
     ) -> Result<bool, EvidenceError> {
-        let Some(draw) = &resolved.draw else {
-            return Ok(false);
-        };
-        let operators = vouchers.iter().map(|record| record.operator);
-        let judge = draw.rule.create_judge(draw.seed, resolved.action);
-        if judge.check_vouchers(operators.clone()).is_some() {
+        let (draw, judge) = (&resolved.draw, resolved.create_judge());
+        if passes(judge) {
             return Ok(true);
         }
-        if vouchers.len() >= draw.rule.count_threshold() {
+        if resolved.votes.len() >= draw.rule.count_threshold() {
             for sequence in (draw.roster_sequence..self.view.roster.sequence).rev() {
-                let later_rule = self.get_rule(sequence + 1, &resolved.recipe.platform)?;
-                if judge
-                    .with_later_rule(&later_rule)
-                    .check_vouchers(operators.clone())
-                    .is_some()
-                {
+                if passes(judge.with_later_rule(&*self.get_rule(sequence + 1, resolved.recipe)?)) {
                     return Ok(true);
                 }
             }
         }
         Ok(false)
     }
-
-    /// If the log fixes an output for dependents, only that one can be waived: no dependent was
-    /// built against another.
-    fn find_waiver(&self, resolved: &ResolvedAction<'_>) -> Option<Status> {
-        let fixed_output = resolved.get_fixed_output();
-        let waivers = self
-            .policy
-            .waivers
-            .iter()
-            .filter(|waiver| waiver.covers(&resolved.recipe.name));
-        let records = waivers.flat_map(|waiver| {
-            resolved
-                .records
-                .iter()
-                .filter(|record| record.root_key == waiver.root_key)
-        });
-        records.filter_map(RecordReport::to_vote).find_map(|vote| {
-            let output = vote
-                .output
-                .filter(|&output| fixed_output.is_none_or(|fixed| fixed == output))?;
-            let operator = self.view.roster.get_operator(vote.operator)?.name.clone();
-            Some(Status::Waived { output, operator })
-        })
-    }
 }
 
 impl ResolvedAction<'_> {
-    /// The output that dependents are built against.
-    fn get_fixed_output(&self) -> Option<BlobRef> {
-        let bound_output = self
-            .entries
-            .evidence
-            .as_ref()
-            .map(|evidence| evidence.output);
-        bound_output.or(self.entries.provisional)
+    fn create_judge(&self) -> Judge<'_> {
+        self.draw.rule.create_judge(self.draw.seed, self.action)
     }
 
-    /// The distinct outputs with a voucher, the fixed one first.
-    fn list_outputs(&self) -> impl Iterator<Item = BlobRef> {
-        let vouched_outputs = self
-            .records
-            .iter()
-            .filter_map(|record| match record.outcome {
-                Outcome::Success { output } if record.standing == Standing::Vouches => Some(output),
-                _ => None,
-            });
-        let mut seen_outputs = BTreeSet::new();
-        let outputs = self.get_fixed_output().into_iter().chain(vouched_outputs);
-        outputs.filter(move |output| seen_outputs.insert(*output))
+    fn describe_draw_rule(&self) -> String {
+        format!(
+            "the draw rule with threshold {}",
+            self.draw.rule.threshold()
+        )
     }
 }

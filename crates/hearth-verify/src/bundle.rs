@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    ActionId, BlobRef, ChannelName, DrawPolicy, Job, MAX_ENTRY_BYTES, PackageName, PublicKey,
-    Recipe, TrieProof, read_bounded_sequence,
+    ActionId, ChannelName, Content, DrawPolicy, Job, MAX_ENTRY_BYTES, Package, PackageName,
+    Platform, PublicKey, TrieProof, read_bounded_sequence,
 };
 use hearth_tlog::{Hash, MultiProof, SignedCheckpoint};
 
@@ -16,9 +16,9 @@ use hearth_tlog::{Hash, MultiProof, SignedCheckpoint};
 pub const MAX_BUNDLE_BYTES: usize = 128 << 20;
 /// With [`MAX_BUNDLE_BYTES`], these bound the memory of a decoded bundle.
 const MAX_LEAF_COUNT: usize = 1 << 20;
-const MAX_RECIPE_COUNT: usize = 100_000;
-/// The dependencies, sources and environment variables of all recipes together.
-const MAX_RECIPE_FIELD_COUNT: usize = 1 << 20;
+const MAX_PACKAGE_COUNT: usize = 100_000;
+/// The dependencies, outputs, sources and environment variables of all recipes together.
+const MAX_RECIPE_FIELD_COUNT: usize = 1 << 21;
 /// The maximum number of [`BundleRequest::accepted_fingerprints`].
 pub(crate) const MAX_FINGERPRINT_COUNT: usize = 32_768;
 
@@ -29,6 +29,7 @@ pub struct BundleRequest {
     pub channel: ChannelName,
     /// `None` asks for the channel's latest release.
     pub release_sequence: Option<u64>,
+    pub platform: Platform,
     pub packages: BTreeSet<PackageName>,
     /// The size of the client's newest checkpoint, or 0.
     pub known_size: u64,
@@ -61,10 +62,13 @@ pub enum Detail {
     Graph,
 }
 
-/// A short name for an accepted result. A collision only omits evidence that the client needed.
-pub fn compute_fingerprint(action: &ActionId, output: &BlobRef) -> u64 {
+/// A short name for an action's outputs, in any order. A collision only omits evidence that the client needed.
+pub fn compute_fingerprint(action: &ActionId, contents: impl IntoIterator<Item = Content>) -> u64 {
     let read_prefix = |id: &[u8; 32]| u64::from_le_bytes(std::array::from_fn(|index| id[index]));
-    read_prefix(&action.0) ^ read_prefix(&output.id.0)
+    let terms = contents
+        .into_iter()
+        .map(|content| content.get_blob().map_or(1, |blob| read_prefix(&blob.id.0)));
+    terms.fold(read_prefix(&action.0), u64::wrapping_add)
 }
 
 /// An encoded [`hearth_core::Entry`] and its index in the log.
@@ -89,12 +93,12 @@ pub struct Bundle {
     pub checkpoint: SignedCheckpoint,
     /// Present exactly if `known_size` is not 0.
     pub consistency: Option<Consistency>,
-    /// In log order: every amendment and roster update, one release, and the entries about the
+    /// In log order: every amendment and roster update, one release, yanks, and the entries about the
     /// graph's actions and their witnesses' keys.
     pub leaves: Vec<Leaf>,
     pub inclusion_proof: MultiProof,
     /// The requested packages and all that they depend on, dependencies first.
-    pub recipes: Vec<Arc<Recipe>>,
+    pub packages: Vec<Arc<Package>>,
     pub trie_proof: TrieProof,
 }
 
@@ -107,15 +111,25 @@ impl BorshDeserialize for Bundle {
                 .ok_or_else(|| io::Error::other(format!("a leaf exceeds {MAX_ENTRY_BYTES} bytes")))
         };
         let mut field_count = 0;
-        let read_recipe = |reader: &mut R| {
-            let recipe =
-                Recipe::deserialize_reader(&mut reader.by_ref().take(MAX_ENTRY_BYTES as u64))?;
-            field_count += recipe.dependencies.len();
-            if let Job::Command(job) = &recipe.job {
-                field_count += job.environment.len() + job.sources.len();
-            }
+        let read_package = |reader: &mut R| {
+            let package =
+                Package::deserialize_reader(&mut reader.by_ref().take(MAX_ENTRY_BYTES as u64))?;
+            let recipe = &package.recipe;
+            field_count += recipe.dependencies.len()
+                + recipe
+                    .outputs
+                    .values()
+                    .map(|paths| 1 + paths.len())
+                    .sum::<usize>();
+            field_count += match &recipe.job {
+                Job::Command(job) => {
+                    job.environment.len() + job.sources.len() + job.root_scripts.len()
+                }
+                Job::Synthetic(job) => job.embedded_dependencies.as_ref().map_or(0, BTreeSet::len),
+                Job::Import(_) => 0,
+            };
             (field_count <= MAX_RECIPE_FIELD_COUNT)
-                .then(|| Arc::new(recipe))
+                .then(|| Arc::new(package))
                 .ok_or_else(|| {
                     io::Error::other(format!(
                         "the recipes exceed the limit of {MAX_RECIPE_FIELD_COUNT} fields"
@@ -127,7 +141,7 @@ impl BorshDeserialize for Bundle {
             consistency: BorshDeserialize::deserialize_reader(reader)?,
             leaves: read_bounded_sequence(reader, MAX_LEAF_COUNT, read_leaf)?,
             inclusion_proof: BorshDeserialize::deserialize_reader(reader)?,
-            recipes: read_bounded_sequence(reader, MAX_RECIPE_COUNT, read_recipe)?,
+            packages: read_bounded_sequence(reader, MAX_PACKAGE_COUNT, read_package)?,
             trie_proof: BorshDeserialize::deserialize_reader(reader)?,
         })
     }

@@ -2,17 +2,21 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{ActionId, BlobRef, ChannelName, CharterHash};
+use hearth_core::{ActionId, ChannelName, CharterHash, Content};
 use hearth_tlog::SignedCheckpoint;
 
 use crate::bundle::MAX_FINGERPRINT_COUNT;
-use crate::{Status, VerifiedGraph, compute_fingerprint};
+use crate::{OutputReport, Status, VerifiedGraph, compute_fingerprint};
 
 /// The most accepted results kept, over all policies. The least recently used are dropped and
 /// verified again.
 const MAX_ACCEPTED_COUNT: usize = 100_000;
+
+/// The first byte of the encoding. Version 1 has none, and starts with the byte 0 or 1.
+const STATE_VERSION: u8 = 2;
 
 /// A prefix of [`crate::Policy::compute_hash`]. Only the client's own policies can collide.
 type PolicyTag = u64;
@@ -22,7 +26,7 @@ fn get_policy_tag(policy_hash: &[u8; 32]) -> PolicyTag {
 }
 
 /// Belongs to one network. Store it with [`hearth_core::encode`].
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ClientState {
     /// The newest checkpoint. Every later bundle must extend it.
     pub checkpoint: Option<SignedCheckpoint>,
@@ -34,12 +38,57 @@ pub struct ClientState {
     accepted: BTreeMap<(PolicyTag, ActionId), AcceptedResult>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct AcceptedResult {
-    output: BlobRef,
+    /// One for each output of the recipe: accepted, or proved to be local.
+    contents: Vec<Option<Content>>,
     /// The checkpoint size of the last graph that held the action.
     last_used_size: u64,
 }
+
+impl BorshSerialize for ClientState {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (STATE_VERSION, &self.checkpoint, &self.charter).serialize(writer)?;
+        (&self.release_sequences, &self.accepted).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ClientState {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let first_byte = [u8::deserialize_reader(reader)?];
+        let is_v1 = first_byte != [STATE_VERSION];
+        let reader = &mut first_byte[..usize::from(is_v1)].chain(reader);
+        let (checkpoint, charter, release_sequences) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let convert_v1 = |(key, (blob, last_used_size))| {
+            let contents = vec![Some(Content::Blob(blob))];
+            (
+                key,
+                AcceptedResult {
+                    contents,
+                    last_used_size,
+                },
+            )
+        };
+        let accepted = match is_v1 {
+            true => BTreeMap::deserialize_reader(reader)?
+                .into_iter()
+                .map(convert_v1)
+                .collect(),
+            false => BorshDeserialize::deserialize_reader(reader)?,
+        };
+        Ok(Self {
+            checkpoint,
+            charter,
+            release_sequences,
+            accepted,
+        })
+    }
+}
+
+/// The results that one policy has accepted.
+#[derive(Clone, Copy)]
+pub(crate) struct PolicyResults<'a>(&'a ClientState, PolicyTag);
 
 impl ClientState {
     /// Remembers `graph`, whether or not its packages can be installed. No field goes backward.
@@ -59,11 +108,22 @@ impl ClientState {
 
         let tag = get_policy_tag(&graph.policy_hash);
         for package in &graph.packages {
-            if let (Some(action), Status::Accepted { output }) = (package.action, &package.status) {
+            // A waiver accepts nothing, though its dispute proof stays valid.
+            let get_content = |output: &OutputReport| {
+                (output.content).filter(|content| {
+                    content.is_local() || matches!(output.status, Status::Accepted { .. })
+                })
+            };
+            let output_count = package.recipe.list_output_names().count();
+            let contents = Vec::from_iter(package.outputs[..output_count].iter().map(get_content));
+            if let Some(action) = package
+                .action
+                .filter(|_| contents.iter().any(Option::is_some))
+            {
                 self.accepted.insert(
                     (tag, action),
                     AcceptedResult {
-                        output: *output,
+                        contents,
                         last_used_size: size,
                     },
                 );
@@ -73,7 +133,7 @@ impl ClientState {
             let results = select_recent(self.accepted.iter(), MAX_ACCEPTED_COUNT);
             self.accepted = results
                 .into_iter()
-                .map(|(key, result)| (*key, *result))
+                .map(|(key, result)| (*key, result.clone()))
                 .collect();
         }
     }
@@ -85,26 +145,32 @@ impl ClientState {
             .map_or(0, |signed| signed.checkpoint.size)
     }
 
-    pub(crate) fn get_accepted(
-        &self,
-        policy_hash: &[u8; 32],
-        action: &ActionId,
-    ) -> Option<BlobRef> {
-        Some(
-            self.accepted
-                .get(&(get_policy_tag(policy_hash), *action))?
-                .output,
-        )
+    pub(crate) fn get_results(&self, policy_hash: &[u8; 32]) -> PolicyResults<'_> {
+        PolicyResults(self, get_policy_tag(policy_hash))
+    }
+}
+
+impl PolicyResults<'_> {
+    pub(crate) fn get_content(self, action: ActionId, output_index: usize) -> Option<Content> {
+        *self
+            .0
+            .accepted
+            .get(&(self.1, action))?
+            .contents
+            .get(output_index)?
     }
 
-    pub(crate) fn list_fingerprints(&self, policy_hash: &[u8; 32]) -> BTreeSet<u64> {
-        let tag = get_policy_tag(policy_hash);
-        let results = self
-            .accepted
-            .iter()
-            .filter(|((result_tag, _), _)| *result_tag == tag);
+    /// A waiver needs the records of a local output, so `has_waivers` leaves those actions out.
+    pub(crate) fn list_fingerprints(self, has_waivers: bool) -> BTreeSet<u64> {
+        let is_settled = |content: &Option<Content>| {
+            content.is_some_and(|each| !(has_waivers && each.is_local()))
+        };
+        let results = (self.0.accepted.iter())
+            .filter(|((tag, _), result)| *tag == self.1 && result.contents.iter().all(is_settled));
         (select_recent(results, MAX_FINGERPRINT_COUNT).into_iter())
-            .map(|((_, action), result)| compute_fingerprint(action, &result.output))
+            .map(|((_, action), result)| {
+                compute_fingerprint(action, result.contents.iter().flatten().copied())
+            })
             .collect()
     }
 }

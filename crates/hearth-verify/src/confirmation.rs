@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    ActionId, ChannelName, Charter, NetworkId, OperatorId, PackageName, PublicKey, Signable,
-    Signed, hash_in_domain,
+    ActionId, ChannelName, Charter, Level, NetworkId, OperatorId, PackageName, Platform, PublicKey,
+    Signable, Signed, hash_in_domain,
 };
 use hearth_tlog::Hash;
 
-use crate::{EvidenceError, PackageReport, VerifiedGraph};
+use crate::{EvidenceError, PackageReport, VerifiedGraph, Vote};
 
 /// The maximum length of [`ConfirmationRequest::actions`].
 pub const MAX_CONFIRMED_ACTION_COUNT: usize = 1024;
@@ -28,6 +28,7 @@ pub struct ConfirmationRequest {
     pub channel: ChannelName,
     /// The release in which `packages` are looked up. `None` means the latest.
     pub release_sequence: Option<u64>,
+    pub platform: Platform,
     pub packages: BTreeSet<PackageName>,
     pub actions: BTreeSet<ActionId>,
 }
@@ -47,6 +48,10 @@ pub struct Confirmation {
     pub roster_sequence: u32,
     /// The sequence of the channel's latest release, or 0.
     pub latest_sequence: u64,
+    /// Why the requested release cannot be built, such as a dependency cycle.
+    pub release_error: Option<String>,
+    /// The package of each current yank of the channel, by leaf index.
+    pub yanks: BTreeMap<u64, PackageName>,
     /// The requested packages that the requested release lacks.
     pub missing_packages: BTreeSet<PackageName>,
     pub actions: BTreeMap<ActionId, ActionSummary>,
@@ -60,17 +65,31 @@ impl Signable for Confirmation {
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ActionSummary {
     pub has_draw: bool,
-    pub has_evidence: bool,
-    /// Whether an `Evidence` or a `Provisional` entry exists.
+    pub binding_count: u32,
+    /// Whether a binding or a version 1 `Provisional` entry exists.
     pub has_fixed_output: bool,
-    /// The operator of each vote, and whether its build succeeded.
-    pub votes: BTreeSet<(OperatorId, bool)>,
+    /// The operator and the level of each vote, and whether its build succeeded.
+    pub votes: BTreeSet<(OperatorId, Level, bool)>,
 }
 
 impl ActionSummary {
+    pub fn from_votes(votes: impl IntoIterator<Item = Vote>) -> Self {
+        let summarize = |vote: Vote| {
+            (
+                vote.operator,
+                vote.level,
+                vote.outcome.get_outputs().is_some(),
+            )
+        };
+        Self {
+            votes: votes.into_iter().map(summarize).collect(),
+            ..Self::default()
+        }
+    }
+
     fn covers(&self, other: &Self) -> bool {
-        self.has_draw >= other.has_draw
-            && self.has_evidence >= other.has_evidence
+        (self.has_draw >= other.has_draw || other.votes.is_empty())
+            && self.binding_count >= other.binding_count
             && self.has_fixed_output >= other.has_fixed_output
             && self.votes.is_superset(&other.votes)
     }
@@ -121,11 +140,26 @@ impl Confirmations {
         values.into_iter().nth_back(self.majority - 1)
     }
 
-    /// Whether `graph` has the release, the charter and the roster that the log had, or later ones.
+    pub fn find_release_error(&self) -> Option<&String> {
+        let mut causes = self
+            .responses
+            .values()
+            .filter_map(|each| each.release_error.as_ref());
+        causes.find(|cause| self.has_majority(|each| each.release_error.as_ref() == Some(cause)))
+    }
+
+    /// Whether `graph` has the release, the charter, the roster and the yanks that the log had, or later ones.
     pub fn confirms_release(&self, graph: &VerifiedGraph) -> bool {
+        let is_relevant =
+            |name: &PackageName| graph.packages.is_empty() || graph.get_package(name).is_some();
         self.has_majority(|response| {
-            (self.request.release_sequence.is_some()
-                || graph.release.sequence >= response.latest_sequence)
+            let yanks = response.yanks.iter().filter(|(_, name)| is_relevant(name));
+            let shown_yanks = graph.advisories.range(..response.log_size);
+            yanks
+                .map(|(index, _)| index)
+                .eq(shown_yanks.map(|(index, _)| index))
+                && (self.request.release_sequence.is_some()
+                    || graph.release.sequence >= response.latest_sequence)
                 && graph.charter.sequence >= response.charter_sequence
                 && graph.roster.sequence >= response.roster_sequence
         })

@@ -1,5 +1,6 @@
 //! How recent a verified graph is, and which of its statuses are therefore not known.
 
+use std::cell::LazyCell;
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -46,7 +47,7 @@ pub enum Freshness {
     Current,
     /// The checkpoint is older, and the log did not answer.
     Old,
-    /// The log has a newer release, which no source serves.
+    /// The log has a newer release, roster or advisory, which no source serves.
     Outdated,
     /// The user chose the sources, so the answer is as of the checkpoint's time.
     AsOf,
@@ -59,23 +60,35 @@ impl VerifiedGraph {
         let confirmations = confirmations.filter(|each| each.confirms_release(self));
         for index in 0..self.packages.len() {
             let package = &self.packages[index];
-            if !package.depends_on_absence()
-                || confirmations.is_some_and(|each| each.confirms_package(package))
-            {
-                continue;
-            }
-            let mut dependencies = package.recipe.dependencies.keys();
-            let refused_dependency = dependencies.find(|name| {
-                (self.get_package(name)).is_some_and(|each| each.status.is_known_refusal())
-            });
-            self.packages[index].status = match refused_dependency.cloned() {
-                Some(dependency) => Status::Blocked { dependency },
+            let inputs = (package.recipe.dependencies.keys())
+                .filter_map(|input| Some((&input.package, &self.get_output(input)?.status)));
+            let refused_input = inputs.clone().find(|(_, status)| status.is_known_refusal());
+            let are_inputs_known = inputs.clone().all(|(_, status)| status.is_known());
+            let is_confirmed =
+                LazyCell::new(|| confirmations.is_some_and(|each| each.confirms_package(package)));
+            let confirm_status = |status: &Status| match refused_input {
+                Some((name, _)) => Status::Blocked {
+                    dependency: name.clone(),
+                },
+                None if are_inputs_known && (!package.is_unproved(status) || *is_confirmed) => {
+                    status.clone()
+                }
                 None => Status::NotKnown {
-                    evidence: Box::new(package.status.clone()),
+                    evidence: Box::new(status.clone()),
                     cosigned_at: self.cosigned_at,
                 },
             };
-            self.packages[index].closure_id = None;
+            let statuses = Vec::from_iter(
+                package
+                    .outputs
+                    .iter()
+                    .map(|output| confirm_status(&output.status)),
+            );
+            let package = &mut self.packages[index];
+            for (output, status) in package.outputs.iter_mut().zip(statuses) {
+                output.status = status;
+            }
+            package.update_status();
         }
     }
 }

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use hearth_core::{
-    ActionId, BlobRef, Charter, CharterHash, Entry, Evidence, KeyIndex, LoggedRecord, NetworkId,
-    OperatorId, Platform, PublicKey, Release, Roster, RosterUpdate, Seed, Signable, Signed,
-    Subscription, decode,
+    ActionId, Advisory, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, Entry,
+    KeyIndex, LoggedRecord, NetworkId, OperatorId, Platform, PublicKey, Release, Roster,
+    RosterUpdate, Seed, Signable, Signed, Subscription, decode,
 };
 
 use crate::signatures::SignatureQueue;
@@ -26,11 +26,21 @@ pub(crate) struct BuilderKey {
 /// The entries about one action.
 #[derive(Debug, Default)]
 pub(crate) struct ActionEntries {
-    pub(crate) evidence: Option<Evidence>,
+    pub(crate) bindings: Vec<Binding>,
     pub(crate) provisional: Option<BlobRef>,
     pub(crate) records: Vec<LoggedRecord>,
-    /// The first `Schedule` entry shown, which need not be the first in the log.
-    shown_schedule_index: Option<u64>,
+}
+
+impl ActionEntries {
+    /// The output that the dependents of a version 1 action are built against.
+    pub(crate) fn get_v1_output(&self) -> Option<BlobRef> {
+        let bound = self
+            .bindings
+            .iter()
+            .flat_map(|each| each.outputs.values())
+            .find_map(Content::get_blob);
+        bound.or(self.provisional)
+    }
 }
 
 pub(crate) struct LogView {
@@ -41,6 +51,7 @@ pub(crate) struct LogView {
     pub(crate) subscriptions: BTreeMap<OperatorId, Subscription>,
     pub(crate) revoked_keys: HashSet<PublicKey>,
     pub(crate) actions: HashMap<ActionId, ActionEntries>,
+    advisories: Vec<(u64, Advisory)>,
     roster_updates: Vec<RosterUpdate>,
     keys: HashMap<KeyIndex, BuilderKey>,
     /// Both by the index of the `Schedule` entry.
@@ -81,6 +92,7 @@ impl LogView {
             subscriptions: BTreeMap::new(),
             revoked_keys: HashSet::new(),
             actions: HashMap::new(),
+            advisories: Vec::new(),
             roster_updates: Vec::new(),
             keys: HashMap::new(),
             roster_sequences: HashMap::new(),
@@ -138,40 +150,33 @@ impl LogView {
                 self.subscriptions.insert(operator, subscription.body);
             }
             Entry::Release(release) => {
-                if !self
-                    .charter
-                    .is_publisher(&release.body.channel, &release.signer)
-                {
-                    return Err(EvidenceError::Unauthorized {
-                        kind: Release::DOMAIN,
-                        index,
-                    });
-                }
-                self.queue_signature(&release, signatures);
+                self.queue_publisher_entry(index, &release.body.channel, &release, signatures)?;
                 if self.release.replace(release.body).is_some() {
                     return Err(EvidenceError::Malformed("it holds two releases"));
                 }
             }
+            Entry::Advisory(advisory) => {
+                self.queue_publisher_entry(index, &advisory.body.channel, &advisory, signatures)?;
+                self.advisories.push((index, advisory.body));
+            }
             Entry::Schedule {
-                schedule,
-                roster_sequence,
+                roster_sequence, ..
+            }
+            | Entry::ScheduleV1 {
+                roster_sequence, ..
             } => {
                 self.roster_sequences.insert(index, roster_sequence);
-                for action in schedule.body.compute_action_ids() {
-                    self.get_entries(action)
-                        .shown_schedule_index
-                        .get_or_insert(index);
-                }
             }
             Entry::Seed(entry) => {
                 self.seeds.insert(entry.schedule_index, entry.seed);
             }
             Entry::Record(logged) => self.get_entries(logged.record.action).records.push(logged),
-            Entry::Evidence(evidence) => {
-                let action = evidence.action;
-                self.get_entries(action).evidence.get_or_insert(evidence);
-            }
-            Entry::Provisional(Signed { body, .. }) => {
+            Entry::Binding(binding) => self.get_entries(binding.action).bindings.push(binding),
+            Entry::EvidenceV1(evidence) => self
+                .get_entries(evidence.action)
+                .bindings
+                .push(evidence.to_binding()),
+            Entry::ProvisionalV1(Signed { body, .. }) => {
                 self.get_entries(body.action)
                     .provisional
                     .get_or_insert(body.output);
@@ -210,6 +215,33 @@ impl LogView {
         Ok(())
     }
 
+    fn queue_publisher_entry<T: Signable>(
+        &self,
+        index: u64,
+        channel: &ChannelName,
+        signed: &Signed<T>,
+        signatures: &mut SignatureQueue,
+    ) -> Result<(), EvidenceError> {
+        if !self.charter.is_publisher(channel, &signed.signer) {
+            return Err(EvidenceError::Unauthorized {
+                kind: T::DOMAIN,
+                index,
+            });
+        }
+        self.queue_signature(signed, signatures);
+        Ok(())
+    }
+
+    /// The yanks of `channel` that no later advisory replaces, by leaf index.
+    pub(crate) fn list_yanks(&self, channel: &ChannelName) -> BTreeMap<u64, Advisory> {
+        let mut versions = HashSet::new();
+        (self.advisories.iter().rev())
+            .filter(|(_, each)| each.channel == *channel)
+            .filter(|(_, each)| versions.insert((&each.package, &each.version)) && each.is_yanked)
+            .cloned()
+            .collect()
+    }
+
     fn queue_signature<T: Signable>(&self, signed: &Signed<T>, signatures: &mut SignatureQueue) {
         signatures.push(
             signed.body.to_message(&self.network),
@@ -226,16 +258,13 @@ impl LogView {
 
     /// The seed and the roster sequence of an action's draw, if the bundle shows them.
     ///
-    /// Wherever there is a vote to judge, they come from a leaf that the replicas derived, never
+    /// They come from a leaf that the replicas derived, never
     /// from the source's choice among the `Schedule` entries that list the action.
     pub(crate) fn find_draw(&self, entries: &ActionEntries) -> Option<(Seed, u32)> {
-        if let Some(evidence) = &entries.evidence {
-            return Some((evidence.seed, evidence.roster_sequence));
+        if let Some(binding) = entries.bindings.first() {
+            return Some((binding.seed, binding.roster_sequence));
         }
-        let first_record = entries.records.first();
-        let index = first_record
-            .map(|logged| logged.schedule_index)
-            .or(entries.shown_schedule_index)?;
+        let index = entries.records.first()?.schedule_index;
         Some((
             *self.seeds.get(&index)?,
             *self.roster_sequences.get(&index)?,

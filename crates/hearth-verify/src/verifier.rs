@@ -1,40 +1,48 @@
 //! Verifies a bundle: from the trust file to the status of each package.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
-use hearth_core::{ActionId, ChannelName, Charter, NetworkId, ObjectId, PackageName, Release};
+use hearth_core::{
+    ActionId, ChannelName, Charter, NetworkId, OutputRef, PackageName, Platform, Release, TriePath,
+};
 use hearth_tlog::hash_leaf;
 
-use crate::assess::Assessor;
 use crate::checkpoint::verify_extension;
 use crate::log_view::{LogView, replay_amendments};
+use crate::resolve::Resolver;
 use crate::signatures::SignatureQueue;
 use crate::{
     Bundle, BundleRequest, ClientState, ClosurePackage, ConfirmationRequest, Detail, EvidenceError,
-    Freshness, MAX_CONFIRMED_ACTION_COUNT, PackageReport, Policy, Status, VerifiedGraph,
-    compute_action_id, compute_closure_id, verify_checkpoint, verify_cosigned_time,
+    Freshness, MAX_CONFIRMED_ACTION_COUNT, Policy, VerifiedGraph, verify_checkpoint,
+    verify_cosigned_time,
 };
 
-/// The packages that a client asks about.
+/// The outputs that a client asks about.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Query {
     pub channel: ChannelName,
     /// `None` means the latest release, which must not be older than one seen before.
     pub release_sequence: Option<u64>,
-    /// With no package, the graph still has the charter, the roster and the release.
-    pub packages: BTreeSet<PackageName>,
+    pub platform: Platform,
+    /// With no root, the graph still has the charter, the roster, the release and the yanks.
+    pub roots: BTreeSet<OutputRef>,
     pub detail: Detail,
 }
 
 impl Query {
-    /// Asks for `packages` in the latest release of `channel`.
+    /// Asks for the output `out` of `packages` in the latest release of `channel`, for this host.
     pub fn new(channel: ChannelName, packages: impl IntoIterator<Item = PackageName>) -> Self {
         Self {
             channel,
             release_sequence: None,
-            packages: packages.into_iter().collect(),
+            platform: Platform::get_host(),
+            roots: packages.into_iter().map(OutputRef::from).collect(),
             detail: Detail::Minimal,
         }
+    }
+
+    pub fn list_package_names(&self) -> impl Iterator<Item = &PackageName> {
+        self.roots.iter().map(|root| &root.package)
     }
 }
 
@@ -96,6 +104,7 @@ impl Verifier {
                 .map(|signed| (signed.checkpoint.size, signed.checkpoint.root)),
             channel: self.query.channel.clone(),
             release_sequence: self.query.release_sequence,
+            platform: self.query.platform.clone(),
             packages: BTreeSet::new(),
             actions: actions
                 .into_iter()
@@ -108,13 +117,15 @@ impl Verifier {
         let Query {
             channel,
             release_sequence,
-            packages,
+            platform,
+            roots,
             detail,
         } = self.query.clone();
         BundleRequest {
             channel,
             release_sequence,
-            packages,
+            platform,
+            packages: roots.into_iter().map(|root| root.package).collect(),
             known_size: self.state.get_known_size(),
             min_size: 0,
             draw: self.policy.draw,
@@ -129,7 +140,8 @@ impl Verifier {
             accepted_fingerprints: if detail == Detail::Graph {
                 BTreeSet::new()
             } else {
-                self.state.list_fingerprints(&self.policy_hash)
+                (self.state.get_results(&self.policy_hash))
+                    .list_fingerprints(!self.policy.waivers.is_empty())
             },
         }
     }
@@ -150,66 +162,22 @@ impl Verifier {
         let mut signatures = SignatureQueue::default();
         let view = self.verify_leaves(bundle, &mut signatures)?;
         let release = self.check_release(view.release.as_ref())?.clone();
-        let recipe_ids = self.verify_recipes(bundle, &release)?;
-
-        let mut assessor = Assessor::new(&self.policy, &view, &mut signatures);
-        let mut packages: Vec<PackageReport> = Vec::with_capacity(bundle.recipes.len());
-        let mut package_indexes: HashMap<PackageName, usize> =
-            HashMap::with_capacity(bundle.recipes.len());
-        for (recipe, recipe_id) in bundle.recipes.iter().zip(recipe_ids) {
-            let get_closure = |name: &PackageName| packages[*package_indexes.get(name)?].closure_id;
-            let (action, status, draw, records) =
-                match compute_action_id(&recipe_id, recipe, get_closure) {
-                    Ok(action) => {
-                        let assessment = assessor.assess_action(action, recipe)?;
-                        let status = match (
-                            assessment.status,
-                            self.state.get_accepted(&self.policy_hash, &action),
-                        ) {
-                            (status @ Status::Accepted { .. }, _) | (status, None) => status,
-                            (_, Some(output)) => Status::Accepted { output },
-                        };
-                        (Some(action), status, assessment.draw, assessment.records)
-                    }
-                    Err(dependency) => (
-                        None,
-                        Status::Blocked {
-                            dependency: dependency.clone(),
-                        },
-                        None,
-                        Vec::new(),
-                    ),
-                };
-            let closure_id = status
-                .get_output()
-                .and_then(|output| compute_closure_id(recipe, output, get_closure));
-            package_indexes.insert(recipe.name.clone(), packages.len());
-            let entries = action.and_then(|action| view.actions.get(&action));
-            let has_evidence = entries.is_some_and(|each| each.evidence.is_some());
-            packages.push(PackageReport {
-                has_evidence,
-                has_fixed_output: has_evidence
-                    || entries.is_some_and(|each| each.provisional.is_some()),
-                recipe_id,
-                recipe: recipe.clone(),
-                action,
-                status,
-                closure_id,
-                draw,
-                records,
-            });
-        }
-
+        self.verify_packages(bundle, &release)?;
+        let known_results = self.state.get_results(&self.policy_hash);
+        let (packages, package_indexes) =
+            Resolver::new(&self.policy, &view, known_results, &mut signatures)
+                .resolve_packages(&bundle.packages, &self.query)?;
         let graph = VerifiedGraph {
             checkpoint: bundle.checkpoint.clone(),
             cosigned_at: verify_cosigned_time(&bundle.checkpoint, &view.charter)?,
             freshness: Freshness::AsOf,
             has_all_votes: true,
+            advisories: view.list_yanks(&release.channel),
             charter: view.charter,
             roster: view.roster,
             release,
             subscriptions: view.subscriptions,
-            roots: self.query.packages.clone(),
+            roots: self.query.roots.clone(),
             packages,
             package_indexes,
             policy_hash: self.policy_hash,
@@ -283,35 +251,27 @@ impl Verifier {
         Ok(release)
     }
 
-    /// Checks that the recipes are exactly the build graph of the query in `release`, dependencies
-    /// first. Returns their ids.
-    fn verify_recipes(
-        &self,
-        bundle: &Bundle,
-        release: &Release,
-    ) -> Result<Vec<ObjectId>, EvidenceError> {
+    /// Checks that the packages are exactly the build graph of the query in `release`, dependencies
+    /// first.
+    fn verify_packages(&self, bundle: &Bundle, release: &Release) -> Result<(), EvidenceError> {
         // Names that a later recipe or the query needs, and that no recipe has supplied since.
-        let mut required_names: HashSet<_> = self.query.packages.iter().collect();
-        for recipe in bundle.recipes.iter().rev() {
-            if !required_names.remove(&recipe.name) {
+        let mut required_names: HashSet<_> = self.query.list_package_names().collect();
+        let mut leaves = Vec::with_capacity(bundle.packages.len());
+        for package in bundle.packages.iter().rev() {
+            let (recipe, leaf) = (&package.recipe, package.to_trie_leaf());
+            if !required_names.remove(&recipe.name)
+                || leaf.0 != TriePath::new(release.format, &recipe.name, &self.query.platform)
+            {
                 return Err(EvidenceError::Malformed(
                     "it holds a recipe that nothing after it needs",
                 ));
             }
-            required_names.extend(recipe.dependencies.keys());
+            required_names.extend(recipe.dependencies.keys().map(|input| &input.package));
+            leaves.push(leaf);
         }
         if let Some(name) = required_names.into_iter().min() {
             return Err(EvidenceError::MissingRecipe(name.clone()));
         }
-        let ids: Vec<_> = bundle
-            .recipes
-            .iter()
-            .map(|recipe| recipe.compute_id())
-            .collect();
-        let names = bundle.recipes.iter().map(|recipe| &recipe.name);
-        bundle
-            .trie_proof
-            .verify(release.root, names.zip(ids.iter().copied()))?;
-        Ok(ids)
+        Ok(bundle.trie_proof.verify(release.root, leaves)?)
     }
 }

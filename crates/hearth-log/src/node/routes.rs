@@ -331,7 +331,8 @@ async fn confirm_query(
             let message = format!("the log does not extend the client's checkpoint of size {size}");
             return Ok(HttpError::new(StatusCode::CONFLICT, message).into_response());
         }
-        let confirmation = node.machine.read().create_confirmation(&request)?;
+        let confirmation =
+            hearth_api::create_confirmation(node.machine.read().get_state(), &request)?;
         Ok(Borsh(node.keys.sign_confirmation(&node.network, confirmation)).into_response())
     };
     node.run_read(confirm).await

@@ -22,9 +22,7 @@ use crate::support::{Network, create_key, get_v1_action};
 
 async fn start_cluster() -> Cluster {
     let cluster = Cluster::start(3, Options::default()).await;
-    cluster
-        .append_all(&cluster.network.create_setup(4))
-        .await;
+    cluster.append_all(&cluster.network.create_setup(4)).await;
     cluster.accept_actions(0..100).await;
     cluster.wait_for_verdict(0, 99, "accepted").await;
     cluster

@@ -1,0 +1,50 @@
+//! Builds a replica's [`Confirmation`] from the log's state.
+
+use std::collections::BTreeSet;
+
+use hearth_core::TrieError;
+use hearth_state::{GraphError, State, Store, StoreError};
+use hearth_verify::{ActionSummary, Confirmation, ConfirmationRequest};
+
+pub fn create_confirmation(
+    state: &State<impl Store>,
+    request: &ConfirmationRequest,
+) -> Result<Confirmation, StoreError> {
+    let logged = state.get_release(&request.channel, request.release_sequence)?;
+    let mut missing_packages = BTreeSet::new();
+    for (logged, name) in logged.iter().cycle().zip(&request.packages) {
+        if let Err(GraphError::Trie(TrieError::UnknownPackage(missing))) =
+            state.load_build_graph(&logged.release, name, &request.platform)?
+        {
+            missing_packages.insert(missing);
+        }
+    }
+    let summarize_action = |id| {
+        let summary = state.get_action(id)?.map(|action| ActionSummary {
+            has_draw: action.seed.is_some(),
+            binding_count: action.bindings.len() as u32,
+            has_fixed_output: !action.bindings.is_empty() || action.provisional.is_some(),
+            ..ActionSummary::from_votes(action.list_votes())
+        });
+        Ok((*id, summary.unwrap_or_default()))
+    };
+    let channel = state.get_channels().get(&request.channel);
+    let yanks = state.list_advisories(&request.channel)?.into_iter();
+    Ok(Confirmation {
+        request_hash: request.compute_hash(),
+        log_size: state.get_size(),
+        charter_sequence: state.get_registry().get_charter().sequence,
+        roster_sequence: state.get_registry().get_roster().sequence,
+        latest_sequence: channel.map_or(0, |channel| channel.release.body.sequence),
+        release_error: logged.and_then(|logged| logged.error),
+        yanks: yanks
+            .map(|(index, signed)| (index, signed.body.package))
+            .collect(),
+        missing_packages,
+        actions: request
+            .actions
+            .iter()
+            .map(summarize_action)
+            .collect::<Result<_, StoreError>>()?,
+    })
+}

@@ -1,0 +1,93 @@
+//! Reads the published leaves in order, for the mirror's own state.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hearth_tlog::{Hash, hash_leaf};
+use tokio::time::timeout;
+
+use crate::layout::{FRAME_HEADER_BYTES, FileName, Head};
+use crate::{EvidenceService, ReadError, Snapshot};
+
+const MAX_PAGE_BYTES: u64 = 1 << 20;
+/// How long a read waits for a new leaf.
+const POLL_WAIT: Duration = Duration::from_secs(1);
+
+/// Consecutive leaves under a verified checkpoint.
+#[derive(Debug)]
+pub struct LeafPage {
+    pub leaves: Vec<Vec<u8>>,
+    /// The offset of the next leaf.
+    pub next_offset: u64,
+    /// Whether the page ends at a head that covers all that the log held when the mirror started.
+    pub is_current: bool,
+}
+
+impl EvidenceService {
+    /// Returns the leaves from byte `offset` of the leaf file, which is 0 or an earlier page's
+    /// `next_offset`. After a second without any, the page is empty.
+    pub async fn read_leaves(&self, offset: u64) -> Result<LeafPage, ReadError> {
+        let (mut heads, had_caught_up) =
+            (self.0.head.subscribe(), self.0.has_caught_up.load(Relaxed));
+        let has_news = |head: &Option<Arc<Head>>| {
+            head.as_ref()
+                .is_some_and(|head| head.leaf_file_size > offset)
+                || self.0.has_caught_up.load(Relaxed) != had_caught_up
+        };
+        // The head is read afterward, so the timeout needs no handling.
+        let _ = timeout(POLL_WAIT, heads.wait_for(has_news)).await;
+        let (head, has_caught_up) = {
+            let head = heads.borrow();
+            (head.clone(), self.0.has_caught_up.load(Relaxed))
+        };
+        let end = head.as_ref().map(|head| head.leaf_file_size);
+        let (leaves, next_offset) = match head.filter(|head| head.leaf_file_size > offset) {
+            None => (Vec::new(), offset),
+            Some(head) => {
+                let mut snapshot = self.create_snapshot(head);
+                let task = tokio::task::spawn_blocking(move || snapshot.read_frames(offset));
+                let result = task.await.map_err(std::io::Error::other)?;
+                result.inspect_err(|_| self.0.needs_check.store(true, Relaxed))?
+            }
+        };
+        Ok(LeafPage {
+            leaves,
+            next_offset,
+            is_current: has_caught_up && end == Some(next_offset),
+        })
+    }
+}
+
+impl Snapshot {
+    /// Returns leaves that match their stored hashes, and the offset after them.
+    fn read_frames(&mut self, offset: u64) -> Result<(Vec<Vec<u8>>, u64), ReadError> {
+        let end = self.head.leaf_file_size.min(offset + MAX_PAGE_BYTES);
+        let bytes = self
+            .read_ranges(&[(FileName::Leaves, offset..end)])?
+            .remove(0);
+        let (mut rest, mut leaves) = (&bytes[..], Vec::new());
+        while let Some((header, body)) = rest.split_first_chunk::<FRAME_HEADER_BYTES>()
+            && let Some((leaf, next)) =
+                body.split_at_checked(u16::from_le_bytes([header[8], header[9]]).into())
+        {
+            leaves.push(leaf.to_vec());
+            rest = next;
+        }
+        let index = bytes
+            .first_chunk()
+            .map_or(0, |index| u64::from_le_bytes(*index))
+            .min(self.head.get_size());
+        let [start, stop] =
+            [index, index + leaves.len() as u64].map(|each| each * size_of::<Hash>() as u64);
+        let hashes = self
+            .read_ranges(&[(FileName::Hashes { level: 0 }, start..stop)])?
+            .remove(0);
+        if leaves.is_empty() || !leaves.iter().flat_map(|leaf| hash_leaf(leaf)).eq(hashes) {
+            return Err(ReadError::corrupt(format!(
+                "the leaves at offset {offset} do not match their hashes"
+            )));
+        }
+        Ok((leaves, end - rest.len() as u64))
+    }
+}
