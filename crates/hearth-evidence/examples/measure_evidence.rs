@@ -72,7 +72,10 @@ fn generate_log(recipes: &[Recipe]) -> TestLog {
     }
     let weights = log.roster.get_weights(&recipes[0].platform);
     let rule = measure("derive the rule, 400 operators", 1, || {
-        DrawRule::new(weights.clone(), &DrawPolicy::DEFAULT)
+        DrawRule::new(
+            weights.clone(),
+            &DrawPolicy::DEFAULT.to_single_draw(recipes[0].get_format()),
+        )
     });
     measure("derive the rule, 4,000 operators", 1, || {
         DrawRule::new(weights.repeat(10), &DrawPolicy::DEFAULT)
@@ -105,10 +108,6 @@ fn generate_log(recipes: &[Recipe]) -> TestLog {
                 log.add_record(KeyIndex(key), action, Some(0));
             }
         }
-        recipes
-            .iter()
-            .zip(actions)
-            .for_each(|(recipe, action)| log.use_output(recipe, action, 0));
     }
     log
 }
@@ -126,7 +125,7 @@ fn select_roots(recipes: &[Recipe], action_count: usize, seed: usize) -> Vec<Pac
                     recipes[index]
                         .dependencies
                         .keys()
-                        .map(|name| name.as_str()[1..].parse::<usize>().unwrap()),
+                        .map(|name| name.package.as_str()[1..].parse::<usize>().unwrap()),
                 );
             }
         }
@@ -204,7 +203,7 @@ fn main() {
         let bundle = measure("assemble from a directory", 1, || assemble(&verifier));
         println!(
             "{} actions, {} bytes",
-            bundle.recipes.len(),
+            bundle.packages.len(),
             encode(&bundle).len()
         );
         measure("verify", 1, || verifier.verify_bundle(&bundle).unwrap());
@@ -267,6 +266,7 @@ fn main() {
                 SearchRequest {
                     channel: get_channel(),
                     release_sequence: None,
+                    platform: hearth_core::Platform::get_host(),
                     text: "p5999".into(),
                 },
             ))

@@ -68,20 +68,25 @@ pub async fn fetch_run_log(
 }
 
 /// Unpacks two outputs of at most `max_bytes` each in a temporary directory, and compares them.
+/// `None` is an output without files.
 pub async fn diff_outputs(
     fetcher: &Fetcher,
-    left: BlobRef,
-    right: BlobRef,
+    left: Option<BlobRef>,
+    right: Option<BlobRef>,
     max_bytes: u64,
 ) -> Result<TreeDifference, ArtifactError> {
-    check_size(left, max_bytes)?;
-    check_size(right, max_bytes)?;
+    (left.into_iter().chain(right)).try_for_each(|blob| check_size(blob, max_bytes))?;
     let directory = tempfile::tempdir()?;
     let [left_path, right_path] = ["left", "right"].map(|name| directory.path().join(name));
-    let (left_result, right_result) = futures::join!(
-        fetcher.fetch_to_path(left, &left_path),
-        fetcher.fetch_to_path(right, &right_path)
-    );
+    let unpack = async |blob, path| match blob {
+        Some(blob) => fetcher
+            .fetch_to_path(blob, path)
+            .await
+            .map_err(ArtifactError::from),
+        None => Ok(std::fs::create_dir(path)?),
+    };
+    let (left_result, right_result) =
+        futures::join!(unpack(left, &left_path), unpack(right, &right_path));
     left_result.and(right_result)?;
     let compare_trees = move || {
         let _directory = directory;

@@ -1,12 +1,16 @@
 //! Who was drawn for an action, what each answered, and what that adds up to.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use hearth_core::{
-    ActionId, BlobRef, OperatorId, OperatorName, Outcome, PackageName, Seed, Standing,
+    ActionId, Advisory, BlobRef, Level, OperatorId, OperatorName, Outcome, OutputName, PackageName,
+    Seed, VoteStatus,
 };
-use hearth_verify::{ActionDraw, PackageReport, Passage, Status, VerifiedGraph, get_half_points};
+use hearth_verify::{
+    ActionDraw, OutputReport, PackageReport, Passage, RecordReport, Status, VerifiedGraph,
+    get_half_points,
+};
 use serde::Serialize;
 
 use crate::get_operator_name;
@@ -17,13 +21,17 @@ const MAX_STEP_COUNT: usize = 64;
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct Explanation {
     pub package: PackageName,
+    pub output_name: OutputName,
     /// Free text. Escape it before display.
     pub version: String,
     pub action: Option<ActionId>,
     #[serde(flatten)]
     pub status: Status,
+    /// The level of the binding, or else the highest level with a vote.
+    pub level: Level,
+    pub other_outputs: BTreeMap<OutputName, Status>,
     pub draw: Option<DrawExplanation>,
-    /// The installable output first, then the others by their number of vouchers.
+    /// The installable variant first, then the others by their number of vouchers.
     pub outputs: Vec<ResultGroup>,
     /// Each failure log with the operators that reported it.
     pub failures: Vec<ResultGroup>,
@@ -31,16 +39,18 @@ pub struct Explanation {
     pub ignored_record_count: usize,
     /// Operators that vouched with a key that has been revoked since.
     pub revoked_vouchers: Vec<OperatorName>,
+    pub yank: Option<Advisory>,
 }
 
 /// The operators that reported one output or one failure log, in the order of their ids.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct ResultGroup {
-    pub blob: BlobRef,
+    /// `None` for an output without files.
+    pub blob: Option<BlobRef>,
     pub operators: Vec<OperatorName>,
 }
 
-/// The draw rule as it applies to the first of [`Explanation::outputs`].
+/// The draw rule as it applies to the first of [`Explanation::outputs`] at [`Explanation::level`].
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct DrawExplanation {
     pub seed: Seed,
@@ -74,73 +84,103 @@ pub enum Answer {
     NoRecord,
 }
 
-/// Explains `package`, which belongs to `graph`. The records are complete only if the query asked
-/// for the package in detail, or if the network has not accepted it.
-pub fn explain_package(graph: &VerifiedGraph, package: &PackageReport) -> Explanation {
-    let outputs = group_outputs(graph, package);
-    let leading_output = outputs.first().map(|group| group.blob);
-    let revoked_vouchers = (package.records.iter())
-        .filter(|record| record.is_revoked && record.standing == Standing::Vouches);
+/// Explains `output` of `package`, which belongs to `graph`. The records are complete only if the
+/// query asked for the package in detail, or if no single binding covers its outputs.
+pub fn explain_output(
+    graph: &VerifiedGraph,
+    package: &PackageReport,
+    output: &OutputReport,
+) -> Explanation {
+    let outputs = group_outputs(graph, package, output);
+    let votes = package
+        .records
+        .iter()
+        .filter(|record| record.vote_status.is_counted());
+    let level = (output.bound_level).or_else(|| votes.clone().map(|record| record.level).max());
+    let subject = Subject {
+        level: level.unwrap_or(Level::Base),
+        output: &output.name,
+        blob: outputs.first().and_then(|group| group.blob),
+    };
+    let revoked_vouchers: BTreeSet<_> = (votes.clone())
+        .filter(|record| record.is_revoked && record.vote_status == VoteStatus::Vouches)
+        .map(|record| record.operator)
+        .collect();
+    let get_log = |record: &RecordReport| match record.outcome {
+        Outcome::Failure { log } if record.vote_status.is_counted() => Some(Some(log)),
+        _ => None,
+    };
     Explanation {
         package: package.recipe.name.clone(),
+        output_name: output.name.clone(),
         version: package.recipe.version.clone(),
         action: package.action,
-        status: package.status.clone(),
-        draw: (package.draw.as_ref().zip(package.action))
-            .map(|(draw, action)| explain_draw(graph, package, draw, action, leading_output)),
-        outputs,
-        failures: group_records(graph, package, Standing::FirstFailure),
-        ignored_record_count: package
-            .records
-            .iter()
-            .filter(|record| record.to_vote().is_none())
-            .count(),
-        revoked_vouchers: revoked_vouchers
-            .map(|record| get_operator_name(graph, record.operator))
+        status: output.status.clone(),
+        level: subject.level,
+        other_outputs: (package.outputs.iter())
+            .filter(|other| other.name != output.name)
+            .map(|other| (other.name.clone(), other.status.clone()))
             .collect(),
+        draw: (package.draw.as_ref().zip(package.action))
+            .map(|(draw, action)| explain_draw(graph, package, draw, action, &subject)),
+        outputs,
+        failures: group_records(graph, package, get_log),
+        ignored_record_count: package.records.len() - votes.count(),
+        revoked_vouchers: revoked_vouchers
+            .into_iter()
+            .map(|id| get_operator_name(graph, id))
+            .collect(),
+        yank: graph
+            .find_yank(&package.recipe.name, &package.recipe.version)
+            .cloned(),
     }
 }
 
-/// Each output with its vouchers: the installable output first, then the largest group.
-pub fn group_outputs(graph: &VerifiedGraph, package: &PackageReport) -> Vec<ResultGroup> {
-    group_records(graph, package, Standing::Vouches)
+/// Each variant of `output` with its vouchers at either level: the installable one first, then the
+/// largest group.
+pub fn group_outputs(
+    graph: &VerifiedGraph,
+    package: &PackageReport,
+    output: &OutputReport,
+) -> Vec<ResultGroup> {
+    let get_blob =
+        |record: &RecordReport| Some(record.get_vouched_outputs()?.get(&output.name).copied());
+    let mut groups = group_records(graph, package, get_blob);
+    if let Status::Accepted { output } | Status::Waived { output, .. } = output.status {
+        groups.sort_by_key(|group| group.blob != output);
+    }
+    groups
 }
 
+/// Leaves out each record for which `get_blob` returns `None`.
 fn group_records(
     graph: &VerifiedGraph,
     package: &PackageReport,
-    standing: Standing,
+    get_blob: impl Fn(&RecordReport) -> Option<Option<BlobRef>>,
 ) -> Vec<ResultGroup> {
-    let mut groups: BTreeMap<BlobRef, Vec<OperatorId>> = BTreeMap::new();
-    for record in package
-        .records
-        .iter()
-        .filter(|record| record.standing == standing)
-    {
-        groups
-            .entry(record.outcome.get_blob())
-            .or_default()
-            .push(record.operator);
+    let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+    for record in &package.records {
+        if let Some(blob) = get_blob(record) {
+            groups.entry(blob).or_default().insert(record.operator);
+        }
     }
-    groups
-        .values_mut()
-        .for_each(|operators| operators.sort_unstable());
     let mut groups = Vec::from_iter(groups);
-    groups.sort_by_key(|(blob, operators)| {
-        (
-            package.status.get_output() != Some(*blob),
-            Reverse(operators.len()),
-            operators[0],
-        )
-    });
-    let create_group = |(blob, operators): (BlobRef, Vec<OperatorId>)| ResultGroup {
+    groups.sort_by_key(|(_, operators)| (Reverse(operators.len()), operators.first().copied()));
+    let create_group = |(blob, operators): (_, BTreeSet<OperatorId>)| ResultGroup {
         blob,
         operators: operators
             .into_iter()
-            .map(|operator| get_operator_name(graph, operator))
+            .map(|id| get_operator_name(graph, id))
             .collect(),
     };
     groups.into_iter().map(create_group).collect()
+}
+
+/// The statement that a draw is scored for.
+struct Subject<'a> {
+    level: Level,
+    output: &'a OutputName,
+    blob: Option<BlobRef>,
 }
 
 fn explain_draw(
@@ -148,29 +188,18 @@ fn explain_draw(
     package: &PackageReport,
     draw: &ActionDraw,
     action: ActionId,
-    output: Option<BlobRef>,
+    subject: &Subject<'_>,
 ) -> DrawExplanation {
     let mut answers = HashMap::new();
-    for record in package
-        .records
-        .iter()
-        .filter(|record| record.to_vote().is_some())
-    {
+    let votes = package.records.iter().filter_map(RecordReport::to_vote);
+    for vote in votes.filter(|vote| vote.level == subject.level) {
         // A success replaces the operator's earlier failure.
-        match record.outcome {
-            Outcome::Success { output: built } => {
-                answers.insert(
-                    record.operator,
-                    if Some(built) == output {
-                        Answer::Agrees
-                    } else {
-                        Answer::Differs
-                    },
-                );
-            }
-            Outcome::Failure { .. } => {
-                answers.entry(record.operator).or_insert(Answer::Failed);
-            }
+        let answer = answers.entry(vote.operator).or_insert(Answer::Failed);
+        if let Some(run) = vote.outcome.get_outputs() {
+            *answer = match run.get(subject.output) == subject.blob.as_ref() {
+                true => Answer::Agrees,
+                false => Answer::Differs,
+            };
         }
     }
     let vouchers = answers

@@ -1,16 +1,16 @@
 //! Reports on verified evidence: why a package has its status, how its outputs differ, what has
 //! been logged against it since, and its provenance. Nothing here decides an install.
 
-mod advisory;
 mod artifacts;
 mod explain;
+mod finding;
 mod provenance;
 
-pub use advisory::{Advisory, LogCheck, list_advisories};
 pub use artifacts::{ArtifactError, diff_outputs, fetch_log, fetch_run_log};
 pub use explain::{
-    Answer, DrawExplanation, DrawStep, Explanation, ResultGroup, explain_package, group_outputs,
+    Answer, DrawExplanation, DrawStep, Explanation, ResultGroup, explain_output, group_outputs,
 };
+pub use finding::{Finding, LogCheck, list_findings};
 pub use provenance::export_provenance;
 
 use hearth_core::{OperatorId, OperatorName};

@@ -2,8 +2,8 @@
 //! build type.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use hearth_core::{BlobRef, Job, NetworkId, PackageName, Record, Signable};
-use hearth_verify::{RecordReport, VerifiedGraph};
+use hearth_core::{BlobRef, Job, NetworkId, OutputRef, Record, Signable};
+use hearth_verify::{RecordReport, Status, VerifiedGraph};
 use serde_json::{Value, json};
 
 use crate::get_operator_name;
@@ -13,39 +13,53 @@ const PREDICATE_TYPE: &str = "https://slsa.dev/provenance/v1";
 const BUILD_TYPE: &str = "urn:hearth:build-type:action:v1";
 const NAR_MEDIA_TYPE: &str = "application/x-nix-nar";
 
-/// Describes a NAR archive. The digest is the blob id.
-fn describe_blob(name: &str, blob: BlobRef, mut annotations: Value) -> Value {
+/// Describes a NAR archive, whose digest is the blob id. An output without a blob gets the URI of its
+/// closure instead.
+fn describe_blob(name: &str, blob: Option<BlobRef>, mut annotations: Value) -> Value {
+    let Some(blob) = blob else {
+        let uri = format!(
+            "urn:hearth:closure:{}",
+            annotations["closure"].as_str().unwrap_or_default()
+        );
+        return json!({"name": name, "uri": uri, "annotations": annotations});
+    };
     annotations["size"] = blob.size.into();
     json!({"name": name, "digest": {"blake3": blob.id}, "mediaType": NAR_MEDIA_TYPE, "annotations": annotations})
 }
 
-/// Returns the statement for the package `name` of `graph`, which was queried in detail, unless
-/// that package has no accepted or waived output.
+fn get_status_name(status: &Status) -> Value {
+    json!(status)["status"].take()
+}
+
+/// Returns the statement for the output `name` of `graph`, which was queried in detail, unless it has
+/// no blob. `local_blob` is this machine's copy, if the output is built locally.
 pub fn export_provenance(
     graph: &VerifiedGraph,
     network: &NetworkId,
-    name: &PackageName,
+    name: &OutputRef,
+    local_blob: Option<BlobRef>,
 ) -> Option<Value> {
-    let package = graph.get_package(name)?;
-    let (recipe, action, output) = (
-        &package.recipe,
-        package.action?,
-        package.status.get_output()?,
-    );
+    let (package, output) = (graph.get_package(&name.package)?, graph.get_output(name)?);
+    let (recipe, action) = (&package.recipe, package.action?);
+    let blob = output.status.get_blob().or(local_blob)?;
 
     let mut dependencies = Vec::new();
-    for (name, kind) in &recipe.dependencies {
-        let dependency = graph.get_package(name)?;
+    for (input, kind) in &recipe.dependencies {
+        let (action, output) = (
+            graph.get_package(&input.package)?.action,
+            graph.get_output(input)?,
+        );
+        let status = get_status_name(&output.status);
         let annotations =
-            json!({"kind": kind, "action": dependency.action, "closure": dependency.closure_id});
+            json!({"kind": kind, "action": action, "closure": output.closure_id, "status": status});
         dependencies.push(describe_blob(
-            name.as_str(),
-            dependency.status.get_output()?,
+            &input.to_string(),
+            output.content?.get_blob(),
             annotations,
         ));
     }
     let describe_source =
-        |name: &str, blob: &BlobRef| describe_blob(name, *blob, json!({"kind": "source"}));
+        |name: &str, blob: &BlobRef| describe_blob(name, Some(*blob), json!({"kind": "source"}));
     match &recipe.job {
         Job::Command(job) => dependencies.extend(
             job.sources
@@ -59,7 +73,9 @@ pub fn export_provenance(
     let describe_witness = |record: &RecordReport| {
         let message = Record {
             action,
-            outcome: record.outcome,
+            format: recipe.get_format(),
+            level: record.level,
+            outcome: record.outcome.clone(),
         }
         .to_message(network);
         json!({
@@ -76,7 +92,12 @@ pub fn export_provenance(
     let witnesses = package
         .records
         .iter()
-        .filter(|record| record.vouches_for(output));
+        .filter(|_| output.status != Status::BuiltLocally)
+        .filter(|record| {
+            record
+                .get_vouched_outputs()
+                .is_some_and(|run| run.get(&name.output) == Some(&blob))
+        });
     let checkpoint = json!({"name": "checkpoint", "content": BASE64_STANDARD.encode(graph.checkpoint.to_string())});
     let byproducts: Vec<_> = witnesses
         .map(describe_witness)
@@ -95,9 +116,10 @@ pub fn export_provenance(
         .list_waived()
         .map(|package| &package.recipe.name)
         .collect();
+    let annotations = json!({"version": recipe.version, "status": get_status_name(&output.status)});
     Some(json!({
         "_type": STATEMENT_TYPE,
-        "subject": [describe_blob(name.as_str(), output, json!({"version": recipe.version}))],
+        "subject": [describe_blob(&name.to_string(), Some(blob), annotations)],
         "predicateType": PREDICATE_TYPE,
         "predicate": {
             "buildDefinition": {

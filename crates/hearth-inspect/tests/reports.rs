@@ -3,7 +3,7 @@
 use hearth_core::{ActionId, DrawPolicy, KeyIndex, OperatorName};
 use hearth_evidence::Snapshot;
 use hearth_evidence::fixture::{TestLog, compute_output, create_recipe, get_channel, parse_name};
-use hearth_inspect::{Answer, LogCheck, explain_package, list_advisories};
+use hearth_inspect::{Answer, LogCheck, explain_output, list_findings};
 use hearth_verify::{ClientState, Detail, Passage, Policy, Query, VerifiedGraph, Verifier};
 
 /// A scheduled action of 400 operators, and the first 40 keys of its draw.
@@ -51,7 +51,7 @@ fn explanation_walks_the_draw_up_to_the_threshold() {
     log.add_record(keys[4], action, Some(6));
 
     let graph = verify_graph(&log);
-    let explanation = explain_package(&graph, &graph.packages[0]);
+    let explanation = explain_output(&graph, &graph.packages[0], &graph.packages[0].outputs[0]);
     let draw = explanation.draw.unwrap();
     let steps: Vec<_> = draw
         .steps
@@ -67,13 +67,13 @@ fn explanation_walks_the_draw_up_to_the_threshold() {
     assert_eq!(steps[..4], expected);
     assert_eq!(
         (draw.passage, steps.len(), draw.best_score),
-        (Some(Passage::Draw { prefix_length: 13 }), 13, 8.5)
+        (Some(Passage::Draw { prefix_length: 14 }), 14, 9.5)
     );
     assert_eq!(draw.steps[1].operator, get_name(keys[1]));
     let outputs: Vec<_> = explanation
         .outputs
         .iter()
-        .map(|group| (group.blob, group.operators.len()))
+        .map(|group| (group.blob.unwrap(), group.operators.len()))
         .collect();
     assert_eq!(
         outputs,
@@ -92,42 +92,42 @@ fn explanation_walks_the_draw_up_to_the_threshold() {
 }
 
 #[test]
-fn advisories_separate_noise_from_findings_that_change_the_verdict() {
+fn findings_separate_noise_from_what_changes_the_verdict() {
     let (mut log, action, keys) = schedule_action();
-    keys[..9]
+    keys[..10]
         .iter()
         .for_each(|&key| log.add_record(key, action, Some(0)));
-    let list_findings = |log: &TestLog| list_advisories(&verify_graph(log), &LogCheck::default());
+    let list_findings = |log: &TestLog| list_findings(&verify_graph(log), &LogCheck::default());
     assert_eq!(list_findings(&log), []);
 
-    log.add_record(keys[9], action, Some(6));
+    log.add_record(keys[10], action, Some(6));
     log.add_record(keys[0], action, Some(6));
-    log.revoke_key(keys[8]);
-    let advisory = list_findings(&log).remove(0);
+    log.revoke_key(keys[9]);
+    let finding = list_findings(&log).remove(0);
     assert_eq!(
         [
-            advisory.dissenters,
-            advisory.equivocators,
-            advisory.revoked_vouchers
+            finding.dissenters,
+            finding.equivocators,
+            finding.revoked_vouchers
         ],
-        [9, 0, 8].map(|index| vec![get_name(keys[index])])
+        [10, 0, 9].map(|index| vec![get_name(keys[index])])
     );
     assert_eq!(
-        (advisory.is_contested, advisory.depends_on_revoked_keys),
+        (finding.is_contested, finding.depends_on_revoked_keys),
         (false, false)
     );
 
     log.revoke_key(keys[1]);
-    keys[10..]
+    keys[11..]
         .iter()
         .for_each(|&key| log.add_record(key, action, Some(6)));
-    let advisory = list_findings(&log).remove(0);
+    let finding = list_findings(&log).remove(0);
     assert_eq!(
-        (advisory.output, advisory.voucher_count),
-        (compute_output(&action, 0), 9)
+        (finding.output, finding.voucher_count),
+        (Some(compute_output(&action, 0)), 10)
     );
     assert_eq!(
-        (advisory.is_contested, advisory.depends_on_revoked_keys),
+        (finding.is_contested, finding.depends_on_revoked_keys),
         (true, true)
     );
 }

@@ -18,6 +18,8 @@ pub struct Policy {
     pub draw: Option<DrawPolicy>,
     pub rules: Vec<NamedRule>,
     pub waivers: Vec<Waiver>,
+    /// Consent in advance to build local outputs on this machine.
+    pub builds_locally: bool,
     pub checkpoint: CheckpointRule,
 }
 
@@ -92,6 +94,7 @@ impl From<DrawPolicy> for Policy {
             draw: Some(draw),
             rules: Vec::new(),
             waivers: Vec::new(),
+            builds_locally: false,
             checkpoint: CheckpointRule::default(),
         }
     }
@@ -116,6 +119,8 @@ struct PolicyFile {
     rules: Vec<NamedRule>,
     #[serde(default)]
     waivers: Vec<Waiver>,
+    #[serde(default)]
+    build_locally: bool,
     #[serde(default)]
     checkpoint: CheckpointRule,
 }
@@ -158,6 +163,7 @@ impl TryFrom<PolicyFile> for Policy {
             draw,
             rules: file.rules,
             waivers: file.waivers,
+            builds_locally: file.build_locally,
             checkpoint: file.checkpoint,
         })
     }

@@ -2,23 +2,26 @@
 
 use anyhow::anyhow;
 use hearth_client::Client;
-use hearth_core::PackageName;
+use hearth_core::{OutputRef, Platform};
 use hearth_fetch::Fetcher;
-use hearth_inspect::ArtifactError;
-use hearth_verify::{Detail, PackageReport, Query, Status, VerifiedGraph};
+use hearth_inspect::{ArtifactError, ResultGroup};
+use hearth_verify::{Detail, OutputReport, PackageReport, Query, Status, VerifiedGraph};
 
 use crate::client::{convert_client_error, open_client};
 use crate::context::Context;
 use crate::exit::ExitStatus;
-use crate::format::format_release_options;
+use crate::format::{format_operators, format_release_options};
 use crate::freshness::{create_not_known_error, print_graph_freshness};
 use crate::network::NetworkArguments;
 use crate::selection::{QueryArguments, SourceArguments};
 
 #[derive(clap::Args)]
 pub(crate) struct PackageArguments {
-    /// The name of the package.
-    package: PackageName,
+    /// The name of the package, or PACKAGE:OUTPUT for another output than `out`.
+    package: OutputRef,
+    /// The platform of the package [default: this machine's].
+    #[arg(long)]
+    platform: Option<Platform>,
     #[command(flatten)]
     query: QueryArguments,
     #[command(flatten)]
@@ -31,7 +34,7 @@ pub(crate) struct PackageArguments {
 pub(crate) struct Inspection {
     pub(crate) client: Client,
     pub(crate) graph: VerifiedGraph,
-    name: PackageName,
+    pub(crate) name: OutputRef,
     /// The options that select this release and policy, each after a space.
     options: String,
 }
@@ -44,23 +47,25 @@ impl PackageArguments {
             self.query.policy.as_deref(),
         )?;
         self.sources.apply_to(client.get_settings_mut())?;
-        Inspection::fetch_with_client(client, self.package, self.query, context).await
+        Inspection::fetch_with_client(client, self.package, self.platform, self.query, context)
+            .await
     }
 }
 
 impl Inspection {
     pub(crate) async fn fetch(
-        name: PackageName,
+        name: impl Into<OutputRef>,
         arguments: QueryArguments,
         context: &Context,
     ) -> anyhow::Result<Self> {
         let client = open_client(context, arguments.policy.as_deref())?;
-        Self::fetch_with_client(client, name, arguments, context).await
+        Self::fetch_with_client(client, name.into(), None, arguments, context).await
     }
 
     async fn fetch_with_client(
         client: Client,
-        name: PackageName,
+        name: OutputRef,
+        platform: Option<Platform>,
         arguments: QueryArguments,
         context: &Context,
     ) -> anyhow::Result<Self> {
@@ -71,11 +76,18 @@ impl Inspection {
         } = arguments;
         let mut options = format_release_options(channel.as_ref(), release);
         options.extend(policy.iter().map(|policy| format!(" --policy {policy}")));
+        options.extend(
+            platform
+                .iter()
+                .map(|platform| format!(" --platform {platform}")),
+        );
         let channel = channel.unwrap_or_else(|| client.get_settings().channel.clone());
         let query = Query {
             release_sequence: release,
             detail: Detail::Roots,
-            ..Query::new(channel, [name.clone()])
+            platform: platform.unwrap_or_else(Platform::get_host),
+            roots: [name.clone()].into(),
+            ..Query::new(channel, [])
         };
         let graph = client
             .fetch_graph(query)
@@ -94,13 +106,19 @@ impl Inspection {
     }
 
     /// Formats a suggestion to run `command` on `package` in the same release.
-    pub(crate) fn format_command(&self, command: &str, package: &PackageName) -> String {
+    pub(crate) fn format_command(&self, command: &str, package: &impl std::fmt::Display) -> String {
         format!("`hearth {command} {package}{}`", self.options)
     }
 
     pub(crate) fn get_package(&self) -> &PackageReport {
         self.graph
-            .get_package(&self.name)
+            .get_package(&self.name.package)
+            .expect("a verified graph holds its roots")
+    }
+
+    pub(crate) fn get_output(&self) -> &OutputReport {
+        self.graph
+            .get_output(&self.name)
             .expect("a verified graph holds its roots")
     }
 
@@ -145,5 +163,14 @@ pub(crate) fn convert_artifact_error(error: ArtifactError) -> anyhow::Error {
             ExitStatus::Refused.wrap_error(error)
         }
         _ => error.into(),
+    }
+}
+
+/// Formats a variant or a failure log with the operators that reported it.
+pub(crate) fn format_group(group: &ResultGroup) -> String {
+    let operators = format_operators(&group.operators);
+    match group.blob {
+        Some(blob) => format!("{:.16} by {operators}", blob.id),
+        None => format!("no files by {operators}"),
     }
 }

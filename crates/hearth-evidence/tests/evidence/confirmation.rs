@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use hearth_api::log::CONFIRM_PATH;
-use hearth_core::{Charter, Entry, KeyIndex, OperatorId, Signed, decode, encode};
+use hearth_core::{Charter, Entry, OperatorId, Signed, decode, encode};
 use hearth_evidence::fixture::derive_key;
 use hearth_evidence::{BUNDLE_PATH, FetchError, GraphFetcher, LookupError, Recency};
 use hearth_io::{Borsh, SourceLocation};
@@ -188,11 +188,14 @@ async fn a_refusal_needs_a_majority_of_fresh_replica_signatures() {
 
 #[tokio::test]
 async fn withheld_entries_never_change_a_status() {
-    let (mut log, [lib, _]) = publish_pair(4, DrawPolicy::DEFAULT);
-    let (mut accepted_log, action) = (log.clone(), log.schedule_recipe(&lib));
-    (0..4).for_each(|key| log.add_record(KeyIndex(key), action, Some(key)));
-    log.fix_provisional(&lib, action, OperatorId(0), 0);
-    accepted_log.build_recipe(&lib);
+    let get_unique_variant = |_, _: &_, operator: OperatorId| operator.0;
+    let (mut log, [v1_lib, _]) = publish_v1_pair(4, DrawPolicy::DEFAULT);
+    let v1_action = log.build_recipe_with(&v1_lib, get_unique_variant);
+    log.fix_provisional(v1_action, OperatorId(0), 0);
+    let (mut accepted_log, [lib, _]) = publish_pair(4, DrawPolicy::DEFAULT);
+    let mut local_log = accepted_log.clone();
+    local_log.build_recipe_with(&lib, get_unique_variant);
+    let action = accepted_log.build_recipe(&lib);
     let last_key = accepted_log.list_drawn_keys(&action, 4)[3];
     accepted_log.add_record(last_key, action, Some(0));
     let named_rule = parse_policy(&format!(
@@ -203,12 +206,19 @@ async fn withheld_entries_never_change_a_status() {
     let cases = [
         (&log, Policy::default(), is_record),
         (&log, create_waiver(1), |entry| {
-            matches!(entry, Entry::Provisional(_))
+            matches!(entry, Entry::ProvisionalV1(_))
         }),
         (&accepted_log, Policy::default(), |entry| {
-            matches!(entry, Entry::Evidence(_))
+            matches!(entry, Entry::Binding(_))
         }),
         (&accepted_log, named_rule, is_record),
+        (&log, Policy::default(), |entry| {
+            matches!(entry, Entry::Seed(_))
+        }),
+        (&local_log, Policy::default(), is_record),
+        (&local_log, Policy::default(), |entry| {
+            matches!(entry, Entry::Binding(_))
+        }),
     ];
     for (log, policy, is_hidden) in cases {
         let expected = get_status(log, &policy, "lib");
@@ -355,4 +365,56 @@ async fn the_sources_of_one_query_must_extend_each_other() {
     for logs in [[&log, &forked_log], [&forked_log, &log]] {
         assert!(matches!(fetch_from(logs).await, Err(FetchError::Fork(_))));
     }
+}
+
+#[tokio::test]
+async fn a_withheld_yank_is_noticed_and_a_withdrawn_one_is_gone() {
+    let (mut log, _) = build_pair(4);
+    for (package, is_yanked) in [
+        ("lib", true),
+        ("app", true),
+        ("other", true),
+        ("app", false),
+    ] {
+        log.publish_advisory(package, is_yanked);
+    }
+    let network = Network::start(&log).await;
+    let sources = [
+        serve_withholding(&log, |entry| matches!(entry, Entry::Advisory(_))).await,
+        serve_source(&log).await,
+    ];
+    for (query, expected) in [
+        (create_query("app"), &["lib"][..]),
+        (Query::new(get_channel(), []), &["lib", "other"]),
+    ] {
+        let fetch =
+            |sources| network.fetch_graph(sources, query.clone(), Recency::RequireConfirmed);
+        assert_eq!(
+            fetch(&sources[..1]).await.unwrap().freshness,
+            Freshness::Outdated
+        );
+        let graph = fetch(&sources).await.unwrap();
+        let names = Vec::from_iter(graph.advisories.values().map(|each| each.package.as_str()));
+        assert_eq!(
+            (graph.freshness, &names[..]),
+            (Freshness::Confirmed, expected)
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_log_names_the_cause_of_an_invalid_release() {
+    let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+    log.publish_release(&[create_recipe("a", &["b"]), create_recipe("b", &["a"])]);
+    let (network, sources) = (Network::start(&log).await, [serve_source(&log).await]);
+    let error = network
+        .fetch_graph(&sources, create_query("a"), Recency::Current)
+        .await
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .starts_with("the release cannot be built: dependency cycle"),
+        "{error}"
+    );
 }

@@ -97,6 +97,7 @@ fn incremental_writes_give_the_same_bundles_as_one_write() {
 
     let request = SearchRequest {
         release_sequence: None,
+        platform: hearth_core::Platform::get_host(),
         channel: get_channel(),
         text: "THE P249".into(),
     };

@@ -40,7 +40,7 @@ fn revocation_and_dissent_are_advisories() {
     };
     let graph = verify_with_state(&log, &create_state(&log, "lib"), query).unwrap();
     let package = &graph.packages[0];
-    let output = package.status.get_output().unwrap();
+    let output = package.status.get_blob().unwrap();
     assert_eq!(output, hearth_evidence::fixture::compute_output(&action, 0));
     assert_eq!(
         package
@@ -54,7 +54,7 @@ fn revocation_and_dissent_are_advisories() {
         package
             .records
             .iter()
-            .filter(|record| record.outcome.get_blob() != output)
+            .filter(|record| record.outcome.list_blobs() != [output])
             .count(),
         6
     );
@@ -255,16 +255,18 @@ fn generate_step() -> impl Strategy<Value = Step> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 16, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 32, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
     /// Each query is by a new client, so no stored state can hide a withdrawn acceptance.
     #[test]
     fn no_later_entry_withdraws_an_acceptance(
         steps in prop::collection::vec(generate_step(), 10..25),
         min_operators in 2u32..5,
+        is_v1 in any::<bool>(),
     ) {
         let mut log = TestLog::new(12, DrawPolicy::DEFAULT);
         let lib = create_recipe("lib", &[]);
+        let lib = if is_v1 { convert_to_v1(lib) } else { lib };
         log.publish_release(std::slice::from_ref(&lib));
         log.set_weights(0..6, 0);
         let action = log.schedule_recipe(&lib);

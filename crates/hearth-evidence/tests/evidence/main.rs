@@ -5,11 +5,12 @@ mod files;
 mod history;
 mod policies;
 mod sources;
+mod stages;
 mod tampering;
 
-use hearth_core::{DrawPolicy, Recipe};
+use hearth_core::{ActionId, Binding, Content, DrawPolicy, Level, Recipe, Seed};
 use hearth_evidence::Snapshot;
-use hearth_evidence::fixture::{TestLog, create_recipe, get_channel, parse_name};
+use hearth_evidence::fixture::{TestLog, convert_to_v1, create_recipe, get_channel, parse_name};
 use hearth_verify::{Bundle, ClientState, Policy, Query, Status, VerifiedGraph, Verifier};
 
 fn create_query(package: &str) -> Query {
@@ -66,6 +67,26 @@ fn publish_pair(operator_count: u32, target_policy: DrawPolicy) -> (TestLog, [Re
     let recipes = [create_recipe("lib", &[]), create_recipe("app", &["lib"])];
     log.publish_release(&recipes);
     (log, recipes)
+}
+
+/// [`publish_pair`] in format version 1.
+fn publish_v1_pair(operator_count: u32, target_policy: DrawPolicy) -> (TestLog, [Recipe; 2]) {
+    let mut log = TestLog::new(operator_count, target_policy);
+    let recipes = [create_recipe("lib", &[]), create_recipe("app", &["lib"])].map(convert_to_v1);
+    log.publish_release(&recipes);
+    (log, recipes)
+}
+
+/// A binding of `out` that only a dishonest log would derive.
+fn create_binding(action: ActionId, content: Content) -> Binding {
+    Binding {
+        action,
+        seed: Seed([0; 32]),
+        roster_sequence: 1,
+        level: Level::Base,
+        outputs: [(parse_name("out"), content)].into(),
+        witnesses: Vec::new(),
+    }
 }
 
 /// The same log with both packages accepted.

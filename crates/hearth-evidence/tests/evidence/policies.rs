@@ -40,7 +40,7 @@ fn closure_holds_runtime_dependencies_but_build_dependencies_must_be_accepted_to
     log.publish_release(&recipes);
     let compiler = log.schedule_recipe(&recipes[0]);
     log.add_record(KeyIndex(0), compiler, Some(0));
-    log.use_output(&recipes[0], compiler, 0);
+    log.declare_speculative_output(compiler, 0);
     let actions = [log.build_recipe(&recipes[1]), log.build_recipe(&recipes[2])];
 
     let refusal = verify_package(&log, &Policy::default(), "app")
@@ -57,7 +57,7 @@ fn closure_holds_runtime_dependencies_but_build_dependencies_must_be_accepted_to
         .unwrap();
     let outputs: Vec<_> = closure
         .iter()
-        .map(|package| (package.name.as_str(), package.output))
+        .map(|package| (package.name.as_str(), package.output.unwrap()))
         .collect();
     assert_eq!(
         outputs,
@@ -70,28 +70,22 @@ fn closure_holds_runtime_dependencies_but_build_dependencies_must_be_accepted_to
 
 #[test]
 fn many_keys_of_one_operator_count_once_even_if_the_log_says_otherwise() {
-    use hearth_core::{Entry, Evidence, Seed, Signable, Witness};
+    use hearth_core::{Content, Entry, Format, Signable, Witness};
     let (mut log, [lib, _]) = publish_pair(4, DrawPolicy::DEFAULT);
     let action = log.schedule_recipe(&lib);
-    let mut evidence = Evidence {
-        action,
-        output: compute_output(&action, 6),
-        seed: Seed([0; 32]),
-        roster_sequence: 1,
-        witnesses: Vec::new(),
-    };
+    let mut binding = create_binding(action, Content::Blob(compute_output(&action, 6)));
     for _ in 0..50 {
         let key_index = log.delegate_key(OperatorId(0));
         log.add_record(key_index, action, Some(6));
         let signature = derive_key(&format!("builder-{}", key_index.0))
-            .sign(&evidence.to_record().to_message(&log.network));
-        evidence.witnesses.push(Witness {
+            .sign(&binding.to_record(Format::V2).to_message(&log.network));
+        binding.witnesses.push(Witness {
             key_index,
             signature,
         });
     }
     assert_eq!(get_status(&log, &Policy::default(), "lib"), Status::Pending);
-    log.append_entry(&Entry::Evidence(evidence));
+    log.append_entry(&Entry::Binding(binding));
     assert!(matches!(
         get_status(&log, &Policy::default(), "lib"),
         Status::BelowPolicy { .. }
@@ -108,14 +102,14 @@ fn colluders_who_answer_first_and_unasked_are_refused() {
     assert_eq!(
         get_status(&log, &Policy::default(), "lib"),
         Status::Accepted {
-            output: compute_output(&action, 0)
+            output: Some(compute_output(&action, 0))
         }
     );
 }
 
 #[test]
-fn a_stricter_client_than_the_network_judges_single_records() {
-    let (mut log, [lib, _]) = publish_pair(400, DrawPolicy::THREE);
+fn a_stricter_client_judges_the_single_records_of_a_v1_action() {
+    let (mut log, [lib, _]) = publish_v1_pair(400, DrawPolicy::THREE);
     let action = log.schedule_recipe(&lib);
     let keys = log.list_drawn_keys(&action, 20);
     keys[..3]
@@ -133,15 +127,15 @@ fn a_stricter_client_than_the_network_judges_single_records() {
     assert_eq!(
         get_status(&log, &Policy::default(), "lib"),
         Status::Accepted {
-            output: compute_output(&action, 0)
+            output: Some(compute_output(&action, 0))
         }
     );
     assert_eq!(get_status(&log, &Policy::default(), "app"), Status::Pending);
 }
 
 #[test]
-fn a_weaker_client_accepts_before_the_evidence_entry() {
-    let (mut log, [lib, _]) = publish_pair(400, DrawPolicy::DEFAULT);
+fn a_weaker_client_accepts_a_v1_action_before_its_evidence_entry() {
+    let (mut log, [lib, _]) = publish_v1_pair(400, DrawPolicy::DEFAULT);
     let action = log.schedule_recipe(&lib);
     log.list_drawn_keys(&action, 3)
         .into_iter()
@@ -183,9 +177,9 @@ fn named_rules_count_pinned_operators_and_ignore_keys_that_curators_substitute()
 }
 
 #[test]
-fn a_disputed_library_blocks_dependents_unless_its_provisional_output_is_waived() {
+fn a_v1_dispute_blocks_dependents_unless_its_provisional_output_is_waived() {
     for operator_count in [4, 8, 400] {
-        let (mut log, [lib, app]) = publish_pair(operator_count, DrawPolicy::DEFAULT);
+        let (mut log, [lib, app]) = publish_v1_pair(operator_count, DrawPolicy::DEFAULT);
         let action = log.schedule_recipe(&lib);
         let keys = log.list_drawn_keys(&action, 12);
         log.add_record(keys[0], action, Some(keys[0].0));
@@ -198,7 +192,7 @@ fn a_disputed_library_blocks_dependents_unless_its_provisional_output_is_waived(
         keys[1..]
             .iter()
             .for_each(|&key| log.add_record(key, action, Some(key.0)));
-        log.fix_provisional(&lib, action, OperatorId(keys[0].0), keys[0].0);
+        log.fix_provisional(action, OperatorId(keys[0].0), keys[0].0);
         log.build_recipe(&app);
 
         for policy in [Policy::default(), create_waiver(keys[1].0)] {
@@ -212,7 +206,10 @@ fn a_disputed_library_blocks_dependents_unless_its_provisional_output_is_waived(
         }
         let graph = verify_package(&log, &waiver, "app");
         let closure = graph.to_closure().unwrap();
-        assert_eq!(closure[0].output, compute_output(&action, keys[0].0));
+        assert_eq!(
+            closure[0].output.unwrap(),
+            compute_output(&action, keys[0].0)
+        );
         assert_eq!(
             closure[0].waived_by,
             Some(parse_name(&format!("operator-{}", keys[0].0)))
@@ -237,28 +234,32 @@ fn a_disputed_library_blocks_dependents_unless_its_provisional_output_is_waived(
 
 #[test]
 fn inconclusive_and_failed_actions_cannot_be_waived() {
-    let (mut log, [lib, _]) = publish_pair(3, DrawPolicy::DEFAULT);
-    let action = log.schedule_recipe(&lib);
-    let mut failing_log = log.clone();
-    for key in 0..3 {
-        log.add_record(KeyIndex(key), action, Some(key));
-        failing_log.add_record(KeyIndex(key), action, None);
-    }
-    log.fix_provisional(&lib, action, OperatorId(0), 0);
-    assert_eq!(
-        get_status(&log, &create_waiver(0), "lib"),
-        Status::Inconclusive
-    );
-    assert_eq!(
-        get_status(&failing_log, &create_waiver(0), "lib"),
-        Status::Failed
-    );
-    assert_eq!(
-        get_status(&log, &create_waiver(0), "app"),
-        Status::Blocked {
-            dependency: parse_name("lib")
+    for publish in [publish_pair, publish_v1_pair] {
+        let (mut log, [lib, _]) = publish(3, DrawPolicy::DEFAULT);
+        let action = log.schedule_recipe(&lib);
+        let mut failing_log = log.clone();
+        for key in 0..3 {
+            log.add_record(KeyIndex(key), action, Some(key));
+            failing_log.add_record(KeyIndex(key), action, None);
         }
-    );
+        if lib.get_format() == hearth_core::Format::V1 {
+            log.fix_provisional(action, OperatorId(0), 0);
+        }
+        assert_eq!(
+            get_status(&log, &create_waiver(0), "lib"),
+            Status::Inconclusive
+        );
+        assert_eq!(
+            get_status(&failing_log, &create_waiver(0), "lib"),
+            Status::Failed
+        );
+        assert_eq!(
+            get_status(&log, &create_waiver(0), "app"),
+            Status::Blocked {
+                dependency: parse_name("lib")
+            }
+        );
+    }
 }
 
 #[test]

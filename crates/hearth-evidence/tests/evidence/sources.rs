@@ -91,6 +91,7 @@ async fn a_mirror_a_web_server_and_a_directory_give_the_same_closure() {
         let request = SearchRequest {
             channel: get_channel(),
             release_sequence: None,
+            platform: hearth_core::Platform::get_host(),
             text: "p199".into(),
         };
         let summaries = search_packages(&create_client(), source, request)
@@ -294,6 +295,34 @@ async fn a_mirror_follows_the_log_and_rebuilds_damaged_files() {
             .to_closure()
             .is_ok()
     );
+}
+
+#[tokio::test]
+async fn a_mirror_repairs_damage_that_no_request_meets() {
+    let (log, _) = build_pair(4);
+    let directory = write_mirror(&log);
+    let leaf_path = directory.path().join("evidence/leaves");
+    let expected_bytes = std::fs::read(&leaf_path).unwrap();
+    let mut damaged_bytes = expected_bytes.clone();
+    *damaged_bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(&leaf_path, damaged_bytes).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    assert_eq!(service.get_served_size(), log.leaves.len() as u64);
+    let (_sender, receiver) = watch::channel(log.clone());
+    tokio::spawn((service.clone()).follow_log(serve_log(receiver).await, CancellationToken::new()));
+    let wait_for_repair = async || {
+        while !std::fs::read(&leaf_path).is_ok_and(|bytes| bytes == expected_bytes) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        while !service.read_leaves(0).await.unwrap().is_current {}
+    };
+    for _ in 0..2 {
+        tokio::time::timeout(Duration::from_secs(60), wait_for_repair())
+            .await
+            .unwrap();
+        assert_eq!(service.read_leaves(0).await.unwrap().leaves, log.leaves);
+        std::fs::remove_dir_all(directory.path().join("evidence")).unwrap();
+    }
 }
 
 #[tokio::test]

@@ -1,8 +1,6 @@
 //! Bundles that a source has altered, and entries that a dishonest log would sign.
 
-use hearth_core::{
-    DrawPolicy, Entry, Evidence, KeyIndex, OperatorId, Seed, Signature, Witness, decode, encode,
-};
+use hearth_core::{DrawPolicy, Entry, KeyIndex, OperatorId, Signature, Witness, decode, encode};
 use hearth_evidence::fixture::{compute_output, derive_key};
 use hearth_tlog::{MemoryTree, MultiProof, hash_leaf};
 use hearth_verify::{Bundle, ClientState, EvidenceError, Leaf, Policy};
@@ -66,13 +64,13 @@ fn omitting_any_leaf_or_recipe_never_gives_a_closure() {
         select_leaves(&log, &mut altered, &indexes);
         assert!(!is_installable(&altered), "leaf {omitted} is not needed");
     }
-    for recipes in [vec![0], vec![1], vec![1, 0], vec![0, 0, 1], vec![0, 1, 1]] {
-        let recipes = recipes
+    for packages in [vec![0], vec![1], vec![1, 0], vec![0, 0, 1], vec![0, 1, 1]] {
+        let packages = packages
             .into_iter()
-            .map(|index| bundle.recipes[index].clone())
+            .map(|index| bundle.packages[index].clone())
             .collect();
         assert!(!is_installable(&Bundle {
-            recipes,
+            packages,
             ..bundle.clone()
         }));
     }
@@ -88,13 +86,10 @@ fn a_logged_evidence_entry_with_a_false_signature_is_refused() {
             signature: Signature([1; 64]),
         })
         .collect();
-    let output = compute_output(&action, 6);
-    log.append_entry(&Entry::Evidence(Evidence {
-        action,
-        output,
-        seed: Seed([0; 32]),
-        roster_sequence: 1,
+    let binding = create_binding(action, Content::Blob(compute_output(&action, 6)));
+    log.append_entry(&Entry::Binding(Binding {
         witnesses,
+        ..binding
     }));
     let verifier = create_default_verifier(&log, "lib");
     assert!(matches!(
@@ -198,6 +193,6 @@ fn a_bundle_that_would_expand_in_memory_is_refused_while_it_is_decoded() {
         "wide",
         &names.iter().map(String::as_str).collect::<Vec<_>>(),
     );
-    let recipes = std::iter::repeat_n(std::sync::Arc::new(recipe), 210).collect();
-    assert!(get_error(&encode(&Bundle { recipes, ..bundle })).contains("fields"));
+    let packages = std::iter::repeat_n(std::sync::Arc::new(recipe.into()), 420).collect();
+    assert!(get_error(&encode(&Bundle { packages, ..bundle })).contains("fields"));
 }

@@ -1,18 +1,20 @@
 use anyhow::anyhow;
 use hearth_blob::TreeDifference;
-use hearth_core::PackageName;
+use hearth_core::{OutputName, OutputRef, PackageName};
 use hearth_inspect::{ResultGroup, diff_outputs, group_outputs};
 use serde::Serialize;
 
 use crate::context::Context;
 use crate::exit::ExitStatus;
-use crate::format::{format_count, format_operators};
-use crate::inspection::{Inspection, PackageArguments, convert_artifact_error};
+use crate::format::format_count;
+use crate::inspection::{Inspection, PackageArguments, convert_artifact_error, format_group};
 
 /// A shorter prefix of an output id could be a mistyped operator name.
 const MIN_PREFIX_LENGTH: usize = 6;
 
 /// Show the files and byte ranges in which two operators' outputs of a package differ.
+///
+/// Without an output name it compares `out`, or else the first output that differs.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -30,6 +32,7 @@ pub(crate) struct Arguments {
 #[derive(Serialize)]
 struct Report {
     package: PackageName,
+    output_name: OutputName,
     left: ResultGroup,
     /// Absent, like `difference`, if every operator built the same output.
     right: Option<ResultGroup>,
@@ -40,10 +43,12 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let report = context.block_on(async {
         let inspection = arguments.package.inspect_package(context).await?;
         let package = inspection.get_resolved_package()?;
-        let (name, groups) = (
-            &package.recipe.name,
-            group_outputs(&inspection.graph, package),
-        );
+        let name = &package.recipe.name;
+        let list_groups = |output| group_outputs(&inspection.graph, package, output);
+        let differing_output = (package.outputs.iter())
+            .find(|output| inspection.name.output.is_default() && list_groups(output).len() > 1);
+        let output = differing_output.unwrap_or(inspection.get_output());
+        let groups = list_groups(output);
         let left = select_output(&groups, arguments.left.as_deref(), &inspection)?;
         let right = match &arguments.right {
             Some(selector) => Some(select_output(&groups, Some(selector), &inspection)?),
@@ -51,6 +56,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         };
         let mut report = Report {
             package: name.clone(),
+            output_name: output.name.clone(),
             left,
             right,
             difference: None,
@@ -90,7 +96,10 @@ fn select_output(
     let has_operator =
         |group: &&ResultGroup| group.operators.iter().any(|name| name.as_str() == selector);
     let has_prefix = |group: &&ResultGroup| {
-        prefix.len() >= MIN_PREFIX_LENGTH && group.blob.id.to_string().starts_with(&prefix)
+        prefix.len() >= MIN_PREFIX_LENGTH
+            && group
+                .blob
+                .is_some_and(|blob| blob.id.to_string().starts_with(&prefix))
     };
     let matches: Vec<_> = groups.iter().filter(has_prefix).collect();
     match (groups.iter().find(has_operator), &matches[..]) {
@@ -107,23 +116,21 @@ fn select_output(
 }
 
 fn format_report(report: &Report) -> String {
-    let format_group = |group: &ResultGroup| {
-        format!(
-            "{:.16} by {}",
-            group.blob.id,
-            format_operators(&group.operators)
-        )
+    let name = OutputRef {
+        package: report.package.clone(),
+        output: report.output_name.clone(),
+    };
+    let label = if name.output.is_default() {
+        String::new()
+    } else {
+        format!("{name} ")
     };
     match (&report.right, &report.difference) {
         (Some(right), Some(difference)) => format!(
-            "--- {}\n+++ {}\n{difference}",
+            "--- {label}{}\n+++ {label}{}\n{difference}",
             format_group(&report.left),
             format_group(right)
         ),
-        _ => format!(
-            "{} has one output: {}",
-            report.package,
-            format_group(&report.left)
-        ),
+        _ => format!("{name} has one output: {}", format_group(&report.left)),
     }
 }

@@ -1,4 +1,6 @@
 use anyhow::anyhow;
+use hearth_api::StatusClient;
+use hearth_api::status::ReleaseQuery;
 use hearth_core::{ActionId, OperatorName, Outcome, PackageName};
 use hearth_inspect::{fetch_log, fetch_run_log};
 use hearth_io::SourceLocation;
@@ -73,13 +75,15 @@ async fn find_log(
         .collect();
     if runs.is_empty() {
         inspection.require_all_votes(&format!("whether {name} has such a run"))?;
+        require_buildable(inspection).await?;
     }
     let is_success = |record: &RecordReport| matches!(record.outcome, Outcome::Success { .. });
+    let output = inspection.get_output();
     let is_accepted = |record: &RecordReport| {
-        package
-            .status
-            .get_output()
-            .is_some_and(|output| record.vouches_for(output))
+        let blob = record
+            .get_vouched_outputs()
+            .and_then(|run| run.get(&output.name));
+        blob.is_some() && blob.copied() == output.status.get_blob()
     };
     runs.sort_by_key(|(_, record)| (!is_accepted(record), is_success(record), record.operator));
 
@@ -105,6 +109,35 @@ async fn find_log(
         }
     }
     Err(error)
+}
+
+/// A build that exceeds a machine's limits leaves no record, so only the scheduler knows of it.
+async fn require_buildable(inspection: &Inspection) -> anyhow::Result<()> {
+    let (client, graph, recipe) = (
+        &inspection.client,
+        &inspection.graph,
+        &inspection.get_package().recipe,
+    );
+    let query = ReleaseQuery {
+        sequence: Some(graph.release.sequence),
+        package: Some(recipe.name.clone()),
+        platform: Some(recipe.platform.clone()),
+    };
+    let status_client = StatusClient::new(
+        client.get_http().clone(),
+        client.get_genesis(),
+        &graph.charter,
+    );
+    let status = status_client
+        .fetch_planner_status(&graph.release.channel, &query)
+        .await;
+    match status.and_then(|status| status.package).filter(|package| package.is_unbuildable) {
+        None => Ok(()),
+        Some(package) => Err(ExitStatus::Refused.wrap_with_hint(
+            anyhow!("no build of {} has finished: {}", package.name, package.detail.unwrap_or_default()),
+            "state its needs under `resources` in the recipe; it resumes when a capable builder is online",
+        )),
+    }
 }
 
 async fn fetch_record_log(

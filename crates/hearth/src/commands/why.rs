@@ -1,13 +1,13 @@
 use std::fmt::Write;
 
-use hearth_core::{ChannelName, PackageName};
-use hearth_inspect::{Answer, DrawExplanation, Explanation, explain_package};
+use hearth_core::{ChannelName, Level, OutputRef, PackageName};
+use hearth_inspect::{Answer, DrawExplanation, Explanation, explain_output};
 use hearth_verify::{Passage, Status};
 use serde::Serialize;
 
 use crate::context::Context;
 use crate::format::{format_count, format_operators, format_risk, format_table};
-use crate::inspection::{Inspection, PackageArguments};
+use crate::inspection::{Inspection, PackageArguments, format_group};
 
 /// The number of outputs, and of failure logs, that the text lists.
 const MAX_SHOWN_GROUP_COUNT: usize = 8;
@@ -31,6 +31,8 @@ struct Report {
     /// The number of actions in the build graph, this package's included.
     action_count: usize,
     waived_packages: Vec<PackageName>,
+    /// The outputs of the runtime closure that an install builds on this machine.
+    locally_built_outputs: Vec<OutputRef>,
     /// The packages from this one down to `blocker`.
     blocking_path: Vec<PackageName>,
     blocker: Option<Explanation>,
@@ -42,20 +44,29 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let refusal = graph
         .find_refusal()
         .filter(|refusal| refusal.package != package.recipe.name);
-    let blocker = refusal
-        .as_ref()
-        .and_then(|refusal| graph.get_package(&refusal.package));
+    let blocker = refusal.as_ref().and_then(|refusal| {
+        graph
+            .get_package(&refusal.package)
+            .zip(graph.get_output(&refusal.to_output_ref()))
+    });
     let report = Report {
         channel: graph.release.channel.clone(),
         release_sequence: graph.release.sequence,
         checkpoint_size: graph.checkpoint.checkpoint.size,
-        explanation: explain_package(graph, package),
+        explanation: explain_output(graph, package, inspection.get_output()),
         action_count: graph.packages.len(),
         waived_packages: graph
             .list_waived()
             .map(|package| package.recipe.name.clone())
             .collect(),
-        blocker: blocker.map(|blocker| explain_package(graph, blocker)),
+        locally_built_outputs: (graph.to_closure().into_iter().flatten())
+            .filter(|each| each.is_built_locally)
+            .map(|each| OutputRef {
+                package: each.name,
+                output: each.output_name,
+            })
+            .collect(),
+        blocker: blocker.map(|(package, output)| explain_output(graph, package, output)),
         blocking_path: refusal
             .into_iter()
             .flat_map(|refusal| refusal.required_by.into_iter().chain([refusal.package]))
@@ -64,10 +75,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     context.print_report(&report, |report| format_report(report, &inspection))
 }
 
-fn join_names(names: &[PackageName], separator: &str) -> String {
+fn join_names(names: &[impl ToString], separator: &str) -> String {
     names
         .iter()
-        .map(PackageName::as_str)
+        .map(ToString::to_string)
         .collect::<Vec<_>>()
         .join(separator)
 }
@@ -94,16 +105,32 @@ fn format_report(report: &Report, inspection: &Inspection) -> String {
             "Its build graph of {actions} depends on waivers for {}.",
             join_names(&report.waived_packages, ", ")
         );
-    } else if report.action_count > 1 && report.explanation.status.get_output().is_some() {
+    } else if report.action_count > 1
+        && inspection
+            .graph
+            .packages
+            .iter()
+            .all(|each| matches!(each.status, Status::Accepted { .. }))
+    {
         let _ = writeln!(text, "All {actions} of its build graph are accepted.");
+    }
+    if !report.locally_built_outputs.is_empty() {
+        let _ = writeln!(
+            text,
+            "{} builds {} on this machine.",
+            inspection.format_command("install --build-locally", &inspection.name),
+            join_names(&report.locally_built_outputs, ", ")
+        );
     }
     text
 }
 
 fn format_explanation(explanation: &Explanation, inspection: &Inspection) -> String {
-    let Explanation {
-        package, status, ..
-    } = explanation;
+    let package = &OutputRef {
+        package: explanation.package.clone(),
+        output: explanation.output_name.clone(),
+    };
+    let status = &explanation.status;
     let mut text = format!("{package} is {status}\n");
     let create_row = |label: &str, value: String| [format!("  {label}"), value];
     let mut rows = vec![create_row("version", explanation.version.clone())];
@@ -112,19 +139,24 @@ fn format_explanation(explanation: &Explanation, inspection: &Inspection) -> Str
             .action
             .map(|action| create_row("action", action.to_string())),
     );
+    rows.extend((explanation.yank.iter()).map(|yank| create_row("yanked", yank.message.clone())));
+    if explanation.level == Level::Serial {
+        rows.push(create_row(
+            "level",
+            "serial, after a proved dispute".to_owned(),
+        ));
+    }
+    for (name, status) in &explanation.other_outputs {
+        if *status != explanation.status && *status != (Status::Accepted { output: None }) {
+            rows.push(create_row("sibling", format!("{name} is {status}")));
+        }
+    }
     for (label, groups) in [
         ("output", &explanation.outputs),
         ("failure", &explanation.failures),
     ] {
         for group in groups.iter().take(MAX_SHOWN_GROUP_COUNT) {
-            rows.push(create_row(
-                label,
-                format!(
-                    "{:.16} by {}",
-                    group.blob.id,
-                    format_operators(&group.operators)
-                ),
-            ));
+            rows.push(create_row(label, format_group(group)));
         }
         if groups.len() > MAX_SHOWN_GROUP_COUNT {
             rows.push(create_row(
@@ -150,11 +182,14 @@ fn format_explanation(explanation: &Explanation, inspection: &Inspection) -> Str
         ));
     }
     text += &format_table(rows);
-    text += &explanation
-        .draw
-        .as_ref()
-        .map_or("The action is not scheduled yet.\n".to_owned(), format_draw);
-    if status.get_output().is_none() && explanation.outputs.len() > 1 {
+    text += &match (&explanation.draw, status) {
+        (_, Status::BuiltLocally | Status::NoSuchOutput | Status::OtherPlatform { .. }) => {
+            String::new()
+        }
+        (Some(draw), _) => format_draw(draw),
+        (None, _) => "No vote on the action is counted yet.\n".to_owned(),
+    };
+    if status.get_blob().is_none() && explanation.outputs.len() > 1 {
         let _ = writeln!(
             text,
             "{} shows the bytes that differ.",

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::anyhow;
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_client::{Client, Manifest};
-use hearth_core::{ActionId, PackageName};
-use hearth_inspect::{Advisory, LogCheck, list_advisories};
+use hearth_core::{ActionId, OutputRef, PackageName};
+use hearth_inspect::{Finding, LogCheck, list_findings};
 use hearth_verify::{Detail, Query, VerifiedGraph};
 use serde::Serialize;
 
@@ -21,13 +21,13 @@ use crate::network::NetworkArguments;
 
 /// After this long without an answer from the log, the audit depends on the mirrors alone.
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
-/// The number of advisories in the text report.
+/// The number of findings in the text report.
 const MAX_SHOWN_COUNT: usize = 30;
 
 /// Check installed packages and their build graphs against later dissent and revoked keys.
 ///
 /// The exit status is 3 if an installed package no longer resolves to the same closure under the
-/// policy, or if the dissenters on an action pass the draw rule themselves. It is 4 if the log
+/// policy or is yanked, or if the dissenters on an action pass the draw rule themselves. It is 4 if the log
 /// could not be asked, because a mirror can omit a finding.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -54,9 +54,12 @@ struct Report {
     /// Whether the log's replicas were asked too.
     is_checked_against_log: bool,
     /// Installed packages that the policy now refuses or resolves differently, with the cause.
-    changed_packages: BTreeMap<PackageName, String>,
+    changed_packages: BTreeMap<OutputRef, String>,
+    /// Installed versions that their publisher has yanked, with the message.
+    yanked_packages: BTreeMap<PackageName, String>,
     /// The contested ones first, then those that depend on revoked keys.
-    advisories: Vec<Advisory>,
+    #[serde(rename = "advisories")]
+    findings: Vec<Finding>,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
@@ -72,11 +75,11 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let report = context.block_on(audit_manifest(&client, &generation.manifest))?;
     context.print_report(&report, format_report)?;
     let contested_count = report
-        .advisories
+        .findings
         .iter()
-        .filter(|advisory| advisory.is_contested)
+        .filter(|finding| finding.is_contested)
         .count();
-    match contested_count + report.changed_packages.len() {
+    match contested_count + report.changed_packages.len() + report.yanked_packages.len() {
         0 if report.is_checked_against_log => Ok(()),
         0 => {
             let error =
@@ -99,19 +102,20 @@ async fn fetch_graphs(
     manifest: &Manifest,
     detail: Detail,
 ) -> anyhow::Result<Vec<VerifiedGraph>> {
-    let mut releases: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    let mut releases: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
     for (name, root) in &manifest.roots {
         releases
             .entry((root.channel.clone(), root.release_sequence))
             .or_default()
-            .push(name.clone());
+            .insert(name.clone());
     }
     let mut graphs = Vec::new();
-    for ((channel, sequence), names) in releases {
+    for ((channel, sequence), roots) in releases {
         let query = Query {
             release_sequence: Some(sequence),
             detail,
-            ..Query::new(channel, names)
+            roots,
+            ..Query::new(channel, [])
         };
         graphs.push(
             client
@@ -125,40 +129,41 @@ async fn fetch_graphs(
 
 /// Lists the findings on `graph`. Only actions whose verdict a finding could change are fetched
 /// in detail.
-async fn collect_advisories(
+async fn collect_findings(
     client: &Client,
     graph: &VerifiedGraph,
     log_check: &LogCheck,
-) -> anyhow::Result<Vec<Advisory>> {
+) -> anyhow::Result<Vec<Finding>> {
     let min_operators = client
         .get_policy()
         .draw
         .unwrap_or(graph.charter.services.target_policy)
         .min_operators;
-    let needs_draw = |advisory: &mut Advisory| {
-        advisory.dissenters.len() >= min_operators as usize || !advisory.revoked_vouchers.is_empty()
+    let needs_draw = |finding: &mut Finding| {
+        finding.dissenters.len() >= min_operators as usize || !finding.revoked_vouchers.is_empty()
     };
-    let mut advisories = list_advisories(graph, log_check);
-    let names: Vec<_> = advisories
+    let mut findings = list_findings(graph, log_check);
+    let roots: BTreeSet<_> = findings
         .extract_if(.., needs_draw)
-        .map(|advisory| advisory.package)
+        .map(|finding| finding.to_output_ref())
         .collect();
-    if !names.is_empty() {
+    if !roots.is_empty() {
         let query = Query {
             release_sequence: Some(graph.release.sequence),
             detail: Detail::Roots,
-            ..Query::new(graph.release.channel.clone(), names)
+            roots,
+            ..Query::new(graph.release.channel.clone(), [])
         };
         let detailed_graph = client
             .fetch_graph(query)
             .await
             .map_err(convert_client_error)?;
-        let all_advisories = list_advisories(&detailed_graph, log_check).into_iter();
-        advisories.extend(
-            all_advisories.filter(|advisory| detailed_graph.roots.contains(&advisory.package)),
+        let all_findings = list_findings(&detailed_graph, log_check).into_iter();
+        findings.extend(
+            all_findings.filter(|finding| detailed_graph.roots.contains(&finding.to_output_ref())),
         );
     }
-    Ok(advisories)
+    Ok(findings)
 }
 
 async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<Report> {
@@ -183,34 +188,38 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
         None => Some(LogCheck::default()),
     };
     let is_checked_against_log = log_check.is_some();
-    let mut advisories = Vec::new();
+    let mut findings = Vec::new();
     if let Some(log_check) = &log_check {
         for graph in &graphs {
-            advisories.extend(collect_advisories(client, graph, log_check).await?);
+            findings.extend(collect_findings(client, graph, log_check).await?);
         }
     } else {
         for graph in fetch_graphs(client, manifest, Detail::Graph).await? {
-            advisories.extend(list_advisories(&graph, &LogCheck::default()));
+            findings.extend(list_findings(&graph, &LogCheck::default()));
         }
     }
-    advisories.sort_by_key(|advisory| {
+    findings.sort_by_key(|finding| {
         (
-            !advisory.is_contested,
-            !advisory.depends_on_revoked_keys,
-            advisory.package.clone(),
-            advisory.action,
+            !finding.is_contested,
+            !finding.depends_on_revoked_keys,
+            finding.to_output_ref(),
+            finding.action,
         )
     });
-    advisories.dedup_by_key(|advisory| advisory.action);
+    findings.dedup_by_key(|finding| (finding.action, finding.output_name.clone()));
 
-    let mut changed_packages = BTreeMap::new();
+    let (mut changed_packages, mut yanked_packages) = (BTreeMap::new(), BTreeMap::new());
     for graph in &graphs {
-        for package in graph
+        for each in graph.to_closure().into_iter().flatten() {
+            if let Some(yank) = graph.find_yank(&each.name, &each.version) {
+                yanked_packages.insert(each.name, yank.message.clone());
+            }
+        }
+        for (name, package) in graph
             .roots
             .iter()
-            .filter_map(|name| graph.get_package(name))
+            .filter_map(|name| Some((name, graph.get_output(name)?)))
         {
-            let name = &package.recipe.name;
             let cause = match package.closure_id {
                 Some(id) if id == manifest.roots[name].closure_id => continue,
                 Some(_) => {
@@ -229,24 +238,25 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
         action_count,
         is_checked_against_log,
         changed_packages,
-        advisories,
+        yanked_packages,
+        findings,
     })
 }
 
-fn format_advisory(advisory: &Advisory) -> Vec<[String; 2]> {
+fn format_finding(finding: &Finding) -> Vec<[String; 2]> {
     let findings = [
         (
-            &advisory.dissenters,
-            if advisory.is_contested {
+            &finding.dissenters,
+            if finding.is_contested {
                 "contested by"
             } else {
                 "dissent by"
             },
         ),
-        (&advisory.equivocators, "another output signed later by"),
+        (&finding.equivocators, "another output signed later by"),
         (
-            &advisory.revoked_vouchers,
-            if advisory.depends_on_revoked_keys {
+            &finding.revoked_vouchers,
+            if finding.depends_on_revoked_keys {
                 "passes only with the revoked keys of"
             } else {
                 "revoked keys of"
@@ -257,7 +267,7 @@ fn format_advisory(advisory: &Advisory) -> Vec<[String; 2]> {
         .filter(|(operators, _)| !operators.is_empty())
         .map(|(operators, label)| {
             [
-                format!("  {}", advisory.package),
+                format!("  {}", finding.to_output_ref()),
                 format!("{label} {}", format_operators(operators)),
             ]
         })
@@ -266,19 +276,22 @@ fn format_advisory(advisory: &Advisory) -> Vec<[String; 2]> {
 
 fn format_report(report: &Report) -> String {
     let actions = format_count(report.action_count, "action");
-    let mut text = match report.advisories.len() {
+    let mut text = match report.findings.len() {
         0 => format!("Audited {actions}: no dissent and no revoked key\n"),
         count => format!("Audited {actions}: {count} with findings\n"),
     };
     text += &format_table(
         report
-            .advisories
+            .findings
             .iter()
             .take(MAX_SHOWN_COUNT)
-            .flat_map(format_advisory),
+            .flat_map(format_finding),
     );
-    if report.advisories.len() > MAX_SHOWN_COUNT {
+    if report.findings.len() > MAX_SHOWN_COUNT {
         text += "  (--json lists more)\n";
+    }
+    for (name, message) in &report.yanked_packages {
+        text += &format_table([[format!("{name} is yanked:"), message.clone()]]);
     }
     for (name, cause) in &report.changed_packages {
         let _ = writeln!(text, "{name} {cause}");

@@ -1,21 +1,23 @@
-//! What has been logged against outputs that are already installable. No advisory withdraws an
+//! What has been logged against outputs that are already installable. No finding withdraws an
 //! acceptance.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use hearth_api::{LogClient, LogError};
 use hearth_core::{
-    ActionId, BlobRef, LoggedRecord, OperatorId, OperatorName, Outcome, PackageName, Standing,
+    ActionId, BlobRef, Level, LoggedRecord, OperatorId, OperatorName, Outcome, OutputName,
+    PackageName, VoteStatus,
 };
-use hearth_verify::{PackageReport, VerifiedGraph};
+use hearth_verify::{OutputReport, PackageReport, VerifiedGraph};
 use serde::Serialize;
 
-/// The findings about one action of a build graph.
+/// What contradicts one output of a build graph.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct Advisory {
+pub struct Finding {
     pub package: PackageName,
     pub action: ActionId,
-    pub output: BlobRef,
+    pub output_name: OutputName,
+    pub output: Option<BlobRef>,
     pub voucher_count: usize,
     /// Operators that vouch for another output, or that only reported a failure.
     pub dissenters: Vec<OperatorName>,
@@ -29,8 +31,15 @@ pub struct Advisory {
     pub depends_on_revoked_keys: bool,
 }
 
-/// A record, and whether its key is revoked now.
-type RecordSummary = (OperatorId, Outcome, Standing, bool);
+#[derive(Debug, Clone)]
+struct RecordSummary {
+    operator: OperatorId,
+    level: Level,
+    outcome: Outcome,
+    vote_status: VoteStatus,
+    /// Whether the key is revoked now.
+    is_revoked: bool,
+}
 
 /// What the log itself says, which a mirror cannot omit. It comes from one replica, unproved.
 #[derive(Debug, Default)]
@@ -46,13 +55,12 @@ impl LogCheck {
             futures::try_join!(log.fetch_records(&actions), log.fetch_revoked_keys())?;
         let revoked_indexes: HashSet<_> =
             revoked_keys.into_iter().map(|(index, _)| index).collect();
-        let summarize = |logged: &LoggedRecord| {
-            (
-                logged.operator,
-                logged.record.outcome,
-                logged.standing,
-                revoked_indexes.contains(&logged.key_index),
-            )
+        let summarize = |logged: &LoggedRecord| RecordSummary {
+            operator: logged.operator,
+            level: logged.record.level,
+            outcome: logged.record.outcome.clone(),
+            vote_status: logged.vote_status,
+            is_revoked: revoked_indexes.contains(&logged.key_index),
         };
         let summaries = histories
             .iter()
@@ -63,52 +71,61 @@ impl LogCheck {
     }
 }
 
-/// Lists the actions of `graph` that have any finding in its records or in `log_check`. The draw
-/// rule is applied only where `graph` has the action's draw, as it does for a detailed query.
-pub fn list_advisories(graph: &VerifiedGraph, log_check: &LogCheck) -> Vec<Advisory> {
-    graph
-        .packages
-        .iter()
-        .filter_map(|package| find_advisory(graph, package, log_check))
+/// Lists the needed, accepted outputs of `graph` that have any finding in its records or in
+/// `log_check`. The draw rule and the bound level apply only where `graph` shows the binding, as it
+/// does for a detailed query.
+pub fn list_findings(graph: &VerifiedGraph, log_check: &LogCheck) -> Vec<Finding> {
+    (graph.packages.iter())
+        .flat_map(|package| package.outputs.iter().map(move |output| (package, output)))
+        .filter(|(_, output)| output.is_needed)
+        .filter_map(|(package, output)| audit_output(graph, package, output, log_check))
         .collect()
 }
 
-fn find_advisory(
+fn audit_output(
     graph: &VerifiedGraph,
     package: &PackageReport,
+    output: &OutputReport,
     log_check: &LogCheck,
-) -> Option<Advisory> {
-    let (action, output) = (package.action?, package.status.get_output()?);
-    let records = (package.records.iter())
-        .map(|record| {
-            (
-                record.operator,
-                record.outcome,
-                record.standing,
-                record.is_revoked,
-            )
-        })
-        .chain(
-            log_check
-                .records
-                .get(&action)
-                .into_iter()
-                .flatten()
-                .copied(),
-        );
-    let (mut vouchers, mut dissenters, mut equivocators) =
-        (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-    let mut revoked_vouchers = BTreeSet::new();
-    for (operator, outcome, standing, is_revoked) in records {
-        match (standing, outcome) {
-            (Standing::Vouches, Outcome::Success { output: built }) if built == output => {
-                revoked_vouchers.extend(is_revoked.then_some(operator));
-                vouchers.insert(operator)
+) -> Option<Finding> {
+    let (action, content) = (
+        package.action?,
+        output.content.filter(|each| !each.is_local())?,
+    );
+    let shown = package.records.iter().map(|record| RecordSummary {
+        operator: record.operator,
+        level: record.level,
+        outcome: record.outcome.clone(),
+        vote_status: record.vote_status,
+        is_revoked: record.is_revoked,
+    });
+    let records = (shown.chain(
+        log_check
+            .records
+            .get(&action)
+            .into_iter()
+            .flatten()
+            .cloned(),
+    ))
+    .filter(|record| record.level == output.bound_level.unwrap_or(Level::Base));
+    let [
+        mut vouchers,
+        mut dissenters,
+        mut equivocators,
+        mut revoked_vouchers,
+    ] = [const { BTreeSet::new() }; 4];
+    for record in records {
+        let agrees =
+            (record.outcome.get_outputs()).map(|run| run.get_content(&output.name) == content);
+        match (record.vote_status, agrees) {
+            (VoteStatus::Vouches, Some(true)) => {
+                revoked_vouchers.extend(record.is_revoked.then_some(record.operator));
+                vouchers.insert(record.operator)
             }
-            (Standing::Vouches | Standing::FirstFailure, _) => dissenters.insert(operator),
-            (Standing::Repeated, Outcome::Success { output: built }) if built != output => {
-                equivocators.insert(operator)
+            (VoteStatus::Vouches | VoteStatus::FirstFailure, _) => {
+                dissenters.insert(record.operator)
             }
+            (VoteStatus::Repeated, Some(false)) => equivocators.insert(record.operator),
             _ => false,
         };
     }
@@ -129,10 +146,11 @@ fn find_advisory(
         let get_name = |id: &OperatorId| Some(graph.roster.get_operator(*id)?.name.clone());
         operators.iter().filter_map(get_name).collect()
     };
-    Some(Advisory {
+    Some(Finding {
         package: package.recipe.name.clone(),
         action,
-        output,
+        output_name: output.name.clone(),
+        output: content.get_blob(),
         voucher_count: vouchers.len(),
         is_contested: passes(&dissenters),
         depends_on_revoked_keys: passes(&vouchers) && !passes(&(&vouchers - &revoked_vouchers)),

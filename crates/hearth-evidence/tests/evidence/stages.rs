@@ -1,0 +1,350 @@
+//! Named outputs, escalation, local outputs and waivers of them.
+
+use hearth_core::{DependencyKind, Entry, KeyIndex, OperatorId, Outcome, OutputName, Record};
+use hearth_evidence::fixture::compute_output;
+use hearth_verify::EvidenceError;
+
+use crate::policies::{create_waiver, format_root_key, parse_policy};
+use crate::*;
+
+fn get_unique_variant(level: Level, _: &OutputName, operator: OperatorId) -> u32 {
+    1000 * level as u32 + operator.0
+}
+
+fn verify_output(log: &TestLog, policy: &Policy, output: &str) -> VerifiedGraph {
+    let query = Query {
+        roots: [parse_name(output)].into(),
+        ..Query::new(get_channel(), [])
+    };
+    let verifier = create_verifier(log, policy, &ClientState::default(), query);
+    verifier
+        .verify_bundle(&assemble_bundle(log, &verifier))
+        .unwrap()
+}
+
+/// Each output of the closure, with who supplies it.
+fn describe_closure(graph: &VerifiedGraph) -> Vec<String> {
+    let describe = |each: hearth_verify::ClosurePackage| {
+        let supplier = match (each.waived_by, each.is_built_locally) {
+            (Some(operator), _) => operator.to_string(),
+            (None, true) => "local".to_owned(),
+            (None, false) => "network".to_owned(),
+        };
+        format!("{}:{} {supplier}", each.name, each.output_name)
+    };
+    graph
+        .to_closure()
+        .unwrap()
+        .into_iter()
+        .map(describe)
+        .collect()
+}
+
+fn publish_recipes(operator_count: u32, recipes: &[Recipe]) -> TestLog {
+    let mut log = TestLog::new(operator_count, DrawPolicy::DEFAULT);
+    log.publish_release(recipes);
+    log
+}
+
+fn add_doc_output(mut recipe: Recipe) -> Recipe {
+    recipe
+        .outputs
+        .insert(parse_name("doc"), ["share/doc".to_owned()].into());
+    recipe
+}
+
+#[test]
+fn a_disputed_sibling_blocks_nothing_else() {
+    let recipes = [
+        add_doc_output(create_recipe("lib", &[])),
+        create_recipe("app", &["lib"]),
+    ];
+    let (mut log, policy) = (publish_recipes(400, &recipes), Policy::default());
+    log.build_recipe_with(
+        &recipes[0],
+        |_, name, operator| if name.is_default() { 0 } else { operator.0 },
+    );
+    log.build_recipe(&recipes[1]);
+    assert_eq!(
+        describe_closure(&verify_output(&log, &policy, "app")),
+        ["lib:out network", "app:out network"]
+    );
+    assert_eq!(
+        describe_closure(&verify_output(&log, &policy, "lib:doc")),
+        ["lib:doc local"]
+    );
+    assert_eq!(
+        verify_output(&log, &policy, "lib:man")
+            .find_refusal()
+            .unwrap()
+            .status,
+        Status::NoSuchOutput
+    );
+}
+
+#[test]
+fn an_output_without_files_is_accepted_without_a_blob() {
+    let recipes = [
+        add_doc_output(create_recipe("lib", &[])),
+        create_recipe("app", &["lib", "lib:doc"]),
+    ];
+    let mut log = publish_recipes(3, &recipes);
+    let action = log.schedule_recipe(&recipes[0]);
+    (0..3).for_each(|key| log.add_record(KeyIndex(key), action, Some(0)));
+    log.build_recipe(&recipes[1]);
+    let closure = verify_output(&log, &Policy::default(), "app")
+        .to_closure()
+        .unwrap();
+    assert_eq!(
+        Vec::from_iter(closure.iter().map(|each| each.output.is_some())),
+        [true, false, true]
+    );
+}
+
+#[test]
+fn named_rules_count_votes_at_the_bound_level() {
+    let (mut log, [lib, _]) = publish_pair(4, DrawPolicy::DEFAULT);
+    let action = log.schedule_recipe(&lib);
+    let last_key = log.list_drawn_keys(&action, 4)[3];
+    log.build_recipe_with(&lib, |level, _, operator| {
+        if level == Level::Base {
+            operator.0
+        } else {
+            last_key.0
+        }
+    });
+    let output = compute_output(&action, last_key.0);
+    assert_eq!(
+        get_status(&log, &Policy::default(), "lib"),
+        Status::Accepted {
+            output: Some(output)
+        }
+    );
+    let policy = parse_policy(&format!(
+        "[[rules]]\nname = \"friend\"\nthreshold = 1\nroot_keys = [{}]",
+        format_root_key(last_key.0)
+    ));
+    assert!(matches!(
+        get_status(&log, &policy, "lib"),
+        Status::BelowPolicy { .. }
+    ));
+    log.append_record(
+        last_key,
+        Record::new(
+            action,
+            Level::Serial,
+            Outcome::Success {
+                outputs: output.into(),
+            },
+        ),
+    );
+    assert!(is_accepted(&log, &policy, "lib"));
+}
+
+#[test]
+fn a_later_stage_without_a_dispute_proof_is_refused_even_if_the_log_binds_it() {
+    let (mut log, [lib, _]) = publish_pair(20, DrawPolicy::DEFAULT);
+    let action = log.schedule_recipe(&lib);
+    let output = compute_output(&action, 0);
+    (0..2).for_each(|key| log.add_record(KeyIndex(key), action, Some(key + 1)));
+    for key in 0..20 {
+        log.append_record(
+            KeyIndex(key),
+            Record::new(
+                action,
+                Level::Serial,
+                Outcome::Success {
+                    outputs: output.into(),
+                },
+            ),
+        );
+    }
+    for (level, content) in [
+        (Level::Base, Content::Local(action)),
+        (Level::Serial, Content::Blob(output)),
+    ] {
+        let mut log = log.clone();
+        log.append_entry(&Entry::Binding(Binding {
+            level,
+            ..create_binding(action, content)
+        }));
+        let status = get_status(&log, &create_waiver(0), "lib");
+        assert!(
+            matches!(&status, Status::BelowPolicy { rule } if rule.contains("dispute")),
+            "{status}"
+        );
+    }
+}
+
+#[test]
+fn no_policy_accepts_another_output_than_the_bound_one() {
+    let (mut log, [lib, _]) = publish_pair(400, DrawPolicy::THREE);
+    let action = log.schedule_recipe(&lib);
+    for (index, key) in log.list_drawn_keys(&action, 30).into_iter().enumerate() {
+        log.add_record(key, action, Some(u32::from(index < 3)));
+    }
+    assert!(matches!(
+        get_status(&log, &Policy::default(), "lib"),
+        Status::BelowPolicy { .. }
+    ));
+
+    let (mut log, [lib, _]) = publish_pair(400, DrawPolicy::DEFAULT);
+    let action = log.schedule_recipe(&lib);
+    for key in log.list_drawn_keys(&action, 8) {
+        log.add_record(key, action, Some(0));
+    }
+    assert_eq!(
+        get_status(&log, &DrawPolicy::THREE.into(), "lib"),
+        Status::Pending
+    );
+}
+
+#[test]
+fn a_waiver_needs_one_operator_for_every_local_runtime_input() {
+    let mut app = create_recipe("app", &["wrapper"]);
+    app.dependencies
+        .insert(parse_name("tool"), DependencyKind::Build);
+    let recipes = [
+        create_recipe("lib", &[]),
+        create_recipe("wrapper", &["lib"]),
+        create_recipe("tool", &[]),
+        app,
+    ];
+    let mut log = publish_recipes(4, &recipes);
+    let action = log.build_recipe_with(&recipes[0], get_unique_variant);
+    log.build_recipe(&recipes[1]);
+    log.build_recipe_with(&recipes[2], get_unique_variant);
+    log.build_recipe_with(&recipes[3], get_unique_variant);
+    let verify_with_waivers = |waivers: &[(u32, &str)]| {
+        let format_waiver = |(operator, name): &(u32, &str)| {
+            format!(
+                "[[waivers]]\nroot_key = {}\npackages = [{name:?}]\n",
+                format_root_key(*operator)
+            )
+        };
+        verify_output(
+            &log,
+            &parse_policy(&String::from_iter(waivers.iter().map(format_waiver))),
+            "app",
+        )
+    };
+    for (waivers, [lib_supplier, app_supplier]) in [
+        (&[][..], ["local", "local"]),
+        (&[(1, "app")], ["local", "local"]),
+        (&[(1, "app"), (2, "lib")], ["operator-2", "local"]),
+        (
+            &[(1, "app"), (2, "app"), (2, "lib")],
+            ["operator-2", "operator-2"],
+        ),
+    ] {
+        let expected = [
+            format!("lib:out {lib_supplier}"),
+            "wrapper:out network".to_owned(),
+            format!("app:out {app_supplier}"),
+        ];
+        assert_eq!(describe_closure(&verify_with_waivers(waivers)), expected);
+    }
+    let closure = verify_with_waivers(&[(2, "lib")]).to_closure().unwrap();
+    assert_eq!(closure[0].output, Some(compute_output(&action, 2)));
+}
+
+#[test]
+fn a_waived_variant_comes_from_a_run_that_reproduces_the_bound_siblings() {
+    let recipes = [add_doc_output(create_recipe("lib", &[]))];
+    let mut log = publish_recipes(4, &recipes);
+    log.build_recipe_with(&recipes[0], |_, name, operator| {
+        if name.is_default() {
+            u32::from(operator.0 == 3)
+        } else {
+            operator.0
+        }
+    });
+    for (operator, expected) in [(2, "lib:doc operator-2"), (3, "lib:doc local")] {
+        assert_eq!(
+            describe_closure(&verify_output(&log, &create_waiver(operator), "lib:doc")),
+            [expected]
+        );
+    }
+}
+
+#[test]
+fn a_dispute_proof_is_remembered_and_a_waiver_is_not() {
+    let (mut log, [lib, app]) = publish_pair(4, DrawPolicy::DEFAULT);
+    log.build_recipe_with(&lib, get_unique_variant);
+    log.build_recipe(&app);
+    let mut state = ClientState::default();
+    state.record_graph(&verify_package(&log, &create_waiver(1), "app"));
+    for (policy, expected, has_records) in [
+        (Policy::default(), "lib:out local", false),
+        (create_waiver(1), "lib:out operator-1", true),
+    ] {
+        let verifier = create_verifier(&log, &policy, &state, create_query("app"));
+        let graph = verifier
+            .verify_bundle(&assemble_bundle(&log, &verifier))
+            .unwrap();
+        assert_eq!(
+            (
+                describe_closure(&graph)[0].as_str(),
+                !graph.packages[0].records.is_empty()
+            ),
+            (expected, has_records)
+        );
+    }
+}
+
+#[test]
+fn another_platforms_output_is_never_installable() {
+    let recipe = Recipe {
+        platform: parse_name("riscv64-plan9"),
+        ..create_recipe("lib", &[])
+    };
+    let log = publish_recipes(4, &[convert_to_v1(recipe.clone())]);
+    assert_eq!(
+        get_status(&log, &Policy::default(), "lib"),
+        Status::OtherPlatform {
+            platform: recipe.platform.clone()
+        }
+    );
+
+    let log = publish_recipes(4, &[recipe.clone(), create_recipe("lib", &[])]);
+    let query = Query {
+        platform: recipe.platform,
+        ..create_query("lib")
+    };
+    let bundle = assemble_bundle(
+        &log,
+        &create_verifier(&log, &Policy::default(), &ClientState::default(), query),
+    );
+    assert!(matches!(
+        create_default_verifier(&log, "lib").verify_bundle(&bundle),
+        Err(EvidenceError::Malformed(_))
+    ));
+}
+
+#[test]
+fn a_version_1_client_state_keeps_its_checkpoint_and_acceptances() {
+    let (mut log, [lib, _]) = publish_v1_pair(4, DrawPolicy::DEFAULT);
+    let action = log.build_recipe(&lib);
+    let (graph, mut expected) = (
+        verify_package(&log, &Policy::default(), "lib"),
+        ClientState::default(),
+    );
+    expected.record_graph(&graph);
+    let policy_tag: [u8; 8] = *Policy::default().compute_hash().first_chunk().unwrap();
+    let accepted = vec![(
+        policy_tag,
+        action,
+        compute_output(&action, 0),
+        log.leaves.len() as u64,
+    )];
+    let bytes = hearth_core::encode(&(
+        &expected.checkpoint,
+        expected.charter,
+        &expected.release_sequences,
+        accepted,
+    ));
+    assert_eq!(
+        hearth_core::decode::<ClientState>(&bytes).unwrap(),
+        expected
+    );
+}
