@@ -5,12 +5,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use hearth_blob::BlobDirectory;
+use hearth_blob::{BlobDirectory, Durability};
 use hearth_core::{BlobRef, ChannelName, Charter};
 use hearth_evidence::{Preview, fetch_graph};
 use hearth_fetch::peers::{ANNOUNCEMENT_LIFETIME, announce_peer, fetch_peer_hints};
 use hearth_fetch::server::BlobServer;
-use hearth_fetch::{Destination, Fetcher, Source, SourceRole};
+use hearth_fetch::{Destination, Fetcher, Source, SourceRole, run_blocking};
 use hearth_io::{CancellationToken, ClientOptions, Listener, SourceLocation, build_client};
 use hearth_verify::{ClientState, Policy, Query, Verifier};
 use rand::seq::IteratorRandom;
@@ -84,12 +84,24 @@ pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResu
     for source in slow_sources.try_iter().flatten() {
         fetcher.demote_source(&source);
     }
+    // Every client keeps one downloaded blob and hashes it, as a check on the fetcher's verification.
+    let sample = *outputs
+        .iter()
+        .choose(&mut rand::rng())
+        .context("the closure is empty")?;
+    let temporary_directory = tempfile::tempdir()?;
+    let sample_directory = match &plan.directory {
+        Some(directory) => directory.clone(),
+        None => BlobDirectory::open(temporary_directory.path(), Durability::Unsynced)?,
+    };
     let destination = plan
         .directory
         .map_or(Destination::Discard, Destination::Directory);
-    let jobs: Vec<_> = outputs
-        .iter()
-        .map(|&blob| (blob, destination.clone()))
+    let jobs: Vec<_> = (outputs.iter())
+        .map(|&blob| match blob == sample {
+            true => (blob, Destination::Directory(sample_directory.clone())),
+            false => (blob, destination.clone()),
+        })
         .collect();
     let mut finished_indexes = BTreeSet::new();
     fetcher
@@ -101,12 +113,11 @@ pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResu
         .map(|report| report.byte_count)
         .collect();
 
-    // One blob is also hashed here, as a check on the fetcher's own verification.
-    let sample = *outputs
-        .iter()
-        .choose(&mut rand::rng())
-        .context("the closure is empty")?;
-    let is_sample_correct = BlobRef::from_nar(&fetcher.fetch_nar(sample).await?) == sample;
+    let sample_file = fs_err::File::open(sample_directory.get_path(sample.id))?;
+    let is_sample_correct = run_blocking(move || {
+        zstd::decode_all(sample_file).is_ok_and(|nar| BlobRef::from_nar(&nar) == sample)
+    })
+    .await;
     Ok(InstallResult {
         is_correct: is_sample_correct
             && outputs == plan.profile.outputs
