@@ -24,6 +24,8 @@ pub struct Bound {
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
 pub struct LowerBound {
     pub threshold: u32,
+    pub p50: Bound,
+    pub p90: Bound,
     pub p99: Bound,
     pub p100: Bound,
 }
@@ -88,6 +90,8 @@ pub fn compute_lower_bound(
     };
     LowerBound {
         threshold: roster.rule.threshold(),
+        p50: compute_bound(0.5),
+        p90: compute_bound(0.9),
         p99: compute_bound(0.99),
         p100: compute_bound(1.0),
     }

@@ -40,10 +40,13 @@ pub struct RolloutReport {
     pub time_factor: Option<f64>,
     pub size_factor: Option<f64>,
     pub p50_ms: Option<f64>,
+    pub p90_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub p100_ms: Option<f64>,
     /// The time until packages with 90% of the scored packages' demand were installable.
     pub demand_p90_ms: Option<f64>,
+    pub p50_bound_ratio: Option<f64>,
+    pub p90_bound_ratio: Option<f64>,
     pub p99_bound_ratio: Option<f64>,
     pub p100_bound_ratio: Option<f64>,
     pub lower_bound: LowerBound,
@@ -58,6 +61,8 @@ pub struct RolloutReport {
     pub background_accept_p99_ms: Option<f64>,
     pub invalidated_count: usize,
     pub scored_count: usize,
+    /// The share of the invalidated actions that is scored.
+    pub scored_share: Option<f64>,
     pub unfinished_scored_count: usize,
     pub accepted_count: u64,
     pub forged_accepted_count: u64,
@@ -83,7 +88,7 @@ impl RolloutReport {
         let mut demands: Vec<_> = (times.iter().zip(ground_truth.list_scored()))
             .map(|(&time, package)| (time, workload.packages[package].demand))
             .collect();
-        let [p50_ms, p99_ms, p100_ms] = [0.5, 0.99, 1.0]
+        let [p50_ms, p90_ms, p99_ms, p100_ms] = [0.5, 0.9, 0.99, 1.0]
             .map(|quantile| select_quantile(&mut times, quantile).filter(|time| time.is_finite()));
         let finished = times.iter().copied().filter(|time| time.is_finite());
         let last_finish_ms = finished.clone().fold(0.0, f64::max);
@@ -96,10 +101,13 @@ impl RolloutReport {
             time_factor: workload.metadata.time_factor,
             size_factor: workload.metadata.size_factor,
             p50_ms,
+            p90_ms,
             p99_ms,
             p100_ms,
             demand_p90_ms: select_weighted_quantile(&mut demands, 0.9)
                 .filter(|time| time.is_finite()),
+            p50_bound_ratio: p50_ms.and_then(|time| compute_ratio(time, lower_bound.p50.bound_ms)),
+            p90_bound_ratio: p90_ms.and_then(|time| compute_ratio(time, lower_bound.p90.bound_ms)),
             p99_bound_ratio: p99_ms.and_then(|time| compute_ratio(time, lower_bound.p99.bound_ms)),
             p100_bound_ratio: p100_ms
                 .and_then(|time| compute_ratio(time, lower_bound.p100.bound_ms)),
@@ -117,6 +125,7 @@ impl RolloutReport {
             background_accept_p99_ms: select_quantile(&mut measurements.background_accept_ms, 0.99),
             invalidated_count,
             scored_count: times.len(),
+            scored_share: compute_ratio(times.len() as f64, invalidated_count as f64),
             unfinished_scored_count: times.len() - finished.count(),
             accepted_count: measurements.accepted_count,
             forged_accepted_count: measurements.forged_accepted_count,
