@@ -20,7 +20,13 @@ pub(crate) fn create_base_recipes(workload: &Workload) -> Result<Vec<Arc<Recipe>
     for (package, dependencies) in workload.packages.iter().zip(&workload.dependencies) {
         let mut recipe = create_recipe(&package.name, package.output_bytes)?;
         recipe.dependencies = (dependencies.iter())
-            .map(|&index| (recipes[index].name.clone(), DependencyKind::Runtime))
+            .map(|&index| {
+                let kind = match package.build_deps.contains(&workload.packages[index].name) {
+                    true => DependencyKind::Build,
+                    false => DependencyKind::Runtime,
+                };
+                (recipes[index].name.clone(), kind)
+            })
             .collect();
         recipes.push(Arc::new(recipe));
     }

@@ -6,7 +6,7 @@ use hearth_bench::generate::{GenerateOptions, Shape, generate_workload};
 use hearth_bench::ground_truth::GroundTruth;
 use hearth_bench::report::select_quantile;
 use hearth_bench::roster::{FleetRoster, PolicyName};
-use hearth_bench::workload::{Behaviour, Workload};
+use hearth_bench::workload::{Behaviour, NondeterminismCause, Workload};
 
 fn compute_depth(workload: &Workload) -> usize {
     let mut depths = Vec::<usize>::new();
@@ -211,4 +211,50 @@ fn bound_counts_colluders_for_the_actions_that_they_do_not_forge() {
         [0.0, 0.25, 1.0].map(create_workload).map(compute_work_ms);
     assert_eq!(never_ms, compute_work_ms(honest));
     assert!(never_ms < sometimes_ms && sometimes_ms < 0.9 * always_ms);
+}
+
+#[test]
+fn uniform_has_the_assumed_causes_and_embeds_a_twentieth_of_the_edges() {
+    let mut options = GenerateOptions::new(Shape::Uniform, 0.5);
+    let mut workload = generate_workload(&options).unwrap();
+    for (cause, expected_share) in [
+        (NondeterminismCause::Scheduling, 0.4),
+        (NondeterminismCause::Processor, 0.3),
+        (NondeterminismCause::Documentation, 0.1),
+    ] {
+        let packages = workload
+            .packages
+            .iter()
+            .filter(|package| package.nondeterminism_cause == cause);
+        assert!((packages.count() as f64 / 1_500.0 - expected_share).abs() < 0.04);
+    }
+    let edges = (workload.packages.iter())
+        .flat_map(|package| package.deps.iter().map(|name| package.embeds(name)));
+    let embedded_count = edges.clone().filter(|&is_embedded| is_embedded).count();
+    assert!((19..=20).contains(&(edges.count() / embedded_count)));
+
+    (options.irreducible, options.embed_all) = (true, true);
+    for package in &mut workload.packages {
+        package.nondeterminism_cause = NondeterminismCause::Irreducible;
+        package.embedded_deps = None;
+    }
+    assert!(workload.packages == generate_workload(&options).unwrap().packages);
+}
+
+#[test]
+fn a_build_dependency_invalidates_its_dependent_but_is_not_installed() {
+    let packages = concat!(
+        r#"{"name": "a", "deps": [], "cpu_ms": 1, "output_bytes": 1}"#,
+        "\n",
+        r#"{"name": "b", "deps": [], "cpu_ms": 1, "output_bytes": 1}"#,
+        "\n",
+        r#"{"name": "c", "deps": ["a"], "build_deps": ["b"], "embedded_deps": ["b"], "#,
+        r#""cpu_ms": 1, "output_bytes": 1}"#,
+    );
+    let workload = load_workload(packages).unwrap();
+    assert!(GroundTruth::new(&workload).unwrap().is_invalidated[2]);
+    assert_eq!(workload.compute_build_graph(&[2]), [0, 1, 2]);
+    assert_eq!(workload.compute_runtime_closure(&[2]), [0, 2]);
+    let error = load_workload(&packages.replace("build_deps", "unknown")).unwrap_err();
+    assert!(format!("{error:#}").contains(r#"lists "b", which is not a dependency"#));
 }

@@ -4,7 +4,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 
 use super::{GenerateOptions, Shape, sample_log_normal};
-use crate::workload::{NondeterminismKind, Package};
+use crate::workload::{NondeterminismCause, NondeterminismKind, Package};
 
 /// The package that the timed change modifies.
 pub(super) const CORE_PACKAGE: usize = 0;
@@ -16,6 +16,7 @@ const MAX_NONDETERMINISTIC_DEPENDENTS: usize = 60;
 const MAX_DIRECT_DEPENDENCIES: usize = 300;
 const MAX_BUILD_MS: f64 = 6.0 * 3_600_000.0;
 const MAX_OUTPUT_BYTES: f64 = 1.5e9;
+const EMBEDDED_EDGE_SHARE: f64 = 0.05;
 const MAX_DEMAND: f64 = 1e6;
 const CHAIN_LENGTH: usize = 300;
 const NOOP_OUTPUT_BYTES: u64 = 256;
@@ -62,13 +63,35 @@ pub(super) fn assign_demand(packages: &mut [Package], rng: &mut impl Rng) {
     }
 }
 
+/// The shares of the causes are assumed, not measured.
+pub(super) fn assign_causes(packages: &mut [Package], rng: &mut impl Rng) {
+    for package in packages
+        .iter_mut()
+        .filter(|package| !package.is_deterministic())
+    {
+        package.nondeterminism_cause = match rng.random_range(0..10) {
+            0..4 => NondeterminismCause::Scheduling,
+            4..7 => NondeterminismCause::Processor,
+            7 => NondeterminismCause::Documentation,
+            _ => NondeterminismCause::Irreducible,
+        };
+    }
+}
+
+pub(super) fn select_embedded_dependencies(packages: &mut [Package], rng: &mut impl Rng) {
+    for package in packages {
+        let embedded = (package.deps.iter()).filter(|_| rng.random_bool(EMBEDDED_EDGE_SHARE));
+        package.embedded_deps = Some(embedded.cloned().collect());
+    }
+}
+
 /// Samples a build time (median 27 s, mean 79 s) and a size (median 60 kB, mean 1.8 MB), scaled.
 pub(super) fn sample_costs(options: &GenerateOptions, rng: &mut impl Rng) -> (f64, u64) {
     let build_ms = sample_log_normal(27_000.0, 1.465, rng).min(MAX_BUILD_MS);
     let size = sample_log_normal(60_000.0, 2.608, rng).min(MAX_OUTPUT_BYTES);
     match options.shape {
         Shape::Noop | Shape::Chain => (0.0, NOOP_OUTPUT_BYTES),
-        Shape::Deep | Shape::Flat => (
+        Shape::Deep | Shape::Uniform | Shape::Flat => (
             (build_ms * options.time_factor).round(),
             (size * options.size_factor).ceil() as u64,
         ),
@@ -80,7 +103,7 @@ pub(super) fn sample_costs(options: &GenerateOptions, rng: &mut impl Rng) -> (f6
 fn compute_level_sizes(shape: Shape, package_count: usize) -> Vec<usize> {
     let shares: Vec<f64> = match shape {
         Shape::Flat => vec![0.4, 0.6],
-        Shape::Deep | Shape::Noop | Shape::Chain => {
+        Shape::Deep | Shape::Uniform | Shape::Noop | Shape::Chain => {
             let level_count = (package_count / 4).min(40) as u32;
             (1..=level_count)
                 .map(|level| f64::from(level) / f64::from(level_count))
@@ -176,6 +199,7 @@ fn add_nondeterminism(
     let selected = (candidates.into_iter())
         .filter(|&package| {
             options.uniform_nondeterminism
+                || options.shape == Shape::Uniform
                 || (reachability.list_reachable(package, &excluded, dependent_limit)).is_some()
         })
         .take((packages.len() as f64 * NONDETERMINISTIC_SHARE).round() as usize);

@@ -26,6 +26,8 @@ pub enum Shape {
     Deep,
     /// The same at depth 3, so that capacity limits it.
     Flat,
+    /// `deep` with nondeterminism of four causes, spread over all packages.
+    Uniform,
     /// `deep` with zero build time, equal operators and no misbehavior or nondeterminism.
     Noop,
     /// The fleet of `noop` and one chain of 300 packages, for the latency of a dependency level.
@@ -68,6 +70,12 @@ pub struct GenerateOptions {
     /// Spread nondeterminism over all packages, not only those with few dependents.
     #[arg(long)]
     pub uniform_nondeterminism: bool,
+    /// Make every cause of nondeterminism `irreducible`, as it is in the shapes other than `uniform`.
+    #[arg(long)]
+    pub irreducible: bool,
+    /// Let a difference in any dependency reach its dependents' outputs, not only on 5% of the edges.
+    #[arg(long)]
+    pub embed_all: bool,
     /// Override the number of operators that the scale gives.
     #[arg(long)]
     pub operator_count: Option<usize>,
@@ -184,9 +192,17 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload> {
         mut event_rng,
         mut demand_rng,
         mut link_rng,
-    ] = [(); 5].map(|()| Xoshiro256PlusPlus::seed_from_u64(seeds.random()));
+        mut cause_rng,
+        mut embedding_rng,
+    ] = [(); 7].map(|()| Xoshiro256PlusPlus::seed_from_u64(seeds.random()));
     let mut packages = graph::generate_packages(options, &mut graph_rng);
     graph::assign_demand(&mut packages, &mut demand_rng);
+    if options.shape == Shape::Uniform && !options.irreducible {
+        graph::assign_causes(&mut packages, &mut cause_rng);
+    }
+    if !options.embed_all {
+        graph::select_embedded_dependencies(&mut packages, &mut embedding_rng);
+    }
     let mut fleet = fleet::generate_fleet(options, &mut fleet_rng);
     if !options.unlimited_links {
         fleet::assign_links(options, &mut fleet, &mut link_rng);

@@ -235,7 +235,7 @@ fn is_installable(
     roots: &[usize],
     must_be_fetchable: bool,
 ) -> bool {
-    let closure = driver.workload.compute_closure(roots);
+    let closure = driver.workload.compute_build_graph(roots);
     let observations = driver.observer.observations.lock();
     observations
         .revisions
@@ -292,7 +292,7 @@ async fn check_installation(
     ensure!(
         installed
             .into_iter()
-            .eq(driver.workload.compute_closure(roots)),
+            .eq(driver.workload.compute_runtime_closure(roots)),
         "the installed packages are not the closure of the roots"
     );
     let store = Store::new(&directories.data);

@@ -184,7 +184,7 @@ impl Driver {
     async fn wait_until_installable(&self, start: Instant) -> Result<()> {
         let final_revision = self.ground_truth.final_revision;
         let scored: Vec<_> = self.ground_truth.list_scored().collect();
-        let mut pending = self.workload.compute_closure(&scored);
+        let mut pending = self.workload.compute_build_graph(&scored);
         pending.reverse();
         // No stall is declared while a scripted outage or a submission is still to come.
         let last_disruption_ms = (self.workload.get_phase_events(Phase::Rebuild))

@@ -18,6 +18,16 @@ pub use events::*;
 pub use fleet::*;
 pub use hearth_core::NondeterminismKind;
 
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NondeterminismCause {
+    #[default]
+    Irreducible,
+    Scheduling,
+    Processor,
+    Documentation,
+}
+
 const PACKAGES_FILE: &str = "packages.jsonl";
 const FLEET_FILE: &str = "fleet.json";
 const EVENTS_FILE: &str = "events.jsonl";
@@ -40,6 +50,12 @@ pub struct Package {
     pub name: String,
     /// Both build and runtime dependencies. Each precedes this package in the file.
     pub deps: Vec<String>,
+    /// Dependencies that are not installed with this package, even if `deps` lists them too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub build_deps: Vec<String>,
+    /// The dependencies whose differing bytes reach this package's output. `None` means all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub embedded_deps: Option<Vec<String>>,
     /// The duration of a run on a machine of speed 1.
     pub cpu_ms: f64,
     pub output_bytes: u64,
@@ -47,6 +63,8 @@ pub struct Package {
     pub nondeterminism_probability: f64,
     #[serde(default)]
     pub nondeterminism_kind: NondeterminismKind,
+    #[serde(default)]
+    pub nondeterminism_cause: NondeterminismCause,
     /// How often users ask for the package, relative to the others.
     #[serde(default = "get_default_demand")]
     pub demand: f64,
@@ -62,12 +80,22 @@ impl Package {
         Self {
             name,
             deps: Vec::new(),
+            build_deps: Vec::new(),
+            embedded_deps: None,
             cpu_ms,
             output_bytes,
             nondeterminism_probability: 0.0,
             nondeterminism_kind: NondeterminismKind::None,
+            nondeterminism_cause: NondeterminismCause::Irreducible,
             demand: get_default_demand(),
         }
+    }
+
+    /// Whether a difference in the dependency `dependency_name` reaches this package's output.
+    pub fn embeds(&self, dependency_name: &str) -> bool {
+        let dependency_name = strip_rename_suffix(dependency_name);
+        (self.embedded_deps.as_ref())
+            .is_none_or(|names| names.iter().any(|name| name == dependency_name))
     }
 
     pub fn is_deterministic(&self) -> bool {
@@ -118,13 +146,21 @@ impl Workload {
         for (index, package) in packages.iter().enumerate() {
             let name = &package.name;
             let mut resolved = Vec::with_capacity(package.deps.len());
-            for dependency in &package.deps {
+            for dependency in package.deps.iter().chain(&package.build_deps) {
                 resolved.push(*package_indexes.get(dependency).with_context(|| {
                     format!("package {name:?} depends on {dependency:?}, which does not precede it")
                 })?);
             }
             resolved.sort_unstable();
             resolved.dedup();
+            for embedded in package.embedded_deps.iter().flatten() {
+                ensure!(
+                    package_indexes
+                        .get(embedded)
+                        .is_some_and(|index| resolved.contains(index)),
+                    "embedded_deps of package {name:?} lists {embedded:?}, which is not a dependency"
+                );
+            }
             dependencies.push(resolved);
             ensure!(
                 !name.ends_with(RENAME_SUFFIX),
@@ -203,14 +239,31 @@ impl Workload {
     }
 
     /// Returns `roots` and their transitive dependencies, in topological order.
-    pub(crate) fn compute_closure(&self, roots: &[usize]) -> Vec<usize> {
+    pub fn compute_build_graph(&self, roots: &[usize]) -> Vec<usize> {
+        self.list_reachable(roots, |_, _| true)
+    }
+
+    /// Returns the packages that an install of `roots` contains, in topological order.
+    pub fn compute_runtime_closure(&self, roots: &[usize]) -> Vec<usize> {
+        self.list_reachable(roots, |package, dependency| {
+            !package.build_deps.contains(&dependency.name)
+        })
+    }
+
+    fn list_reachable(
+        &self,
+        roots: &[usize],
+        follows_edge: fn(&Package, &Package) -> bool,
+    ) -> Vec<usize> {
         let mut is_member = vec![false; self.packages.len()];
         let mut pending = roots.to_vec();
         let mut closure = Vec::new();
         while let Some(index) = pending.pop() {
             if !std::mem::replace(&mut is_member[index], true) {
                 closure.push(index);
-                pending.extend(&self.dependencies[index]);
+                pending.extend(self.dependencies[index].iter().filter(|&&dependency| {
+                    follows_edge(&self.packages[index], &self.packages[dependency])
+                }));
             }
         }
         closure.sort_unstable();
