@@ -6,8 +6,8 @@ output_directory=$(realpath -m "${1:-$(dirname "$0")/../dist}")
 cd "$(dirname "$0")/.."
 
 if [ -z "${HEARTH:-}" ]; then
-  cargo build --locked --release --package hearth
-  HEARTH=${CARGO_TARGET_DIR:-target}/release/hearth
+  cargo build --locked --profile dist --package hearth
+  HEARTH=${CARGO_TARGET_DIR:-target}/dist/hearth
 fi
 name=hearth-$("$HEARTH" --version | cut -d ' ' -f 2)-$(uname -m)-linux
 staging_directory=$(mktemp -d)
