@@ -69,6 +69,28 @@ impl ClientError {
         }
     }
 
+    /// Returns whether an upgrade can continue with the packages that the error does not concern.
+    pub(crate) fn is_skippable(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(_) | Self::Evidence(_) | Self::Download { .. }
+        ) && self.get_io_error().is_none()
+    }
+
+    /// Returns the package for which the sources could not assemble a build graph.
+    pub(crate) fn get_unresolved_package(&self) -> Option<&PackageName> {
+        use hearth_evidence::{FetchError, LookupError};
+        match self {
+            Self::Evidence(
+                FetchError::NotFound { claim, .. } | FetchError::NotKnown { claim, .. },
+            ) => match claim {
+                LookupError::UnknownPackage(name) | LookupError::Cycle(name) => Some(name),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
     pub(crate) fn damaged(path: &std::path::Path, reason: impl ToString) -> Self {
         Self::DamagedFile {
             path: path.to_owned(),

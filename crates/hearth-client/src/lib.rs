@@ -7,31 +7,40 @@ mod client;
 mod directories;
 mod discovery;
 mod download;
+mod environment;
 mod error;
 mod flush;
 mod install;
+mod links;
 mod maintenance;
 mod manifest;
+mod processes;
 mod profile;
 mod report;
 mod settings;
 mod share;
 mod state;
 mod store;
+mod transaction;
 mod unchanged;
+mod view;
 
 pub use client::Client;
 pub use directories::Directories;
 pub use discovery::Discovery;
+pub use environment::{PACKAGE_DIRECTORY, Variables};
 pub use error::ClientError;
 pub use install::{InstallOptions, Reporter};
+pub use links::quote_shell_word;
 pub use maintenance::{
     GcReport, StoreReport, check_store, collect_garbage, remove_packages, roll_back_profile,
+    set_pinned,
 };
 pub use manifest::{InstalledPackage, InstalledRoot, Manifest};
 pub use profile::{Generation, Profile, ProfileName};
-pub use report::{InstallReport, PackageChange, ReleaseReport, get_unix_seconds};
+pub use report::{InstallReport, PackageChange, ReleaseReport, SkippedPackages, get_unix_seconds};
 pub use settings::{Settings, load_policy};
 pub use share::{ShareOptions, ShareReport};
 pub use state::{read_verified_state, record_fork};
 pub use store::Store;
+pub use view::{Conflict, View};

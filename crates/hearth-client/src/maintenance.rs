@@ -7,27 +7,51 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::directories::list_parsed_names;
+use crate::processes::find_used_trees;
 use crate::state::{get_networks_directory, get_state_directory, read_state};
-use crate::{ClientError, Directories, Generation, Profile, Reporter, Store};
+use crate::{ClientError, Directories, Generation, InstalledRoot, Profile, Reporter, Store};
 
 /// Creates a generation without the roots `packages`, and returns its number.
 pub fn remove_packages(
-    directories: &Directories,
     profile: &Profile,
     packages: &BTreeSet<PackageName>,
     reporter: &dyn Reporter,
 ) -> Result<u64, ClientError> {
-    let writer = Store::new(&directories.data).lock(|| reporter.report_lock_wait())?;
+    replace_roots(profile, packages, reporter, |_| None)
+}
+
+/// Creates a generation in which the roots `packages` are pinned or not, and returns its number.
+pub fn set_pinned(
+    profile: &Profile,
+    packages: &BTreeSet<PackageName>,
+    is_pinned: bool,
+    reporter: &dyn Reporter,
+) -> Result<u64, ClientError> {
+    replace_roots(profile, packages, reporter, |root| {
+        Some(InstalledRoot { is_pinned, ..root })
+    })
+}
+
+fn replace_roots(
+    profile: &Profile,
+    packages: &BTreeSet<PackageName>,
+    reporter: &dyn Reporter,
+    replace_root: impl Fn(InstalledRoot) -> Option<InstalledRoot>,
+) -> Result<u64, ClientError> {
+    let writer = profile.get_store().lock(|| reporter.report_lock_wait())?;
     let current = profile.read_current()?;
     let mut manifest = current.manifest.clone();
     for package in packages {
-        manifest
+        let root = manifest
             .roots
             .remove(package)
             .ok_or_else(|| ClientError::NotInstalled {
                 package: package.clone(),
                 profile: profile.get_name().clone(),
             })?;
+        manifest
+            .roots
+            .extend(replace_root(root).map(|root| (package.clone(), root)));
     }
     manifest.remove_unreachable();
     Ok(profile.commit_manifest(&writer, &current, manifest)?)
@@ -62,7 +86,7 @@ pub fn roll_back_profile(
     {
         return Err(ClientError::MissingTree(package.name.clone()));
     }
-    profile.switch_generation(&writer, target_number)?;
+    profile.switch_generation(&writer, &target)?;
     Ok(target)
 }
 
@@ -74,8 +98,8 @@ pub struct GcReport {
     pub removed_bytes: u64,
 }
 
-/// Keeps each profile's current generation, `kept_parent_count` of its ancestors and every pinned
-/// generation. Deletes the other generations, and the trees that no remaining one needs.
+/// Keeps each profile's current generation, `kept_parent_count` of its ancestors and those that a
+/// process uses. Deletes the other generations, and the trees that no remaining one needs.
 pub fn collect_garbage(
     directories: &Directories,
     kept_parent_count: usize,
@@ -84,6 +108,7 @@ pub fn collect_garbage(
     let store = Store::new(&directories.data);
     let writer = store.lock(|| reporter.report_lock_wait())?;
     let (mut report, mut live_ids) = (GcReport::default(), HashSet::new());
+    let mut old_generations = Vec::new();
     for profile in Profile::list_profiles(directories)? {
         let numbers = profile.list_generation_numbers()?;
         let mut generation = profile.read_current()?;
@@ -95,14 +120,26 @@ pub fn collect_garbage(
             kept_numbers.push(generation.number);
         }
         for number in numbers {
-            if !kept_numbers.contains(&number) && profile.remove_generation(&writer, number)? {
-                report.removed_generation_count += 1;
+            if kept_numbers.contains(&number) {
+                live_ids.extend(list_tree_ids(&profile, number)?);
             } else {
-                let packages = profile.read_generation(number)?.manifest.packages;
-                live_ids.extend(packages.values().map(|package| package.output.id));
+                old_generations.push((profile.clone(), number));
             }
         }
     }
+    // A process may need any dependency of a tree that it uses, so a whole generation stays.
+    let used_ids = find_used_trees(&store)?;
+    for (profile, number) in old_generations.into_iter().rev() {
+        let ids = list_tree_ids(&profile, number);
+        let is_used =
+            (ids.iter().flatten()).any(|id| used_ids.contains(id) && !live_ids.contains(id));
+        if !is_used && profile.remove_generation(&writer, number)? {
+            report.removed_generation_count += 1;
+        } else {
+            live_ids.extend(ids?);
+        }
+    }
+    live_ids.extend(used_ids);
     let mut dead_ids = store.list_ids()?;
     dead_ids.retain(|id| !live_ids.contains(id));
     let measure_tree = |id: &BlobId| -> u64 {
@@ -121,6 +158,11 @@ pub fn collect_garbage(
     Ok(report)
 }
 
+fn list_tree_ids(profile: &Profile, number: u64) -> Result<Vec<BlobId>, ClientError> {
+    let packages = profile.read_generation(number)?.manifest.packages;
+    Ok(packages.values().map(|package| package.output.id).collect())
+}
+
 /// The result of [`check_store`]. The store is valid if `problems` is empty.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct StoreReport {
@@ -135,7 +177,14 @@ pub fn check_store(
     directories: &Directories,
     removes_corrupt_trees: bool,
 ) -> Result<StoreReport, ClientError> {
-    fs_err::metadata(&directories.data)?;
+    if !directories.data.try_exists()? {
+        // A mistyped home must not pass as an empty store.
+        let trust_path = directories.get_trust_path();
+        return match trust_path.try_exists()? {
+            true => Ok(StoreReport::default()),
+            false => Err(ClientError::NotInitialized(trust_path)),
+        };
+    }
     let store = Store::new(&directories.data);
     let writer = store.lock(|| {})?;
     let ids = store.list_ids()?;

@@ -1,9 +1,9 @@
 //! The packages of one generation, and their runtime closures.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hearth_core::{ActionId, BlobRef, ChannelName, ClosureId, OperatorName, PackageName};
-use hearth_verify::ClosurePackage;
+use hearth_verify::{ClosurePackage, Status, VerifiedGraph};
 use serde::{Deserialize, Serialize};
 
 /// A package that the user asked for. Each keeps the closure of the release that it came from.
@@ -18,6 +18,9 @@ pub struct InstalledRoot {
     pub policy_id: String,
     /// The packages of its build graph, installed or not, that depend on a waiver.
     pub waived_packages: BTreeSet<PackageName>,
+    /// Whether an upgrade leaves it at its release.
+    #[serde(default)]
+    pub is_pinned: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +94,52 @@ impl Manifest {
         closure
     }
 
+    /// Adds or replaces `roots`, whose runtime closure in `graph` is `closure`.
+    pub(crate) fn add_roots(
+        &mut self,
+        graph: &VerifiedGraph,
+        roots: &BTreeSet<PackageName>,
+        closure: &[ClosurePackage],
+        policy_id: &str,
+    ) {
+        let closure_ids: HashMap<_, ClosureId> = closure
+            .iter()
+            .map(|each| (&each.name, each.closure_id))
+            .collect();
+        for package in closure {
+            let installed = InstalledPackage {
+                name: package.name.clone(),
+                version: package.version.clone(),
+                action: package.action,
+                output: package.output,
+                runtime_dependencies: package
+                    .runtime_dependencies
+                    .iter()
+                    .map(|name| closure_ids[name])
+                    .collect(),
+                waived_by: package.waived_by.clone(),
+            };
+            self.packages.insert(package.closure_id, installed);
+        }
+        let has_no_waiver = graph.list_waived().next().is_none();
+        for name in roots {
+            let root = InstalledRoot {
+                channel: graph.release.channel.clone(),
+                release_sequence: graph.release.sequence,
+                expires_at: graph.release.expires_at,
+                closure_id: closure_ids[name],
+                policy_id: policy_id.to_owned(),
+                is_pinned: self.roots.get(name).is_some_and(|root| root.is_pinned),
+                waived_packages: if has_no_waiver {
+                    BTreeSet::new()
+                } else {
+                    list_waived_below(graph, name)
+                },
+            };
+            self.roots.insert(name.clone(), root);
+        }
+    }
+
     pub(crate) fn remove_unreachable(&mut self) {
         let reachable_ids = self.list_root_closure();
         self.packages.retain(|id, _| reachable_ids.contains(id));
@@ -99,4 +148,18 @@ impl Manifest {
     pub(crate) fn list_root_closure(&self) -> BTreeSet<ClosureId> {
         self.list_closure(self.roots.values().map(|root| root.closure_id))
     }
+}
+
+/// Returns the waived packages of the build graph of `root`.
+fn list_waived_below(graph: &VerifiedGraph, root: &PackageName) -> BTreeSet<PackageName> {
+    let (mut required_names, mut waived_names) = (BTreeSet::from([root]), BTreeSet::new());
+    for package in graph.packages.iter().rev() {
+        if required_names.contains(&package.recipe.name) {
+            required_names.extend(package.recipe.dependencies.keys());
+            if matches!(package.status, Status::Waived { .. }) {
+                waived_names.insert(package.recipe.name.clone());
+            }
+        }
+    }
+    waived_names
 }

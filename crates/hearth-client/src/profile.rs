@@ -13,12 +13,16 @@ use hearth_io::remove_tree;
 use serde::{Deserialize, Serialize};
 
 use crate::directories::list_parsed_names;
+use crate::links::write_package_links;
 use crate::store::StoreWriter;
-use crate::{ClientError, Directories, Manifest};
+use crate::{ClientError, Directories, Manifest, Store};
 
 const MANIFEST_VERSION: u32 = 1;
 const MANIFEST_FILE_NAME: &str = "manifest.json";
 const CURRENT_LINK_NAME: &str = "current";
+/// An empty file that marks a profile as exported.
+const EXPORTED_FILE_NAME: &str = "exported";
+const PROFILES_DIRECTORY_NAME: &str = "profiles";
 /// Holds a generation while it is written or deleted.
 const TEMPORARY_NAME: &str = ".temporary";
 
@@ -63,19 +67,33 @@ pub struct Generation {
 #[derive(Debug, Clone)]
 pub struct Profile {
     name: ProfileName,
+    data_directory: PathBuf,
     directory: PathBuf,
 }
 
 impl Profile {
     pub fn new(directories: &Directories, name: &ProfileName) -> Self {
+        Self::in_data_directory(&directories.data, name.clone())
+    }
+
+    fn in_data_directory(data_directory: &Path, name: ProfileName) -> Self {
         Self {
-            name: name.clone(),
-            directory: directories.data.join("profiles").join(&name.0),
+            data_directory: data_directory.to_owned(),
+            directory: data_directory.join(PROFILES_DIRECTORY_NAME).join(&name.0),
+            name,
         }
     }
 
+    /// Parses the canonical path `<data>/profiles/<name>/<generation>/bin/<program>`.
+    pub fn from_launcher_path(path: &Path) -> Option<Self> {
+        let directory = path.ancestors().nth(3)?;
+        let name = directory.file_name()?.to_str()?.parse().ok()?;
+        let profile = Self::in_data_directory(directory.ancestors().nth(2)?, name);
+        (profile.directory == directory).then_some(profile)
+    }
+
     pub fn list_profiles(directories: &Directories) -> io::Result<Vec<Self>> {
-        let names = list_parsed_names(&directories.data.join("profiles"))?;
+        let names = list_parsed_names(&directories.data.join(PROFILES_DIRECTORY_NAME))?;
         Ok(names
             .iter()
             .map(|name| Self::new(directories, name))
@@ -86,12 +104,32 @@ impl Profile {
         &self.name
     }
 
+    pub fn get_store(&self) -> Store {
+        Store::new(&self.data_directory)
+    }
+
+    pub(crate) fn get_profiles_directory(&self) -> PathBuf {
+        self.data_directory.join(PROFILES_DIRECTORY_NAME)
+    }
+
+    pub(crate) fn get_current_path(&self) -> PathBuf {
+        self.directory.join(CURRENT_LINK_NAME)
+    }
+
+    pub(crate) fn is_exported(&self) -> bool {
+        self.directory.join(EXPORTED_FILE_NAME).exists()
+    }
+
+    pub(crate) fn mark_exported(&self) -> io::Result<()> {
+        hearth_io::fs::write_durable(&self.directory.join(EXPORTED_FILE_NAME), b"")
+    }
+
     pub fn list_generation_numbers(&self) -> io::Result<Vec<u64>> {
         list_parsed_names(&self.directory)
     }
 
     pub fn read_current(&self) -> Result<Generation, ClientError> {
-        let link = self.directory.join(CURRENT_LINK_NAME);
+        let link = self.get_current_path();
         let Some(target) = ignore_not_found(fs_err::read_link(&link))? else {
             return Ok(Generation::default());
         };
@@ -135,6 +173,17 @@ impl Profile {
     /// Returns the current generation, and a file that protects it from garbage collection for as
     /// long as any process holds the descriptor.
     pub fn pin_current(&self) -> Result<(Generation, Option<std::fs::File>), ClientError> {
+        loop {
+            let link = self.get_current_path().read_link().ok();
+            match self.try_pin_current() {
+                // Another process switched the profile and collected the generation meanwhile.
+                Err(_) if link != self.get_current_path().read_link().ok() => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn try_pin_current(&self) -> Result<(Generation, Option<std::fs::File>), ClientError> {
         let generation = self.read_current()?;
         if generation.number == 0 {
             return Ok((generation, None));
@@ -149,7 +198,7 @@ impl Profile {
         Ok((generation, Some(file)))
     }
 
-    fn get_generation_path(&self, number: u64) -> PathBuf {
+    pub(crate) fn get_generation_path(&self, number: u64) -> PathBuf {
         self.directory.join(number.to_string())
     }
 
@@ -162,7 +211,7 @@ impl Profile {
         manifest: Manifest,
     ) -> io::Result<u64> {
         if manifest == current.manifest {
-            return Ok(current.number);
+            return self.update_links(current).map(|()| current.number);
         }
         create_directory(&self.directory)?;
         let number = self
@@ -179,28 +228,28 @@ impl Profile {
         remove_tree(&temporary)?;
         let links_directory = temporary.join("pkg");
         fs_err::create_dir_all(&links_directory)?;
-        for (name, root) in &generation.manifest.roots {
-            let id = generation.manifest.packages[&root.closure_id].output.id;
-            fs_err::os::unix::fs::symlink(
-                format!("../../../../store/{id}"),
-                links_directory.join(name.as_str()),
-            )?;
-        }
         let mut file = fs_err::File::create(temporary.join(MANIFEST_FILE_NAME))?;
         file.write_all(&serde_json::to_vec(&generation)?)?;
         file.sync_all()?;
-        sync_directory(&links_directory)?;
+        let manifest = &generation.manifest;
+        let roots = (manifest.roots.keys()).filter_map(|name| manifest.find_root_package(name));
+        write_package_links(&links_directory, roots)?;
         sync_directory(&temporary)?;
         fs_err::rename(&temporary, self.get_generation_path(number))?;
         sync_directory(&self.directory)?;
-        self.switch_generation(writer, number)?;
+        self.switch_generation(writer, &generation)?;
         Ok(number)
     }
 
-    pub(crate) fn switch_generation(&self, _: &StoreWriter, number: u64) -> io::Result<()> {
+    pub(crate) fn switch_generation(
+        &self,
+        _: &StoreWriter,
+        generation: &Generation,
+    ) -> io::Result<()> {
+        self.update_links(generation)?;
         replace_symlink(
-            &self.directory.join(CURRENT_LINK_NAME),
-            Path::new(&number.to_string()),
+            &self.get_current_path(),
+            Path::new(&generation.number.to_string()),
         )
     }
 

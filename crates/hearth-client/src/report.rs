@@ -1,5 +1,6 @@
 //! What an install or an upgrade did.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use hearth_core::{BlobRef, ChannelName, OperatorName, PackageName, Platform};
@@ -7,7 +8,7 @@ use hearth_fetch::SourceReport;
 use hearth_verify::{ClosurePackage, CosignedTime, DrawRule, Freshness, Policy, VerifiedGraph};
 use serde::Serialize;
 
-use crate::{Manifest, ProfileName};
+use crate::{ClientError, Conflict, Manifest, ProfileName};
 
 /// A requested package, and what the install did to it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -18,6 +19,7 @@ pub struct PackageChange {
     pub previous_version: Option<String>,
     /// Whether its output or its runtime closure differs from before.
     pub is_changed: bool,
+    pub is_pinned: bool,
     pub output: BlobRef,
 }
 
@@ -38,12 +40,30 @@ pub struct ReleaseReport {
     pub excess_forgery_risk: Option<f64>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize)]
+/// Packages that an upgrade left as they were.
+#[derive(Debug, Serialize)]
+pub struct SkippedPackages {
+    pub packages: BTreeSet<PackageName>,
+    #[serde(serialize_with = "serialize_error")]
+    pub error: ClientError,
+}
+
+fn serialize_error<S: serde::Serializer>(
+    error: &ClientError,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(error)
+}
+
+#[derive(Debug, Default, Serialize)]
 pub struct InstallReport {
     pub profile: ProfileName,
     pub generation: u64,
     pub releases: Vec<ReleaseReport>,
     pub packages: Vec<PackageChange>,
+    pub skipped: Vec<SkippedPackages>,
+    /// The roots that this change took out of the profile's environment.
+    pub conflicts: Vec<Conflict>,
     /// The runtime closure of `packages`, dependencies first.
     pub closure: Vec<ClosurePackage>,
     /// The actions of the build graph that depend on one operator, and that operator.
@@ -103,6 +123,7 @@ pub(crate) fn describe_change(
             .map(|previous| previous.version.clone()),
         is_changed: old.roots.get(name).map(|root| root.closure_id)
             != Some(new.roots[name].closure_id),
+        is_pinned: new.roots[name].is_pinned,
         output: package.output,
     })
 }

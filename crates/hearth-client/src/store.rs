@@ -5,14 +5,18 @@
 //! it is deleted. Nothing in `staging/` is trusted without being hashed again.
 
 use std::collections::HashSet;
+use std::fs::Permissions;
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use hearth_blob::hash_path;
 use hearth_core::BlobId;
-use hearth_io::fs::{DirectoryLock, create_directory, sync_directory, sync_file_system};
+use hearth_io::fs::{
+    DirectoryLock, create_directory, ignore_not_found, sync_directory, sync_file_system,
+};
 use hearth_io::remove_tree;
 use rayon::prelude::*;
 
@@ -48,6 +52,22 @@ impl Store {
 
     pub fn list_ids(&self) -> io::Result<Vec<BlobId>> {
         crate::directories::list_parsed_names(&self.get_directory())
+    }
+
+    /// Makes the directories of the tree `id` read-only, as its files are. The root comes last, so
+    /// its mode tells whether the work is done.
+    pub(crate) fn protect_tree(&self, id: BlobId) -> io::Result<()> {
+        let path = self.get_path(id);
+        let root = ignore_not_found(fs_err::symlink_metadata(&path))?;
+        if root.is_some_and(|root| root.is_dir() && !root.permissions().readonly()) {
+            for entry in walkdir::WalkDir::new(path).contents_first(true) {
+                let entry = entry?;
+                if entry.file_type().is_dir() {
+                    fs_err::set_permissions(entry.path(), Permissions::from_mode(0o555))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Takes the lock that serializes all changes to the data directory. Calls `on_wait` first if
@@ -142,6 +162,8 @@ impl StoreWriter {
         for id in ids {
             fs_err::rename(self.get_staging_path(*id), self.store.get_path(*id))?;
         }
+        // Only a writable directory can move to another parent.
+        (ids.par_iter()).try_for_each(|id| self.store.protect_tree(*id))?;
         self.sync_renames(ids)
     }
 
@@ -149,7 +171,11 @@ impl StoreWriter {
     pub(crate) fn remove_trees(&self, ids: &[BlobId]) -> io::Result<()> {
         self.clear_staging()?;
         for id in ids {
-            fs_err::rename(self.store.get_path(*id), self.get_staging_path(*id))?;
+            let path = self.store.get_path(*id);
+            if fs_err::symlink_metadata(&path)?.is_dir() {
+                fs_err::set_permissions(&path, Permissions::from_mode(0o755))?;
+            }
+            fs_err::rename(path, self.get_staging_path(*id))?;
         }
         self.sync_renames(ids)?;
         self.clear_staging()

@@ -14,7 +14,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::Context;
-use crate::helper::{Role, create_helper_command};
+use crate::helper::create_monitor_command;
 use crate::host::{BuildCgroup, HostWatch};
 use crate::protocol::{self, Report, Request, receive_message, send_message};
 use crate::references::list_missing_dependencies;
@@ -171,7 +171,7 @@ fn run_watched(
 
 fn run_monitor(build: &Build<'_>, request: &Request) -> Result<(Report, Vec<u8>), HostError> {
     let (control, helper_control) = UnixStream::pair()?;
-    let mut command = create_helper_command(Role::Monitor);
+    let mut command = create_monitor_command();
     command.stdin(OwnedFd::from(helper_control));
     let mut log_pipe = None;
     if request.is_interactive {

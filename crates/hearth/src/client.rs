@@ -34,6 +34,13 @@ impl ProfileArguments {
     pub(crate) fn open_profile(&self, context: &Context) -> anyhow::Result<Profile> {
         Ok(Profile::new(&context.get_directories()?, &self.profile))
     }
+
+    /// Opens the profile, with the directories that a shell's variables and a real `/pkg` name.
+    pub(crate) fn export_profile(&self, context: &Context) -> anyhow::Result<Profile> {
+        let profile = self.open_profile(context)?;
+        (profile.export_links(&ProgressReporter::new(context))).map_err(convert_client_error)?;
+        Ok(profile)
+    }
 }
 
 /// Opens the client. `policy` replaces the policy of the settings.

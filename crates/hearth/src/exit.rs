@@ -27,6 +27,9 @@ pub(crate) enum ExitStatus {
     Refused = 3,
     Unavailable = 4,
     InconsistentLog = 5,
+    /// As in a shell, for the commands that execute a user's program.
+    CannotExecute = 126,
+    ProgramNotFound = 127,
 }
 
 /// Displays exactly as the wrapped error.
@@ -87,6 +90,19 @@ pub(crate) fn get_exit_status(error: &anyhow::Error) -> ExitStatus {
     }
 }
 
+fn find_hint(error: &anyhow::Error) -> Option<&str> {
+    get_hint(error).or_else(|| get_hint(&error.downcast_ref::<ClassifiedError>()?.error))
+}
+
+/// Returns an error with `message`, and with the exit status and the hint of `error`.
+pub(crate) fn replace_message(error: &anyhow::Error, message: String) -> anyhow::Error {
+    let (status, message) = (get_exit_status(error), anyhow::Error::msg(message));
+    match find_hint(error) {
+        Some(hint) => status.wrap_with_hint(message, hint),
+        None => status.wrap_error(message),
+    }
+}
+
 /// Prints `error` on stderr, and on stdout too under `--json`.
 pub(crate) fn report_error(error: &anyhow::Error, context: &Context) -> ExitCode {
     // The reader of stdout has all that it asked for, as in `hearth list | head`.
@@ -97,10 +113,9 @@ pub(crate) fn report_error(error: &anyhow::Error, context: &Context) -> ExitCode
     if io_error.is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe) {
         return ExitCode::from(128 + 13);
     }
-    let classified = error.downcast_ref::<ClassifiedError>();
     let status = get_exit_status(error);
     let message = format!("{error:#}");
-    let hint = get_hint(error).or_else(|| get_hint(&classified?.error));
+    let hint = find_hint(error);
     print_labeled("error", RED, &message);
     if let Some(hint) = hint {
         print_labeled("hint", CYAN, hint);

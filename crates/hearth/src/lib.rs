@@ -11,6 +11,7 @@ mod format;
 mod freshness;
 mod governance;
 mod inspection;
+mod launch;
 mod local_build;
 mod network;
 mod progress;
@@ -78,7 +79,10 @@ pub fn run(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> 
     };
     initialize_logging(&command);
     // The user's program would inherit the limit, and `select` fails above 1,024 descriptors.
-    if !matches!(command, Command::Run(_)) {
+    if !matches!(
+        command,
+        Command::Run(_) | Command::Launch(_) | Command::Shell(_)
+    ) {
         hearth_io::fs::raise_open_file_limit();
     }
     let context = Context::new(global);

@@ -1,87 +1,38 @@
-//! Runs an installed program with the host's file system plus `/pkg/<name>`. It confines nothing.
+//! Shows an installed program the host's file system plus `/pkg/<name>`. It confines nothing.
 
-use std::convert::Infallible;
-use std::ffi::{OsStr, OsString};
 use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Command;
 
 use rustix::fs::CWD;
 use rustix::mount::{MountPropagationFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
 use rustix::process::{getegid, geteuid};
 
-use super::{ROLE_VARIABLE, Role, create_helper_command, namespaces};
+use super::namespaces;
 use crate::error::Context;
-use crate::scratch::is_path_component;
 use crate::{HostError, Mount};
 
-/// Ends the list of packages among the helper's arguments. It is not a valid package name.
-const SEPARATOR: &str = "/";
 /// The new root is assembled over this directory, which exists on every host and holds no store.
 const STAGING_DIRECTORY: &str = "/proc";
+const PACKAGE_DIRECTORY: &str = "/pkg";
 
-/// Returns a command that runs `program` with each of `packages` read-only at `/pkg/<name>`.
-///
-/// `program` is resolved in the new view, with the command's `PATH`. It replaces the spawned
-/// process, so signals and the exit status are its own. The exit code is 127 if it is not found,
-/// and 126 if it or the view cannot be started.
-pub fn create_run_command(packages: &[Mount], program: &OsStr, arguments: &[OsString]) -> Command {
-    let mut command = create_helper_command(Role::HostView);
-    for package in packages {
-        command.arg(&package.name).arg(&package.path);
-    }
-    command.arg(SEPARATOR).arg(program).args(arguments);
-    command
-}
-
-pub(super) fn run_in_host_view() -> i32 {
-    let Err(error) = execute_program();
-    eprintln!("error: {error}");
-    match error {
-        HostError::Io(error) if error.kind() == io::ErrorKind::NotFound => 127,
-        _ => 126,
-    }
-}
-
-fn execute_program() -> Result<Infallible, HostError> {
-    // `std::env::args` is not reliable before `main`.
-    let command_line = fs_err::read("/proc/self/cmdline")?;
-    let command_line = command_line.strip_suffix(b"\0").unwrap_or(&command_line);
-    let mut arguments = command_line
-        .split(|byte| *byte == 0)
-        .map(OsStr::from_bytes)
-        .skip(1);
-    let mut packages = Vec::new();
-    while let Some(name) = arguments.next().filter(|name| *name != SEPARATOR) {
-        match (
-            name.to_str().filter(|name| is_path_component(name)),
-            arguments.next(),
-        ) {
-            (Some(name), Some(path)) => packages.push(Mount {
-                name: name.into(),
-                path: path.into(),
-            }),
-            _ => {
-                return Err(HostError::Internal(format!(
-                    "invalid package name {name:?}"
-                )));
-            }
+/// Moves the calling process, which must have one thread, into a mount namespace that has each of
+/// `packages` read-only at `/pkg/<name>`. Each name must be one path component.
+pub fn enter_host_view(packages: &[Mount]) -> Result<(), HostError> {
+    enter_namespaces().map_err(|error| HostError::NamespacesRestricted(error.to_string()))?;
+    let package_directory = Path::new(PACKAGE_DIRECTORY);
+    if !(package_directory.symlink_metadata()).is_ok_and(|metadata| metadata.is_dir()) {
+        let working_directory = std::env::current_dir();
+        replace_root()?;
+        if let Ok(directory) = working_directory {
+            std::env::set_current_dir(&directory).context(directory.display())?;
         }
     }
-    let working_directory = std::env::current_dir();
-    enter_namespaces().map_err(|error| HostError::NamespacesRestricted(error.to_string()))?;
-    mount_host_view(&packages).map_err(|error| HostError::Internal(error.to_string()))?;
-    if let Ok(directory) = working_directory {
-        std::env::set_current_dir(&directory).context(directory.display())?;
+    namespaces::mount_tmpfs(package_directory)?;
+    for package in packages {
+        namespaces::expose_path(&package.path, &package_directory.join(&package.name))?;
     }
-    let program = arguments.next().unwrap_or_default();
-    let error = Command::new(program)
-        .args(arguments)
-        .env_remove(ROLE_VARIABLE)
-        .exec();
-    Ok(Err(error).context(format_args!("cannot run {program:?}"))?)
+    let attributes = libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID;
+    Ok(namespaces::restrict_mounts(package_directory, attributes)?)
 }
 
 /// A user namespace would hide other users from root, so it is used only where it is needed.
@@ -92,7 +43,8 @@ fn enter_namespaces() -> io::Result<()> {
     })
 }
 
-fn mount_host_view(packages: &[Mount]) -> io::Result<()> {
+/// Switches to a root with the host's entries and an empty `/pkg`.
+fn replace_root() -> io::Result<()> {
     let root = Path::new(STAGING_DIRECTORY);
     let clone_flags = OpenTreeFlags::OPEN_TREE_CLONE
         | OpenTreeFlags::AT_RECURSIVE
@@ -113,15 +65,6 @@ fn mount_host_view(packages: &[Mount]) -> io::Result<()> {
             }
         }
     }
-    let package_directory = root.join("pkg");
-    fs_err::create_dir(&package_directory)?;
-    namespaces::mount_tmpfs(&package_directory)?;
-    for package in packages {
-        namespaces::expose_path(&package.path, &package_directory.join(&package.name))?;
-    }
-    namespaces::restrict_mounts(
-        &package_directory,
-        libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID,
-    )?;
+    fs_err::create_dir(root.join("pkg"))?;
     namespaces::switch_root(root)
 }

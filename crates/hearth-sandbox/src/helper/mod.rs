@@ -30,33 +30,17 @@ mod usage;
 use std::process::Command;
 
 const ROLE_VARIABLE: &str = "HEARTH_SANDBOX_ROLE";
+const MONITOR_ROLE: &str = "hearth-sandbox-monitor";
 
-#[derive(Clone, Copy)]
-pub(crate) enum Role {
-    Monitor,
-    HostView,
-}
-
-impl Role {
-    fn get_name(self) -> &'static str {
-        match self {
-            Self::Monitor => "hearth-sandbox-monitor",
-            Self::HostView => "hearth-sandbox-run",
-        }
-    }
-}
-
-pub(crate) fn create_helper_command(role: Role) -> Command {
+pub(crate) fn create_monitor_command() -> Command {
     use std::os::unix::process::CommandExt;
     // This reference keeps the constructor's object file in the link.
     std::hint::black_box(&CONSTRUCTOR);
     let mut command = Command::new("/proc/self/exe");
-    if matches!(role, Role::Monitor) {
-        command.env_clear();
-    }
     command
-        .arg0(role.get_name())
-        .env(ROLE_VARIABLE, role.get_name());
+        .env_clear()
+        .arg0(MONITOR_ROLE)
+        .env(ROLE_VARIABLE, MONITOR_ROLE);
     command
 }
 
@@ -68,10 +52,7 @@ extern "C" fn run_role_if_requested() {
     let Some(role) = std::env::var_os(ROLE_VARIABLE) else {
         return;
     };
-    if role == Role::HostView.get_name() {
-        exit_process(host_view::run_in_host_view());
-    }
-    if role == Role::Monitor.get_name() {
+    if role == MONITOR_ROLE {
         #[cfg(target_arch = "x86_64")]
         monitor::run_monitor();
         #[cfg(not(target_arch = "x86_64"))]

@@ -2,10 +2,9 @@
 
 use std::net::TcpListener;
 use std::os::unix::fs::{MetadataExt, symlink};
-use std::path::Path;
 
 use hearth_core::SandboxProfile;
-use hearth_sandbox::{HostError, Outcome, create_run_command, probe};
+use hearth_sandbox::{HostError, Outcome, probe};
 
 use crate::{Fixture, create_input, create_mount, list_profiles};
 
@@ -173,24 +172,4 @@ fn fifteen_hundred_inputs_are_mounted() {
         fixture.read_log("cat /pkg/input-*/index | sort -u | wc -l"),
         "1500\n"
     );
-}
-
-#[test]
-fn run_command_shows_the_host_and_the_packages() {
-    let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("file"), "content ").unwrap();
-    let packages = [create_mount("example", directory.path())];
-    let script = "cat /pkg/example/file file; test -e /proc/self/status && ! touch /pkg/example/new && exit 7";
-    let mut command = create_run_command(&packages, "sh".as_ref(), &["-c".into(), script.into()]);
-    let output = command.current_dir(directory.path()).output().unwrap();
-    assert_eq!(
-        (output.status.code(), &output.stdout[..]),
-        (Some(7), &b"content content "[..]),
-        "{output:?}"
-    );
-    assert!(!Path::new("/pkg/example").exists());
-    let output = create_run_command(&packages, "/pkg/example/absent".as_ref(), &[])
-        .output()
-        .unwrap();
-    assert_eq!(output.status.code(), Some(127));
 }

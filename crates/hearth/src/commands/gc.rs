@@ -7,7 +7,7 @@ use crate::format::format_count;
 
 /// Delete old generations of every profile, and the outputs that only they need.
 ///
-/// A generation that `hearth run` is using stays.
+/// A generation that a running program uses stays.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// How many times `rollback` must still work in each profile.

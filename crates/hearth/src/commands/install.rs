@@ -6,8 +6,10 @@ use indicatif::DecimalBytes;
 
 use crate::client::{ProfileArguments, ProgressReporter, convert_install_error, open_client};
 use crate::context::Context;
+use crate::exit::{get_exit_status, replace_message};
 use crate::format::format_count;
 use crate::freshness::{is_conclusive, print_freshness};
+use crate::launch::warn_of_conflicts;
 use crate::selection::{QueryArguments, SourceArguments};
 
 /// Verify packages and install them with everything that they need at run time.
@@ -58,12 +60,36 @@ impl SelectionArguments {
             ..InstallOptions::new(packages)
         };
         let reporter = Arc::new(ProgressReporter::new(context));
-        let report = context.block_on(async {
+        let mut report = context.block_on(async {
             let result = operation(&client, &options, reporter).await;
             result.map_err(|error| convert_install_error(error, &options))
         })?;
         print_install_report(&report, context)?;
-        Ok(report)
+        let mut errors: Vec<_> = (report.skipped.drain(..))
+            .map(|skipped| {
+                (
+                    skipped.packages,
+                    convert_install_error(skipped.error, &options),
+                )
+            })
+            .collect();
+        // The last error sets the exit status, and one that a retry may fix has the highest.
+        errors.sort_by_key(|(_, error)| get_exit_status(error) as u8);
+        for (packages, error) in &errors {
+            let names: Vec<_> = packages.iter().map(PackageName::as_str).collect();
+            context.print_warning(format_args!(
+                "did not upgrade {}: {error:#}",
+                names.join(", ")
+            ));
+        }
+        let package_count = errors.iter().map(|(packages, _)| packages.len()).sum();
+        errors.pop().map_or(Ok(report), |(_, error)| {
+            let count = format_count(package_count, "package");
+            Err(replace_message(
+                &error,
+                format!("{count} could not be upgraded"),
+            ))
+        })
     }
 }
 
@@ -78,11 +104,14 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 }
 
 fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Result<()> {
-    if report.packages.is_empty() {
+    if report.packages.is_empty() && report.skipped.is_empty() {
         context.print_progress(format_args!("Profile {} has no packages", report.profile));
     }
     for source in &report.sources {
-        if let Some(failure) = &source.failure {
+        // A healthy source is slow whenever a nearer one overtakes it.
+        if let Some(failure) = &source.failure
+            && *failure != hearth_fetch::Failure::Slow
+        {
             context.print_warning(format_args!("bypassed {}, which {failure}", source.source));
         }
     }
@@ -125,6 +154,7 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
         ));
     }
     let is_latest = (report.releases.iter()).all(|release| is_conclusive(release.freshness));
+    warn_of_conflicts(&report.conflicts, context);
     context.print_report(report, |report| {
         report
             .packages
@@ -140,6 +170,7 @@ fn format_change(change: &PackageChange, is_latest: bool) -> String {
         None => format!("Installed {name} {version}"),
         Some(previous) if previous != version => format!("Changed {name} {previous} -> {version}"),
         Some(_) if change.is_changed => format!("Rebuilt {name} {version}"),
+        Some(_) if change.is_pinned => format!("Pinned {name} {version}"),
         Some(_) if is_latest => format!("Unchanged {name} {version}"),
         Some(_) => format!("Kept {name} {version}"),
     };

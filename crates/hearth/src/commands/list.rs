@@ -96,9 +96,10 @@ fn list_packages<'a>(manifest: &'a Manifest, store: &Store) -> Vec<PackageRow<'a
 fn format_package(row: &PackageRow) -> [String; 4] {
     let origin = match row.root {
         Some(root) => format!(
-            "{} release {}{}",
+            "{} release {}{}{}",
             root.channel,
             root.release_sequence,
+            if root.is_pinned { " (pinned)" } else { "" },
             if row.is_stale { " (stale)" } else { "" }
         ),
         None => "dependency".to_owned(),

@@ -10,6 +10,7 @@ mod demo;
 mod devnet;
 mod diff;
 mod disputes;
+mod env;
 mod export;
 mod fsck;
 mod gc;
@@ -17,11 +18,14 @@ mod hash;
 mod init;
 mod install;
 mod key;
+mod launch;
+mod link;
 mod list;
 mod logs;
 mod network;
 mod node;
 mod operator;
+mod pin;
 mod policy;
 mod promote;
 mod proposal;
@@ -33,6 +37,7 @@ mod roster;
 mod run;
 mod search;
 mod share;
+mod shell;
 mod status;
 mod upgrade;
 mod why;
@@ -67,8 +72,13 @@ define_commands! {
     Search => search,
     Install => install,
     Run => run,
+    Launch => launch,
+    Env => env,
+    Shell => shell,
+    Link => link,
     List => list,
     Upgrade => upgrade,
+    Pin => pin,
     Remove => remove,
     Rollback => rollback,
     Gc => gc,

@@ -28,13 +28,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         arguments.profile.open_profile(context)?,
         BTreeSet::from_iter(arguments.packages),
     );
-    let generation = remove_packages(
-        &context.get_directories()?,
-        &profile,
-        &packages,
-        &ProgressReporter::new(context),
-    )
-    .map_err(convert_client_error)?;
+    let generation = remove_packages(&profile, &packages, &ProgressReporter::new(context))
+        .map_err(convert_client_error)?;
     context.print_report(
         &Report {
             generation,

@@ -1,23 +1,24 @@
-use std::ffi::OsString;
-use std::os::unix::process::CommandExt;
+use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context as _, anyhow};
-use hearth_client::{ClientError, Store};
+use hearth_client::{ClientError, Manifest, PACKAGE_DIRECTORY, Profile, View};
 use hearth_core::PackageName;
-use hearth_sandbox::{Mount, create_run_command};
 
 use crate::client::{ProfileArguments, convert_client_error};
 use crate::context::Context;
 use crate::exit::ExitStatus;
+use crate::launch::execute_in_view;
 
 /// Run a program of an installed package.
 ///
-/// The program sees the host's files, and the package's closure at /pkg/<name>. The package's `bin`
-/// directory comes first in $PATH. The exit status is the program's.
+/// The program sees the host's files, and at /pkg/<name> the package's closure and the rest of the
+/// profile. $PATH lists the closure's programs, then the profile's, then the host's. The exit
+/// status is the program's, or 126 if it cannot be started, or 127 if it does not exist.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// Run this program of the package or of the host [default: the program named like the package,
+    /// Run this program of the closure, the profile or the host [default: the program named like the package,
     /// or its only one].
     #[arg(long, short)]
     program: Option<OsString>,
@@ -41,68 +42,75 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         .parse()
         .map_err(|error| ExitStatus::InvalidInput.wrap_error(error))?;
     let profile = arguments.profile.open_profile(context)?;
-    let store = Store::new(&context.get_directories()?.data);
     let (generation, pin) = profile.pin_current().map_err(convert_client_error)?;
     let manifest = &generation.manifest;
-    let Some(root) = manifest.roots.get(&name) else {
+    if !manifest.roots.contains_key(&name) {
         let hint = format!("run `hearth install {name}` first");
         let error = ClientError::NotInstalled {
             package: name,
             profile: profile.get_name().clone(),
         };
         return Err(ExitStatus::InvalidInput.wrap_with_hint(error, hint));
-    };
-    let mut mounts = Vec::new();
-    for package in manifest
-        .list_closure([root.closure_id])
-        .iter()
-        .map(|id| &manifest.packages[id])
-    {
-        if !store.contains(package.output.id) {
-            return Err(convert_client_error(ClientError::MissingTree(
-                package.name.clone(),
-            )));
-        }
-        mounts.push(Mount {
-            name: package.name.to_string(),
-            path: store.get_path(package.output.id),
-        });
     }
-    let bin_directory = PathBuf::from(format!("/pkg/{name}/bin"));
+    // A read-only home still runs the closure, which needs no launcher.
+    if let Err(error) = profile.update_links(&generation) {
+        context.print_warning(format_args!(
+            "cannot update the profile's launchers: {error}"
+        ));
+    }
     let program = match arguments.program {
-        Some(program) => program,
+        Some(program) => resolve_program(&profile, manifest, &name, program),
         None => {
-            let tree = store.get_path(manifest.packages[&root.closure_id].output.id);
-            bin_directory
-                .join(select_program(&name, &tree)?)
-                .into_os_string()
+            let programs = manifest.list_programs(&profile.get_store(), &name);
+            get_program_path(&name, &select_program(&name, &programs)?)
         }
     };
-    let host_path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/bin:/bin".into());
-    let search_path = std::env::join_paths(
-        [bin_directory]
-            .into_iter()
-            .chain(std::env::split_paths(&host_path)),
-    )?;
-    // The program inherits the descriptor, so `hearth gc` keeps its files until it exits.
-    if let Some(pin) = &pin {
-        rustix::io::fcntl_setfd(pin, rustix::io::FdFlags::empty())?;
-    }
-    let error = create_run_command(&mounts, &program, program_arguments)
-        .env("PATH", search_path)
-        .exec();
-    Err(error).with_context(|| format!("cannot run {program:?}"))
+    run_program(&profile, manifest, pin, &name, &program, program_arguments)
 }
 
-/// Returns the program in `tree/bin` that is named like the package, or else the only one.
-fn select_program(name: &PackageName, tree: &Path) -> anyhow::Result<OsString> {
-    let entries = std::fs::read_dir(tree.join("bin"))
-        .into_iter()
-        .flatten()
-        .flatten();
-    let mut programs: Vec<_> = entries.map(|entry| entry.file_name()).collect();
-    programs.sort();
-    let (error, hint) = match &programs[..] {
+/// Executes `program` in the view of `root`.
+pub(super) fn run_program(
+    profile: &Profile,
+    manifest: &Manifest,
+    pin: Option<std::fs::File>,
+    root: &PackageName,
+    program: &Path,
+    arguments: &[OsString],
+) -> anyhow::Result<()> {
+    let view = View::new(manifest, Some(root));
+    let mut command = Command::new(program);
+    command.args(arguments);
+    let variables = profile.compute_program_variables(&view)?;
+    execute_in_view(command, variables, &view, &profile.get_store(), pin)
+}
+
+pub(super) fn get_program_path(package: &PackageName, program: &OsStr) -> PathBuf {
+    Path::new(&format!("{PACKAGE_DIRECTORY}/{package}/bin")).join(program)
+}
+
+/// Finds `program` in the closure of `root` or else in the profile, whatever the order of `$PATH`.
+fn resolve_program(
+    profile: &Profile,
+    manifest: &Manifest,
+    root: &PackageName,
+    program: OsString,
+) -> PathBuf {
+    if program.as_encoded_bytes().contains(&b'/') {
+        return program.into();
+    }
+    let (view, store) = (View::new(manifest, Some(root)), profile.get_store());
+    let has_program = |directory: PathBuf| directory.join(&program).symlink_metadata().is_ok();
+    let mut closure = view.packages[..view.primary_count].iter();
+    match closure.find(|package| has_program(store.get_path(package.output.id).join("bin"))) {
+        Some(package) => get_program_path(&package.name, &program),
+        None if has_program(profile.get_bin_path()) => profile.get_bin_path().join(program),
+        None => program.into(),
+    }
+}
+
+/// Returns the one of `programs` that is named like the package, or else the only one.
+fn select_program(name: &PackageName, programs: &[OsString]) -> anyhow::Result<OsString> {
+    let (error, hint) = match programs {
         _ if programs.contains(&name.as_str().into()) => return Ok(name.as_str().into()),
         [only] => return Ok(only.clone()),
         [] => (

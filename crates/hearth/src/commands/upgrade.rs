@@ -8,8 +8,9 @@ use crate::freshness::{create_not_known_error, is_conclusive};
 
 /// Move installed packages to the latest release of their channel.
 ///
-/// Only actions and outputs that are new to this client are verified and fetched. If one package is
-/// refused, none changes. The exit status is 4 if it is not known whether a newer release exists.
+/// Only actions and outputs that are new to this client are verified and fetched. A package that
+/// cannot be upgraded keeps its closure, the others are upgraded, and the exit status gives the
+/// cause. It is 4 if it is not known whether a newer release exists.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The packages to upgrade [default: all].
@@ -28,7 +29,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 
 /// A current checkpoint is enough for a package that moved. Only the log can say that one need not.
 fn require_latest(report: &InstallReport) -> anyhow::Result<()> {
-    let are_all_changed = report.packages.iter().all(|change| change.is_changed);
+    let are_all_changed = report
+        .packages
+        .iter()
+        .all(|change| change.is_changed || change.is_pinned);
     let is_latest =
         |freshness| is_conclusive(freshness) || freshness == Freshness::Current && are_all_changed;
     match report

@@ -13,6 +13,13 @@ pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_hearth");
 /// A directory that is the working directory of every command, with the client's state in `home`.
 pub(crate) struct Workspace(TempDir);
 
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        // `TempDir` cannot remove the store's read-only directories.
+        let _ = hearth_io::remove_tree(self.0.path());
+    }
+}
+
 impl Workspace {
     pub(crate) fn new() -> Self {
         Self(tempfile::tempdir().unwrap())

@@ -74,7 +74,13 @@ fn run_shows_the_closure_under_pkg_and_returns_the_exit_status() {
         ),
         (Some(7), "hello --json -q world\n")
     );
-    assert_eq!(network.run("run --program ls text /pkg"), "text\n");
+    assert_eq!(network.run("run --program ls text /pkg"), "text\ntool\n");
+    let status = network
+        .create_command("run -p /pkg/text/absent text")
+        .output()
+        .unwrap()
+        .status;
+    assert_eq!(status.code(), Some(127));
 
     // The program keeps its caller's limit on open files.
     let script =

@@ -1,6 +1,7 @@
 //! The developers' and maintainers' commands, run as the real binary against real nodes.
 
 mod build;
+mod environment;
 mod freshness;
 mod harness;
 mod history;
@@ -9,3 +10,4 @@ mod install;
 mod offline;
 mod publish;
 mod store;
+mod upgrade;

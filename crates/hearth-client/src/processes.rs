@@ -1,0 +1,100 @@
+//! Finds the trees of a store that running processes use, from `/proc`.
+//!
+//! A program may close the descriptor that pins its generation, or start a child without it. Its
+//! mounts stay for as long as any process of its namespace runs.
+
+use std::collections::HashSet;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use hearth_core::BlobId;
+
+use crate::Store;
+use crate::directories::list_parsed_names;
+
+/// A process may fork and exit between the listing and its turn, so the listing is repeated.
+const MAX_LISTING_COUNT: usize = 16;
+
+/// Returns the trees that a visible process has mounted, mapped, open or as its working directory.
+pub(crate) fn find_used_trees(store: &Store) -> io::Result<HashSet<BlobId>> {
+    let mut scanner = Scanner {
+        store_directory: fs_err::canonicalize(store.get_directory())?,
+        scanned_namespaces: HashSet::new(),
+        used_ids: HashSet::new(),
+    };
+    let mut scanned_pids = HashSet::new();
+    for _ in 0..MAX_LISTING_COUNT {
+        let mut pids: Vec<u32> = list_parsed_names(Path::new("/proc"))?;
+        pids.retain(|pid| scanned_pids.insert(*pid));
+        if pids.is_empty() {
+            break;
+        }
+        // New processes are the most likely to exit soon.
+        for pid in pids.iter().rev() {
+            let directory = PathBuf::from(format!("/proc/{pid}"));
+            scanner.scan_mounts(&directory);
+            scanner.scan_open_files(&directory);
+        }
+    }
+    Ok(scanner.used_ids)
+}
+
+/// Its methods take a process's directory. They skip what has exited or is not readable.
+struct Scanner {
+    store_directory: PathBuf,
+    /// Each with a root directory, because `mountinfo` omits the mounts outside of it.
+    scanned_namespaces: HashSet<(PathBuf, PathBuf)>,
+    used_ids: HashSet<BlobId>,
+}
+
+impl Scanner {
+    fn scan_mounts(&mut self, directory: &Path) {
+        let read_link = |name| std::fs::read_link(directory.join(name)).ok();
+        let namespace = read_link("ns/mnt").zip(read_link("root"));
+        if (namespace.as_ref()).is_some_and(|key| self.scanned_namespaces.contains(key)) {
+            return;
+        }
+        let Ok(mounts) = std::fs::read(directory.join("mountinfo")) else {
+            return;
+        };
+        self.scanned_namespaces.extend(namespace);
+        for line in String::from_utf8_lossy(&mounts).lines() {
+            self.used_ids.extend(self.parse_mount(directory, line));
+        }
+    }
+
+    /// Returns the tree that a line of `mountinfo` mounts.
+    fn parse_mount(&self, directory: &Path, line: &str) -> Option<BlobId> {
+        let mut fields = line.split(' ').skip(3);
+        let (source, mount_point) = (fields.next()?, fields.next()?);
+        let name = source.rsplit('/').next()?;
+        let id = name.parse().ok()?;
+        // `source` is relative to its file system, so only the inode tells two stores apart.
+        let tree = self.store_directory.join(name).metadata().ok()?;
+        match directory.join(format!("root{mount_point}")).metadata() {
+            Ok(mounted) if (mounted.dev(), mounted.ino()) != (tree.dev(), tree.ino()) => None,
+            _ => Some(id),
+        }
+    }
+
+    fn scan_open_files(&mut self, directory: &Path) {
+        let maps = std::fs::read(directory.join("maps")).unwrap_or_default();
+        let maps = String::from_utf8_lossy(&maps);
+        let mapped_paths = (maps.lines()).filter_map(|line| Some(line[line.find('/')?..].into()));
+        let descriptors = std::fs::read_dir(directory.join("fd"));
+        let links = (descriptors.into_iter().flatten().flatten())
+            .map(|entry| entry.path())
+            .chain([directory.join("cwd")]);
+        let parse_id = |path: PathBuf| {
+            let name = path
+                .strip_prefix(&self.store_directory)
+                .ok()?
+                .iter()
+                .next()?;
+            name.to_str()?.parse::<BlobId>().ok()
+        };
+        let paths = links.flat_map(std::fs::read_link).chain(mapped_paths);
+        self.used_ids.extend(paths.filter_map(parse_id));
+    }
+}

@@ -1,0 +1,39 @@
+use std::ffi::OsString;
+use std::path::Path;
+
+use anyhow::{Context as _, anyhow};
+use hearth_client::Profile;
+
+use super::run::{get_program_path, run_program};
+use crate::client::convert_client_error;
+use crate::context::Context;
+use crate::exit::ExitStatus;
+
+/// Run the program that a launcher in a profile's `bin` directory stands for.
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub(crate) struct Arguments {
+    /// The launcher's path, followed by the program's arguments.
+    #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true, num_args = 1..)]
+    command: Vec<OsString>,
+}
+
+pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
+    let (path, program_arguments) =
+        (arguments.command.split_first()).context("no launcher is named")?;
+    // The path alone selects the profile, so the caller's environment cannot select another.
+    let path = fs_err::canonicalize(Path::new(path))?;
+    let (profile, program) = (Profile::from_launcher_path(&path).zip(path.file_name()))
+        .with_context(|| {
+            format!("the launcher {path:?} is outside a profile; use a symlink, not a copy")
+        })?;
+    let (generation, pin) = profile.pin_current().map_err(convert_client_error)?;
+    let manifest = &generation.manifest;
+    let Some(owner) = manifest.find_program_owner(&profile.get_store(), program) else {
+        let error = anyhow!("profile {} has no program {program:?}", profile.get_name());
+        let hint = "install its package, or run `hearth upgrade` to fetch what the store lacks";
+        return Err(ExitStatus::ProgramNotFound.wrap_with_hint(error, hint));
+    };
+    let program = get_program_path(owner, program);
+    run_program(&profile, manifest, pin, owner, &program, program_arguments)
+}

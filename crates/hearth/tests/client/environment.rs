@@ -1,0 +1,253 @@
+//! Installed programs get their own closure, however they are started, for as long as they run.
+
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use crate::harness::{PROGRAM, TestNetwork};
+
+const BIN_DIRECTORY: &str = "home/data/profiles/default/current/bin";
+
+/// Returns `None` on a host that forbids the namespaces that these tests need.
+fn start_network() -> Option<TestNetwork> {
+    let status = Command::new("unshare").args(["-rm", "true"]).status();
+    status
+        .is_ok_and(|status| status.success())
+        .then(TestNetwork::start)
+}
+
+/// Writes the files of an imported package, and returns its recipe. Those in `bin` are scripts.
+fn create_package(
+    network: &TestNetwork,
+    name: &str,
+    dependencies: &[&str],
+    files: &[(&str, &str)],
+) -> String {
+    for (path, text) in files {
+        let (header, mode) = if path.starts_with("bin/") {
+            ("#!/bin/sh\n", 0o755)
+        } else {
+            ("", 0o644)
+        };
+        let path = format!("recipes/sources/{name}/{path}");
+        network.write_file(&path, format!("{header}{text}\n"));
+        std::fs::set_permissions(network.get_path(&path), PermissionsExt::from_mode(mode)).unwrap();
+    }
+    format!(
+        "[[package]]\nname = '{name}'\nruntime_dependencies = {dependencies:?}\nimport.path = 'sources/{name}'\n"
+    )
+}
+
+/// Returns the words that `script` prints. It finds `hearth` in `$PATH`, after the directory `host`.
+fn run_script(network: &TestNetwork, script: &str) -> String {
+    let program_directory = std::path::Path::new(PROGRAM).parent().unwrap().display();
+    let host_directory = network.get_path("recipes/sources/host/bin");
+    let output = Command::new("/bin/sh")
+        .args(["-ec", script])
+        .current_dir(network.get_path(""))
+        .env_clear()
+        .env(
+            "PATH",
+            format!(
+                "{}:{program_directory}:/usr/bin:/bin:/usr/sbin",
+                host_directory.display()
+            ),
+        )
+        .env("HEARTH_HOME", network.get_path("home"))
+        .env("bin", network.get_path(BIN_DIRECTORY))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{script}: {output:?}");
+    Vec::from_iter(String::from_utf8(output.stdout).unwrap().split_whitespace()).join(" ")
+}
+
+/// Publishes `first` and `second`, which call `helper`, which prints `version` and its arguments.
+fn publish_callers(network: &TestNetwork, version: &str) {
+    create_package(
+        network,
+        "host",
+        &[],
+        &[("bin/helper", "echo host"), ("bin/second", "echo host")],
+    );
+    let helper_files = [
+        ("bin/helper", "cat /pkg/helper/version; echo \"$@\""),
+        ("version", version),
+    ];
+    network.publish(&[
+        create_package(network, "helper", &[], &helper_files),
+        create_package(
+            network,
+            "first",
+            &["helper"],
+            &[("bin/first", "helper \"$@\"")],
+        ),
+        create_package(network, "second", &["helper"], &[("bin/second", "helper")]),
+    ]);
+}
+
+#[test]
+fn each_program_gets_the_build_of_its_own_closure() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    publish_callers(&network, "old");
+    network.run("install first");
+    publish_callers(&network, "new");
+    network.run("install second");
+    for (script, expected) in [
+        ("hearth run first", "old"),
+        ("env -i $bin/first -- --help -q", "old -- --help -q"),
+        (
+            "HEARTH_HOME=/absent HEARTH_PROFILE=other $bin/second",
+            "new",
+        ),
+        ("ln -s $bin/first alias; ./alias", "old"),
+        (
+            "echo \"#!$bin/first\" >script; chmod +x script; ./script",
+            "old ./script",
+        ),
+        ("hearth run -p second first", "new"),
+        (
+            "hearth run -p sh first -c 'second; first; ls /pkg'",
+            "new old first helper",
+        ),
+        (
+            "hearth shell sh -c 'first; second; ls /pkg'",
+            "old new helper second",
+        ),
+        (
+            "eval \"$(hearth env)\"; first; hearth -q upgrade >/dev/null; first",
+            "old new",
+        ),
+    ] {
+        assert_eq!(run_script(&network, script), expected, "{script}");
+    }
+}
+
+#[test]
+fn compilers_and_interpreters_find_installed_libraries() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    network.write_file("answer.c", "int get_answer(void) { return 42; }");
+    network.write_file(
+        "main.c",
+        "#include <stdio.h>\n#include <shared/answer.h>\n#include <shared/format.h>\n\
+         int main(void) { printf(FORMAT, get_answer()); }",
+    );
+    let answer_files = [
+        ("include/shared/answer.h", "int get_answer(void);"),
+        ("lib/python3.11/site-packages/module.py", "current"),
+        ("lib/python3.10/site-packages/module.py", "outdated"),
+    ];
+    let python_files = [
+        (
+            "bin/python3",
+            "IFS=:; for each in $PYTHONPATH; do cat $each/module.py; done",
+        ),
+        ("lib/python3.11/os.py", ""),
+    ];
+    let libc_files = [
+        ("include/stdio.h", "#error"),
+        ("lib/ld-linux-x86-64.so.2", ""),
+    ];
+    let recipes = [
+        create_package(&network, "answer", &["format", "libc"], &answer_files),
+        create_package(
+            &network,
+            "format",
+            &[],
+            &[("include/shared/format.h", "#define FORMAT \"%d \"")],
+        ),
+        create_package(&network, "libc", &[], &libc_files),
+        create_package(&network, "python3", &[], &python_files),
+    ];
+    run_script(
+        &network,
+        "cc -shared -fPIC -o recipes/sources/answer/lib/libanswer.so.1 answer.c
+         ln -s /pkg/answer/lib/libanswer.so.1 recipes/sources/answer/lib/libanswer.so",
+    );
+    network.publish(&recipes);
+    network.write_file("check", "cc main.c -lanswer; ./a.out; python3");
+    for script in [
+        "eval \"$(hearth env)\"; hearth install answer python3 >/dev/null; sh -e check",
+        "hearth shell sh -e check",
+        "hearth run -p sh answer -e check",
+    ] {
+        assert_eq!(run_script(&network, script), "42 current", "{script}");
+    }
+}
+
+#[test]
+fn collection_keeps_the_closure_of_a_process_without_the_pin() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    publish_callers(&network, "old");
+    network.write_file(
+        "daemon.pl",
+        "use POSIX; POSIX::close($_) for 3..1023; exit if fork; exec 'sh', '-c', 'echo >started; read line <collected; first'",
+    );
+    network.run("install first");
+    let script = "mkfifo started collected; hearth run -p perl first daemon.pl; read line <started
+        { hearth remove first; hearth gc --keep 0; hearth gc --keep 0; } >/dev/null; echo >collected";
+    assert_eq!(run_script(&network, script), "old");
+
+    // A process of the host uses one tree, and may need its dependency.
+    let file =
+        std::fs::File::open(network.get_path("home/data/profiles/default/1/pkg/first/bin/first"))
+            .unwrap();
+    assert_eq!(network.run_json("gc --keep 0")["removed_tree_count"], 0);
+    drop(file);
+    assert_eq!(network.run_json("gc --keep 0")["removed_tree_count"], 2);
+}
+
+#[test]
+fn generation_without_launchers_is_completed_and_its_trees_become_read_only() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    publish_callers(&network, "old");
+    network.run("install first");
+    let list_writable = "find home/data/store -mindepth 1 ! -type l -perm /222";
+    assert_eq!(run_script(&network, list_writable), "");
+    run_script(&network, "! hearth run -p touch first /pkg/first/new");
+    // This is what version 0.1 left.
+    run_script(
+        &network,
+        "chmod 755 $(find home/data/store -type d); sed -i 's/,\"is_pinned\":false//' $bin/../manifest.json; rm -rf $bin",
+    );
+    assert_eq!(run_script(&network, "eval \"$(hearth env)\"; first"), "old");
+    assert_eq!(run_script(&network, list_writable), "");
+
+    // The launchers follow the executable, also to a path that no `#!` line can hold.
+    let script = "cp $(command -v hearth) \"it's moved\"; \"./it's moved\" env >/dev/null; grep -c moved $bin/first; $bin/first";
+    assert_eq!(run_script(&network, script), "1 old");
+    network.assert_valid_store();
+}
+
+#[test]
+fn real_package_directory_replaces_the_namespace() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    publish_callers(&network, "old");
+    network.run("install first");
+    // The new root is a tmpfs of a private mount namespace, so the host gets no `/pkg`.
+    network.write_file(
+        "enter",
+        "mkdir root; mount -t tmpfs tmpfs root
+         for path in /*; do
+           if [ -d $path ] && [ $path != /pkg ]; then mkdir root$path; mount --rbind $path root$path; fi
+         done
+         exec chroot root sh -ec \"cd $PWD; . ./check\"",
+    );
+    network.write_file(
+        "check",
+        "{ hearth link; hearth link; hearth install second; } >/dev/null; ls /pkg/; $bin/second
+         test $(hearth run -p readlink first /proc/self/ns/mnt) = $(readlink /proc/self/ns/mnt)",
+    );
+    assert_eq!(
+        run_script(&network, "unshare -rm sh -e enter"),
+        "first helper second old"
+    );
+}

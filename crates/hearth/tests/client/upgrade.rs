@@ -1,0 +1,66 @@
+//! An upgrade moves every package that it can, and leaves pinned ones.
+
+use hearth_devnet::Role;
+
+use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_recipes};
+
+#[test]
+fn refused_and_dropped_packages_do_not_stop_an_upgrade() {
+    let network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.run("install lua zlib data");
+    network.publish(&[
+        format_recipe("libc", "2.37", &[], ""),
+        format_recipe("zlib", "1.3.1", &["libc"], ""),
+        format_recipe("lua", "5.5", &["libc"], "nondeterminism_kind = 'unique'"),
+    ]);
+    assert_transcript!(network.record(&["upgrade", "list --all", "upgrade lua"]));
+    network.assert_valid_store();
+}
+
+#[test]
+fn unavailable_output_stops_only_the_packages_that_need_it() {
+    let mut network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.run("install lua zlib");
+    network.publish(&list_sample_recipes("2.37"));
+    network.run("--home other init --trust-file network/trust.toml");
+    let report = network.run_json("--home other install lua zlib");
+    let output: hearth_core::BlobRef =
+        serde_json::from_value(report["packages"][0]["output"].clone()).unwrap();
+    network.stop_nodes();
+    let mirror = network.get_data_directory(Role::Mirror);
+    let blobs = hearth_blob::BlobDirectory::open_read_only(&mirror);
+    std::fs::remove_file(blobs.get_path(output.id)).unwrap();
+
+    let line = format!("--json upgrade --no-mirrors --source {}", mirror.display());
+    let output = network.create_command(&line).output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(4));
+    assert_eq!(report["skipped"][0]["packages"], serde_json::json!(["lua"]));
+    let rows = network.run_json("list");
+    assert_eq!(
+        [0, 1].map(|index| rows[index]["release_sequence"].clone()),
+        [1, 2]
+    );
+    network.assert_valid_store();
+}
+
+#[test]
+fn pinned_package_moves_only_to_a_named_release() {
+    let network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.run("install lua zlib");
+    network.publish(&list_sample_recipes("2.37"));
+    assert_transcript!(network.record(&[
+        "pin lua",
+        "-q upgrade",
+        "-q install lua",
+        "list",
+        "-q install lua --release 2",
+        "rollback",
+        "pin --remove lua",
+        "-q upgrade lua",
+        "pin data",
+    ]));
+}
