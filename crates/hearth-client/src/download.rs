@@ -95,7 +95,8 @@ impl<'a> Downloader<'a> {
     ) -> Result<Vec<BlobRef>, ClientError> {
         let store = Store::new(&self.client.directories.data);
         let mut seen_ids = HashSet::new();
-        let missing_blobs: Vec<_> = (closure.iter().map(|package| package.output))
+        let missing_blobs: Vec<_> = (closure.iter().filter(|package| !package.is_built_locally))
+            .filter_map(|package| package.output)
             .filter(|blob| seen_ids.insert(blob.id) && !store.contains(blob.id))
             .collect();
         if !missing_blobs.is_empty() && !self.is_staging_known {
@@ -123,7 +124,7 @@ impl<'a> Downloader<'a> {
         result.map_err(|source| {
             let package = closure
                 .iter()
-                .find(|package| package.output == source.get_blob());
+                .find(|package| package.output == Some(source.get_blob()));
             ClientError::Download {
                 package: package.unwrap_or(&closure[0]).name.clone(),
                 source,

@@ -46,7 +46,7 @@ impl Profile {
         let get_mount_path = |name: &str| Path::new(PACKAGE_DIRECTORY).join(name);
         let mut program_paths: Vec<_> = (view.packages[..view.primary_count].iter())
             .filter(|package| {
-                let path = store.get_path(package.output.id).join("bin");
+                let path = store.get_path(package.compute_tree_id()).join("bin");
                 path.symlink_metadata().is_ok()
             })
             .map(|package| get_mount_path(package.name.as_str()).join("bin"))
@@ -143,7 +143,12 @@ pub(crate) fn list_library_trees<'a>(store: &Store, view: &View<'a>) -> Vec<(&'a
             .any(|each| list_file_names(&tree.join(each)).iter().any(is_loader))
     };
     (view.packages.iter())
-        .map(|package| (package.name.as_str(), store.get_path(package.output.id)))
+        .map(|package| {
+            (
+                package.name.as_str(),
+                store.get_path(package.compute_tree_id()),
+            )
+        })
         .filter(|(_, tree)| !has_loader(tree))
         .collect()
 }

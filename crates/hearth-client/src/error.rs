@@ -1,13 +1,14 @@
 //! Why a client operation failed. Every failure leaves the profiles as they were.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 
-use hearth_core::{NetworkId, PackageName};
+use hearth_core::{NetworkId, OutputRef, PackageName};
 use hearth_io::Diagnostic;
 use hearth_verify::Refusal;
 
-use crate::ProfileName;
+use crate::{LocalBuildPlan, ProfileName, Yank};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -23,6 +24,20 @@ pub enum ClientError {
     /// The evidence is valid and does not satisfy the policy.
     #[error(transparent)]
     Refused(#[from] Box<Refusal>),
+    #[error(transparent)]
+    Yanked(Box<Yank>),
+    #[error("building {} on this machine needs your consent", Vec::from_iter(.0.builds.iter().map(|build| build.name.as_str())).join(", "))]
+    NoConsent(LocalBuildPlan),
+    /// `package` is an installed package that needs the build which failed.
+    #[error("cannot build package {package} on this machine: {reason}")]
+    LocalBuild {
+        package: PackageName,
+        reason: String,
+    },
+    #[error("other packages of the profile use another variant of {0}, which does not reproduce")]
+    OtherVariant(PackageName),
+    #[error("the locked release has another version or closure of {0} than hearth.lock")]
+    LockMismatch(OutputRef),
     /// No source gave valid evidence.
     #[error(transparent)]
     Evidence(hearth_evidence::FetchError),
@@ -38,7 +53,7 @@ pub enum ClientError {
     DamagedFile { path: PathBuf, reason: String },
     #[error("package {package} is not installed in profile {profile}")]
     NotInstalled {
-        package: PackageName,
+        package: OutputRef,
         profile: ProfileName,
     },
     #[error("profile {profile} has no generation {}", .number.map_or("to roll back to".to_owned(), |number| number.to_string()))]
@@ -71,10 +86,21 @@ impl ClientError {
 
     /// Returns whether an upgrade can continue with the packages that the error does not concern.
     pub(crate) fn is_skippable(&self) -> bool {
-        matches!(
-            self,
-            Self::Refused(_) | Self::Evidence(_) | Self::Download { .. }
-        ) && self.get_io_error().is_none()
+        (matches!(self, Self::Refused(_) | Self::Evidence(_))
+            || !self.list_failed_packages().is_empty())
+            && self.get_io_error().is_none()
+    }
+
+    /// Returns the packages of a runtime closure that the error concerns.
+    pub(crate) fn list_failed_packages(&self) -> BTreeSet<PackageName> {
+        match self {
+            Self::Download { package, .. }
+            | Self::LocalBuild { package, .. }
+            | Self::OtherVariant(package) => [package.clone()].into(),
+            Self::Yanked(yank) => [yank.package.clone()].into(),
+            Self::NoConsent(plan) => plan.builds.iter().map(|build| build.name.clone()).collect(),
+            _ => BTreeSet::new(),
+        }
     }
 
     /// Returns the package for which the sources could not assemble a build graph.

@@ -3,13 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hearth_core::{ChannelName, PackageName};
-use hearth_fetch::run_blocking;
+use hearth_core::{ChannelName, OutputRef, PackageName};
 use hearth_verify::Query;
 
-use crate::store::StoreWriter;
 use crate::transaction::{Operation, Transaction};
-use crate::{Client, ClientError, InstallReport, Manifest, ProfileName};
+use crate::{Client, ClientError, InstallReport, LocalBuildPlan, Manifest, ProfileName};
 
 /// Receives the progress of an operation. `()` ignores it.
 pub trait Reporter: Send + Sync {
@@ -17,24 +15,41 @@ pub trait Reporter: Send + Sync {
     fn report_lock_wait(&self) {}
     /// Both sizes are of uncompressed archives.
     fn report_download(&self, _verified_bytes: u64, _total_bytes: u64) {}
+    /// Precedes the local builds, and the question about them.
+    fn report_local_plan(&self, _plan: &LocalBuildPlan) {}
+    /// Asks whether to run the reported plan, unless the options or the policy consent. It may block.
+    fn confirm_local_builds(&self) -> bool {
+        false
+    }
+    fn report_local_builds(
+        &self,
+        _finished_count: usize,
+        _total_count: usize,
+        _running: &[&PackageName],
+    ) {
+    }
 }
 
 impl Reporter for () {}
 
 #[derive(Debug, Clone, Default)]
 pub struct InstallOptions {
-    pub packages: BTreeSet<PackageName>,
+    /// The installed outputs of the same packages move with them.
+    pub packages: BTreeSet<OutputRef>,
     pub profile: ProfileName,
     /// `None` means the channel of the settings or, in an upgrade, that of each package.
     pub channel: Option<ChannelName>,
     /// `None` means the latest release, which is never older than one that the client has seen.
     pub release_sequence: Option<u64>,
+    /// Consents to building the outputs that do not reproduce.
+    pub builds_locally: bool,
+    pub allows_yanked: bool,
 }
 
 impl InstallOptions {
-    pub fn new(packages: impl IntoIterator<Item = PackageName>) -> Self {
+    pub fn new(packages: impl IntoIterator<Item = impl Into<OutputRef>>) -> Self {
         Self {
-            packages: packages.into_iter().collect(),
+            packages: packages.into_iter().map(Into::into).collect(),
             ..Self::default()
         }
     }
@@ -72,11 +87,9 @@ impl Client {
         let profile = self
             .lock_profile(&options.profile, reporter.clone())
             .await?;
-        let mut transaction = Transaction::new(self, &profile, operation, &*reporter);
+        let mut transaction = Transaction::new(self, &profile, operation, options, &*reporter);
         for query in self.plan_queries(options, operation, &profile.current.manifest)? {
-            if let Err(error) = transaction.add_query(query).await {
-                return Err(release_disk_space(profile.writer.clone(), error).await);
-            }
+            transaction.add_query(query).await?;
         }
         transaction.commit().await
     }
@@ -91,11 +104,19 @@ impl Client {
         let is_upgrade = operation == Operation::Upgrade;
         let keeps_pins =
             is_upgrade || (options.channel.is_none() && options.release_sequence.is_none());
-        let mut names = options.packages.clone();
-        if is_upgrade && names.is_empty() {
-            names.extend(manifest.roots.keys().cloned());
-        }
-        let mut names_by_release: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let packages = BTreeSet::from_iter(options.packages.iter().map(|name| &name.package));
+        let mut names: BTreeSet<_> = (manifest.roots.keys())
+            .filter(|name| packages.contains(&name.package) || is_upgrade && packages.is_empty())
+            .collect();
+        let is_installed =
+            |name: &OutputRef| manifest.list_roots_of(&name.package).next().is_some();
+        names.extend(
+            options
+                .packages
+                .iter()
+                .filter(|name| !is_upgrade || !is_installed(name)),
+        );
+        let mut names_by_release: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for name in names {
             let select_release = |default| {
                 (
@@ -103,7 +124,11 @@ impl Client {
                     options.release_sequence,
                 )
             };
-            let release = match manifest.roots.get(&name) {
+            let release = match manifest
+                .list_roots_of(&name.package)
+                .next()
+                .map(|(_, root)| root)
+            {
                 Some(root) if root.is_pinned && keeps_pins => {
                     (&root.channel, Some(root.release_sequence))
                 }
@@ -111,29 +136,23 @@ impl Client {
                 Some(root) => select_release(&root.channel),
                 None => {
                     return Err(ClientError::NotInstalled {
-                        package: name,
+                        package: name.clone(),
                         profile: options.profile.clone(),
                     });
                 }
             };
-            names_by_release.entry(release).or_default().push(name);
+            names_by_release
+                .entry(release)
+                .or_default()
+                .insert(name.clone());
         }
         let queries = names_by_release
             .into_iter()
-            .map(|((channel, release_sequence), names)| Query {
+            .map(|((channel, release_sequence), roots)| Query {
+                roots,
                 release_sequence,
-                ..Query::new(channel.clone(), names)
+                ..Query::new(channel.clone(), [])
             });
         Ok(queries.collect())
     }
-}
-
-/// Deletes the staged trees if `error` is a local one, such as a full disk. After any other error
-/// they stay, and the next install continues from them.
-async fn release_disk_space(writer: Arc<StoreWriter>, error: ClientError) -> ClientError {
-    if error.get_io_error().is_some() {
-        // The original error is the one to report.
-        let _ = run_blocking(move || writer.clear_staging()).await;
-    }
-    error
 }

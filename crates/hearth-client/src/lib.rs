@@ -3,6 +3,7 @@
 //! A [`Client`] keeps all of its state in its [`Directories`], so one process may run many clients
 //! and many processes may share one client's directories. It never draws on a terminal.
 
+mod check;
 mod client;
 mod directories;
 mod discovery;
@@ -12,19 +13,25 @@ mod error;
 mod flush;
 mod install;
 mod links;
+mod local_build;
 mod maintenance;
 mod manifest;
 mod processes;
 mod profile;
+mod project;
 mod report;
 mod settings;
 mod share;
 mod state;
 mod store;
+mod sync;
 mod transaction;
+mod tree;
 mod unchanged;
 mod view;
+mod yanks;
 
+pub use check::{StoreReport, check_store};
 pub use client::Client;
 pub use directories::Directories;
 pub use discovery::Discovery;
@@ -32,15 +39,17 @@ pub use environment::{PACKAGE_DIRECTORY, Variables};
 pub use error::ClientError;
 pub use install::{InstallOptions, Reporter};
 pub use links::quote_shell_word;
-pub use maintenance::{
-    GcReport, StoreReport, check_store, collect_garbage, remove_packages, roll_back_profile,
-    set_pinned,
-};
+pub use local_build::{LocalBuildPlan, LocalBuildSummary};
+pub use maintenance::{GcReport, collect_garbage, remove_packages, roll_back_profile, set_pinned};
 pub use manifest::{InstalledPackage, InstalledRoot, Manifest};
 pub use profile::{Generation, Profile, ProfileName};
+pub use project::Project;
 pub use report::{InstallReport, PackageChange, ReleaseReport, SkippedPackages, get_unix_seconds};
 pub use settings::{Settings, load_policy};
 pub use share::{ShareOptions, ShareReport};
 pub use state::{read_verified_state, record_fork};
 pub use store::Store;
-pub use view::{Conflict, View};
+pub use sync::LockMode;
+pub use tree::TreeId;
+pub use view::{Conflict, View, ViewPackage};
+pub use yanks::Yank;

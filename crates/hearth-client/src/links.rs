@@ -17,7 +17,10 @@ use hearth_io::remove_tree;
 use crate::environment::{
     has_directory, list_file_names, list_library_trees, list_python_directories,
 };
-use crate::{ClientError, Generation, Manifest, PACKAGE_DIRECTORY, Profile, Reporter, Store, View};
+use crate::{
+    ClientError, Generation, Manifest, PACKAGE_DIRECTORY, Profile, Reporter, Store, View,
+    ViewPackage,
+};
 
 /// A launcher for each program of the roots.
 pub(crate) const BIN_DIRECTORY: &str = "bin";
@@ -33,20 +36,30 @@ const MAX_INTERPRETER_PATH_BYTES: usize = 240;
 impl Manifest {
     /// Returns the names in the `bin` directory of the root `name`, sorted.
     pub fn list_programs(&self, store: &Store, name: &PackageName) -> Vec<OsString> {
-        (self.find_root_package(name))
-            .map(|package| list_file_names(&store.get_path(package.output.id).join("bin")))
-            .unwrap_or_default()
+        (self
+            .list_root_packages()
+            .iter()
+            .find(|package| package.name == name))
+        .map(|package| list_programs(store, package))
+        .unwrap_or_default()
     }
 
     /// Returns the root whose `program` the profile runs: the one of that name, or else the first.
     pub fn find_program_owner(&self, store: &Store, program: &OsStr) -> Option<&PackageName> {
-        let packages = (self.roots.keys()).filter_map(|name| self.find_root_package(name));
+        let packages = self.list_root_packages().into_iter();
         let owners = packages.filter(|package| {
-            let path = store.get_path(package.output.id).join("bin").join(program);
+            let path = store
+                .get_path(package.compute_tree_id())
+                .join("bin")
+                .join(program);
             path.symlink_metadata().is_ok()
         });
-        (owners.map(|package| &package.name)).min_by_key(|name| name.as_str() != program)
+        (owners.map(|package| package.name)).min_by_key(|name| name.as_str() != program)
     }
+}
+
+fn list_programs(store: &Store, package: &ViewPackage) -> Vec<OsString> {
+    list_file_names(&store.get_path(package.compute_tree_id()).join("bin"))
 }
 
 impl Profile {
@@ -85,9 +98,13 @@ impl Profile {
         let bin_directory = directory.join(BIN_DIRECTORY);
         create_once(&bin_directory, |path| {
             // Version 0.1 wrote no `bin`, and left the directories of its trees writable.
-            (manifest.packages.values()).try_for_each(|each| store.protect_tree(each.output.id))?;
-            let names =
-                (manifest.roots.keys()).flat_map(|name| manifest.list_programs(&store, name));
+            manifest
+                .list_trees()
+                .try_for_each(|(id, _)| store.protect_tree(id))?;
+            let names = manifest
+                .list_root_packages()
+                .into_iter()
+                .flat_map(|package| list_programs(&store, &package));
             write_launchers(path, &Vec::from_iter(BTreeSet::from_iter(names)), &launcher)
         })?;
         // The last launcher is replaced last, so an interrupted replacement is repeated.
@@ -103,7 +120,7 @@ impl Profile {
                 write_prefix(path, &store, &view)
             })?;
             create_once(&directory.join(VIEW_DIRECTORY), |path| {
-                write_package_links(path, view.packages.iter().copied())
+                write_package_links(path, &view.packages)
             })?;
         }
         Ok(())
@@ -111,12 +128,9 @@ impl Profile {
 }
 
 /// Links each of `packages` into `directory`, which is directly inside a generation.
-pub(crate) fn write_package_links<'a>(
-    directory: &Path,
-    packages: impl Iterator<Item = &'a crate::InstalledPackage>,
-) -> io::Result<()> {
+pub(crate) fn write_package_links(directory: &Path, packages: &[ViewPackage]) -> io::Result<()> {
     for package in packages {
-        let target = format!("../../../../store/{}", package.output.id);
+        let target = format!("../../../../store/{}", package.compute_tree_id());
         symlink(target, directory.join(package.name.as_str()))?;
     }
     sync_directory(directory)

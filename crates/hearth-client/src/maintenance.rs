@@ -1,23 +1,24 @@
-//! Operations that need no network: removal, rollback, garbage collection and the store check.
+//! Operations that need no network: removal, pins, rollback and garbage collection.
 
 use std::collections::{BTreeSet, HashSet};
 
-use hearth_core::{BlobId, NetworkId, PackageName};
+use hearth_core::{ActionId, OutputRef, PackageName};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::directories::list_parsed_names;
 use crate::processes::find_used_trees;
-use crate::state::{get_networks_directory, get_state_directory, read_state};
-use crate::{ClientError, Directories, Generation, InstalledRoot, Profile, Reporter, Store};
+use crate::{
+    ClientError, Directories, Generation, InstalledRoot, Manifest, Profile, Reporter, Store, TreeId,
+};
 
-/// Creates a generation without the roots `packages`, and returns its number.
+/// Creates a generation without the roots `outputs`, and returns its number. The output `out`
+/// stands for all outputs of its package.
 pub fn remove_packages(
     profile: &Profile,
-    packages: &BTreeSet<PackageName>,
+    outputs: &BTreeSet<OutputRef>,
     reporter: &dyn Reporter,
 ) -> Result<u64, ClientError> {
-    replace_roots(profile, packages, reporter, |_| None)
+    replace_roots(profile, outputs, reporter, |_| None)
 }
 
 /// Creates a generation in which the roots `packages` are pinned or not, and returns its number.
@@ -27,31 +28,36 @@ pub fn set_pinned(
     is_pinned: bool,
     reporter: &dyn Reporter,
 ) -> Result<u64, ClientError> {
-    replace_roots(profile, packages, reporter, |root| {
+    let outputs = packages.iter().cloned().map(OutputRef::from).collect();
+    replace_roots(profile, &outputs, reporter, |root| {
         Some(InstalledRoot { is_pinned, ..root })
     })
 }
 
 fn replace_roots(
     profile: &Profile,
-    packages: &BTreeSet<PackageName>,
+    outputs: &BTreeSet<OutputRef>,
     reporter: &dyn Reporter,
     replace_root: impl Fn(InstalledRoot) -> Option<InstalledRoot>,
 ) -> Result<u64, ClientError> {
     let writer = profile.get_store().lock(|| reporter.report_lock_wait())?;
     let current = profile.read_current()?;
     let mut manifest = current.manifest.clone();
-    for package in packages {
-        let root = manifest
-            .roots
-            .remove(package)
-            .ok_or_else(|| ClientError::NotInstalled {
-                package: package.clone(),
+    for output in outputs {
+        let mut roots = Vec::from_iter(current.manifest.list_roots_of(&output.package));
+        roots.retain(|(name, _)| output.output.is_default() || *name == output);
+        if roots.is_empty() {
+            return Err(ClientError::NotInstalled {
+                package: output.clone(),
                 profile: profile.get_name().clone(),
-            })?;
-        manifest
-            .roots
-            .extend(replace_root(root).map(|root| (package.clone(), root)));
+            });
+        }
+        for (name, root) in roots {
+            manifest.roots.remove(name);
+            manifest
+                .roots
+                .extend(replace_root(root.clone()).map(|root| (name.clone(), root)));
+        }
     }
     manifest.remove_unreachable();
     Ok(profile.commit_manifest(&writer, &current, manifest)?)
@@ -78,13 +84,12 @@ pub fn roll_back_profile(
         });
     }
     let target = profile.read_generation(target_number)?;
-    if let Some(package) = target
+    if let Some((_, name)) = target
         .manifest
-        .packages
-        .values()
-        .find(|each| !store.contains(each.output.id))
+        .list_trees()
+        .find(|(id, _)| !store.contains(*id))
     {
-        return Err(ClientError::MissingTree(package.name.clone()));
+        return Err(ClientError::MissingTree(name.clone()));
     }
     profile.switch_generation(&writer, &target)?;
     Ok(target)
@@ -107,7 +112,7 @@ pub fn collect_garbage(
 ) -> Result<GcReport, ClientError> {
     let store = Store::new(&directories.data);
     let writer = store.lock(|| reporter.report_lock_wait())?;
-    let (mut report, mut live_ids) = (GcReport::default(), HashSet::new());
+    let (mut report, mut live) = (GcReport::default(), LiveSet::default());
     let mut old_generations = Vec::new();
     for profile in Profile::list_profiles(directories)? {
         let numbers = profile.list_generation_numbers()?;
@@ -121,7 +126,7 @@ pub fn collect_garbage(
         }
         for number in numbers {
             if kept_numbers.contains(&number) {
-                live_ids.extend(list_tree_ids(&profile, number)?);
+                live.add_manifest(&profile.read_generation(number)?.manifest);
             } else {
                 old_generations.push((profile.clone(), number));
             }
@@ -130,19 +135,20 @@ pub fn collect_garbage(
     // A process may need any dependency of a tree that it uses, so a whole generation stays.
     let used_ids = find_used_trees(&store)?;
     for (profile, number) in old_generations.into_iter().rev() {
-        let ids = list_tree_ids(&profile, number);
-        let is_used =
-            (ids.iter().flatten()).any(|id| used_ids.contains(id) && !live_ids.contains(id));
+        let generation = profile.read_generation(number);
+        let is_used = (generation
+            .iter()
+            .flat_map(|each| each.manifest.list_trees()))
+        .any(|(id, _)| used_ids.contains(&id) && !live.tree_ids.contains(&id));
         if !is_used && profile.remove_generation(&writer, number)? {
             report.removed_generation_count += 1;
         } else {
-            live_ids.extend(ids?);
+            live.add_manifest(&generation?.manifest);
         }
     }
-    live_ids.extend(used_ids);
-    let mut dead_ids = store.list_ids()?;
-    dead_ids.retain(|id| !live_ids.contains(id));
-    let measure_tree = |id: &BlobId| -> u64 {
+    let mut dead_ids = store.list_trees()?;
+    dead_ids.retain(|id| !live.tree_ids.contains(id) && !used_ids.contains(id));
+    let measure_tree = |id: &TreeId| -> u64 {
         let entries = walkdir::WalkDir::new(store.get_path(*id))
             .follow_root_links(false)
             .into_iter()
@@ -152,83 +158,38 @@ pub fn collect_garbage(
             .filter_map(|entry| Some(entry.metadata().ok()?.len()))
             .sum()
     };
-    report.removed_bytes = dead_ids.par_iter().map(measure_tree).sum();
+    report.removed_bytes = dead_ids
+        .par_iter()
+        .filter(|id| !matches!(id, TreeId::Union(_)))
+        .map(measure_tree)
+        .sum();
     report.removed_tree_count = dead_ids.len();
     writer.remove_trees(&dead_ids)?;
+    let is_installed = |id| live.tree_ids.contains(&TreeId::Local(id));
+    store
+        .open_local_builds()?
+        .retain_copies(&live.local_actions, is_installed)?;
     Ok(report)
 }
 
-fn list_tree_ids(profile: &Profile, number: u64) -> Result<Vec<BlobId>, ClientError> {
-    let packages = profile.read_generation(number)?.manifest.packages;
-    Ok(packages.values().map(|package| package.output.id).collect())
+/// What the remaining generations need.
+#[derive(Default)]
+struct LiveSet {
+    tree_ids: HashSet<TreeId>,
+    local_actions: HashSet<ActionId>,
 }
 
-/// The result of [`check_store`]. The store is valid if `problems` is empty.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
-pub struct StoreReport {
-    pub tree_count: usize,
-    pub generation_count: usize,
-    pub problems: Vec<String>,
-}
-
-/// Hashes every tree, and checks every generation and the verified state. With
-/// `removes_corrupt_trees`, the next install or upgrade fetches those trees again.
-pub fn check_store(
-    directories: &Directories,
-    removes_corrupt_trees: bool,
-) -> Result<StoreReport, ClientError> {
-    if !directories.data.try_exists()? {
-        // A mistyped home must not pass as an empty store.
-        let trust_path = directories.get_trust_path();
-        return match trust_path.try_exists()? {
-            true => Ok(StoreReport::default()),
-            false => Err(ClientError::NotInitialized(trust_path)),
-        };
-    }
-    let store = Store::new(&directories.data);
-    let writer = store.lock(|| {})?;
-    let ids = store.list_ids()?;
-    let check_tree = |id: &BlobId| match hearth_blob::hash_path(&store.get_path(*id)) {
-        Ok(blob) if blob.id == *id => None,
-        Ok(blob) => Some((
-            *id,
-            format!("{} hashes to {}", store.get_path(*id).display(), blob.id),
-        )),
-        Err(error) => Some((*id, error.to_string())),
-    };
-    let (corrupt_ids, problems): (Vec<_>, _) = ids.par_iter().filter_map(check_tree).unzip();
-    let mut report = StoreReport {
-        tree_count: ids.len(),
-        generation_count: 0,
-        problems,
-    };
-    for profile in Profile::list_profiles(directories)? {
-        report
-            .problems
-            .extend(profile.read_current().err().map(|error| error.to_string()));
-        for number in profile.list_generation_numbers()? {
-            report.generation_count += 1;
-            match profile.read_generation(number) {
-                Ok(generation) => {
-                    let packages = generation.manifest.packages.values();
-                    report.problems.extend(packages.filter(|each| ids.binary_search(&each.output.id).is_err()).map(|package| {
-                        format!("generation {number} of profile {} needs {}, which the store lacks", profile.get_name(), package.name)
-                    }));
-                }
-                Err(error) => report.problems.push(error.to_string()),
-            }
+impl LiveSet {
+    fn add_manifest(&mut self, manifest: &Manifest) {
+        self.tree_ids
+            .extend(manifest.list_trees().map(|(id, _)| id));
+        for package in manifest
+            .packages
+            .values()
+            .filter(|package| package.is_built_locally)
+        {
+            self.local_actions.insert(package.action);
+            self.local_actions.extend(&package.local_inputs);
         }
     }
-    for network in list_parsed_names::<NetworkId>(&get_networks_directory(directories))? {
-        let result = read_state(&get_state_directory(directories, &network));
-        report
-            .problems
-            .extend(result.err().map(|error| error.to_string()));
-    }
-    report.problems.sort();
-    report.problems.dedup();
-    if removes_corrupt_trees {
-        writer.remove_trees(&corrupt_ids)?;
-    }
-    Ok(report)
 }

@@ -2,11 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use hearth_core::{ActionId, BlobRef, ChannelName, ClosureId, OperatorName, PackageName};
+use hearth_core::{
+    ActionId, BlobRef, ChannelName, ClosureId, Format, OperatorName, OutputName, OutputRef,
+    PackageName,
+};
 use hearth_verify::{ClosurePackage, Status, VerifiedGraph};
 use serde::{Deserialize, Serialize};
 
-/// A package that the user asked for. Each keeps the closure of the release that it came from.
+use crate::TreeId;
+
+/// An output that the user asked for. Each keeps the closure of the release that it came from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InstalledRoot {
     pub channel: ChannelName,
@@ -23,28 +28,79 @@ pub struct InstalledRoot {
     pub is_pinned: bool,
 }
 
+impl InstalledRoot {
+    /// The policy's hash leaves out its waivers, so a waived package is always judged again.
+    pub(crate) fn is_valid_under(&self, policy_id: &str) -> bool {
+        self.policy_id == policy_id && self.waived_packages.is_empty()
+    }
+}
+
+/// One output of a package.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InstalledPackage {
     pub name: PackageName,
+    #[serde(default = "get_default_output")]
+    pub output_name: OutputName,
     /// Free text. Escape it before display.
     pub version: String,
     pub action: ActionId,
-    pub output: BlobRef,
+    /// `None` if the output has no files.
+    pub output: Option<BlobRef>,
     pub runtime_dependencies: Vec<ClosureId>,
     pub waived_by: Option<OperatorName>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_built_locally: bool,
+    /// The other local builds that went into a local build.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub local_inputs: BTreeSet<ActionId>,
+}
+
+fn get_default_output() -> OutputName {
+    OutputName::get_default().clone()
+}
+
+impl InstalledPackage {
+    pub fn to_output_ref(&self) -> OutputRef {
+        OutputRef {
+            package: self.name.clone(),
+            output: self.output_name.clone(),
+        }
+    }
+
+    pub fn get_tree_id(&self) -> Option<TreeId> {
+        self.output.map(|blob| match self.is_built_locally {
+            true => TreeId::Local(blob.id),
+            false => TreeId::Fetched(blob.id),
+        })
+    }
 }
 
 /// The content of one generation.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    pub roots: BTreeMap<PackageName, InstalledRoot>,
+    /// The outputs of one package come from one release.
+    pub roots: BTreeMap<OutputRef, InstalledRoot>,
     /// Exactly the closures of `roots`.
     pub packages: BTreeMap<ClosureId, InstalledPackage>,
 }
 
 impl Manifest {
-    /// Returns the package that the user installed as `name`.
-    pub(crate) fn find_root_package(&self, name: &PackageName) -> Option<&InstalledPackage> {
+    /// Returns the outputs of `package` that the user asked for.
+    pub fn list_roots_of(
+        &self,
+        package: &PackageName,
+    ) -> impl Iterator<Item = (&OutputRef, &InstalledRoot)> {
+        let default = OutputRef::from(package.clone());
+        let is_of_package = move |(name, _): &(&OutputRef, _)| name.package == *package;
+        let earlier = self.roots.range(..&default).rev().take_while(is_of_package);
+        self.roots
+            .range(&default..)
+            .take_while(is_of_package)
+            .chain(earlier)
+    }
+
+    /// Returns the output that the user installed as `name`.
+    pub(crate) fn find_root_package(&self, name: &OutputRef) -> Option<&InstalledPackage> {
         self.packages.get(&self.roots.get(name)?.closure_id)
     }
 
@@ -80,9 +136,11 @@ impl Manifest {
                     version: package.version.clone(),
                     action: package.action,
                     output: package.output,
+                    output_name: package.output_name.clone(),
+                    is_built_locally: package.is_built_locally,
                     closure_id: id,
                     runtime_dependencies: dependencies
-                        .map(|id| self.packages[id].name.clone())
+                        .map(|id| self.packages[id].to_output_ref())
                         .collect(),
                     waived_by: package.waived_by.clone(),
                 });
@@ -98,46 +156,81 @@ impl Manifest {
     pub(crate) fn add_roots(
         &mut self,
         graph: &VerifiedGraph,
-        roots: &BTreeSet<PackageName>,
+        roots: &BTreeSet<OutputRef>,
         closure: &[ClosurePackage],
+        local_inputs: &BTreeMap<ActionId, BTreeSet<ActionId>>,
         policy_id: &str,
     ) {
         let closure_ids: HashMap<_, ClosureId> = closure
             .iter()
-            .map(|each| (&each.name, each.closure_id))
+            .map(|each| ((&each.name, &each.output_name), each.closure_id))
             .collect();
         for package in closure {
             let installed = InstalledPackage {
                 name: package.name.clone(),
+                output_name: package.output_name.clone(),
                 version: package.version.clone(),
                 action: package.action,
                 output: package.output,
                 runtime_dependencies: package
                     .runtime_dependencies
                     .iter()
-                    .map(|name| closure_ids[name])
+                    .map(|name| closure_ids[&(&name.package, &name.output)])
                     .collect(),
                 waived_by: package.waived_by.clone(),
+                is_built_locally: package.is_built_locally,
+                local_inputs: local_inputs
+                    .get(&package.action)
+                    .filter(|_| package.is_built_locally)
+                    .cloned()
+                    .unwrap_or_default(),
             };
             self.packages.insert(package.closure_id, installed);
         }
         let has_no_waiver = graph.list_waived().next().is_none();
         for name in roots {
+            let closure_id = closure_ids[&(&name.package, &name.output)];
             let root = InstalledRoot {
                 channel: graph.release.channel.clone(),
                 release_sequence: graph.release.sequence,
                 expires_at: graph.release.expires_at,
-                closure_id: closure_ids[name],
+                closure_id,
                 policy_id: policy_id.to_owned(),
-                is_pinned: self.roots.get(name).is_some_and(|root| root.is_pinned),
+                is_pinned: self
+                    .list_roots_of(&name.package)
+                    .any(|(_, root)| root.is_pinned),
                 waived_packages: if has_no_waiver {
                     BTreeSet::new()
                 } else {
-                    list_waived_below(graph, name)
+                    let outputs = self
+                        .list_closure([closure_id])
+                        .into_iter()
+                        .map(|id| &self.packages[&id]);
+                    let installed = outputs
+                        .filter(|each| each.waived_by.is_some())
+                        .map(|each| each.name.clone());
+                    installed
+                        .chain(list_waived_inputs(graph, &name.package))
+                        .collect()
                 },
             };
             self.roots.insert(name.clone(), root);
         }
+    }
+
+    /// Returns a package of which `closure` has another variant than the closures of `root_ids`.
+    /// The variants of a local output share one closure id.
+    pub(crate) fn find_other_variant<'a>(
+        &self,
+        root_ids: impl Iterator<Item = ClosureId>,
+        closure: &'a [ClosurePackage],
+    ) -> Option<&'a PackageName> {
+        let ids = self.list_closure(root_ids);
+        (closure
+            .iter()
+            .filter(|package| ids.contains(&package.closure_id)))
+        .find(|package| self.packages[&package.closure_id].output != package.output)
+        .map(|package| &package.name)
     }
 
     pub(crate) fn remove_unreachable(&mut self) {
@@ -150,13 +243,16 @@ impl Manifest {
     }
 }
 
-/// Returns the waived packages of the build graph of `root`.
-fn list_waived_below(graph: &VerifiedGraph, root: &PackageName) -> BTreeSet<PackageName> {
+/// Returns the packages of the build graph of `root` whose waived variant is an input of their
+/// dependents. That happens only in version 1; a version 2 witness builds its own copy.
+fn list_waived_inputs(graph: &VerifiedGraph, root: &PackageName) -> BTreeSet<PackageName> {
     let (mut required_names, mut waived_names) = (BTreeSet::from([root]), BTreeSet::new());
     for package in graph.packages.iter().rev() {
         if required_names.contains(&package.recipe.name) {
-            required_names.extend(package.recipe.dependencies.keys());
-            if matches!(package.status, Status::Waived { .. }) {
+            required_names.extend(package.recipe.dependencies.keys().map(|name| &name.package));
+            if matches!(package.status, Status::Waived { .. })
+                && package.recipe.get_format() == Format::V1
+            {
                 waived_names.insert(package.recipe.name.clone());
             }
         }

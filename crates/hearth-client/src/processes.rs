@@ -8,16 +8,14 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use hearth_core::BlobId;
-
-use crate::Store;
 use crate::directories::list_parsed_names;
+use crate::{Store, TreeId};
 
 /// A process may fork and exit between the listing and its turn, so the listing is repeated.
 const MAX_LISTING_COUNT: usize = 16;
 
 /// Returns the trees that a visible process has mounted, mapped, open or as its working directory.
-pub(crate) fn find_used_trees(store: &Store) -> io::Result<HashSet<BlobId>> {
+pub(crate) fn find_used_trees(store: &Store) -> io::Result<HashSet<TreeId>> {
     let mut scanner = Scanner {
         store_directory: fs_err::canonicalize(store.get_directory())?,
         scanned_namespaces: HashSet::new(),
@@ -45,7 +43,7 @@ struct Scanner {
     store_directory: PathBuf,
     /// Each with a root directory, because `mountinfo` omits the mounts outside of it.
     scanned_namespaces: HashSet<(PathBuf, PathBuf)>,
-    used_ids: HashSet<BlobId>,
+    used_ids: HashSet<TreeId>,
 }
 
 impl Scanner {
@@ -65,7 +63,7 @@ impl Scanner {
     }
 
     /// Returns the tree that a line of `mountinfo` mounts.
-    fn parse_mount(&self, directory: &Path, line: &str) -> Option<BlobId> {
+    fn parse_mount(&self, directory: &Path, line: &str) -> Option<TreeId> {
         let mut fields = line.split(' ').skip(3);
         let (source, mount_point) = (fields.next()?, fields.next()?);
         let name = source.rsplit('/').next()?;
@@ -92,7 +90,7 @@ impl Scanner {
                 .ok()?
                 .iter()
                 .next()?;
-            name.to_str()?.parse::<BlobId>().ok()
+            name.to_str()?.parse::<TreeId>().ok()
         };
         let paths = links.flat_map(std::fs::read_link).chain(mapped_paths);
         self.used_ids.extend(paths.filter_map(parse_id));

@@ -17,7 +17,8 @@ use crate::links::write_package_links;
 use crate::store::StoreWriter;
 use crate::{ClientError, Directories, Manifest, Store};
 
-const MANIFEST_VERSION: u32 = 1;
+/// Version 1 has only the output `out` of each package, and no local builds.
+const MANIFEST_VERSION: u32 = 2;
 const MANIFEST_FILE_NAME: &str = "manifest.json";
 const CURRENT_LINK_NAME: &str = "current";
 /// An empty file that marks a profile as exported.
@@ -116,6 +117,10 @@ impl Profile {
         self.directory.join(CURRENT_LINK_NAME)
     }
 
+    pub(crate) fn get_yanks_path(&self) -> PathBuf {
+        self.directory.join("yanks.json")
+    }
+
     pub(crate) fn is_exported(&self) -> bool {
         self.directory.join(EXPORTED_FILE_NAME).exists()
     }
@@ -150,10 +155,13 @@ impl Profile {
         let generation: Generation =
             serde_json::from_slice(&bytes).map_err(|error| ClientError::damaged(&path, error))?;
         let manifest = &generation.manifest;
-        if generation.version != MANIFEST_VERSION {
+        if !(1..=MANIFEST_VERSION).contains(&generation.version) {
             Err(ClientError::damaged(
                 &path,
-                format!("version {} is not {MANIFEST_VERSION}", generation.version),
+                format!(
+                    "version {} is not 1 to {MANIFEST_VERSION}",
+                    generation.version
+                ),
             ))
         } else if generation.number != number
             || !manifest
@@ -210,6 +218,7 @@ impl Profile {
         current: &Generation,
         manifest: Manifest,
     ) -> io::Result<u64> {
+        writer.insert_unions(&manifest)?;
         if manifest == current.manifest {
             return self.update_links(current).map(|()| current.number);
         }
@@ -231,9 +240,7 @@ impl Profile {
         let mut file = fs_err::File::create(temporary.join(MANIFEST_FILE_NAME))?;
         file.write_all(&serde_json::to_vec(&generation)?)?;
         file.sync_all()?;
-        let manifest = &generation.manifest;
-        let roots = (manifest.roots.keys()).filter_map(|name| manifest.find_root_package(name));
-        write_package_links(&links_directory, roots)?;
+        write_package_links(&links_directory, &generation.manifest.list_root_packages())?;
         sync_directory(&temporary)?;
         fs_err::rename(&temporary, self.get_generation_path(number))?;
         sync_directory(&self.directory)?;

@@ -3,24 +3,26 @@
 use std::collections::BTreeSet;
 use std::time::SystemTime;
 
-use hearth_core::{BlobRef, ChannelName, OperatorName, PackageName, Platform};
+use hearth_core::{BlobRef, ChannelName, OperatorName, OutputRef, PackageName, Platform};
 use hearth_fetch::SourceReport;
 use hearth_verify::{ClosurePackage, CosignedTime, DrawRule, Freshness, Policy, VerifiedGraph};
 use serde::Serialize;
 
-use crate::{ClientError, Conflict, Manifest, ProfileName};
+use crate::{ClientError, Conflict, Manifest, ProfileName, Yank};
 
 /// A requested package, and what the install did to it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct PackageChange {
-    pub name: PackageName,
+    pub name: OutputRef,
     pub version: String,
     /// `None` if the package was not installed before.
     pub previous_version: Option<String>,
     /// Whether its output or its runtime closure differs from before.
     pub is_changed: bool,
     pub is_pinned: bool,
-    pub output: BlobRef,
+    pub is_built_locally: bool,
+    /// `None` if the output has no files.
+    pub output: Option<BlobRef>,
 }
 
 /// A release that an install used.
@@ -68,6 +70,8 @@ pub struct InstallReport {
     pub closure: Vec<ClosurePackage>,
     /// The actions of the build graph that depend on one operator, and that operator.
     pub waived_packages: Vec<(PackageName, OperatorName)>,
+    /// The yanked versions that the profile has after the change.
+    pub yanks: Vec<Yank>,
     pub fetched_blob_count: usize,
     /// The uncompressed size of the fetched blobs.
     pub fetched_bytes: u64,
@@ -110,7 +114,7 @@ pub fn get_unix_seconds() -> u64 {
 }
 
 pub(crate) fn describe_change(
-    name: &PackageName,
+    name: &OutputRef,
     old: &Manifest,
     new: &Manifest,
 ) -> Option<PackageChange> {
@@ -124,6 +128,7 @@ pub(crate) fn describe_change(
         is_changed: old.roots.get(name).map(|root| root.closure_id)
             != Some(new.roots[name].closure_id),
         is_pinned: new.roots[name].is_pinned,
+        is_built_locally: package.is_built_locally,
         output: package.output,
     })
 }

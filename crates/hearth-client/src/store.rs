@@ -1,4 +1,4 @@
-//! The store: one unpacked tree for each output, named by its blob id.
+//! The store: one unpacked tree for each output, named by its [`TreeId`].
 //!
 //! Invariant: a tree has a name in `store/` only while it is complete, verified and on stable
 //! storage. It is unpacked in `staging/`, flushed, and only then renamed; it is renamed away before
@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use hearth_blob::hash_path;
 use hearth_core::BlobId;
+use hearth_executor::LocalStore;
 use hearth_io::fs::{
     DirectoryLock, create_directory, ignore_not_found, sync_directory, sync_file_system,
 };
@@ -21,6 +22,7 @@ use hearth_io::remove_tree;
 use rayon::prelude::*;
 
 use crate::flush::sync_trees;
+use crate::{Manifest, TreeId};
 
 const WRITEBACK_INTERVAL: Duration = Duration::from_millis(50);
 const STAGING_DIRECTORY_NAME: &str = "staging";
@@ -42,21 +44,30 @@ impl Store {
         self.data_directory.join("store")
     }
 
-    pub fn get_path(&self, id: BlobId) -> PathBuf {
-        self.get_directory().join(id.to_string())
+    pub fn get_path(&self, id: impl Into<TreeId>) -> PathBuf {
+        self.get_directory().join(id.into().to_string())
     }
 
-    pub fn contains(&self, id: BlobId) -> bool {
+    pub fn contains(&self, id: impl Into<TreeId>) -> bool {
         self.get_path(id).symlink_metadata().is_ok()
     }
 
+    pub(crate) fn list_trees(&self) -> io::Result<Vec<TreeId>> {
+        crate::directories::list_parsed_names(&self.get_directory())
+    }
+
+    pub(crate) fn open_local_builds(&self) -> io::Result<LocalStore> {
+        LocalStore::open_without_eviction(&self.data_directory.join("local"))
+    }
+
+    /// Returns the ids of the fetched trees.
     pub fn list_ids(&self) -> io::Result<Vec<BlobId>> {
         crate::directories::list_parsed_names(&self.get_directory())
     }
 
     /// Makes the directories of the tree `id` read-only, as its files are. The root comes last, so
     /// its mode tells whether the work is done.
-    pub(crate) fn protect_tree(&self, id: BlobId) -> io::Result<()> {
+    pub(crate) fn protect_tree(&self, id: TreeId) -> io::Result<()> {
         let path = self.get_path(id);
         let root = ignore_not_found(fs_err::symlink_metadata(&path))?;
         if root.is_some_and(|root| root.is_dir() && !root.permissions().readonly()) {
@@ -106,8 +117,8 @@ impl StoreWriter {
         self.store.data_directory.join(STAGING_DIRECTORY_NAME)
     }
 
-    pub(crate) fn get_staging_path(&self, id: BlobId) -> PathBuf {
-        self.get_staging_directory().join(id.to_string())
+    pub(crate) fn get_staging_path(&self, id: impl Into<TreeId>) -> PathBuf {
+        self.get_staging_directory().join(id.into().to_string())
     }
 
     /// Returns the trees among `ids` that an interrupted install left complete in `staging/`, and
@@ -152,13 +163,13 @@ impl StoreWriter {
     }
 
     /// Flushes the staged trees `ids`, whose archives have `total_bytes`, to stable storage.
-    pub(crate) fn sync_staged(&self, ids: &[BlobId], total_bytes: u64) -> io::Result<()> {
+    pub(crate) fn sync_staged(&self, ids: &[TreeId], total_bytes: u64) -> io::Result<()> {
         let paths = ids.iter().map(|id| self.get_staging_path(*id));
         sync_trees(paths, total_bytes, &self.staging)
     }
 
     /// Moves trees that [`Self::sync_staged`] has flushed into the store, durably.
-    pub(crate) fn commit_staged(&self, ids: &[BlobId]) -> io::Result<()> {
+    pub(crate) fn commit_staged(&self, ids: &[TreeId]) -> io::Result<()> {
         for id in ids {
             fs_err::rename(self.get_staging_path(*id), self.store.get_path(*id))?;
         }
@@ -167,8 +178,35 @@ impl StoreWriter {
         self.sync_renames(ids)
     }
 
+    /// Adds the tree that `write` creates, unless the store has it.
+    pub(crate) fn insert_tree(
+        &self,
+        id: TreeId,
+        write: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if self.store.contains(id) {
+            return Ok(());
+        }
+        let path = self.get_staging_path(id);
+        remove_tree(&path)?;
+        write(&path)?;
+        self.sync_staged(&[id], 0)?;
+        self.commit_staged(&[id])
+    }
+
+    /// Adds the unions that `manifest` needs, where the store has their parts.
+    pub(crate) fn insert_unions(&self, manifest: &Manifest) -> io::Result<()> {
+        for (id, package) in manifest.list_unions() {
+            let parts = package.list_parts();
+            if parts.iter().all(|part| self.store.contains(*part)) {
+                self.insert_tree(id, |path| self.store.write_union(&parts, path))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes the trees `ids`, and everything in `staging/`.
-    pub(crate) fn remove_trees(&self, ids: &[BlobId]) -> io::Result<()> {
+    pub(crate) fn remove_trees(&self, ids: &[TreeId]) -> io::Result<()> {
         self.clear_staging()?;
         for id in ids {
             let path = self.store.get_path(*id);
@@ -182,7 +220,7 @@ impl StoreWriter {
     }
 
     /// Flushes both directories, so that no tree has a name in both after a power loss.
-    fn sync_renames(&self, ids: &[BlobId]) -> io::Result<()> {
+    fn sync_renames(&self, ids: &[TreeId]) -> io::Result<()> {
         if !ids.is_empty() {
             sync_directory(&self.get_staging_directory())?;
             sync_directory(&self.store.get_directory())?;

@@ -5,18 +5,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hearth_core::{BlobRef, Charter, PackageName};
+use hearth_core::{BlobRef, Charter, OutputRef, PackageName};
 use hearth_evidence::{Preview, Recency};
 use hearth_fetch::run_blocking;
-use hearth_verify::{ClosurePackage, Query, Status, VerifiedGraph};
+use hearth_verify::{ClosurePackage, OutputReport, Query, Status, VerifiedGraph};
 
 use crate::download::Downloader;
+use crate::local_build::LocalBuilder;
 use crate::report::describe_change;
 use crate::store::StoreWriter;
 use crate::unchanged::select_recency;
+use crate::yanks::update_yanks;
 use crate::{
-    Client, ClientError, Generation, InstallReport, Manifest, Profile, ProfileName, ReleaseReport,
-    Reporter, SkippedPackages, View,
+    Client, ClientError, Generation, InstallOptions, InstallReport, Manifest, Profile, ProfileName,
+    ReleaseReport, Reporter, SkippedPackages, View, Yank,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,24 +27,30 @@ pub(crate) enum Operation {
     Install,
     /// Skips each root that fails, which keeps its closure.
     Upgrade,
+    /// Like `Install`, but the latest release must be confirmed as in `Upgrade`.
+    Sync,
 }
 
 /// Holds the store's lock. Nothing that it does is visible before [`Self::commit`].
 pub(crate) struct Transaction<'a> {
     client: &'a Client,
     operation: Operation,
+    allows_yanked: bool,
     reporter: &'a dyn Reporter,
     profile: &'a LockedProfile,
     manifest: Cow<'a, Manifest>,
     downloader: Downloader<'a>,
+    local_builder: LocalBuilder<'a>,
     staged_blobs: BTreeSet<BlobRef>,
+    yanks: Vec<Yank>,
     /// The requested roots that were not skipped.
-    roots: BTreeSet<PackageName>,
+    roots: BTreeSet<OutputRef>,
     report: InstallReport,
 }
 
 pub(crate) struct LockedProfile {
-    profile: Profile,
+    pub(crate) profile: Profile,
+    yanks: Vec<Yank>,
     pub(crate) writer: Arc<StoreWriter>,
     pub(crate) current: Arc<Generation>,
 }
@@ -65,6 +73,7 @@ impl Client {
             Ok(LockedProfile {
                 writer: Arc::new(profile.get_store().lock(|| reporter.report_lock_wait())?),
                 current: Arc::new(profile.read_current()?),
+                yanks: profile.read_yanks()?,
                 profile,
             })
         })
@@ -77,8 +86,10 @@ impl<'a> Transaction<'a> {
         client: &'a Client,
         profile: &'a LockedProfile,
         operation: Operation,
+        options: &InstallOptions,
         reporter: &'a dyn Reporter,
     ) -> Self {
+        let has_consent = options.builds_locally || client.get_policy().builds_locally;
         Self {
             client,
             operation,
@@ -86,6 +97,9 @@ impl<'a> Transaction<'a> {
             profile,
             manifest: Cow::Borrowed(&profile.current.manifest),
             downloader: Downloader::new(client, profile.writer.clone()),
+            allows_yanked: options.allows_yanked,
+            local_builder: LocalBuilder::new(client, profile.writer.clone(), reporter, has_consent),
+            yanks: profile.yanks.clone(),
             staged_blobs: BTreeSet::new(),
             roots: BTreeSet::new(),
             report: InstallReport {
@@ -95,17 +109,42 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// Moves the packages of `query` to its release.
+    /// Starts from `manifest`, whose trees are in the store, instead of the current generation.
+    pub(crate) fn replace_manifest(&mut self, manifest: Manifest) {
+        self.roots = manifest.roots.keys().cloned().collect();
+        self.report.closure = manifest.to_closure(
+            manifest
+                .roots
+                .values()
+                .map(|root| root.closure_id)
+                .collect(),
+        );
+        self.manifest = Cow::Owned(manifest);
+    }
+
+    pub(crate) fn get_manifest_mut(&mut self) -> &mut Manifest {
+        self.manifest.to_mut()
+    }
+
+    /// Moves the roots of `query` to its release.
     pub(crate) async fn add_query(&mut self, mut query: Query) -> Result<(), ClientError> {
-        while !query.packages.is_empty() {
+        while !query.roots.is_empty() {
             let Err(error) = self.stage_query(&query).await else {
                 break;
             };
-            let packages = match error.get_unresolved_package() {
-                Some(name) if query.packages.contains(name) => [name.clone()].into(),
-                _ => query.packages.clone(),
-            };
-            self.skip_roots(&mut query.packages, packages, error)?;
+            // A full disk needs the space. After other errors, a retry uses the staged trees.
+            if error.get_io_error().is_some() {
+                let writer = self.profile.writer.clone();
+                let _ = run_blocking(move || writer.clear_staging()).await;
+            }
+            let mut packages = BTreeSet::from_iter(query.list_package_names().cloned());
+            if let Some(name) = error
+                .get_unresolved_package()
+                .and_then(|name| packages.take(name))
+            {
+                packages = [name].into();
+            }
+            self.skip_roots(&mut query.roots, packages, error)?;
         }
         Ok(())
     }
@@ -113,14 +152,16 @@ impl<'a> Transaction<'a> {
     /// Takes `packages` out of `roots`, or returns `error` if it ends the whole operation.
     fn skip_roots(
         &mut self,
-        roots: &mut BTreeSet<PackageName>,
-        packages: BTreeSet<PackageName>,
+        roots: &mut BTreeSet<OutputRef>,
+        mut packages: BTreeSet<PackageName>,
         error: ClientError,
     ) -> Result<(), ClientError> {
+        let root_names = BTreeSet::from_iter(roots.iter().map(|root| &root.package));
+        packages.retain(|name| root_names.contains(name));
         if self.operation != Operation::Upgrade || !error.is_skippable() || packages.is_empty() {
             return Err(error);
         }
-        roots.retain(|name| !packages.contains(name));
+        roots.retain(|name| !packages.contains(&name.package));
         self.report
             .skipped
             .push(SkippedPackages { packages, error });
@@ -131,42 +172,85 @@ impl<'a> Transaction<'a> {
         let (client, current) = (self.client, &self.profile.current);
         let unchanged = client.confirm_installed(query, current, self.get_unchanged_recency());
         if let Some((head, closure)) = unchanged.await? {
-            self.record_release(&head, query.packages.clone(), closure);
+            self.record_release(&head, query.roots.clone(), closure);
             return Ok(());
         }
         let (graph, mut prefetch) = self.fetch_graph(query.clone()).await?;
         let mut roots = graph.roots.clone();
-        for name in &graph.roots {
-            if let Some(refusal) = graph.find_root_refusal(name) {
-                self.skip_roots(&mut roots, [name.clone()].into(), Box::new(refusal).into())?;
+        for root in &graph.roots {
+            if roots.contains(root)
+                && let Err(error) = self.check_root(&graph, root)
+            {
+                self.skip_roots(&mut roots, [root.package.clone()].into(), error)?;
             }
         }
         loop {
-            let closure = graph.to_closure_of(&roots)?;
-            let result = match prefetch.take() {
-                Some(each) if each.closure == closure && each.charter == graph.charter => {
-                    each.result
-                }
-                _ => {
-                    (self
-                        .downloader
-                        .stage_closure(&closure, &graph.charter, self.reporter))
-                    .await
-                }
-            };
-            match result {
+            let mut closure = graph.to_closure_of(&roots)?;
+            match self
+                .stage_closure(&graph, &roots, &mut closure, prefetch.take())
+                .await
+            {
                 Ok(blobs) => {
                     self.staged_blobs.extend(blobs);
                     self.add_roots(&graph, roots, closure);
                     return Ok(());
                 }
                 Err(error) => {
-                    let ClientError::Download { package, .. } = &error else {
-                        return Err(error);
-                    };
-                    let packages = &list_dependents(&closure, package) & &roots;
+                    let packages = add_dependents(&closure, error.list_failed_packages());
                     self.skip_roots(&mut roots, packages, error)?;
                 }
+            }
+        }
+    }
+
+    /// Fails if `root` is refused, or if its closure would gain a yanked version.
+    fn check_root(&self, graph: &VerifiedGraph, root: &OutputRef) -> Result<(), ClientError> {
+        if let Some(refusal) = graph.find_root_refusal(root) {
+            return Err(Box::new(refusal).into());
+        }
+        if self.allows_yanked || graph.advisories.is_empty() {
+            return Ok(());
+        }
+        let manifest = &self.profile.current.manifest;
+        let installed = manifest.list_versions(
+            manifest
+                .list_roots_of(&root.package)
+                .map(|(_, each)| each.closure_id),
+        );
+        (graph.to_closure_of([root])?.iter())
+            .filter(|package| !installed.contains(&(&package.name, &package.version)))
+            .find_map(|package| graph.find_yank(&package.name, &package.version))
+            .map_or(Ok(()), |advisory| {
+                Err(ClientError::Yanked(Box::new(advisory.into())))
+            })
+    }
+
+    /// Builds the local outputs of `closure` and stages the others. Returns those that it staged.
+    async fn stage_closure(
+        &mut self,
+        graph: &VerifiedGraph,
+        roots: &BTreeSet<OutputRef>,
+        closure: &mut Vec<ClosurePackage>,
+        prefetch: Option<Prefetch>,
+    ) -> Result<Vec<BlobRef>, ClientError> {
+        self.local_builder.build_outputs(graph, closure).await?;
+        let other_roots = self
+            .manifest
+            .roots
+            .iter()
+            .filter(|(name, _)| !roots.contains(name));
+        if let Some(name) = self
+            .manifest
+            .find_other_variant(other_roots.map(|(_, root)| root.closure_id), closure)
+        {
+            return Err(ClientError::OtherVariant(name.clone()));
+        }
+        match prefetch {
+            Some(each) if each.closure == *closure && each.charter == graph.charter => each.result,
+            _ => {
+                self.downloader
+                    .stage_closure(closure, &graph.charter, self.reporter)
+                    .await
             }
         }
     }
@@ -174,7 +258,7 @@ impl<'a> Transaction<'a> {
     fn get_unchanged_recency(&self) -> Recency {
         match self.operation {
             Operation::Install => Recency::PreferConfirmed,
-            Operation::Upgrade => Recency::RequireConfirmed,
+            Operation::Upgrade | Operation::Sync => Recency::RequireConfirmed,
         }
     }
 
@@ -196,6 +280,14 @@ impl<'a> Transaction<'a> {
                 return Ok(None);
             };
             self.downloader.slow_sources = preview.slow_sources;
+            // The user decides about such a download together with the local builds.
+            if preview
+                .closure
+                .iter()
+                .any(|package| package.is_built_locally)
+            {
+                return Ok(None);
+            }
             let download = self
                 .downloader
                 .stage_closure(&preview.closure, &charter, self.reporter);
@@ -211,23 +303,33 @@ impl<'a> Transaction<'a> {
     fn add_roots(
         &mut self,
         graph: &VerifiedGraph,
-        roots: BTreeSet<PackageName>,
+        roots: BTreeSet<OutputRef>,
         closure: Vec<ClosurePackage>,
     ) {
         let manifest = self.manifest.to_mut();
-        manifest.add_roots(graph, &roots, &closure, &self.client.compute_policy_id());
+        manifest.add_roots(
+            graph,
+            &roots,
+            &closure,
+            &self.local_builder.local_inputs,
+            &self.client.compute_policy_id(),
+        );
         let waived_names = BTreeSet::from_iter(
             roots
                 .iter()
                 .flat_map(|name| &manifest.roots[name].waived_packages),
         );
         for package in &graph.packages {
-            if let Status::Waived { operator, .. } = &package.status
+            let find_operator = |output: &OutputReport| match &output.status {
+                Status::Waived { operator, .. } => Some(operator.clone()),
+                _ => None,
+            };
+            if let Some(operator) = package.outputs.iter().find_map(find_operator)
                 && waived_names.contains(&package.recipe.name)
             {
                 self.report
                     .waived_packages
-                    .push((package.recipe.name.clone(), operator.clone()));
+                    .push((package.recipe.name.clone(), operator));
             }
         }
         self.record_release(graph, roots, closure);
@@ -236,7 +338,7 @@ impl<'a> Transaction<'a> {
     fn record_release(
         &mut self,
         graph: &VerifiedGraph,
-        roots: BTreeSet<PackageName>,
+        roots: BTreeSet<OutputRef>,
         closure: Vec<ClosurePackage>,
     ) {
         self.report
@@ -244,12 +346,19 @@ impl<'a> Transaction<'a> {
             .push(ReleaseReport::new(graph, self.client.get_policy()));
         self.report.closure.extend(closure);
         self.roots.extend(roots);
+        update_yanks(&mut self.yanks, graph);
     }
 
     /// Moves the staged trees into the store, and switches the profile if its content changed.
     pub(crate) async fn commit(self) -> Result<InstallReport, ClientError> {
         let (mut report, current) = (self.report, self.profile.current.clone());
-        if self.roots.is_empty() && report.skipped.len() == 1 {
+        let (profile, writer) = (self.profile.profile.clone(), self.profile.writer.clone());
+        report.yanks = self.manifest.select_yanks(&self.yanks);
+        if self.yanks != self.profile.yanks {
+            let (profile, yanks) = (profile.clone(), self.yanks);
+            run_blocking(move || profile.write_yanks(&yanks)).await?;
+        }
+        if self.roots.is_empty() && report.skipped.len() == 1 && report.yanks.is_empty() {
             return Err(report.skipped.remove(0).error);
         }
         report.sources = self.downloader.get_source_reports();
@@ -258,7 +367,6 @@ impl<'a> Transaction<'a> {
         report.packages = (self.roots.iter())
             .filter_map(|name| describe_change(name, &current.manifest, &self.manifest))
             .collect();
-        let (profile, writer) = (self.profile.profile.clone(), self.profile.writer.clone());
         let Cow::Owned(mut manifest) = self.manifest else {
             report.generation = current.number;
             run_blocking(move || profile.update_links(&current)).await?;
@@ -274,7 +382,11 @@ impl<'a> Transaction<'a> {
                 .retain(|each| !known_names.contains(&each.package));
         }
         let has_unused_trees = !self.downloader.has_only(&self.staged_blobs);
-        let ids: Vec<_> = self.staged_blobs.iter().map(|blob| blob.id).collect();
+        let ids: Vec<_> = self
+            .staged_blobs
+            .iter()
+            .map(|blob| blob.id.into())
+            .collect();
         run_blocking(move || {
             let sync_start = Instant::now();
             writer.sync_staged(&ids, report.fetched_bytes)?;
@@ -291,11 +403,13 @@ impl<'a> Transaction<'a> {
     }
 }
 
-/// Returns `name` and each package of `closure` that needs it at run time.
-fn list_dependents(closure: &[ClosurePackage], name: &PackageName) -> BTreeSet<PackageName> {
-    let mut names = BTreeSet::from([name.clone()]);
+/// Adds each package of `closure` that needs one of `names` at run time.
+fn add_dependents(
+    closure: &[ClosurePackage],
+    mut names: BTreeSet<PackageName>,
+) -> BTreeSet<PackageName> {
     for package in closure {
-        if (package.runtime_dependencies.iter()).any(|each| names.contains(each)) {
+        if (package.runtime_dependencies.iter()).any(|each| names.contains(&each.package)) {
             names.insert(package.name.clone());
         }
     }

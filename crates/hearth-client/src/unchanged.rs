@@ -17,9 +17,9 @@ pub(crate) fn select_recency(
     manifest: &Manifest,
     unchanged_recency: Recency,
 ) -> Recency {
-    let is_any_unchanged = graph.list_roots().any(|package| {
-        (manifest.roots.get(&package.recipe.name))
-            .is_some_and(|root| Some(root.closure_id) == package.closure_id)
+    let is_any_unchanged = graph.roots.iter().any(|name| {
+        let closure_id = graph.get_output(name).and_then(|output| output.closure_id);
+        (manifest.roots.get(name)).is_some_and(|root| Some(root.closure_id) == closure_id)
     });
     match unchanged_recency {
         _ if is_any_unchanged => unchanged_recency,
@@ -47,12 +47,10 @@ impl Client {
             query.release_sequence.or(known_sequence),
             self.compute_policy_id(),
         );
-        // The policy's hash leaves out its waivers, so a waived package is always judged again.
         let is_current = |root: &&InstalledRoot| {
             root.channel == query.channel
                 && Some(root.release_sequence) == sequence
-                && root.policy_id == policy_id
-                && root.waived_packages.is_empty()
+                && root.is_valid_under(&policy_id)
         };
         let get_closure_id = |name| {
             Some(
@@ -64,19 +62,19 @@ impl Client {
                     .closure_id,
             )
         };
-        let Some(root_ids) = query.packages.iter().map(get_closure_id).collect() else {
+        let Some(root_ids) = query.roots.iter().map(get_closure_id).collect() else {
             return Ok(None);
         };
         let (store, current) = (Store::new(&self.directories.data), current.clone());
         let list_stored_closure = run_blocking(move || {
-            let closure = current.manifest.to_closure(root_ids);
-            let is_stored = closure
-                .iter()
-                .all(|package| store.contains(package.output.id));
-            is_stored.then_some(closure)
+            let is_stored = current
+                .manifest
+                .list_trees()
+                .all(|(id, _)| store.contains(id));
+            is_stored.then(|| current.manifest.to_closure(root_ids))
         });
         let head_query = Query {
-            packages: BTreeSet::new(),
+            roots: BTreeSet::new(),
             ..query.clone()
         };
         let get_recency = |head: &VerifiedGraph| match Some(head.release.sequence) == sequence {

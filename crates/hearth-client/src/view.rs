@@ -4,12 +4,12 @@
 //! package. A view omits each root that conflicts with one that it already holds.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use hearth_core::{ClosureId, PackageName};
 use serde::Serialize;
 
-use crate::{InstalledPackage, Manifest};
+use crate::{InstalledPackage, Manifest, TreeId};
 
 /// A root that a view omits, because it needs another build of `dependency` than `other_package`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -19,33 +19,62 @@ pub struct Conflict {
     pub other_package: PackageName,
 }
 
+/// The outputs of one build that appear together at `/pkg/<name>`.
 #[derive(Debug)]
+pub struct ViewPackage<'a> {
+    pub name: &'a PackageName,
+    outputs: Vec<&'a InstalledPackage>,
+}
+
+impl ViewPackage<'_> {
+    pub(crate) fn list_parts(&self) -> BTreeSet<TreeId> {
+        self.outputs
+            .iter()
+            .filter_map(|output| output.get_tree_id())
+            .collect()
+    }
+
+    pub fn compute_tree_id(&self) -> TreeId {
+        TreeId::from_parts(&self.list_parts())
+    }
+
+    /// Returns whether `output` is a further output of the same build.
+    fn is_sibling(&self, output: &InstalledPackage) -> bool {
+        self.outputs
+            .iter()
+            .all(|each| each.output_name != output.output_name && each.action == output.action)
+    }
+}
+
+#[derive(Debug, Default)]
 pub struct View<'a> {
     /// The closure of each root in turn, breadth first, without repetition.
-    pub packages: Vec<&'a InstalledPackage>,
+    pub packages: Vec<ViewPackage<'a>>,
     /// How many of `packages` are the closure of the primary root.
     pub primary_count: usize,
     pub conflicts: Vec<Conflict>,
-    /// The build of each package, and the root that selected it.
-    selections: HashMap<&'a PackageName, (ClosureId, &'a PackageName)>,
+    closure_ids: HashSet<ClosureId>,
+    /// The index of each package, and the root that added it.
+    indexes: HashMap<&'a PackageName, (usize, &'a PackageName)>,
 }
 
 impl<'a> View<'a> {
     /// Selects the root `primary`, and then the others from the newest release to the oldest.
     pub fn new(manifest: &'a Manifest, primary: Option<&PackageName>) -> Self {
-        let mut view = Self {
-            packages: Vec::new(),
-            primary_count: 0,
-            conflicts: Vec::new(),
-            selections: HashMap::new(),
-        };
-        let mut roots = Vec::from_iter(&manifest.roots);
+        let mut view = Self::default();
+        let mut roots = Vec::from_iter(
+            manifest
+                .roots
+                .iter()
+                .map(|(name, root)| (&name.package, root)),
+        );
+        roots.dedup_by_key(|(name, _)| *name);
         roots.sort_by_key(|&(name, root)| {
             let sequence = Reverse(root.release_sequence);
             (Some(name) != primary, &root.channel, sequence)
         });
-        for (name, root) in roots {
-            if let Err(conflict) = view.add_root(manifest, name, root.closure_id) {
+        for (name, _) in roots {
+            if let Err(conflict) = view.add_root(manifest, name) {
                 view.conflicts.push(conflict);
             } else if Some(name) == primary {
                 view.primary_count = view.packages.len();
@@ -54,35 +83,99 @@ impl<'a> View<'a> {
         view
     }
 
-    /// Adds the whole closure of `root`, or nothing.
-    fn add_root(
-        &mut self,
-        manifest: &'a Manifest,
-        root: &'a PackageName,
-        root_id: ClosureId,
-    ) -> Result<(), Conflict> {
-        let (initial_count, mut queue) = (self.packages.len(), VecDeque::from([root_id]));
+    /// Adds the whole closure of the requested outputs of `root`, or nothing.
+    fn add_root(&mut self, manifest: &'a Manifest, root: &'a PackageName) -> Result<(), Conflict> {
+        let mut queue = VecDeque::from_iter(
+            manifest
+                .list_roots_of(root)
+                .map(|(_, each)| each.closure_id),
+        );
+        let (mut new_ids, mut new_outputs) = (HashSet::new(), Vec::new());
         while let Some(id) = queue.pop_front() {
-            let package = &manifest.packages[&id];
-            match self.selections.get(&package.name).copied() {
-                None => {
-                    self.selections.insert(&package.name, (id, root));
-                    self.packages.push(package);
-                    queue.extend(&package.runtime_dependencies);
-                }
-                Some((selected_id, _)) if selected_id == id => {}
-                Some((_, other_root)) => {
-                    for added in self.packages.drain(initial_count..) {
-                        self.selections.remove(&added.name);
-                    }
-                    return Err(Conflict {
-                        package: root.clone(),
-                        dependency: package.name.clone(),
-                        other_package: other_root.clone(),
-                    });
-                }
+            if self.closure_ids.contains(&id) || !new_ids.insert(id) {
+                continue;
             }
+            let output = &manifest.packages[&id];
+            if let Some(&(index, other_root)) = self.indexes.get(&output.name)
+                && !self.packages[index].is_sibling(output)
+            {
+                return Err(Conflict {
+                    package: root.clone(),
+                    dependency: output.name.clone(),
+                    other_package: other_root.clone(),
+                });
+            }
+            new_outputs.push(output);
+            queue.extend(&output.runtime_dependencies);
+        }
+        self.closure_ids.extend(new_ids);
+        for output in new_outputs {
+            let (index, _) = *self.indexes.entry(&output.name).or_insert_with(|| {
+                self.packages.push(ViewPackage {
+                    name: &output.name,
+                    outputs: Vec::new(),
+                });
+                (self.packages.len() - 1, root)
+            });
+            self.packages[index].outputs.push(output);
         }
         Ok(())
+    }
+}
+
+impl Manifest {
+    /// Returns the requested outputs of each root package, in name order.
+    pub(crate) fn list_root_packages(&self) -> Vec<ViewPackage<'_>> {
+        let outputs = Vec::from_iter(
+            self.roots
+                .values()
+                .map(|root| &self.packages[&root.closure_id]),
+        );
+        (outputs.chunk_by(|left, right| left.name == right.name))
+            .map(|outputs| ViewPackage {
+                name: &outputs[0].name,
+                outputs: outputs.to_vec(),
+            })
+            .collect()
+    }
+
+    /// Returns the unions that any view needs, each with a package that it shows.
+    pub(crate) fn list_unions(&self) -> BTreeMap<TreeId, ViewPackage<'_>> {
+        if self
+            .packages
+            .values()
+            .all(|each| each.output_name.is_default() && each.output.is_some())
+        {
+            return BTreeMap::new();
+        }
+        let (view, mut packages) = (View::new(self, None), self.list_root_packages());
+        if !view.conflicts.is_empty() {
+            let views = self
+                .roots
+                .keys()
+                .map(|name| View::new(self, Some(&name.package)));
+            packages.extend(
+                views
+                    .flat_map(|view| view.packages)
+                    .filter(|each| each.list_parts().len() != 1),
+            );
+        }
+        (packages.into_iter().chain(view.packages))
+            .map(|package| (package.compute_tree_id(), package))
+            .filter(|(id, _)| matches!(id, TreeId::Union(_)))
+            .collect()
+    }
+
+    /// Returns every tree that the generation needs, with the name of its package.
+    pub(crate) fn list_trees(&self) -> impl Iterator<Item = (TreeId, &PackageName)> {
+        let outputs = self
+            .packages
+            .values()
+            .filter_map(|each| Some((each.get_tree_id()?, &each.name)));
+        outputs.chain(
+            self.list_unions()
+                .into_iter()
+                .map(|(id, package)| (id, package.name)),
+        )
     }
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! <key>/manifest        the outputs' ids; its modification time is that of the last use
 //! <key>/trees/<output>
+//! <key>/inputs          for an install, a hash of the local copies that the build used
 //! <key>.lock            locked while a thread or a process builds the entry
 //! ```
 //!
@@ -39,6 +40,10 @@ pub struct DerivedTrees {
 }
 
 impl DerivedTrees {
+    pub(crate) fn get_inputs_path(&self) -> PathBuf {
+        self.directory.join("inputs")
+    }
+
     /// Returns `None` for an empty output.
     pub fn get_path(&self, name: &OutputName) -> Option<PathBuf> {
         (self.outputs.contains_key(name)).then(|| self.directory.join("trees").join(name.as_str()))
@@ -161,6 +166,28 @@ impl DerivedCache {
             directory,
             _manifest: manifest,
         })
+    }
+
+    pub(crate) fn remove_trees(&self, trees: DerivedTrees) -> io::Result<()> {
+        self.remove_entry(&trees.directory)
+    }
+
+    /// Removes each entry that has none of `keys` and whose outputs fail `is_needed`.
+    pub(crate) fn retain_entries(
+        &self,
+        keys: impl Iterator<Item = DerivedKey>,
+        is_needed: impl Fn(&Outputs) -> bool,
+    ) -> io::Result<()> {
+        let kept_paths: HashSet<_> = keys.map(|key| self.get_entry_path(key)).collect();
+        for entry in fs_err::read_dir(&self.directory)? {
+            let path = entry?.path();
+            if !kept_paths.contains(&path)
+                && !read_manifest(&path).is_some_and(|outputs| is_needed(&outputs))
+            {
+                self.remove_entry(&path)?;
+            }
+        }
+        Ok(())
     }
 
     fn remove_entry(&self, directory: &Path) -> io::Result<()> {

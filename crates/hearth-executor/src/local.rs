@@ -22,6 +22,7 @@ use hearth_fetch::{Content, Destination, Fetcher};
 use hearth_io::remove_tree;
 use hearth_sandbox::normalize_tree;
 
+use crate::derived::DerivedKey;
 use crate::execution::copy_tree;
 use crate::plan::LocalCopy;
 use crate::resolve::select_profile;
@@ -51,6 +52,15 @@ pub struct LocalStore {
 impl LocalStore {
     /// Also deletes the temporary files of processes that were killed.
     pub fn open(directory: &Path) -> io::Result<Self> {
+        Self::open_with_limit(directory, MAX_DERIVED_BYTES)
+    }
+
+    /// Only [`Self::retain_copies`] frees space in this store. A rebuilt copy would be another variant.
+    pub fn open_without_eviction(directory: &Path) -> io::Result<Self> {
+        Self::open_with_limit(directory, u64::MAX)
+    }
+
+    fn open_with_limit(directory: &Path, max_derived_bytes: u64) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
         for name in ["results", "scratch", "trees"] {
             fs_err::create_dir_all(directory.join(name))?;
@@ -71,7 +81,7 @@ impl LocalStore {
             derived: DerivedCache::open(
                 directory.join("derived"),
                 scratch_directory.clone(),
-                MAX_DERIVED_BYTES,
+                max_derived_bytes,
             )?,
             directory,
             scratch_directory,
@@ -253,32 +263,90 @@ impl LocalStore {
         })
     }
 
-    /// Returns the copy of the task's action that local builds on this machine use too. It may have
-    /// failed to reproduce `siblings`, the outputs to be used with it.
-    ///
-    /// It blocks its thread while it builds, so it needs a multithreaded runtime.
-    pub async fn build_local_copy(
-        &mut self,
-        fetcher: &Fetcher,
+    /// Returns the blobs that `task` needs, whether or not they are in the store.
+    pub fn list_blobs(&self, task: &Task) -> anyhow::Result<Vec<BlobRef>> {
+        Ok(Plan::new(task, &self.derived)?.list_blobs())
+    }
+
+    /// Returns what [`Self::build_copy`] built. It may have failed to reproduce `siblings`. A copy
+    /// that was built against other copies of its local inputs than the present ones is removed.
+    pub fn find_copy(
+        &self,
         task: &Task,
         siblings: &BTreeMap<OutputName, hearth_core::Content>,
-        options: Options<'_>,
-    ) -> anyhow::Result<DerivedTrees> {
+    ) -> io::Result<Option<DerivedTrees>> {
         let copy = LocalCopy {
             action: task.build.compute_action_id(),
             outputs: siblings.clone(),
         };
-        if let Some(trees) = copy.find_trees(&self.derived)? {
-            return Ok(trees);
+        let inputs = self.hash_local_inputs(task)?;
+        while let Some(trees) = copy.find_trees(&self.derived)? {
+            if std::fs::read(trees.get_inputs_path()).is_ok_and(|recorded| recorded == inputs) {
+                return Ok(Some(trees));
+            }
+            self.remove_copy(trees)?;
         }
-        let plan = self.create_plan(task)?;
-        self.fetch_trees(fetcher, &plan.list_blobs()).await?;
-        tokio::task::block_in_place(|| {
-            self.execute_plan(&plan, options, |execution| {
-                execution.build_own_copy(siblings)
-            })
-        })
+        Ok(None)
     }
+
+    /// Durably builds the copy of the task's action that later builds in this store use too. The
+    /// task's blobs are in the store. It blocks, and several threads may call it.
+    pub fn build_copy(
+        &self,
+        task: &Task,
+        siblings: &BTreeMap<OutputName, hearth_core::Content>,
+        options: Options<'_>,
+    ) -> anyhow::Result<()> {
+        let plan = self.create_plan(task)?;
+        let trees = self.execute_plan(&plan, options, |execution| {
+            execution.build_own_copy(siblings)
+        })?;
+        fs_err::write(trees.get_inputs_path(), self.hash_local_inputs(task)?)?;
+        Ok(hearth_io::fs::sync_file_system(&self.directory)?)
+    }
+
+    fn hash_local_inputs(&self, task: &Task) -> io::Result<[u8; 32]> {
+        let mut inputs = BTreeMap::new();
+        for action in task
+            .local_builds
+            .iter()
+            .map(|local| local.build.compute_action_id())
+        {
+            inputs.insert(
+                action,
+                self.derived
+                    .find_trees(compute_shared_key(action))?
+                    .map(|trees| trees.outputs),
+            );
+        }
+        Ok(hearth_core::hash_in_domain("local-inputs", &inputs))
+    }
+
+    pub fn remove_copy(&self, trees: DerivedTrees) -> io::Result<()> {
+        self.derived.remove_trees(trees)
+    }
+
+    /// Removes every input, and every copy that is not of `actions` and has no installed output. No
+    /// other process may use the store.
+    pub fn retain_copies(
+        self,
+        actions: &HashSet<ActionId>,
+        is_installed: impl Fn(hearth_core::BlobId) -> bool,
+    ) -> io::Result<()> {
+        let keys = actions.iter().copied().map(compute_shared_key);
+        self.derived.retain_entries(keys, |outputs| {
+            outputs.values().any(|blob| is_installed(blob.id))
+        })?;
+        remove_tree(&self.directory.join("trees"))
+    }
+}
+
+fn compute_shared_key(action: ActionId) -> DerivedKey {
+    LocalCopy {
+        action,
+        outputs: BTreeMap::new(),
+    }
+    .list_keys()[0]
 }
 
 impl Drop for LocalStore {

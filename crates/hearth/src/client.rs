@@ -4,18 +4,16 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use hearth_client::{
-    Client, ClientError, InstallOptions, Profile, ProfileName, Reporter, load_policy,
+    Client, ClientError, InstallOptions, Profile, ProfileName, Project, load_policy,
 };
 use hearth_evidence::{FetchError, LookupError};
 use hearth_verify::Status;
-use indicatif::DecimalBytes;
-use parking_lot::Mutex;
 
-use crate::context::{Context, print_on_stderr};
+use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::format_release_options;
 use crate::freshness::NOT_KNOWN_HINT;
-use crate::progress::ProgressBar;
+use crate::reporter::ProgressReporter;
 
 #[derive(clap::Args)]
 pub(crate) struct ProfileArguments {
@@ -27,12 +25,27 @@ pub(crate) struct ProfileArguments {
         default_value_t,
         value_name = "NAME"
     )]
-    pub(crate) profile: ProfileName,
+    profile: ProfileName,
+    /// Use the profile that `hearth sync` keeps for the enclosing `hearth.toml` instead.
+    #[arg(long)]
+    project: bool,
 }
 
 impl ProfileArguments {
+    pub(crate) fn resolve_name(&self) -> anyhow::Result<ProfileName> {
+        Ok(match self.project {
+            true => Project::find_enclosing(".".as_ref())
+                .map_err(convert_client_error)?
+                .compute_profile_name(),
+            false => self.profile.clone(),
+        })
+    }
+
     pub(crate) fn open_profile(&self, context: &Context) -> anyhow::Result<Profile> {
-        Ok(Profile::new(&context.get_directories()?, &self.profile))
+        Ok(Profile::new(
+            &context.get_directories()?,
+            &self.resolve_name()?,
+        ))
     }
 
     /// Opens the profile, with the directories that a shell's variables and a real `/pkg` name.
@@ -54,32 +67,6 @@ pub(crate) fn override_policy(client: Client, policy: Option<&str>) -> anyhow::R
         Some(name) => client.with_policy(load_policy(name, Path::new(""))?),
         None => client,
     })
-}
-
-/// Draws a client's progress on stderr.
-pub(crate) struct ProgressReporter(Mutex<ProgressBar>);
-
-impl ProgressReporter {
-    pub(crate) fn new(context: &Context) -> Self {
-        Self(Mutex::new(context.create_progress_bar()))
-    }
-}
-
-impl Reporter for ProgressReporter {
-    fn report_lock_wait(&self) {
-        if !matches!(*self.0.lock(), ProgressBar::Hidden) {
-            print_on_stderr("Waiting for another hearth process to release the store");
-        }
-    }
-
-    fn report_download(&self, verified_bytes: u64, total_bytes: u64) {
-        let message = format!(
-            "{} of {} fetched and verified",
-            DecimalBytes(verified_bytes),
-            DecimalBytes(total_bytes)
-        );
-        self.0.lock().update(verified_bytes, total_bytes, &message);
-    }
 }
 
 /// Adds the exit status and the hint that fit `error`.
@@ -116,6 +103,22 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
             };
             return Refused.wrap_with_hint(error, hint);
         }
+        ClientError::Yanked(_) => (Refused, "pass --allow-yanked to install it anyway"),
+        ClientError::NoConsent(_) => (
+            Refused,
+            "pass --build-locally, or put `build_locally = true` in your policy file",
+        ),
+        ClientError::LocalBuild { .. } => {
+            (Failure, "the builds that finished are kept for a retry")
+        }
+        ClientError::OtherVariant(_) => (
+            Refused,
+            "name them all in one `hearth install`, or use another --profile",
+        ),
+        ClientError::LockMismatch(_) => (
+            Refused,
+            "restore hearth.lock, or replace it with `hearth sync --update`",
+        ),
         ClientError::NotInitialized(_) => {
             (InvalidInput, "run `hearth init --trust-file FILE` first")
         }

@@ -28,10 +28,10 @@ pub(crate) fn execute_in_view(
 ) -> anyhow::Result<()> {
     let mut mounts = Vec::new();
     for (index, package) in view.packages.iter().enumerate() {
-        if store.contains(package.output.id) {
+        if store.contains(package.compute_tree_id()) {
             mounts.push(Mount {
                 name: package.name.to_string(),
-                path: store.get_path(package.output.id),
+                path: store.get_path(package.compute_tree_id()),
             });
         } else if index < view.primary_count || view.primary_count == 0 {
             let error = ClientError::MissingTree(package.name.clone());

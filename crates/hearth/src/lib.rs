@@ -16,6 +16,7 @@ mod local_build;
 mod network;
 mod progress;
 mod release_status;
+mod reporter;
 mod sample;
 mod selection;
 mod shutdown;

@@ -1,9 +1,10 @@
 use hearth_client::collect_garbage;
 use indicatif::DecimalBytes;
 
-use crate::client::{ProgressReporter, convert_client_error};
+use crate::client::convert_client_error;
 use crate::context::Context;
 use crate::format::format_count;
+use crate::reporter::ProgressReporter;
 
 /// Delete old generations of every profile, and the outputs that only they need.
 ///

@@ -1,15 +1,16 @@
 use std::sync::Arc;
 
 use hearth_client::{Client, ClientError, InstallOptions, InstallReport, PackageChange, Reporter};
-use hearth_core::PackageName;
+use hearth_core::{OutputRef, PackageName};
 use indicatif::DecimalBytes;
 
-use crate::client::{ProfileArguments, ProgressReporter, convert_install_error, open_client};
+use crate::client::{ProfileArguments, convert_install_error, open_client};
 use crate::context::Context;
 use crate::exit::{get_exit_status, replace_message};
 use crate::format::format_count;
 use crate::freshness::{is_conclusive, print_freshness};
 use crate::launch::warn_of_conflicts;
+use crate::reporter::ProgressReporter;
 use crate::selection::{QueryArguments, SourceArguments};
 
 /// Verify packages and install them with everything that they need at run time.
@@ -18,9 +19,9 @@ use crate::selection::{QueryArguments, SourceArguments};
 /// Either all packages are installed or none is. Other installed packages do not change.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// The packages to install.
+    /// The packages to install. `PACKAGE:OUTPUT` selects another output than `out`, such as `doc`.
     #[arg(required = true)]
-    packages: Vec<PackageName>,
+    packages: Vec<OutputRef>,
     #[command(flatten)]
     selection: SelectionArguments,
 }
@@ -31,16 +32,53 @@ pub(crate) struct SelectionArguments {
     #[command(flatten)]
     query: QueryArguments,
     #[command(flatten)]
-    sources: SourceArguments,
+    change: ChangeArguments,
     #[command(flatten)]
     profile: ProfileArguments,
+}
+
+/// The options that `install`, `upgrade` and `sync` share.
+#[derive(clap::Args)]
+pub(crate) struct ChangeArguments {
+    /// Build the outputs that do not reproduce on this machine, without asking.
+    #[arg(long)]
+    build_locally: bool,
+    /// Install versions that their publisher has yanked.
+    #[arg(long)]
+    allow_yanked: bool,
+    #[command(flatten)]
+    sources: SourceArguments,
 }
 
 impl SelectionArguments {
     /// Applies `operation`, which installs or upgrades, to `packages` and prints its report.
     pub(crate) fn change_profile(
         self,
-        packages: Vec<PackageName>,
+        packages: Vec<OutputRef>,
+        context: &Context,
+        operation: impl AsyncFnOnce(
+            &Client,
+            &InstallOptions,
+            Arc<dyn Reporter>,
+        ) -> Result<InstallReport, ClientError>,
+    ) -> anyhow::Result<InstallReport> {
+        let options = InstallOptions {
+            profile: self.profile.resolve_name()?,
+            channel: self.query.channel,
+            release_sequence: self.query.release,
+            ..InstallOptions::new(packages)
+        };
+        self.change
+            .change_profile(options, self.query.policy.as_deref(), context, operation)
+    }
+}
+
+impl ChangeArguments {
+    /// Runs `operation` with these sources and consents, and prints its report.
+    pub(crate) fn change_profile(
+        self,
+        mut options: InstallOptions,
+        policy: Option<&str>,
         context: &Context,
         operation: impl AsyncFnOnce(
             &Client,
@@ -51,14 +89,9 @@ impl SelectionArguments {
         // Huge pages double the resident memory of a short, many-threaded run and do not speed it
         // up (journal/install-pipeline.md). A kernel that refuses this only costs memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
-        let mut client = open_client(context, self.query.policy.as_deref())?;
+        let mut client = open_client(context, policy)?;
         self.sources.apply_to(client.get_settings_mut())?;
-        let options = InstallOptions {
-            profile: self.profile.profile,
-            channel: self.query.channel,
-            release_sequence: self.query.release,
-            ..InstallOptions::new(packages)
-        };
+        (options.builds_locally, options.allows_yanked) = (self.build_locally, self.allow_yanked);
         let reporter = Arc::new(ProgressReporter::new(context));
         let mut report = context.block_on(async {
             let result = operation(&client, &options, reporter).await;
@@ -154,6 +187,10 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
         ));
     }
     let is_latest = (report.releases.iter()).all(|release| is_conclusive(release.freshness));
+    report
+        .yanks
+        .iter()
+        .for_each(|yank| context.print_warning(yank));
     warn_of_conflicts(&report.conflicts, context);
     context.print_report(report, |report| {
         report
@@ -174,5 +211,10 @@ fn format_change(change: &PackageChange, is_latest: bool) -> String {
         Some(_) if is_latest => format!("Unchanged {name} {version}"),
         Some(_) => format!("Kept {name} {version}"),
     };
-    text.trim_end().replace('\n', "\\n") + "\n"
+    let suffix = if change.is_built_locally {
+        " (built locally)"
+    } else {
+        ""
+    };
+    text.trim_end().replace('\n', "\\n") + suffix + "\n"
 }

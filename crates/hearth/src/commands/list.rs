@@ -1,9 +1,9 @@
 use std::path::PathBuf;
 
 use hearth_client::{
-    ClientError, InstalledPackage, InstalledRoot, Manifest, Profile, Store, get_unix_seconds,
+    ClientError, InstalledPackage, InstalledRoot, Manifest, Profile, Store, Yank, get_unix_seconds,
 };
-use hearth_core::{ActionId, BlobRef, PackageName};
+use hearth_core::{ActionId, BlobRef, OutputName, OutputRef, PackageName};
 use serde::Serialize;
 
 use crate::client::{ProfileArguments, convert_client_error};
@@ -26,12 +26,15 @@ pub(crate) struct Arguments {
 #[derive(Serialize)]
 struct PackageRow<'a> {
     name: &'a PackageName,
+    output_name: &'a OutputName,
     version: &'a str,
-    /// `waived` if an action of the build graph is waived, or else `accepted`.
+    /// `built_locally`, else `waived` if it depends on a waiver, or else `accepted`.
     status: &'static str,
     action: ActionId,
-    output: BlobRef,
-    path: PathBuf,
+    /// Both are `None` if the output has no files.
+    output: Option<BlobRef>,
+    path: Option<PathBuf>,
+    is_yanked: bool,
     is_stale: bool,
     /// Absent for a package that is only a dependency.
     #[serde(flatten)]
@@ -42,7 +45,7 @@ struct PackageRow<'a> {
 struct GenerationRow {
     number: u64,
     is_current: bool,
-    packages: Vec<PackageName>,
+    packages: Vec<OutputRef>,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
@@ -57,7 +60,13 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         .read_current()
         .map_err(convert_client_error)?
         .manifest;
-    let mut rows = list_packages(&manifest, &Store::new(&context.get_directories()?.data));
+    let yanks = manifest.select_yanks(&profile.read_yanks().map_err(convert_client_error)?);
+    yanks.iter().for_each(|yank| context.print_warning(yank));
+    let mut rows = list_packages(
+        &manifest,
+        &yanks,
+        &Store::new(&context.get_directories()?.data),
+    );
     rows.retain(|row| arguments.all || row.root.is_some());
     if rows.is_empty() {
         context.print_progress(format_args!(
@@ -68,28 +77,43 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     context.print_report(&rows, |rows| format_table(rows.iter().map(format_package)))
 }
 
-fn list_packages<'a>(manifest: &'a Manifest, store: &Store) -> Vec<PackageRow<'a>> {
+fn list_packages<'a>(manifest: &'a Manifest, yanks: &[Yank], store: &Store) -> Vec<PackageRow<'a>> {
     let now = get_unix_seconds();
     let create_row = |(id, package): (_, &'a InstalledPackage)| {
         let root = manifest
             .roots
-            .get(&package.name)
+            .get(&package.to_output_ref())
             .filter(|root| &root.closure_id == id);
         let is_waived = package.waived_by.is_some()
             || root.is_some_and(|root| !root.waived_packages.is_empty());
         PackageRow {
             name: &package.name,
             version: &package.version,
-            status: if is_waived { "waived" } else { "accepted" },
+            output_name: &package.output_name,
+            status: match (package.is_built_locally, is_waived) {
+                (true, _) => "built_locally",
+                (_, true) => "waived",
+                _ => "accepted",
+            },
             action: package.action,
             output: package.output,
-            path: store.get_path(package.output.id),
+            path: package.get_tree_id().map(|id| store.get_path(id)),
+            is_yanked: yanks
+                .iter()
+                .any(|yank| yank.package == package.name && yank.version == package.version),
             is_stale: root.is_some_and(|root| now > root.expires_at),
             root,
         }
     };
     let mut rows: Vec<_> = manifest.packages.iter().map(create_row).collect();
-    rows.sort_by_key(|row| (row.name, row.root.is_none()));
+    rows.sort_by_key(|row| {
+        (
+            row.name,
+            !row.output_name.is_default(),
+            row.output_name,
+            row.root.is_none(),
+        )
+    });
     rows
 }
 
@@ -104,11 +128,15 @@ fn format_package(row: &PackageRow) -> [String; 4] {
         ),
         None => "dependency".to_owned(),
     };
+    let name = OutputRef {
+        package: row.name.clone(),
+        output: row.output_name.clone(),
+    };
     [
-        row.name.to_string(),
+        name.to_string(),
         row.version.to_owned(),
         row.status.to_owned(),
-        origin,
+        origin + if row.is_yanked { " (yanked)" } else { "" },
     ]
 }
 
@@ -135,7 +163,7 @@ fn list_generations(profile: &Profile) -> Result<Vec<GenerationRow>, ClientError
 }
 
 fn format_generation(row: &GenerationRow) -> [String; 3] {
-    let names: Vec<_> = row.packages.iter().map(PackageName::as_str).collect();
+    let names: Vec<_> = row.packages.iter().map(OutputRef::to_string).collect();
     [
         row.number.to_string(),
         if row.is_current { "current" } else { "" }.to_owned(),

@@ -15,6 +15,7 @@ mod export;
 mod fsck;
 mod gc;
 mod hash;
+mod info;
 mod init;
 mod install;
 mod key;
@@ -39,6 +40,7 @@ mod search;
 mod share;
 mod shell;
 mod status;
+mod sync;
 mod upgrade;
 mod why;
 
@@ -70,6 +72,7 @@ define_commands! {
     // For developers.
     Init => init,
     Search => search,
+    Info => info,
     Install => install,
     Run => run,
     Launch => launch,
@@ -79,6 +82,7 @@ define_commands! {
     List => list,
     Upgrade => upgrade,
     Pin => pin,
+    Sync => sync,
     Remove => remove,
     Rollback => rollback,
     Gc => gc,

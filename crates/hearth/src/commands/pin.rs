@@ -3,8 +3,9 @@ use std::collections::BTreeSet;
 use hearth_client::set_pinned;
 use hearth_core::PackageName;
 
-use crate::client::{ProfileArguments, ProgressReporter, convert_client_error};
+use crate::client::{ProfileArguments, convert_client_error};
 use crate::context::Context;
+use crate::reporter::ProgressReporter;
 
 /// Keep installed packages, and their closures, at their current release.
 ///

@@ -1,18 +1,19 @@
 use std::collections::BTreeSet;
 
 use hearth_client::remove_packages;
-use hearth_core::PackageName;
+use hearth_core::OutputRef;
 use serde::Serialize;
 
-use crate::client::{ProfileArguments, ProgressReporter, convert_client_error};
+use crate::client::{ProfileArguments, convert_client_error};
 use crate::context::Context;
+use crate::reporter::ProgressReporter;
 
 /// Remove packages from a profile. `rollback` restores them, and `gc` frees their files.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// The packages to remove.
+    /// The packages to remove, or `PACKAGE:OUTPUT` for one output besides `out`.
     #[arg(required = true)]
-    packages: Vec<PackageName>,
+    packages: Vec<OutputRef>,
     #[command(flatten)]
     profile: ProfileArguments,
 }
@@ -20,7 +21,7 @@ pub(crate) struct Arguments {
 #[derive(Serialize)]
 struct Report {
     generation: u64,
-    packages: BTreeSet<PackageName>,
+    packages: BTreeSet<OutputRef>,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {

@@ -1,8 +1,9 @@
 use hearth_client::roll_back_profile;
 
-use crate::client::{ProfileArguments, ProgressReporter, convert_client_error};
+use crate::client::{ProfileArguments, convert_client_error};
 use crate::context::Context;
 use crate::format::format_count;
+use crate::reporter::ProgressReporter;
 
 /// Switch a profile to the generation before its last change. It uses no network connection.
 #[derive(clap::Args)]

@@ -44,10 +44,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let profile = arguments.profile.open_profile(context)?;
     let (generation, pin) = profile.pin_current().map_err(convert_client_error)?;
     let manifest = &generation.manifest;
-    if !manifest.roots.contains_key(&name) {
+    if manifest.list_roots_of(&name).next().is_none() {
         let hint = format!("run `hearth install {name}` first");
         let error = ClientError::NotInstalled {
-            package: name,
+            package: name.into(),
             profile: profile.get_name().clone(),
         };
         return Err(ExitStatus::InvalidInput.wrap_with_hint(error, hint));
@@ -101,7 +101,8 @@ fn resolve_program(
     let (view, store) = (View::new(manifest, Some(root)), profile.get_store());
     let has_program = |directory: PathBuf| directory.join(&program).symlink_metadata().is_ok();
     let mut closure = view.packages[..view.primary_count].iter();
-    match closure.find(|package| has_program(store.get_path(package.output.id).join("bin"))) {
+    match closure.find(|package| has_program(store.get_path(package.compute_tree_id()).join("bin")))
+    {
         Some(package) => get_program_path(&package.name, &program),
         None if has_program(profile.get_bin_path()) => profile.get_bin_path().join(program),
         None => program.into(),

@@ -1,5 +1,5 @@
 use hearth_client::{Client, InstallReport};
-use hearth_core::PackageName;
+use hearth_core::OutputRef;
 use hearth_verify::Freshness;
 
 use super::install::SelectionArguments;
@@ -14,7 +14,7 @@ use crate::freshness::{create_not_known_error, is_conclusive};
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The packages to upgrade [default: all].
-    packages: Vec<PackageName>,
+    packages: Vec<OutputRef>,
     #[command(flatten)]
     selection: SelectionArguments,
 }
@@ -28,7 +28,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 }
 
 /// A current checkpoint is enough for a package that moved. Only the log can say that one need not.
-fn require_latest(report: &InstallReport) -> anyhow::Result<()> {
+pub(super) fn require_latest(report: &InstallReport) -> anyhow::Result<()> {
     let are_all_changed = report
         .packages
         .iter()

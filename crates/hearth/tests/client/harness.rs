@@ -113,11 +113,15 @@ impl std::ops::Deref for TestNetwork {
 
 impl TestNetwork {
     pub(crate) fn start() -> Self {
+        Self::start_with_operators(3)
+    }
+
+    pub(crate) fn start_with_operators(operator_count: usize) -> Self {
         let (workspace, runtime) = (Workspace::new(), tokio::runtime::Runtime::new().unwrap());
         let options = DevnetOptions {
             replica_count: 1,
             mirror_count: 1,
-            operator_count: 3,
+            operator_count,
             ..DevnetOptions::new(workspace.get_path("network"), PROGRAM)
         };
         let devnet = runtime.block_on(Devnet::launch(options)).unwrap();

@@ -64,3 +64,46 @@ fn pinned_package_moves_only_to_a_named_release() {
         "pin data",
     ]));
 }
+
+fn publish_advisory(network: &TestNetwork, libc_version: &str, is_yanked: bool) {
+    let advisory = hearth_core::Advisory {
+        channel: "stable".parse().unwrap(),
+        package: "libc".parse().unwrap(),
+        version: libc_version.into(),
+        is_yanked,
+        issued_at_ms: std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64,
+        message: "it corrupts files".into(),
+    };
+    let devnet = &network.devnet;
+    let signed = hearth_core::Signed::new(
+        &devnet.genesis.compute_network_id(),
+        &devnet.publisher_key,
+        advisory,
+    );
+    network
+        .runtime
+        .block_on(devnet.log.append(hearth_core::Submission::Advisory(signed)))
+        .unwrap();
+    network.wait_for_mirror();
+}
+
+#[test]
+fn yanked_version_is_reported_where_installed_and_refused_elsewhere() {
+    let network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.run("install lua");
+    publish_advisory(&network, "2.36", true);
+    let mut transcript = network.record(&[
+        "-q upgrade",
+        "list --all",
+        "info libc",
+        "-q install zlib",
+        "-q install zlib --allow-yanked",
+    ]);
+    network.publish(&list_sample_recipes("2.37"));
+    publish_advisory(&network, "2.37", true);
+    transcript += &network.record(&["-q upgrade"]);
+    publish_advisory(&network, "2.37", false);
+    transcript += &network.record(&["-q upgrade", "rollback", "list"]);
+    assert_transcript!(transcript.replace(hearth_core::Platform::get_host().as_str(), "PLATFORM"));
+}

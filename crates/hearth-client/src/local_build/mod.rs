@@ -1,0 +1,280 @@
+//! Builds the outputs that do not reproduce, with the user's consent.
+//!
+//! `local/` in the data directory keeps this machine's one copy of each such action for as long as
+//! a generation needs it. Installs and later builds both use that copy, so variants never mix.
+
+mod plan;
+mod run;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use hearth_core::{ActionId, BlobRef, PackageName};
+use hearth_executor::{LocalStore, copy_tree};
+use hearth_fetch::{Fetcher, run_blocking};
+use hearth_verify::{ClosurePackage, VerifiedGraph};
+use serde::Serialize;
+
+use self::plan::{PlannedBuild, estimate_total_seconds, plan_builds};
+use crate::store::StoreWriter;
+use crate::{Client, ClientError, Reporter, Store, TreeId};
+
+/// What an install would build on this machine.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct LocalBuildPlan {
+    /// Dependencies come first.
+    pub builds: Vec<LocalBuildSummary>,
+    /// The uncompressed size of the outputs, inputs and sources that this machine lacks.
+    pub download_bytes: u64,
+    pub expected_seconds: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct LocalBuildSummary {
+    pub name: PackageName,
+    /// Free text. Escape it before display.
+    pub version: String,
+    pub action: ActionId,
+    /// False if only another local build needs it.
+    pub is_installed: bool,
+    pub expected_seconds: u64,
+}
+
+/// The local builds of one transaction.
+pub(crate) struct LocalBuilder<'a> {
+    client: &'a Client,
+    writer: Arc<StoreWriter>,
+    reporter: &'a dyn Reporter,
+    has_consent: bool,
+    /// The builds that the user has confirmed, so that a retry does not ask again.
+    confirmed_actions: BTreeSet<ActionId>,
+    /// The local builds that each planned build needs.
+    pub(crate) local_inputs: BTreeMap<ActionId, BTreeSet<ActionId>>,
+}
+
+/// The part of a plan that no earlier install has done.
+struct MissingWork {
+    builds: Vec<Arc<PlannedBuild>>,
+    blobs: Vec<BlobRef>,
+}
+
+/// The build that failed, and the cause.
+type BuildFailure = (Arc<PlannedBuild>, anyhow::Error);
+
+impl<'a> LocalBuilder<'a> {
+    pub(crate) fn new(
+        client: &'a Client,
+        writer: Arc<StoreWriter>,
+        reporter: &'a dyn Reporter,
+        has_consent: bool,
+    ) -> Self {
+        Self {
+            client,
+            writer,
+            reporter,
+            has_consent,
+            confirmed_actions: BTreeSet::new(),
+            local_inputs: BTreeMap::new(),
+        }
+    }
+
+    /// Puts each local output of `closure` into the store, and sets its `output`.
+    pub(crate) async fn build_outputs(
+        &mut self,
+        graph: &VerifiedGraph,
+        closure: &mut Vec<ClosurePackage>,
+    ) -> Result<(), ClientError> {
+        if !closure.iter().any(|package| package.is_built_locally) {
+            return Ok(());
+        }
+        let builds = plan_builds(graph, closure);
+        self.local_inputs.extend(
+            builds
+                .iter()
+                .map(|build| (build.action, build.local_inputs.clone())),
+        );
+        let convert_failure = |failure| describe_failure(&builds, failure);
+        let store = Store::new(&self.client.directories.data);
+        let local_store = store.open_local_builds()?;
+        let machine = hearth_sandbox::measure_machine(&store.get_directory())?;
+        let planned = builds.clone();
+        let (work, mut local_store) =
+            run_blocking(move || (find_missing_work(&local_store, planned), local_store)).await;
+        let work = work.map_err(convert_failure)?;
+        if let Some(first) = work.builds.first() {
+            let outputs = closure.iter().filter_map(|package| package.output);
+            let inputs = work
+                .blobs
+                .iter()
+                .copied()
+                .filter(|blob| !local_store.get_tree_path(*blob).exists());
+            let downloads = BTreeSet::from_iter(
+                outputs
+                    .chain(inputs)
+                    .filter(|blob| !store.contains(blob.id)),
+            );
+            self.confirm_plan(LocalBuildPlan {
+                builds: work
+                    .builds
+                    .iter()
+                    .map(|build| summarize_build(build))
+                    .collect(),
+                download_bytes: downloads
+                    .iter()
+                    .fold(0, |sum, blob| blob.size.saturating_add(sum)),
+                expected_seconds: estimate_total_seconds(&work.builds, machine.cpu_count),
+            })?;
+            let blobs = work.blobs.clone();
+            local_store =
+                run_blocking(move || copy_installed_inputs(&store, local_store, &blobs)).await;
+            let fetcher = Fetcher::new(
+                self.client.http.clone(),
+                self.client.list_blob_sources(&graph.charter),
+            );
+            local_store
+                .fetch_trees(&fetcher, &work.blobs)
+                .await
+                .map_err(|error| {
+                    let blob = error
+                        .downcast_ref::<hearth_fetch::FetchError>()
+                        .map(|error| error.get_blob());
+                    let needs_blob = |build: &&Arc<PlannedBuild>| {
+                        let sources = build.task.build.recipe.list_sources();
+                        build
+                            .task
+                            .list_input_blobs()
+                            .chain(sources)
+                            .any(|each| Some(each) == blob)
+                    };
+                    convert_failure((
+                        work.builds.iter().find(needs_blob).unwrap_or(first).clone(),
+                        error,
+                    ))
+                })?;
+        }
+        let local_store = Arc::new(local_store);
+        run::run_builds(&local_store, work.builds, machine, self.reporter)
+            .await
+            .map_err(convert_failure)?;
+        let (writer, planned, mut packages) =
+            (self.writer.clone(), builds.clone(), closure.clone());
+        let install_builds = run_blocking(move || {
+            for build in planned
+                .into_iter()
+                .filter(|build| !build.installed_outputs.is_empty())
+            {
+                install_outputs(&local_store, &writer, &build, &mut packages)
+                    .map_err(|error| (build, error))?;
+            }
+            Ok(packages)
+        });
+        *closure = install_builds.await.map_err(convert_failure)?;
+        Ok(())
+    }
+
+    fn confirm_plan(&mut self, plan: LocalBuildPlan) -> Result<(), ClientError> {
+        let actions = BTreeSet::from_iter(plan.builds.iter().map(|build| build.action));
+        if !actions.is_subset(&self.confirmed_actions) {
+            self.reporter.report_local_plan(&plan);
+            if !self.has_consent && !self.reporter.confirm_local_builds() {
+                return Err(ClientError::NoConsent(plan));
+            }
+            self.confirmed_actions.extend(actions);
+        }
+        Ok(())
+    }
+}
+
+fn summarize_build(build: &PlannedBuild) -> LocalBuildSummary {
+    LocalBuildSummary {
+        name: build.get_name().clone(),
+        version: build.task.build.recipe.version.clone(),
+        action: build.action,
+        is_installed: !build.installed_outputs.is_empty(),
+        expected_seconds: build.estimate_seconds(),
+    }
+}
+
+fn find_missing_work(
+    store: &LocalStore,
+    builds: Vec<Arc<PlannedBuild>>,
+) -> Result<MissingWork, BuildFailure> {
+    let (mut missing_builds, mut blobs) = (Vec::new(), BTreeSet::new());
+    for build in builds {
+        let list_missing_blobs = || match store.find_copy(&build.task, &build.installed_outputs)? {
+            Some(_) => Ok(None),
+            None => store.list_blobs(&build.task).map(Some),
+        };
+        if let Some(missing_blobs) = list_missing_blobs().map_err(|error| (build.clone(), error))? {
+            blobs.extend(missing_blobs);
+            missing_builds.push(build);
+        }
+    }
+    Ok(MissingWork {
+        builds: missing_builds,
+        blobs: Vec::from_iter(blobs),
+    })
+}
+
+/// A build observes modes and link counts, so it gets copies of the store's read-only trees.
+fn copy_installed_inputs(
+    store: &Store,
+    mut local_store: LocalStore,
+    blobs: &[BlobRef],
+) -> LocalStore {
+    for blob in blobs.iter().filter(|blob| store.contains(blob.id)) {
+        let content = hearth_fetch::Content::Path(store.get_path(blob.id));
+        if let Err(error) = local_store.insert_content(*blob, &content) {
+            tracing::warn!("output {} is fetched again: {error:#}", blob.id);
+        }
+    }
+    local_store
+}
+
+fn install_outputs(
+    local_store: &LocalStore,
+    writer: &StoreWriter,
+    build: &PlannedBuild,
+    closure: &mut [ClosurePackage],
+) -> anyhow::Result<()> {
+    let copy = (local_store.find_copy(&build.task, &build.installed_outputs)?)
+        .context("its result was modified")?;
+    if !copy.outputs.matches(&build.installed_outputs) {
+        local_store.remove_copy(copy)?;
+        anyhow::bail!("it did not reproduce the accepted outputs that are installed with it");
+    }
+    for package in closure
+        .iter_mut()
+        .filter(|each| each.is_built_locally && each.action == build.action)
+    {
+        package.output = copy.outputs.get(&package.output_name).copied();
+        if let Some((blob, source)) = package.output.zip(copy.get_path(&package.output_name)) {
+            writer.insert_tree(TreeId::Local(blob.id), |path| {
+                copy_tree(&source, path).map_err(std::io::Error::other)
+            })?;
+        }
+    }
+    Ok(())
+}
+
+/// Attributes a failure to an installed package that needs the build.
+fn describe_failure(builds: &[Arc<PlannedBuild>], (failed, error): BuildFailure) -> ClientError {
+    let needs_failed = |build: &&Arc<PlannedBuild>| {
+        !build.installed_outputs.is_empty()
+            && (build.action == failed.action || build.local_inputs.contains(&failed.action))
+    };
+    let package = builds
+        .iter()
+        .find(needs_failed)
+        .unwrap_or(&failed)
+        .get_name()
+        .clone();
+    match error.downcast() {
+        Ok(source) => ClientError::Download { package, source },
+        Err(error) => ClientError::LocalBuild {
+            package,
+            reason: format!("{error:#}"),
+        },
+    }
+}

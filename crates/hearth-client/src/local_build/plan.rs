@@ -1,0 +1,191 @@
+//! Which actions a closure needs this machine to build.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use hearth_api::scheduler::{Build, LocalBuild, Task};
+use hearth_core::{
+    ActionId, ClosureId, ClosureNode, Content, Job, Level, OutputName, PackageName, Resources,
+};
+use hearth_verify::{ClosurePackage, PackageReport, VerifiedGraph};
+
+/// The log records no build times, so the expected time is a guess from the size of the sources.
+const SOURCE_BYTES_PER_SECOND: u64 = 64 << 10;
+const MIN_COMMAND_SECONDS: u64 = 5;
+/// The processors that a command keeps busy on average, unless its metadata asks for more.
+const COMMAND_CPU_COUNT: u32 = 2;
+
+pub(super) struct PlannedBuild {
+    pub(super) action: ActionId,
+    pub(super) task: Task,
+    /// The outputs that the closure has. It is empty if only other builds need the action.
+    pub(super) installed_outputs: BTreeMap<OutputName, Content>,
+    /// The other local builds that it needs, directly or not.
+    pub(super) local_inputs: BTreeSet<ActionId>,
+}
+
+impl PlannedBuild {
+    pub(super) fn get_name(&self) -> &PackageName {
+        &self.task.build.recipe.name
+    }
+
+    pub(super) fn get_resources(&self) -> Resources {
+        let declared = self.task.build.resources;
+        let min_cpu_count = match self.task.build.recipe.job {
+            Job::Command(_) => COMMAND_CPU_COUNT,
+            _ => 1,
+        };
+        Resources {
+            cpu_count: declared.cpu_count.max(min_cpu_count),
+            ..declared
+        }
+    }
+
+    pub(super) fn estimate_seconds(&self) -> u64 {
+        let recipe = &self.task.build.recipe;
+        if let Job::Synthetic(job) = &recipe.job {
+            return job.cpu_ms.div_ceil(1000);
+        }
+        let seconds = recipe
+            .list_sources()
+            .into_iter()
+            .map(|blob| blob.size / SOURCE_BYTES_PER_SECOND);
+        MIN_COMMAND_SECONDS + seconds.sum::<u64>()
+    }
+}
+
+/// Returns the longer of the critical path of `builds` and their work divided among the processors.
+pub(super) fn estimate_total_seconds(builds: &[Arc<PlannedBuild>], cpu_count: u32) -> u64 {
+    let (mut finish_seconds, mut cpu_seconds) = (HashMap::new(), 0u64);
+    for build in builds {
+        let inputs = build
+            .local_inputs
+            .iter()
+            .filter_map(|action| finish_seconds.get(action));
+        let (start, seconds): (u64, _) =
+            (inputs.copied().max().unwrap_or(0), build.estimate_seconds());
+        finish_seconds.insert(build.action, start.saturating_add(seconds));
+        let used_cpu_count = build.get_resources().cpu_count.min(cpu_count);
+        cpu_seconds = cpu_seconds.saturating_add(seconds.saturating_mul(used_cpu_count.into()));
+    }
+    finish_seconds
+        .into_values()
+        .fold(cpu_seconds / u64::from(cpu_count), u64::max)
+}
+
+/// Returns the local builds of `closure` and those that they need, dependencies first.
+///
+/// A build uses this machine's copy of each local input. If a waiver would install an operator's
+/// variant of that input, the closure would mix two variants, so none of its waivers applies.
+pub(super) fn plan_builds(
+    graph: &VerifiedGraph,
+    closure: &mut [ClosurePackage],
+) -> Vec<Arc<PlannedBuild>> {
+    let builds = list_builds(graph, closure);
+    let actions = HashSet::<_>::from_iter(builds.iter().map(|build| build.action));
+    if !closure
+        .iter()
+        .any(|each| each.waived_by.is_some() && actions.contains(&each.action))
+    {
+        return builds;
+    }
+    for package in closure
+        .iter_mut()
+        .filter(|package| package.waived_by.is_some())
+    {
+        if get_content(graph, package).is_some_and(|content| content.is_local()) {
+            (package.output, package.waived_by, package.is_built_locally) = (None, None, true);
+        }
+    }
+    list_builds(graph, closure)
+}
+
+fn get_content(graph: &VerifiedGraph, package: &ClosurePackage) -> Option<Content> {
+    graph
+        .get_package(&package.name)?
+        .get_output(&package.output_name)?
+        .content
+}
+
+fn list_builds(graph: &VerifiedGraph, closure: &[ClosurePackage]) -> Vec<Arc<PlannedBuild>> {
+    let nodes: HashMap<_, _> = graph.packages.iter().flat_map(list_closure_nodes).collect();
+    let local_builds: HashMap<_, _> = graph
+        .packages
+        .iter()
+        .filter_map(create_local_build)
+        .collect();
+    let local_packages = closure.iter().filter(|package| package.is_built_locally);
+    let mut actions: HashSet<_> = local_packages.map(|package| package.action).collect();
+    let mut builds = Vec::new();
+    for action in graph
+        .packages
+        .iter()
+        .rev()
+        .filter_map(|package| package.action)
+    {
+        if !actions.contains(&action) {
+            continue;
+        }
+        let task = hearth_executor::create_task(
+            local_builds[&action].build.clone(),
+            |id| nodes.get(id).cloned(),
+            |action| local_builds.get(action).cloned(),
+        )
+        .expect("the graph has every input of a resolved action");
+        let local_inputs =
+            BTreeSet::from_iter(task.closure.iter().filter_map(|node| match node.content {
+                Content::Local(action) => Some(action),
+                _ => None,
+            }));
+        actions.extend(&local_inputs);
+        let installed_outputs = (closure.iter().filter(|package| package.action == action))
+            .filter_map(|package| {
+                Some((package.output_name.clone(), get_content(graph, package)?))
+            });
+        builds.push(Arc::new(PlannedBuild {
+            action,
+            task,
+            installed_outputs: installed_outputs.collect(),
+            local_inputs,
+        }));
+    }
+    builds.reverse();
+    builds
+}
+
+fn list_closure_nodes(
+    package: &PackageReport,
+) -> impl Iterator<Item = (ClosureId, Arc<ClosureNode>)> {
+    package.outputs.iter().filter_map(|output| {
+        let node =
+            package
+                .spec
+                .as_ref()?
+                .create_closure(&package.recipe, &output.name, output.content?);
+        Some((output.closure_id?, Arc::new(node)))
+    })
+}
+
+fn create_local_build(package: &PackageReport) -> Option<(ActionId, LocalBuild)> {
+    let build = Build {
+        recipe: package.recipe.clone(),
+        inputs: package.spec.as_ref()?.inputs.clone(),
+        // A sibling that is bound at `Serial` reproduces only there.
+        level: package
+            .outputs
+            .iter()
+            .filter_map(|output| output.bound_level)
+            .max()
+            .unwrap_or(Level::Base),
+        resources: package.package.metadata.resources,
+    };
+    let bound_outputs =
+        (package.outputs.iter()).filter_map(|output| Some((output.name.clone(), output.content?)));
+    Some((
+        package.action?,
+        LocalBuild {
+            build,
+            bound_outputs: bound_outputs.collect(),
+        },
+    ))
+}

@@ -1,0 +1,107 @@
+//! A project: `hearth.toml`, which names packages, and `hearth.lock`, which fixes their release.
+//!
+//! The lock file only selects. What it names is verified like any other install.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use hearth_core::{ChannelName, ClosureId, NetworkId, OutputRef, Platform};
+use hearth_io::{Diagnostic, load_toml};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClientError, ProfileName};
+
+const PROJECT_FILE_NAME: &str = "hearth.toml";
+const LOCK_FILE_NAME: &str = "hearth.lock";
+pub(crate) const LOCK_FILE_VERSION: u32 = 1;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ProjectFile {
+    /// `None` means that of the lock file, or else that of the settings.
+    pub(crate) channel: Option<ChannelName>,
+    pub(crate) packages: BTreeSet<OutputRef>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct LockFile {
+    pub(crate) version: u32,
+    pub(crate) network: NetworkId,
+    pub(crate) channel: ChannelName,
+    pub(crate) release: u64,
+    pub(crate) platforms: BTreeMap<Platform, BTreeMap<OutputRef, LockedPackage>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct LockedPackage {
+    pub(crate) version: String,
+    pub(crate) closure: ClosureId,
+}
+
+#[derive(Debug, Clone)]
+pub struct Project {
+    directory: PathBuf,
+}
+
+impl Project {
+    /// Finds the project file in `directory` or its nearest ancestor.
+    pub fn find_enclosing(directory: &Path) -> Result<Self, ClientError> {
+        let directory = fs_err::canonicalize(directory)?;
+        let found = directory
+            .ancestors()
+            .find(|each| each.join(PROJECT_FILE_NAME).exists());
+        found
+            .map(|each| Self {
+                directory: each.to_owned(),
+            })
+            .ok_or_else(|| {
+                Diagnostic::new(
+                    &directory.join(PROJECT_FILE_NAME),
+                    "no such file, here or in a parent directory",
+                )
+                .with_hint("create it with a line such as `packages = [\"lua\"]`")
+                .into()
+            })
+    }
+
+    /// The path alone decides it, so a project's files cannot select another of the user's profiles.
+    pub fn compute_profile_name(&self) -> ProfileName {
+        let hash = blake3::hash(self.directory.as_os_str().as_encoded_bytes()).to_hex();
+        format!("project-{}", &hash[..16])
+            .parse()
+            .expect("the name has only letters, digits and `-`")
+    }
+
+    pub(crate) fn get_lock_path(&self) -> PathBuf {
+        self.directory.join(LOCK_FILE_NAME)
+    }
+
+    pub(crate) fn read_file(&self) -> Result<ProjectFile, Diagnostic> {
+        let path = self.directory.join(PROJECT_FILE_NAME);
+        let file: ProjectFile = load_toml(&path)?;
+        match file.packages.is_empty() {
+            true => Err(Diagnostic::new(&path, "`packages` is empty")),
+            false => Ok(file),
+        }
+    }
+
+    pub(crate) fn read_lock(&self) -> Result<Option<LockFile>, Diagnostic> {
+        let path = self.get_lock_path();
+        let lock: Option<LockFile> = path.exists().then(|| load_toml(&path)).transpose()?;
+        match lock.as_ref().map(|lock| lock.version) {
+            None | Some(LOCK_FILE_VERSION) => Ok(lock),
+            Some(version) => Err(Diagnostic::new(
+                &path,
+                format!("version {version} is not {LOCK_FILE_VERSION}"),
+            )),
+        }
+    }
+
+    pub(crate) fn write_lock(&self, lock: &LockFile) -> std::io::Result<()> {
+        let text = toml::to_string(lock).map_err(std::io::Error::other)?;
+        let text = format!("# `hearth sync` writes this file. Commit it.\n{text}");
+        hearth_io::fs::write_durable(&self.get_lock_path(), text.as_bytes())
+    }
+}

@@ -1,0 +1,165 @@
+//! Makes a project's profile hold exactly the packages of its files.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hearth_core::{OutputRef, Platform};
+use hearth_io::Diagnostic;
+use hearth_verify::Query;
+
+use crate::project::{LOCK_FILE_VERSION, LockFile, LockedPackage};
+use crate::transaction::{Operation, Transaction};
+use crate::{
+    Client, ClientError, InstallOptions, InstallReport, Manifest, Profile, Project, Reporter, Store,
+};
+
+/// What a sync may do to the lock file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LockMode {
+    /// Fail unless it lists exactly the project's packages.
+    Require,
+    /// Create it, or add and remove packages, but keep its release.
+    KeepRelease,
+    /// Replace it with one of the latest release.
+    Update,
+}
+
+impl Client {
+    /// Of `options`, only the consents apply. No source is asked if the store has the locked closures.
+    pub async fn sync_project(
+        &self,
+        project: &Project,
+        mode: LockMode,
+        options: &InstallOptions,
+        reporter: Arc<dyn Reporter>,
+    ) -> Result<InstallReport, ClientError> {
+        let profile = self
+            .lock_profile(&project.compute_profile_name(), reporter.clone())
+            .await?;
+        let (file, network) = (project.read_file()?, self.genesis.compute_network_id());
+        let create_lock_error = |message: &str, hint| {
+            Diagnostic::new(&project.get_lock_path(), message).with_hint(hint)
+        };
+        // An update also replaces a lock file with merge conflicts.
+        let old_lock = project
+            .read_lock()
+            .or_else(|error| (mode == LockMode::Update).then_some(None).ok_or(error))?;
+        let channel = (file
+            .channel
+            .as_ref()
+            .or(old_lock.as_ref().map(|lock| &lock.channel)))
+        .unwrap_or(&self.settings.channel);
+        let kept_lock = old_lock
+            .as_ref()
+            .filter(|lock| mode != LockMode::Update && lock.channel == *channel);
+        if let Some(lock) = kept_lock.filter(|lock| lock.network != network) {
+            let message = format!(
+                "it is for network {:.16}, and this client trusts {network:.16}",
+                lock.network
+            );
+            return Err(create_lock_error(&message, "`hearth sync --update` replaces it").into());
+        }
+        let mut platforms = kept_lock
+            .map(|lock| lock.platforms.clone())
+            .unwrap_or_default();
+        let locked = platforms.entry(Platform::get_host()).or_default();
+        if mode == LockMode::Require && !locked.keys().eq(&file.packages) {
+            let message =
+                "it does not list the packages and the channel of hearth.toml for this platform";
+            return Err(create_lock_error(message, "run `hearth sync` without --locked").into());
+        }
+        locked.retain(|name, _| file.packages.contains(name));
+
+        let mut transaction =
+            Transaction::new(self, &profile, Operation::Sync, options, &*reporter);
+        let release_sequence = kept_lock.map(|lock| lock.release);
+        let is_complete = locked.len() == file.packages.len();
+        match is_complete
+            .then(|| self.find_installed(&profile.profile, locked))
+            .transpose()?
+            .flatten()
+        {
+            Some(manifest) => transaction.replace_manifest(manifest),
+            None => {
+                transaction.replace_manifest(Manifest::default());
+                let roots = file.packages.clone();
+                transaction
+                    .add_query(Query {
+                        release_sequence,
+                        roots,
+                        ..Query::new(channel.clone(), [])
+                    })
+                    .await?;
+            }
+        }
+        let (manifest, mut installed_sequence) = (transaction.get_manifest_mut(), 0);
+        for (name, root) in &mut manifest.roots {
+            (root.is_pinned, installed_sequence) = (true, root.release_sequence);
+            let package = LockedPackage {
+                version: manifest.packages[&root.closure_id].version.clone(),
+                closure: root.closure_id,
+            };
+            if locked
+                .insert(name.clone(), package.clone())
+                .is_some_and(|expected| expected != package)
+            {
+                return Err(ClientError::LockMismatch(name.clone()));
+            }
+        }
+        let report = transaction.commit().await?;
+        let lock = LockFile {
+            version: LOCK_FILE_VERSION,
+            network,
+            channel: channel.clone(),
+            release: release_sequence.unwrap_or(installed_sequence),
+            platforms,
+        };
+        if old_lock.as_ref() != Some(&lock) {
+            project.write_lock(&lock)?;
+        }
+        Ok(report)
+    }
+
+    /// Returns the `locked` closures from a generation that has them all under the current policy.
+    fn find_installed(
+        &self,
+        own_profile: &Profile,
+        locked: &BTreeMap<OutputRef, LockedPackage>,
+    ) -> Result<Option<Manifest>, ClientError> {
+        let (store, policy_id) = (Store::new(&self.directories.data), self.compute_policy_id());
+        for profile in [own_profile.clone()]
+            .into_iter()
+            .chain(Profile::list_profiles(&self.directories)?)
+        {
+            let numbers = profile.list_generation_numbers()?;
+            // A damaged generation only costs a query.
+            for generation in numbers
+                .iter()
+                .rev()
+                .flat_map(|number| profile.read_generation(*number))
+            {
+                let mut manifest = generation.manifest;
+                manifest.roots.retain(|name, root| {
+                    root.is_valid_under(&policy_id)
+                        && locked
+                            .get(name)
+                            .is_some_and(|each| each.closure == root.closure_id)
+                });
+                if manifest.roots.len() == locked.len() {
+                    manifest.remove_unreachable();
+                    let has_version = |(name, package): (_, &LockedPackage)| {
+                        manifest
+                            .find_root_package(name)
+                            .is_some_and(|each| each.version == package.version)
+                    };
+                    if locked.iter().all(has_version)
+                        && manifest.list_trees().all(|(id, _)| store.contains(id))
+                    {
+                        return Ok(Some(manifest));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,136 @@
+//! Named outputs, and installs of outputs that do not reproduce.
+
+use serde_json::Value;
+
+use crate::harness::{TestNetwork, assert_transcript, format_recipe};
+
+const UNIQUE: &str = "nondeterminism_probability = 1.0\nnondeterminism_kind = 'unique'";
+/// The least that can prove a dispute.
+const OPERATOR_COUNT: usize = 4;
+
+/// `library` differs in every run. `static` embeds that difference, and `dynamic` does not.
+fn publish_library(network: &TestNetwork, version: &str) {
+    let dynamic = "embedded_dependencies = []";
+    network.publish(&[
+        format_recipe("libc", "1", &[], ""),
+        format_recipe("library", "1", &["libc"], UNIQUE),
+        format_recipe("dynamic", version, &["library"], dynamic),
+        format_recipe("static", version, &["library"], ""),
+        format_recipe("generated", version, &["library"], dynamic).replace("runtime_", "build_"),
+    ]);
+}
+
+fn get_output(network: &TestNetwork, name: &str) -> Value {
+    let rows = network.run_json("list --all");
+    rows.as_array()
+        .unwrap()
+        .iter()
+        .find(|row| row["name"] == name)
+        .unwrap()["output"]
+        .clone()
+}
+
+#[test]
+fn local_builds_need_consent_and_are_reused() {
+    let network = TestNetwork::start_with_operators(OPERATOR_COUNT);
+    publish_library(&network, "1");
+    network.write_file("consent.toml", "build_locally = true\n");
+    let mut transcript = network.record(&[
+        "install generated",
+        "install dynamic static",
+        "install dynamic --build-locally",
+        "install static --policy consent.toml",
+        "list --all",
+        "info static",
+    ]);
+    let library = get_output(&network, "library");
+    network.run("gc --keep 0");
+    publish_library(&network, "2");
+    transcript += &network.record(&["upgrade", "upgrade --build-locally"]);
+    assert_transcript!(transcript);
+    assert_eq!(get_output(&network, "library"), library);
+    // `hearth share` serves exactly these trees.
+    let shared_ids = hearth_client::Store::new(&network.get_directories().data)
+        .list_ids()
+        .unwrap();
+    assert!(
+        shared_ids
+            .iter()
+            .all(|id| library["id"].as_str().unwrap() != id.to_string())
+    );
+    network.assert_valid_store();
+
+    network.run("remove dynamic static");
+    network.run("gc --keep 0");
+    assert_eq!(
+        std::fs::read_dir(network.get_path("home/data/local/derived"))
+            .unwrap()
+            .count(),
+        0
+    );
+}
+
+#[test]
+fn lost_copy_is_rebuilt_with_everything_that_embeds_it() {
+    let network = TestNetwork::start_with_operators(OPERATOR_COUNT);
+    publish_library(&network, "1");
+    network.run("install static --build-locally");
+    let [old_library, old_static] = ["library", "static"].map(|name| get_output(&network, name));
+    for entry in std::fs::read_dir(network.get_path("home/data/local/derived")).unwrap() {
+        let tree = entry.unwrap().path().join("trees/out");
+        if network.run_json(&format!("hash {}", tree.display())) == old_library {
+            hearth_io::remove_tree(&tree).unwrap();
+        }
+    }
+    let transcript = network.record(&["-q install dynamic --build-locally"]);
+    assert!(
+        transcript.contains("use another variant of library"),
+        "{transcript}"
+    );
+    network.run("install dynamic static --build-locally");
+    assert_ne!(get_output(&network, "library"), old_library);
+    assert_ne!(get_output(&network, "static"), old_static);
+    network.assert_valid_store();
+}
+
+#[test]
+fn outputs_of_a_package_share_one_directory_and_move_together() {
+    let network = TestNetwork::start_with_operators(OPERATOR_COUNT);
+    let publish_version = |version| {
+        let fields = format!(
+            "{UNIQUE}\nnondeterminism_cause = 'documentation'\n[package.outputs]\ndoc = ['manual']\ndebug = ['symbols']"
+        );
+        network.publish(&[format_recipe("tool", version, &[], &fields)]);
+    };
+    let directory = network.get_path("home/data/profiles/default/current/pkg/tool");
+    let count_files = || std::fs::read_dir(&directory).unwrap().count();
+    publish_version("1");
+    let mut transcript = network.record(&[
+        "-q install tool",
+        "-q install tool:absent",
+        "-q install tool:doc",
+    ]);
+    assert_eq!(count_files(), 1);
+    publish_version("2");
+    transcript += &network.record(&["-q install tool:doc tool:debug --build-locally", "list"]);
+    assert_transcript!(transcript);
+    network.run("gc --keep 0");
+    assert_eq!(count_files(), 2);
+    network.assert_valid_store();
+
+    let data = std::fs::read(directory.join("data")).unwrap();
+    std::fs::set_permissions(
+        directory.join("data"),
+        std::os::unix::fs::PermissionsExt::from_mode(0o644),
+    )
+    .unwrap();
+    std::fs::write(directory.join("data"), "modified").unwrap();
+    assert!(network.record(&["fsck --repair"]).contains("hashes to"));
+    network.run("upgrade");
+    assert_eq!(std::fs::read(directory.join("data")).unwrap(), data);
+
+    network.run("remove tool:doc");
+    assert_eq!(count_files(), 1);
+    network.run("remove tool");
+    assert_eq!(network.run("list --all"), "");
+}

@@ -1,0 +1,41 @@
+//! `hearth sync` reproduces a project's lock file.
+
+use crate::harness::{TestNetwork, assert_transcript, list_sample_recipes};
+
+#[test]
+fn lock_file_fixes_the_release_on_another_client_and_offline() {
+    let mut network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    let mut transcript = network.record(&["sync"]);
+    network.write_file("hearth.toml", "packages = ['lua', 'data']\n");
+    transcript += &network.record(&["sync --locked", "-q sync", "list"]);
+    network.publish(&list_sample_recipes("2.37"));
+    network.write_file("hearth.toml", "\u{feff}packages = ['zlib', 'lua']\r\n");
+    transcript += &network.record(&["sync --locked", "-q sync", "list --all --project"]);
+    let lock_path = network.get_path("hearth.lock");
+    let lock = std::fs::read_to_string(&lock_path).unwrap();
+
+    network.run("--home other init --trust-file network/trust.toml");
+    network.write_file("hearth.lock", lock.replace("release = 1", "release = 2"));
+    transcript += &network.record(&["-q --home other sync", "-q sync --update"]);
+    assert_transcript!(
+        transcript + &lock.replace(hearth_core::Platform::get_host().as_str(), "PLATFORM")
+    );
+    let old_lock = lock.replace('\n', "\r\n");
+    network.write_file("hearth.lock", &old_lock);
+    network.run("--home other sync --locked");
+
+    network.stop_nodes();
+    network.run("sync --locked");
+    let listing = network.run("list --all --project");
+    assert!(listing.contains("2.36"), "{listing}");
+    assert_eq!(network.run("--home other list --all --project"), listing);
+    assert_eq!(std::fs::read_to_string(&lock_path).unwrap(), old_lock);
+    // What one policy accepted is no answer for another.
+    network.write_file("four.toml", "[draw]\nmin_operators = 4\n");
+    assert!(
+        network
+            .record(&["sync --policy four.toml"])
+            .contains("exit status: 4")
+    );
+}
