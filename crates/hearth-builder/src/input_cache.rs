@@ -4,18 +4,20 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt};
 use hearth_core::BlobRef;
-use hearth_fetch::{Fetcher, run_blocking};
+use hearth_fetch::{Destination, Fetcher, run_blocking};
 use hearth_io::{SizedLru, remove_tree};
 use hearth_sandbox::normalize_tree;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::RunError;
+use crate::executor::FETCH_CONCURRENCY;
+use crate::{Run, RunError};
 
 /// A tree in the cache. It is not evicted while any other reference to it exists.
 #[derive(Debug)]
-pub(crate) struct CachedInput {
+pub struct CachedInput {
     pub(crate) path: PathBuf,
     /// Set once this process has checked the tree. Trees are not synced, so one from an earlier
     /// process may be damaged.
@@ -23,10 +25,12 @@ pub(crate) struct CachedInput {
 }
 
 #[derive(Debug)]
-pub(crate) struct InputCache {
+pub struct InputCache {
     directory: PathBuf,
     scratch_directory: PathBuf,
     max_bytes: u64,
+    /// See [`Self::open_deduplicated`].
+    is_deduplicated: bool,
     inputs: Mutex<SizedLru<BlobRef, Arc<CachedInput>>>,
 }
 
@@ -50,6 +54,7 @@ impl InputCache {
             directory,
             scratch_directory,
             max_bytes,
+            is_deduplicated: false,
             inputs: Mutex::default(),
         };
         for entry in fs_err::read_dir(&cache.directory)? {
@@ -60,6 +65,29 @@ impl InputCache {
             }
         }
         Ok(cache)
+    }
+
+    /// Opens an empty cache that stores each tree once for all caches in `directory`, so that a
+    /// benchmark's fleet fits on one disk. Each cache still downloads and verifies every input that
+    /// it lacks. Eviction removes no files.
+    pub fn open_deduplicated(directory: &Path, max_bytes: u64) -> io::Result<Self> {
+        fs_err::create_dir_all(directory)?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            scratch_directory: directory.to_owned(),
+            max_bytes,
+            is_deduplicated: true,
+            inputs: Mutex::default(),
+        })
+    }
+
+    /// Fetches every blob in the closure of `run`, outside its lease.
+    pub async fn fetch_closure(&self, run: &Run) -> Result<Vec<Arc<CachedInput>>, RunError> {
+        let fetch = futures::stream::iter(Vec::from_iter(run.assignment.task.list_input_blobs()))
+            .map(|blob| self.fetch_input(run.get_fetcher(), blob))
+            .buffered(FETCH_CONCURRENCY)
+            .try_collect();
+        run.run_fetch_phase(fetch).await
     }
 
     fn pin_input(&self, blob: BlobRef) -> Arc<CachedInput> {
@@ -96,28 +124,46 @@ impl InputCache {
         blob: BlobRef,
         path: &Path,
     ) -> Result<(), RunError> {
+        if self.is_deduplicated && path.exists() {
+            return Ok(fetcher.fetch(blob, Destination::Discard).await?);
+        }
         let existing = path.to_owned();
         let is_intact = run_blocking(move || {
             hearth_blob::hash_path(&existing).is_ok_and(|found| found == blob)
                 && normalize_tree(&existing).is_ok()
         });
-        if is_intact.await {
+        if !self.is_deduplicated && is_intact.await {
             return Ok(());
         }
         let temporary = tempfile::tempdir_in(&self.scratch_directory)?;
-        hearth_io::fs::ignore_not_found(fs_err::rename(path, temporary.path().join("damaged")))?;
+        if !self.is_deduplicated {
+            hearth_io::fs::ignore_not_found(fs_err::rename(
+                path,
+                temporary.path().join("damaged"),
+            ))?;
+        }
         let download = temporary.path().join("download");
         fetcher.fetch_to_path(blob, &download).await?;
         let download = run_blocking(move || normalize_tree(&download).map(|()| download)).await?;
-        Ok(fs_err::rename(download, path)?)
+        match fs_err::rename(download, path) {
+            Err(_) if self.is_deduplicated && path.exists() => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     /// Removes unused inputs until the rest fit in the size limit. It blocks.
-    pub(crate) fn evict_inputs(&self) -> io::Result<()> {
-        let trash = tempfile::tempdir_in(&self.scratch_directory)?;
+    pub fn evict_inputs(&self) -> io::Result<()> {
         let mut inputs = self.inputs.lock();
+        if inputs.get_total_size() <= self.max_bytes {
+            return Ok(());
+        }
+        let trash = tempfile::tempdir_in(&self.scratch_directory)?;
         let evicted = inputs.evict_entries(self.max_bytes, |input| Arc::strong_count(input) == 1);
-        for (index, (_, input)) in evicted.into_iter().enumerate() {
+        for (index, (_, input)) in evicted
+            .into_iter()
+            .filter(|_| !self.is_deduplicated)
+            .enumerate()
+        {
             // Under the lock, so that no run pins the path while it moves.
             let destination = trash.path().join(index.to_string());
             hearth_io::fs::ignore_not_found(fs_err::rename(&input.path, destination))?;

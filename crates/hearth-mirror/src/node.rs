@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::Router;
-use axum::routing::put;
 use hearth_api::{LogClient, read_trust_file};
 use hearth_core::{BlobId, Charter, NetworkId};
 use hearth_evidence::EvidenceService;
@@ -25,7 +24,7 @@ use crate::placement::Placement;
 use crate::repair::{RepairHooks, RepairQueue};
 use crate::run_logs::{self, RunLogStore};
 use crate::store::{BlobStore, Limits, Pool, budget};
-use crate::upload::{Uploads, put_blob};
+use crate::upload::{Uploads, create_upload_route};
 use crate::{Config, availability, eviction, routes};
 
 /// How often the table of blobs is synced.
@@ -68,7 +67,7 @@ pub struct Mirror {
     pub(crate) availability_permits: Arc<Semaphore>,
     pub(crate) restore_limiter: governor::DefaultDirectRateLimiter,
     pub(crate) server: Arc<BlobServer>,
-    pub(crate) uploads: Mutex<Uploads>,
+    pub(crate) uploads: Uploads,
     pub(crate) run_logs: RunLogStore,
     pub(crate) repairs: Mutex<RepairQueue>,
     pub(crate) repairs_changed: Notify,
@@ -133,8 +132,8 @@ impl Mirror {
                 evicted_count: store.evicted_count.clone(),
                 ..Metrics::default()
             },
+            uploads: Uploads::new(store.directory.clone()),
             store,
-            uploads: Mutex::default(),
             run_logs: RunLogStore::new(&config.data_directory, limits.max_unbound_bytes),
             repairs: Mutex::new(RepairQueue::new(first_cursor)),
             state: StateFile::new(&config.data_directory, genesis.clone()),
@@ -169,7 +168,7 @@ impl Mirror {
         self.server.register_metrics(&mut registry);
         let mirror = self.clone();
         Router::new()
-            .route(BLOB_ROUTE, put(put_blob))
+            .route(BLOB_ROUTE, create_upload_route())
             .merge(routes::create_router())
             .merge(run_logs::create_router())
             .with_state(self.clone())

@@ -1,172 +1,257 @@
 //! Accepts outputs and failure logs from builders, within each operator's limits.
 
 use std::collections::{HashMap, HashSet};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use axum::routing::{MethodRouter, put};
 use futures::StreamExt;
-use hearth_blob::{MAX_BLOB_BYTES, get_max_stored_size};
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use hearth_blob::BlobDirectory;
 use hearth_core::{BlobId, BlobRef, OperatorId};
-use hearth_fetch::UploadAuthorization;
-use hearth_fetch::server::{BlobPath, receive_blob};
-use hearth_io::HttpError;
-use tokio::time::Instant;
+use hearth_fetch::server::{
+    BlobPath, BlobReceiver, ChunkedUpload, check_stored_size, discard_body, receive_blob,
+};
+use hearth_fetch::{ChunkRequest, ChunkResponse, UploadAuthorization};
+use hearth_io::{Borsh, CancellationToken, HttpError};
+use parking_lot::Mutex;
 
 use crate::Mirror;
 
-const MAX_DISCARDED_BYTES: usize = 1 << 20;
 const MAX_UPLOADS_PER_OPERATOR: usize = 256;
-/// An operator's sustained rate of NAR bytes, which bounds the CPU time that it can take.
-const NAR_BYTES_PER_SECOND: f64 = 200e6;
-const RATE_BURST: Duration = Duration::from_secs(60);
+/// The NAR bytes that one token of the rate limit stands for.
+const TOKEN_BYTES: u64 = 1_000;
+/// An operator's sustained rate, which bounds the CPU time that it can take.
+const TOKENS_PER_SECOND: NonZeroU32 = NonZeroU32::new(200_000).unwrap();
+/// One minute at that rate. A larger blob needs a full bucket.
+const MAX_TOKEN_COUNT: NonZeroU32 = NonZeroU32::new(60 * TOKENS_PER_SECOND.get()).unwrap();
+/// How often an unfinished upload checks whether the blob has arrived in another way.
+const REDUNDANCY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 struct OperatorUploads {
-    active: HashSet<BlobId>,
-    /// When the token bucket will be full again, if no further upload is admitted.
-    refilled_at: Option<Instant>,
+    active_ids: HashSet<BlobId>,
+    rate_limiter: DefaultDirectRateLimiter,
 }
 
-/// The uploads in progress.
-#[derive(Default)]
+/// The uploads in progress. Each is charged to the operator that began it.
 pub(crate) struct Uploads {
-    operators: HashMap<OperatorId, OperatorUploads>,
-    /// The number of uploads of each blob.
-    upload_counts: HashMap<BlobId, usize>,
+    operators: Mutex<HashMap<OperatorId, OperatorUploads>>,
+    receiver: BlobReceiver,
 }
 
 impl Uploads {
-    fn begin_upload(&mut self, operator: OperatorId, blob: BlobRef) -> Result<(), HttpError> {
-        let (uploads, now) = (self.operators.entry(operator).or_default(), Instant::now());
-        let refilled_at = uploads.refilled_at.unwrap_or(now).max(now);
-        let refuse = |reason: String| Err(HttpError::new(StatusCode::TOO_MANY_REQUESTS, reason));
-        if uploads.active.contains(&blob.id) {
-            return refuse("the operator is already uploading this blob".into());
-        } else if uploads.active.len() >= MAX_UPLOADS_PER_OPERATOR {
-            return refuse(format!(
-                "the operator has {MAX_UPLOADS_PER_OPERATOR} uploads in progress"
-            ));
-        } else if refilled_at > now + RATE_BURST {
-            return refuse(format!(
-                "the operator exceeds {NAR_BYTES_PER_SECOND} bytes per second"
-            ));
+    pub(crate) fn new(directory: BlobDirectory) -> Self {
+        Self {
+            operators: Mutex::default(),
+            receiver: BlobReceiver::new(directory),
         }
-        let cost = Duration::from_secs_f64(blob.size as f64 / NAR_BYTES_PER_SECOND);
-        uploads.refilled_at = Some(refilled_at + cost);
-        uploads.active.insert(blob.id);
-        *self.upload_counts.entry(blob.id).or_default() += 1;
-        Ok(())
     }
 
-    fn end_upload(&mut self, operator: OperatorId, id: BlobId) {
-        self.operators
+    fn admit_upload(&self, operator: OperatorId, blob: BlobRef) -> Result<(), HttpError> {
+        let mut operators = self.operators.lock();
+        let uploads = operators
             .entry(operator)
-            .or_default()
-            .active
-            .remove(&id);
-        if let Some(count @ 2..) = self.upload_counts.remove(&id) {
-            self.upload_counts.insert(id, count - 1);
+            .or_insert_with(|| OperatorUploads {
+                active_ids: HashSet::new(),
+                rate_limiter: RateLimiter::direct(
+                    Quota::per_second(TOKENS_PER_SECOND).allow_burst(MAX_TOKEN_COUNT),
+                ),
+            });
+        let token_count = u32::try_from(blob.size / TOKEN_BYTES).unwrap_or(u32::MAX);
+        let token_count = NonZeroU32::MIN
+            .saturating_add(token_count)
+            .min(MAX_TOKEN_COUNT);
+        let reason = if uploads.active_ids.contains(&blob.id) {
+            format!("is already uploading blob {}", blob.id)
+        } else if uploads.active_ids.len() >= MAX_UPLOADS_PER_OPERATOR {
+            format!("has {MAX_UPLOADS_PER_OPERATOR} uploads in progress")
+        } else if uploads.rate_limiter.check_n(token_count) != Ok(Ok(())) {
+            let rate = u64::from(TOKENS_PER_SECOND.get()) * TOKEN_BYTES;
+            format!("exceeds {rate} bytes per second")
+        } else {
+            uploads.active_ids.insert(blob.id);
+            return Ok(());
+        };
+        let message = format!("operator {} {reason}", operator.0);
+        Err(HttpError::new(StatusCode::TOO_MANY_REQUESTS, message))
+    }
+
+    fn remove_upload(&self, operator: OperatorId, id: BlobId) {
+        if let Some(uploads) = self.operators.lock().get_mut(&operator) {
+            uploads.active_ids.remove(&id);
         }
     }
 }
 
-pub(crate) async fn put_blob(
+pub(crate) fn create_upload_route() -> MethodRouter<Arc<Mirror>> {
+    put(put_blob).patch(patch_blob)
+}
+
+/// Receives a whole blob.
+async fn put_blob(
     State(mirror): State<Arc<Mirror>>,
     BlobPath(id): BlobPath,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(), HttpError> {
-    // Anyone may learn that a blob is present, so this needs no signature check.
-    if mirror
-        .run_blocking(move |mirror| mirror.store.is_stored(id))
-        .await
-    {
-        // Reading a short body keeps the connection usable.
-        let _ = axum::body::to_bytes(body, MAX_DISCARDED_BYTES).await;
-        return Ok(());
-    }
-    // A task of its own, so that a disconnect cannot separate storing from accounting.
-    let task = tokio::spawn(async move {
-        let result = mirror.accept_upload(id, &headers, body).await;
-        match result {
-            Ok(()) => mirror.metrics.upload_count.inc(),
-            Err(_) => mirror.metrics.refused_upload_count.inc(),
+    run_to_completion(mirror, async move |mirror| {
+        let Some((operator, blob)) = mirror.authorize_upload(id, &headers).await? else {
+            discard_body(body).await;
+            return Ok(());
         };
-        result
-    });
-    task.await.map_err(HttpError::internal)?
-}
-
-impl Mirror {
-    async fn accept_upload(
-        self: &Arc<Self>,
-        id: BlobId,
-        headers: &HeaderMap,
-        body: Body,
-    ) -> Result<(), HttpError> {
-        let authorization = UploadAuthorization::from_headers(headers, &self.network, id)?;
-        if !matches!(authorization, UploadAuthorization::Record(_)) {
-            return Err(HttpError::forbidden(
-                "a mirror accepts uploads only with a signed record",
-            ));
-        }
-        let operator = self.wait_for_operator(authorization.get_signer()).await?;
-        let blob = authorization.get_blob();
         let stored_size = (body.size_hint().exact()).ok_or_else(|| {
             HttpError::new(StatusCode::LENGTH_REQUIRED, "Content-Length is required")
         })?;
-        if blob.size > MAX_BLOB_BYTES || stored_size > get_max_stored_size(blob.size) {
-            let message = format!(
-                "{stored_size} stored bytes for a NAR of {} exceed the limit",
-                blob.size
-            );
-            return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+        check_stored_size(blob, stored_size)?;
+        let eviction = mirror.begin_upload(operator, blob, stored_size).await?;
+        let stream = (body.into_data_stream()).take_until(eviction.clone().cancelled_owned());
+        let result = receive_blob(&mirror.store.directory, blob, Body::from_stream(stream)).await;
+        mirror.end_upload(operator, blob, result.is_ok()).await?;
+        match result {
+            Err(_) if eviction.is_cancelled() => Err(create_quota_error(stored_size)),
+            result => result,
         }
-        self.uploads.lock().begin_upload(operator, blob)?;
-        let result = self.receive_upload(operator, blob, stored_size, body).await;
-        self.uploads.lock().end_upload(operator, id);
-        result
+    })
+    .await
+}
+
+/// Receives one chunk of a blob.
+async fn patch_blob(
+    State(mirror): State<Arc<Mirror>>,
+    BlobPath(id): BlobPath,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Borsh<ChunkResponse>, HttpError> {
+    run_to_completion(mirror, async move |mirror| {
+        let Some((operator, blob)) = mirror.authorize_upload(id, &headers).await? else {
+            discard_body(body).await;
+            return Ok(Borsh(ChunkResponse::Stored));
+        };
+        let (request, receiver) = (
+            ChunkRequest::from_headers(&headers)?,
+            &mirror.uploads.receiver,
+        );
+        if let Some(upload) = receiver.begin_upload(blob, request.encoding)? {
+            let eviction = mirror
+                .begin_upload(operator, blob, request.encoding.stored_size)
+                .await?;
+            tokio::spawn(
+                mirror
+                    .clone()
+                    .complete_upload(operator, blob, upload, eviction),
+            );
+        }
+        (receiver
+            .receive_chunk(blob, operator.0.into(), request, body)
+            .await)
+            .map(Borsh)
+    })
+    .await
+}
+
+/// Runs `handle_request` in its own task, so that a disconnect cannot separate storing from accounting.
+async fn run_to_completion<T: Send + 'static, F>(
+    mirror: Arc<Mirror>,
+    handle_request: impl FnOnce(Arc<Mirror>) -> F,
+) -> Result<T, HttpError>
+where
+    F: Future<Output = Result<T, HttpError>> + Send + 'static,
+{
+    let task = tokio::spawn(handle_request(mirror.clone()));
+    let result = task.await.map_err(HttpError::internal)?;
+    result.inspect_err(|_| _ = mirror.metrics.refused_upload_count.inc())
+}
+
+fn create_quota_error(stored_size: u64) -> HttpError {
+    let message =
+        format!("{stored_size} bytes exceed the operator's share of the space for unbound blobs");
+    HttpError::new(StatusCode::INSUFFICIENT_STORAGE, message)
+}
+
+impl Mirror {
+    /// Returns whether an upload of `id` is in progress, or queued at a builder.
+    pub(crate) fn is_receiving(&self, id: BlobId) -> bool {
+        self.uploads.receiver.is_receiving(id)
     }
 
-    async fn receive_upload(
+    /// Returns `None` if the blob is stored. Anyone may learn that, so it needs no signature.
+    async fn authorize_upload(
+        self: &Arc<Self>,
+        id: BlobId,
+        headers: &HeaderMap,
+    ) -> Result<Option<(OperatorId, BlobRef)>, HttpError> {
+        if self.has_blob(id).await {
+            return Ok(None);
+        }
+        let authorization = UploadAuthorization::from_headers(headers, &self.network, id)?;
+        let operator = self.wait_for_operator(authorization.get_signer()).await?;
+        Ok(Some((operator, authorization.get_blob())))
+    }
+
+    /// Charges an upload to `operator` until [`Self::end_upload`]. The token is cancelled if the quota
+    /// evicts it.
+    async fn begin_upload(
         self: &Arc<Self>,
         operator: OperatorId,
         blob: BlobRef,
         stored_size: u64,
-        body: Body,
-    ) -> Result<(), HttpError> {
+    ) -> Result<CancellationToken, HttpError> {
+        self.uploads.admit_upload(operator, blob)?;
         let reserve = move |mirror: &Self| mirror.store.reserve_upload(operator, blob, stored_size);
-        let eviction = self
-            .run_blocking(reserve)
-            .await
-            .map_err(HttpError::unavailable)?;
-        let stream = body
-            .into_data_stream()
-            .take_until(eviction.clone().cancelled_owned());
-        let result = receive_blob(&self.store.directory, blob, Body::from_stream(stream)).await;
-        let is_inserted = result.is_ok();
-        let finish = move |mirror: &Self| {
-            mirror.store.release_upload(operator, blob.id)?;
-            if is_inserted {
-                mirror.record_insertion(blob, Some(operator))
-            } else {
-                Ok(())
-            }
+        let error = match self.run_blocking(reserve).await {
+            Ok(eviction) if eviction.is_cancelled() => create_quota_error(stored_size),
+            Ok(eviction) => return Ok(eviction),
+            Err(error) => HttpError::unavailable(error),
         };
-        self.run_blocking(finish)
-            .await
-            .map_err(HttpError::unavailable)?;
-        if result.is_err() && eviction.is_cancelled() {
-            let message = "the upload exceeds the operator's share of the space for unbound blobs";
-            return Err(HttpError::new(StatusCode::INSUFFICIENT_STORAGE, message));
-        }
-        result
+        self.end_upload(operator, blob, false).await?;
+        Err(error)
     }
 
-    pub(crate) fn is_receiving(&self, id: BlobId) -> bool {
-        self.uploads.lock().upload_counts.contains_key(&id)
+    async fn end_upload(
+        self: &Arc<Self>,
+        operator: OperatorId,
+        blob: BlobRef,
+        is_inserted: bool,
+    ) -> Result<(), HttpError> {
+        let update_store = move |mirror: &Self| {
+            mirror.store.release_upload(operator, blob.id)?;
+            if is_inserted {
+                mirror.record_insertion(blob, Some(operator))?;
+                mirror.metrics.upload_count.inc();
+            }
+            std::io::Result::Ok(())
+        };
+        let result = self.run_blocking(update_store).await;
+        self.uploads.remove_upload(operator, blob.id);
+        result.map_err(HttpError::unavailable)
+    }
+
+    /// Commits `upload`, unless it is evicted or the blob arrives in another way.
+    async fn complete_upload(
+        self: Arc<Self>,
+        operator: OperatorId,
+        blob: BlobRef,
+        mut upload: ChunkedUpload,
+        eviction: CancellationToken,
+    ) {
+        let abort = eviction.run_until_cancelled(async {
+            tokio::time::sleep(REDUNDANCY_CHECK_INTERVAL).await;
+            while !self.has_blob(blob.id).await {
+                tokio::time::sleep(REDUNDANCY_CHECK_INTERVAL).await;
+            }
+        });
+        let is_inserted = upload.wait_and_commit(abort).await.unwrap_or(false);
+        if let Err(error) = self.end_upload(operator, blob, is_inserted).await {
+            tracing::warn!(blob = %blob.id, %error, "cannot record the end of an upload");
+        }
+    }
+
+    async fn has_blob(self: &Arc<Self>, id: BlobId) -> bool {
+        self.run_blocking(move |mirror| mirror.store.is_stored(id))
+            .await
     }
 }

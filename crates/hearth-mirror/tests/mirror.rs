@@ -40,9 +40,9 @@ async fn upload_output(
     size: usize,
 ) -> Result<BlobRef, UploadError> {
     let (blob, nar) = create_nar(size);
-    let record = network.sign_record(key_number, blob);
+    let authorization = network.sign_upload(key_number, blob);
     create_uploader(network)
-        .upload_output(&record, Content::Nar(nar.into()))
+        .upload_to_mirror(&authorization, Content::Nar(nar.into()), None)
         .await
         .map(|()| blob)
 }
@@ -70,9 +70,9 @@ async fn bound_outputs_and_sources_reach_their_three_holders() {
     let tree = tempfile::tempdir().unwrap();
     std::fs::write(tree.path().join("file"), create_nar(20 << 20).1).unwrap();
     let large_output = hash_path(tree.path()).unwrap();
-    let record = network.sign_record(0, large_output);
+    let authorization = network.sign_upload(0, large_output);
     create_uploader(&network)
-        .upload_output(&record, Content::Path(tree.path().into()))
+        .upload_to_mirror(&authorization, Content::Path(tree.path().into()), None)
         .await
         .unwrap();
     let small_output = upload_output(&network, 0, 100).await.unwrap();
@@ -101,29 +101,27 @@ async fn refuses_unauthorized_and_wrong_uploads() {
         encode_nar(blob, &nar).unwrap(),
         encode_nar(other_blob, &other_nar).unwrap(),
     );
-    let mut forged_record = network.sign_record(7, blob);
-    forged_record.signer = get_key(0).public_key();
-    let valid_record = network.sign_record(0, blob);
+    let create_header = |key_number, blob| network.sign_upload(key_number, blob).to_header_value();
+    let [signer, victim] = [7, 0].map(|number| get_key(number).public_key().to_string());
+    let forged_header = create_header(7, blob).replace(&signer, &victim);
+    assert!(forged_header.contains(&victim));
+    let valid_header = create_header(0, blob);
     let cases = [
         (None, stored.clone(), 403),
-        (Some(network.sign_record(7, blob)), stored.clone(), 403),
-        (Some(network.sign_record(1, blob)), stored.clone(), 403),
-        (Some(forged_record), stored.clone(), 403),
+        (Some(create_header(7, blob)), stored.clone(), 403),
+        (Some(create_header(1, blob)), stored.clone(), 403),
+        (Some(forged_header), stored.clone(), 403),
+        (Some(create_header(0, other_blob)), stored.clone(), 403),
+        (Some(valid_header.clone()), other_stored, 400),
         (
-            Some(network.sign_record(0, other_blob)),
-            stored.clone(),
-            403,
-        ),
-        (Some(valid_record.clone()), other_stored, 400),
-        (
-            Some(valid_record.clone()),
+            Some(valid_header.clone()),
             stored[..stored.len() - 1].to_vec(),
             400,
         ),
-        (Some(valid_record.clone()), vec![0; 2000], 413),
-        (Some(valid_record), stored, 200),
+        (Some(valid_header.clone()), vec![0; 2000], 413),
+        (Some(valid_header), stored, 200),
     ];
-    for (index, (record, body, expected_status)) in cases.into_iter().enumerate() {
+    for (index, (header, body, expected_status)) in cases.into_iter().enumerate() {
         assert_eq!(
             network.directories[0].list_ids().unwrap(),
             [],
@@ -132,10 +130,8 @@ async fn refuses_unauthorized_and_wrong_uploads() {
         let mut request = network
             .http
             .put(network.get_url(0, &format!("/{}", get_blob_path(blob.id))));
-        if let Some(record) = record {
-            let authorization =
-                hearth_core::encode(&hearth_fetch::UploadAuthorization::Record(record));
-            request = request.header("hearth-authorization", hex::encode(authorization));
+        if let Some(header) = header {
+            request = request.header("hearth-authorization", header);
         }
         assert_eq!(
             request.body(body).send().await.unwrap().status(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, Method, Uri, header};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::Response;
 use axum::routing::{get, post};
 use bytes::Bytes;
@@ -23,8 +23,9 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Upstream {
     pub(super) http: reqwest::Client,
     pub(super) urls: Arc<[String]>,
-    /// The server that answered last. A client reads the files of one snapshot from one server.
-    preferred_index: Arc<AtomicUsize>,
+    /// The server that last answered a `GET`, and a `POST`. A client reads the files of one snapshot
+    /// from one server.
+    preferred_indexes: Arc<[AtomicUsize; 2]>,
 }
 
 impl Upstream {
@@ -32,7 +33,7 @@ impl Upstream {
         Self {
             http,
             urls,
-            preferred_index: Arc::default(),
+            preferred_indexes: Arc::default(),
         }
     }
 
@@ -59,7 +60,9 @@ async fn forward_request(
     if path.contains("..") || path.contains(['%', '\\']) {
         return Err(HttpError::not_found("not an evidence file"));
     }
-    let (first_index, url_count) = (upstream.preferred_index.load(Relaxed), upstream.urls.len());
+    let preferred_index = &upstream.preferred_indexes[usize::from(method == Method::POST)];
+    let mut refusal_status = None;
+    let (first_index, url_count) = (preferred_index.load(Relaxed), upstream.urls.len());
     for index in (first_index..url_count).chain(0..first_index) {
         let url = [&upstream.urls[index], path].concat();
         let mut request = upstream
@@ -69,23 +72,39 @@ async fn forward_request(
         if let Some(range) = headers.get(header::RANGE) {
             request = request.header(header::RANGE, range);
         }
-        if let Ok(Ok(upstream_response)) =
-            tokio::time::timeout(RESPONSE_TIMEOUT, request.send()).await
-            && !upstream_response.status().is_server_error()
-        {
-            upstream.preferred_index.store(index, Relaxed);
-            let mut response = Response::builder()
-                .status(upstream_response.status())
-                .header(header::CONTENT_TYPE, "application/octet-stream");
-            for name in [header::CONTENT_LENGTH, header::CONTENT_RANGE] {
-                if let Some(value) = upstream_response.headers().get(&name) {
-                    response = response.header(name, value);
-                }
-            }
-            return response
-                .body(Body::from_stream(upstream_response.bytes_stream()))
-                .map_err(HttpError::internal);
+        let Ok(Ok(response)) = tokio::time::timeout(RESPONSE_TIMEOUT, request.send()).await else {
+            continue;
+        };
+        let is_page = (response.headers().get(header::CONTENT_TYPE))
+            .is_some_and(|value| value.as_bytes().starts_with(b"text/html"));
+        if response.status().is_success() && !is_page {
+            preferred_index.store(index, Relaxed);
+            return convert_response(response);
+        }
+        // A server that lacks the file says more about it than one that refuses the request.
+        if response.status().is_client_error() && refusal_status != Some(StatusCode::NOT_FOUND) {
+            refusal_status = Some(response.status());
         }
     }
-    Err(HttpError::unavailable("no upstream server answered"))
+    Err(HttpError::new(
+        refusal_status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE),
+        format!("none of {url_count} upstream servers answered {method} {path}"),
+    ))
+}
+
+fn convert_response(upstream_response: reqwest::Response) -> Result<Response, HttpError> {
+    let mut response = Response::builder()
+        .status(upstream_response.status())
+        .header(header::CONTENT_TYPE, "application/octet-stream");
+    for name in [
+        header::CONTENT_LENGTH,
+        header::CONTENT_RANGE,
+        header::CACHE_CONTROL,
+    ] {
+        if let Some(value) = upstream_response.headers().get(&name) {
+            response = response.header(name, value);
+        }
+    }
+    (response.body(Body::from_stream(upstream_response.bytes_stream())))
+        .map_err(HttpError::internal)
 }

@@ -9,10 +9,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::middleware::map_response;
 use hearth_api::{UrlOverrides, read_trust_file};
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_evidence::EVIDENCE_DIRECTORY;
-use hearth_fetch::server::BlobServer;
+use hearth_fetch::server::{BlobServer, forbid_caching_by_default};
 use hearth_fetch::{Fetcher, Source};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::{
@@ -107,7 +108,7 @@ pub async fn serve(
     server.register_metrics(&mut registry);
     store.register_metrics(&mut registry);
     let router = (server.create_router())
-        .merge(evidence_router)
+        .merge(evidence_router.layer(map_response(forbid_caching_by_default)))
         .merge(create_monitoring_router(registry, || Ok(())));
     tracing::info!(url = listener.get_url(), "cache is listening");
     listener.serve(router, shutdown).await;

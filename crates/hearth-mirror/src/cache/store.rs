@@ -1,6 +1,6 @@
 //! Fills a cache's directory on demand, and evicts its least recently used blobs.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +12,8 @@ use hearth_blob::{
 use hearth_core::{BlobId, BlobRef};
 use hearth_fetch::server::{Fill, ServerHooks};
 use hearth_fetch::{Fetcher, run_blocking};
-use hearth_io::Registry;
 use hearth_io::wire::fetch_bytes;
+use hearth_io::{Registry, SizedLru};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -31,48 +31,12 @@ const MAX_QUEUED_DOWNLOAD_COUNT: usize = 20_000;
 /// After this the client is told to ask again, well before its own stall timeout.
 const FILL_WAIT: Duration = Duration::from_secs(2);
 
-/// The stored blobs in order of use.
-#[derive(Default)]
-struct Usage {
-    /// Each blob's sequence number and size.
-    blobs: HashMap<BlobId, (u64, u64)>,
-    order: BTreeMap<u64, BlobId>,
-    next_sequence: u64,
-    total_size: u64,
-}
-
-impl Usage {
-    fn insert(&mut self, id: BlobId, size: u64) {
-        self.remove(id);
-        self.blobs.insert(id, (self.next_sequence, size));
-        self.order.insert(self.next_sequence, id);
-        self.next_sequence += 1;
-        self.total_size += size;
-    }
-
-    fn remove(&mut self, id: BlobId) -> Option<u64> {
-        let (sequence, size) = self.blobs.remove(&id)?;
-        self.order.remove(&sequence);
-        self.total_size -= size;
-        Some(size)
-    }
-
-    fn evict_oldest(&mut self, max_size: u64) -> Option<BlobId> {
-        let id = *self
-            .order
-            .first_key_value()
-            .filter(|_| self.total_size > max_size)?
-            .1;
-        self.remove(id).map(|_| id)
-    }
-}
-
 pub(super) struct CacheStore {
     directory: BlobDirectory,
     fetcher: Fetcher,
     upstream: Upstream,
     max_stored_bytes: u64,
-    usage: Mutex<Usage>,
+    usage: Mutex<SizedLru<BlobId, ()>>,
     /// Keyed by size too, so that a client with a wrong size fails only its own request.
     downloads: Mutex<HashMap<BlobRef, Shared<BoxFuture<'static, Fill>>>>,
     download_slots: Semaphore,
@@ -136,14 +100,14 @@ impl CacheStore {
         let Ok(metadata) = self.directory.get_path(id).metadata() else {
             return;
         };
-        let evicted_ids: Vec<_> = {
+        let evicted = {
             let mut usage = self.usage.lock();
-            usage.insert(id, metadata.len().next_multiple_of(BLOCK_BYTES));
-            let ids = std::iter::from_fn(|| usage.evict_oldest(self.max_stored_bytes)).collect();
-            self.stored_bytes.set(usage.total_size as i64);
-            ids
+            usage.insert(id, (), metadata.len().next_multiple_of(BLOCK_BYTES));
+            let evicted = usage.evict_entries(self.max_stored_bytes, |()| true);
+            self.stored_bytes.set(usage.get_total_size() as i64);
+            evicted
         };
-        for id in evicted_ids {
+        for (id, ()) in evicted {
             if let Err(error) = self.directory.remove(id) {
                 tracing::warn!(%error, "cannot delete an evicted blob");
             }
@@ -188,7 +152,11 @@ impl CacheStore {
         let _blocks = self.download_blocks.acquire_many(block_count as u32).await;
         if let Err(error) = self.fetcher.fetch_to_directory(blob, &self.directory).await {
             tracing::debug!(%error, "cannot fill the cache");
-            return Fill::Missing;
+            return if error.is_pending() {
+                Fill::Pending
+            } else {
+                Fill::Missing
+            };
         }
         self.download_count.inc();
         let store = self.clone();
@@ -237,13 +205,10 @@ impl ServerHooks for CacheHooks {
     }
 
     fn report_corruption(&self, id: BlobId) {
-        self.0.usage.lock().remove(id);
+        self.0.usage.lock().remove(&id);
     }
 
     fn record_use(&self, id: BlobId) {
-        let mut usage = self.0.usage.lock();
-        if let Some(size) = usage.remove(id) {
-            usage.insert(id, size);
-        }
+        self.0.usage.lock().get(&id);
     }
 }

@@ -15,6 +15,7 @@ use hearth_core::{
     SecretKey, Signable, Signed,
 };
 use hearth_evidence::fixture::{TestLog, create_recipe, derive_key};
+use hearth_fetch::UploadAuthorization;
 use hearth_io::{Borsh, CancellationToken, ClientOptions, Listener, build_client};
 use hearth_mirror::{Config, Mirror};
 use parking_lot::Mutex;
@@ -248,15 +249,11 @@ impl Network {
         )
     }
 
-    pub(crate) fn sign_record(&self, key_number: u8, output: BlobRef) -> Signed<Record> {
-        let outputs = output.into();
-        self.sign(
-            key_number,
-            Record::new(
-                ActionId(output.id.0),
-                Level::Base,
-                Outcome::Success { outputs },
-            ),
+    pub(crate) fn sign_upload(&self, key_number: u8, blob: BlobRef) -> UploadAuthorization {
+        UploadAuthorization::sign(
+            &self.charter.compute_network_id(),
+            &get_key(key_number),
+            blob,
         )
     }
 

@@ -1,0 +1,111 @@
+//! The cache between mock upstream servers and its readers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{StatusCode, header};
+use axum::middleware::{Next, from_fn};
+use axum::response::Html;
+use axum::routing::get;
+use hearth_blob::{BlobDirectory, Durability, Tree, get_blob_path};
+use hearth_core::BlobId;
+use hearth_fetch::server::BlobServer;
+use hearth_fetch::{Fetcher, Source, SourceRole};
+use hearth_io::{CancellationToken, Listener, build_client};
+use hearth_mirror::cache;
+
+fn bind_listener() -> Listener {
+    Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap()
+}
+
+fn start_server(router: Router) -> String {
+    let listener = bind_listener();
+    let url = listener.get_url();
+    tokio::spawn(listener.serve(router, CancellationToken::new()));
+    url
+}
+
+fn start_cache(upstream: Vec<String>) -> (String, tempfile::TempDir) {
+    let (root, listener) = (tempfile::tempdir().unwrap(), bind_listener());
+    let config = cache::Config {
+        listen: listener.get_address(),
+        tls: None,
+        data_directory: root.path().into(),
+        upstream,
+        trust_file: None,
+        url_overrides: Default::default(),
+        max_bytes: 1 << 20,
+        memory_cache_bytes: 0,
+    };
+    let url = listener.get_url();
+    tokio::spawn(cache::serve(config, listener, CancellationToken::new()));
+    (url, root)
+}
+
+/// Returns the status and the `Cache-Control` header.
+async fn fetch_head(url: String) -> (u16, String) {
+    let http = build_client(&Default::default()).unwrap();
+    let response = http.get(url).send().await.unwrap();
+    let cache_control = response.headers()[header::CACHE_CONTROL].to_str().unwrap();
+    (response.status().as_u16(), cache_control.to_owned())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leaves_an_upstream_that_refuses_in_any_way() {
+    let get_head = async || ([(header::CACHE_CONTROL, "no-cache")], "head");
+    let healthy_url = start_server(Router::new().route("/evidence/head", get(get_head)));
+    for status in [200, 302, 400, 401, 403, 404, 410, 429, 500] {
+        let status = StatusCode::from_u16(status).unwrap();
+        let refusing_url = start_server(Router::new().fallback(async move || (status, Html(""))));
+        let (url, _root) = start_cache(vec![refusing_url, healthy_url.clone()]);
+        assert_eq!(
+            fetch_head(format!("{url}/evidence/head")).await,
+            (200, "no-cache".into())
+        );
+        assert_eq!(
+            fetch_head(format!("{url}/evidence/absent")).await,
+            (404, "no-store".into())
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn machines_behind_one_cache_download_a_slow_blob_once() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = BlobDirectory::open(root.path(), Durability::Unsynced).unwrap();
+    let blob = directory
+        .insert_nar(&Tree::from_contents("input").to_nar())
+        .unwrap();
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    let delay_response = from_fn(move |request, next: Next| {
+        counter.fetch_add(1, Relaxed);
+        async {
+            // Longer than the cache holds a request.
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            next.run(request).await
+        }
+    });
+    let router = BlobServer::new(directory, 0, Arc::new(())).create_router();
+    let mirror_url = start_server(router.layer(delay_response));
+    let (url, _root) = start_cache(vec![mirror_url.clone()]);
+    let fetch_input = async |_| {
+        let sources = vec![
+            Source::parse(&mirror_url),
+            Source::new(&url, SourceRole::Cache),
+        ];
+        let fetcher = Fetcher::new(build_client(&Default::default()).unwrap(), sources);
+        fetcher.fetch_nar(blob).await.unwrap();
+    };
+    futures::future::join_all((0..4).map(fetch_input)).await;
+    assert_eq!(request_count.load(Relaxed), 1);
+
+    let get_url = |id| format!("{url}/{}", get_blob_path(id));
+    assert!(fetch_head(get_url(blob.id)).await.1.contains("immutable"));
+    assert_eq!(
+        fetch_head(get_url(BlobId([0; 32]))).await,
+        (404, "no-store".into())
+    );
+}
