@@ -52,7 +52,12 @@ pub(super) async fn show_diff(
 ) -> PageResult {
     let title = format!("Outputs {left:.16} and {right:.16}");
     let [left, right] = [left, right].map(|id| find_blob(&dashboard, &action, id));
-    let download = diff_outputs(&dashboard.fetcher, left?, right?, MAX_OUTPUT_BYTES);
+    let download = diff_outputs(
+        &dashboard.fetcher,
+        Some(left?),
+        Some(right?),
+        MAX_OUTPUT_BYTES,
+    );
     render_download(&dashboard, &title, &action, download).await
 }
 
