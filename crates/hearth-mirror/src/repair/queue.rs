@@ -90,6 +90,8 @@ struct Entry {
     unavailable_since: Instant,
     phase: Phase,
     listing: Option<Listing>,
+    /// Whether builders were asked for this damaged blob, and no rebuild was.
+    awaits_refill: bool,
     is_lost: bool,
 }
 
@@ -159,6 +161,7 @@ impl RepairQueue {
             unavailable_since: now,
             phase: Phase::Waiting(now),
             listing: None,
+            awaits_refill: false,
             is_lost: false,
         });
         // Damage tends to come in bulk, so it is queried in batches. A new blob is probably at a peer.
@@ -176,8 +179,10 @@ impl RepairQueue {
 
     /// Removes `id`, which has just been uploaded or copied.
     pub(crate) fn record_arrival(&mut self, now: Instant, id: BlobId) {
-        let entry = self.remove_entry(id);
-        if entry.is_some_and(|entry| entry.is_damage && entry.listing.is_some() && !entry.is_lost) {
+        if self
+            .remove_entry(id)
+            .is_some_and(|entry| entry.awaits_refill)
+        {
             self.refilled_at = Some(now);
         }
     }
@@ -229,6 +234,9 @@ impl RepairQueue {
             RECEIVING_TIMEOUT + Duration::from_secs(blob.size / MIN_UPLOAD_BYTES_PER_SECOND);
         if failure == Failure::Write || (failure == Failure::Receiving && age < receiving_timeout) {
             entry.is_damage |= failure == Failure::Write;
+            if entry.awaits_refill {
+                self.refilled_at = Some(now);
+            }
             (entry.unavailable_since, entry.listing, entry.is_lost) = (now, None, false);
         } else if now >= entry.unavailable_since + LISTING_DELAY {
             let listed_at = self.renew_listing(now, &mut entry.listing);
@@ -243,6 +251,7 @@ impl RepairQueue {
                     .is_some_and(|time| now < time + REFILL_TIMEOUT);
             entry.is_lost |= now >= listed_at + REFILL_TIMEOUT && !is_refilling;
             entry.is_damage |= entry.is_lost && entry.cause != Cause::Restoration;
+            entry.awaits_refill = entry.is_damage && !entry.is_lost;
         }
         let max_delay = MAX_QUERY_DELAY + QUERY_DELAY_PER_ENTRY * self.entries.len() as u32;
         entry.phase =

@@ -90,6 +90,19 @@ fn no_rebuild_is_requested_while_builders_restore_other_blobs() {
 }
 
 #[test]
+fn no_rebuild_is_requested_during_a_slow_upload_of_another_damaged_blob() {
+    let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
+    (0..2).for_each(|number| queue.add_blob(now, create_output(number), Cause::Damage));
+    fail_queries(&mut queue, &mut now, 2 * SECOND, Failure::Absent);
+    for _ in 0..60 {
+        now += SECOND;
+        queue.record_failure(now, create_output(0).blob.id, Failure::Receiving);
+        queue.record_failure(now, create_output(1).blob.id, Failure::Absent);
+    }
+    assert_eq!(list_lost_blobs(&queue), []);
+}
+
+#[test]
 fn a_withheld_variant_is_no_damage_and_is_given_up_once_every_peer_has_answered() {
     let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
     let retention = Retention::Variant([0; 32], OperatorId(0));

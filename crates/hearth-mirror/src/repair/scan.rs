@@ -101,12 +101,7 @@ impl Mirror {
             let rows = self.run_blocking(list_rows).await.unwrap_or_default();
             start = rows.last().map(|(id, _)| *id);
             for (id, row) in rows.into_iter().filter(|(_, row)| row.file.is_some()) {
-                let result = self
-                    .run_blocking(move |mirror| mirror.server.scrub_blob(id))
-                    .await;
-                if let Err(BlobError::Io(error)) = result
-                    && error.kind() != io::ErrorKind::NotFound
-                {
+                if let Err(error) = self.run_blocking(move |mirror| mirror.scrub_blob(id)).await {
                     self.report_disk_error(&error);
                 }
                 let seconds = row.nar_size.max(MIN_SCRUB_BYTES) as f64 / rate.get() as f64;
@@ -115,6 +110,17 @@ impl Mirror {
             if start.is_none() {
                 sleep(SCRUB_PAUSE).await;
             }
+        }
+    }
+
+    fn scrub_blob(&self, id: BlobId) -> io::Result<()> {
+        match self.server.scrub_blob(id) {
+            // The error may be transient, so the file stays. A scan hashes it again, or has it replaced.
+            Err(BlobError::Io(error)) if error.kind() != io::ErrorKind::NotFound => self
+                .store
+                .update(|update| update.record_missing_file(id))
+                .and(Err(error)),
+            _ => Ok(()),
         }
     }
 

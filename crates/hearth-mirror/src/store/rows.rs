@@ -219,7 +219,7 @@ impl Update<'_, '_> {
         self.write_row(blob.id, row, owners)
     }
 
-    pub(super) fn record_missing_file(&mut self, id: BlobId) -> io::Result<()> {
+    pub(crate) fn record_missing_file(&mut self, id: BlobId) -> io::Result<()> {
         match self.writer.get(BLOBS, &id)? {
             Some(row) => self.write_row(id, BlobRow { file: None, ..row }, Vec::new()),
             None => Ok(()),
