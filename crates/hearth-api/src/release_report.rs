@@ -97,6 +97,7 @@ pub fn report_package(
         outputs: list_groups(VoteStatus::Vouches),
         failures: list_groups(VoteStatus::FirstFailure),
         detail: None,
+        is_unbuildable: false,
     })
 }
 

@@ -56,6 +56,9 @@ pub struct PackageReport {
     pub failures: Vec<OutputReport>,
     /// What the action waits for, or why it is no longer built. Escape it before display.
     pub detail: Option<String>,
+    /// Whether too few operators have a machine that can finish the build. Only the planner knows.
+    #[serde(default)]
+    pub is_unbuildable: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

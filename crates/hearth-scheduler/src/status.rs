@@ -14,7 +14,7 @@ impl Driver {
         query: &ReleaseQuery,
     ) -> Result<Result<ReleaseStatus, UnknownName>, StoreError> {
         let (state, platform) = (&self.state, Platform::get_host());
-        let mut result = hearth_api::report_release(state, channel, query, &platform)?;
+        let mut result = hearth_api::report_release(|| state, channel, query, &platform)?;
         let (Ok(status), Some(planner), Some(logged)) = (
             &mut result,
             &self.planner,

@@ -31,6 +31,8 @@ pub struct UnsignedLog {
     pub state: State<MemoryStore>,
     /// For followers with their own state. The owner may drain it.
     pub entries: Vec<Entry>,
+    /// That of each release that is appended.
+    pub reference_operator: Option<OperatorId>,
 }
 
 impl UnsignedLog {
@@ -60,6 +62,7 @@ impl UnsignedLog {
             state: State::open(&genesis, MemoryStore::default())?,
             genesis: genesis.clone(),
             entries: Vec::new(),
+            reference_operator: None,
         };
         log.append(Entry::Genesis(Box::new(genesis)))?;
         let mut changes = BTreeMap::new();
@@ -137,7 +140,7 @@ impl UnsignedLog {
             expires_at: u64::MAX,
             root,
             supersedes_previous,
-            reference_operator: None,
+            reference_operator: self.reference_operator,
             message: String::new(),
         };
         self.append(Entry::Release(wrap_unsigned(release)))
