@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
@@ -28,6 +29,7 @@ struct Server {
     received_bytes: AtomicU64,
     /// Requests are refused once `received_bytes` exceeds this.
     max_received_bytes: AtomicU64,
+    delay_ms: AtomicU64,
     /// Replaces every response.
     fixed_response: Option<ChunkResponse>,
     _root: tempfile::TempDir,
@@ -44,6 +46,7 @@ impl Server {
             directory,
             received_bytes: 0.into(),
             max_received_bytes: u64::MAX.into(),
+            delay_ms: 0.into(),
             fixed_response,
             _root: root,
         });
@@ -82,6 +85,7 @@ async fn patch_blob(
         return Err(HttpError::forbidden("max_received_bytes is exceeded"));
     }
     server.received_bytes.fetch_add(body.len() as u64, Relaxed);
+    tokio::time::sleep(Duration::from_millis(server.delay_ms.load(Relaxed))).await;
     if let Some(response) = &server.fixed_response {
         return Ok(Borsh(response.clone()));
     }
@@ -236,9 +240,10 @@ async fn a_restarted_uploader_sends_only_the_rest() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn leaves_a_server_that_discards_chunks_or_assigns_an_invalid_range() {
+async fn leaves_a_server_that_stalls_or_discards_chunks_or_assigns_an_invalid_range() {
     let output = Output::new(2);
     for assigned_range in [
+        0..0,
         0..FRAME_SIZE,
         0..u64::MAX,
         Range {
@@ -257,6 +262,20 @@ async fn leaves_a_server_that_discards_chunks_or_assigns_an_invalid_range() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn leaves_a_server_that_throttles_the_first_upload() {
+    let (server, output) = (Server::start(None), Output::new(40));
+    let slow_server = Server::start(Some(ChunkResponse::Incomplete {
+        assigned_range: 0..16 << 10,
+        remaining_bytes: u64::MAX,
+        uploader_count: 1,
+    }));
+    slow_server.delay_ms.store(1_000, Relaxed);
+    output.upload_to(&[&slow_server, &server], 1).await.unwrap();
+    output.assert_stored(&server);
+    assert!(slow_server.received_bytes.load(Relaxed) < output.stored.len() as u64 / 2);
+}
+
 #[tokio::test(start_paused = true)]
 async fn requests_without_data_keep_a_blob_pending_for_a_bounded_time() {
     let (server, output) = (Server::start(None), Output::new(2));
@@ -264,7 +283,7 @@ async fn requests_without_data_keep_a_blob_pending_for_a_bounded_time() {
     for _ in 0..3_600 {
         output.send_range(&server, 0..0).await;
         pending_seconds += u32::from(server.receiver.is_receiving(output.blob.id));
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
     assert_eq!(pending_seconds, 300);
 }

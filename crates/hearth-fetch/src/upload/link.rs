@@ -77,6 +77,15 @@ pub(super) struct Server {
 }
 
 impl Server {
+    /// Returns whether uploads have shown the server to be faster than the initial window assumes.
+    pub(super) fn is_measured(&self) -> bool {
+        self.window.lock().size > INITIAL_WINDOW_BYTES
+    }
+
+    pub(super) fn estimate_duration(&self, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.window.lock().get_bytes_per_second())
+    }
+
     /// Shrinks the window after a request that got no response.
     pub(super) fn record_failure(&self) {
         let mut window = self.window.lock();
@@ -144,21 +153,20 @@ impl Link {
         Ok(response)
     }
 
-    /// Returns whether another server has taken uploads far faster than `server` does.
-    pub(super) fn is_slow(&self, server: &Server) -> bool {
-        let get_rate = |server: &Server| server.window.lock().get_bytes_per_second();
-        let threshold = get_rate(server) * SLOW_SERVER_FACTOR;
-        (self.servers.iter())
-            .filter(|other| other.window.lock().size > INITIAL_WINDOW_BYTES)
-            .any(|other| get_rate(other) > threshold)
+    /// Returns the rate below which one stream to `server` would do far better at another server.
+    pub(super) fn get_min_stream_rate(&self, server: &Server) -> f64 {
+        let best_rate = (self.servers.iter())
+            .filter(|other| !std::ptr::eq(*other, server) && other.is_measured())
+            .map(|other| other.window.lock().get_bytes_per_second())
+            .fold(0.0, f64::max);
+        best_rate / SLOW_SERVER_FACTOR / self.count_streams() as f64
     }
 
     /// Returns the time that the link needs for the unfinished uploads.
     pub(super) fn estimate_backlog(&self) -> Duration {
-        let get_seconds = |server: &Server| {
-            server.queued_bytes.load(Relaxed) as f64 / server.window.lock().get_bytes_per_second()
-        };
-        Duration::from_secs_f64(self.servers.iter().map(get_seconds).sum::<f64>().abs())
+        (self.servers.iter())
+            .map(|server| server.estimate_duration(server.queued_bytes.load(Relaxed)))
+            .sum()
     }
 }
 

@@ -4,7 +4,8 @@ mod content;
 mod link;
 mod sender;
 
-use std::sync::Arc;
+use std::convert::Infallible;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +32,9 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const HEDGE_BYTES_PER_SECOND: f64 = 1e6;
 /// For how long a mirror that failed or was overtaken is asked last.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
+/// For how long a second mirror's rate is measured, and the shortest upload that justifies it.
+const MEASUREMENT_DURATION: Duration = Duration::from_secs(2);
+const MIN_MEASURED_UPLOAD_DURATION: Duration = Duration::from_secs(30);
 /// For how long replicas beyond the majority get to finish.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(200);
 const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -125,16 +129,29 @@ impl Uploader {
         });
         let servers = Vec::from_iter(order.iter().map(|&index| &self.mirrors.servers[index]));
         let (mut attempts, mut failures) = (FuturesUnordered::new(), Vec::new());
-        let mut senders: Vec<std::sync::Weak<Sender>> = Vec::new();
+        // One for each mirror that was asked. That of a failed attempt has been dropped.
+        let mut senders: Vec<Weak<Sender>> = Vec::new();
         loop {
             let position = senders.len();
-            let has_response = (senders.iter())
-                .any(|sender| sender.upgrade().is_some_and(|each| each.has_response()));
+            let has_response = senders
+                .iter()
+                .filter_map(Weak::upgrade)
+                .any(|sender| sender.has_response());
             if let Some(server) = servers.get(position).filter(|_| !has_response) {
-                let has_alternative = position + 1 < servers.len();
-                let sender = Arc::new(Sender::new(upload, &self.mirrors, server, has_alternative));
+                let alternative = servers.get(position + 1).copied();
+                let sender = Arc::new(Sender::new(
+                    upload,
+                    &self.mirrors,
+                    server,
+                    alternative.is_some(),
+                ));
                 senders.push(Arc::downgrade(&sender));
-                attempts.push(async move { (position, sender.send_blob().await) });
+                attempts.push(async move {
+                    tokio::select! {
+                        result = sender.send_blob() => (position, result),
+                        never = self.measure_alternative(upload, &sender, alternative) => match never {},
+                    }
+                });
             }
             match tokio::time::timeout(hedge_delay, attempts.next()).await {
                 Ok(Some((position, Ok(())))) => {
@@ -150,6 +167,26 @@ impl Uploader {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Briefly sends a long upload to `alternative` too, if its rate is unknown. Without a second rate,
+    /// a mirror that throttles `sender` would look like a slow link.
+    async fn measure_alternative(
+        &self,
+        upload: &Upload,
+        sender: &Sender<'_>,
+        alternative: Option<&Server>,
+    ) -> Infallible {
+        if let Some(server) = alternative {
+            tokio::time::sleep(REQUEST_TIMEOUT).await;
+            while server.is_measured() || sender.estimate_duration() < MIN_MEASURED_UPLOAD_DURATION
+            {
+                tokio::time::sleep(REQUEST_TIMEOUT).await;
+            }
+            let sender = Sender::new(upload, &self.mirrors, server, false);
+            let _ = tokio::time::timeout(MEASUREMENT_DURATION, sender.send_blob()).await;
+        }
+        std::future::pending().await
     }
 
     /// `PUT`s `body` at `<directory>/<id>` on the first mirror, in the order for `id`, that takes it.

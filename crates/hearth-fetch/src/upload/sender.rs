@@ -24,20 +24,18 @@ const MAX_SINGLE_REQUEST_BYTES: u64 = 16 << 10;
 /// For one chunk, which flow control sizes to take a fraction of a second.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RESPONSE_BYTES: usize = 1024;
-/// For how long after its last response a server that holds part of the blob is tried again.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(15);
-/// The rate that converts what a server holds into the time that is worth waiting for it.
-const RESUME_BYTES_PER_SECOND: f64 = 1e6;
-/// For how long a server may assign nothing while the blob makes no progress. It covers the sync of
-/// a large file.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A server that fails or stalls is given the time that its part of the blob would take to send again
+/// at this rate, up to the maximum.
+const RESUME_BYTES_PER_SECOND: f64 = 2e6;
+const MAX_RESUME_TIMEOUT: Duration = Duration::from_secs(45);
 /// How often a queued upload tells the server that it still exists.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const FIRST_KEEPALIVE_DELAY: Duration = Duration::from_millis(200);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// For how long a server must be far slower than another before the upload leaves it.
-const SLOW_SERVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How far a stream may fall behind the minimum rate, besides the resume timeout.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_BYTES_PER_SECOND: f64 = 1024.0;
 /// A server that asks for this many copies of the file is discarding them.
 const MAX_COPY_COUNT: u64 = 3;
 
@@ -54,8 +52,13 @@ pub(super) enum SendError {
 impl SendError {
     /// Returns whether the same request may succeed soon.
     pub(super) fn is_transient(&self) -> bool {
-        matches!(self, Self::Request(error)
-            if error.get_status().is_none_or(|status| status.is_server_error()))
+        match self {
+            Self::Request(error) => error
+                .get_status()
+                .is_none_or(|status| status.is_server_error()),
+            Self::Slow => true,
+            Self::InvalidRange { .. } => false,
+        }
     }
 }
 
@@ -79,14 +82,26 @@ pub(super) struct Upload {
 #[derive(Default)]
 struct Progress {
     last_response_at: Option<Instant>,
-    /// The first of the consecutive responses that assigned nothing and showed no progress.
-    stalled_since: Option<Instant>,
-    slow_since: Option<Instant>,
     /// The most that the server has reported to hold.
     verified_bytes: u64,
     sent_bytes: u64,
     /// This upload's part of [`Server::queued_bytes`].
     queued_bytes: u64,
+}
+
+impl Progress {
+    fn get_resume_timeout(&self) -> Duration {
+        Duration::from_secs_f64(self.verified_bytes as f64 / RESUME_BYTES_PER_SECOND)
+            .min(MAX_RESUME_TIMEOUT)
+    }
+}
+
+/// Measures how far one stream is behind its minimum rate.
+struct StallTimer {
+    deficit: Duration,
+    checked_at: Instant,
+    /// The sum of the sent and the verified bytes at `checked_at`.
+    byte_count: u64,
 }
 
 /// One attempt to make `server` store a blob.
@@ -129,6 +144,12 @@ impl<'a> Sender<'a> {
 
     pub(super) fn get_verified_bytes(&self) -> u64 {
         self.progress.lock().verified_bytes
+    }
+
+    /// Returns the time that this uploader's share of the rest needs at this server's rate.
+    pub(super) fn estimate_duration(&self) -> Duration {
+        let queued_bytes = self.progress.lock().queued_bytes;
+        self.server.estimate_duration(queued_bytes)
     }
 
     pub(super) async fn send_blob(&self) -> Result<(), SendError> {
@@ -177,17 +198,28 @@ impl<'a> Sender<'a> {
     /// Returns when the blob is stored.
     async fn run_stream(&self, stream_index: u8) -> Result<(), SendError> {
         let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+        let mut timer = StallTimer {
+            deficit: Duration::ZERO,
+            checked_at: Instant::now(),
+            byte_count: 0,
+        };
         loop {
+            let queued_at = Instant::now();
             let permit = self.server.acquire_stream(self.upload.blob.size).await;
+            timer.checked_at += queued_at.elapsed();
             let mut range = 0..0;
             loop {
                 let chunk_size = self.link.get_chunk_size(self.server);
                 range.end = range.end.min(range.start + chunk_size);
-                match self.send_chunk(stream_index, range, chunk_size).await? {
-                    None => return Ok(()),
-                    Some(next_range) if next_range.is_empty() => break,
-                    Some(next_range) => range = next_range,
+                let Some(next_range) = self.send_chunk(stream_index, range, chunk_size).await?
+                else {
+                    return Ok(());
+                };
+                self.check_progress(&mut timer)?;
+                if next_range.is_empty() {
+                    break;
                 }
+                range = next_range;
                 backoff.reset();
             }
             drop(permit);
@@ -233,8 +265,11 @@ impl<'a> Sender<'a> {
             }) => {
                 let remaining_bytes = remaining_bytes.min(stored_size);
                 self.set_queued_bytes(remaining_bytes / u64::from(uploader_count.max(1)));
-                let is_idle = assigned_range.is_empty() && next_chunk_bytes > 0;
-                self.check_progress(chunk_size, stored_size - remaining_bytes, is_idle)?;
+                let mut progress = self.progress.lock();
+                progress.last_response_at = Some(Instant::now());
+                progress.verified_bytes =
+                    progress.verified_bytes.max(stored_size - remaining_bytes);
+                progress.sent_bytes += chunk_size;
                 Ok(Some(assigned_range))
             }
             Err(error) => self.check_resumable(error.into()).map(|()| Some(0..0)),
@@ -248,24 +283,23 @@ impl<'a> Sender<'a> {
     }
 
     /// Fails if the server stalls, discards what it gets, or is far slower than the link.
-    fn check_progress(
-        &self,
-        chunk_size: u64,
-        verified_bytes: u64,
-        is_idle: bool,
-    ) -> Result<(), SendError> {
-        let (progress, now) = (&mut *self.progress.lock(), Instant::now());
-        let get_duration = |since: &mut Option<Instant>, condition: bool| {
-            *since = condition.then(|| since.unwrap_or(now));
-            now - since.unwrap_or(now)
+    fn check_progress(&self, timer: &mut StallTimer) -> Result<(), SendError> {
+        let min_rate = match self.has_alternative {
+            true => self
+                .link
+                .get_min_stream_rate(self.server)
+                .max(MIN_BYTES_PER_SECOND),
+            false => MIN_BYTES_PER_SECOND,
         };
-        let is_stalled = is_idle && verified_bytes <= progress.verified_bytes;
-        progress.last_response_at = Some(now);
-        progress.verified_bytes = progress.verified_bytes.max(verified_bytes);
-        progress.sent_bytes += chunk_size;
-        let is_slow = self.has_alternative && !is_idle && self.link.is_slow(self.server);
-        if get_duration(&mut progress.stalled_since, is_stalled) > STALL_TIMEOUT
-            || get_duration(&mut progress.slow_since, is_slow) > SLOW_SERVER_TIMEOUT
+        let progress = self.progress.lock();
+        let byte_count = progress.sent_bytes + progress.verified_bytes;
+        let credit = Duration::from_secs_f64((byte_count - timer.byte_count) as f64 / min_rate);
+        *timer = StallTimer {
+            deficit: (timer.deficit + timer.checked_at.elapsed()).saturating_sub(credit),
+            checked_at: Instant::now(),
+            byte_count,
+        };
+        if timer.deficit > STALL_TIMEOUT + progress.get_resume_timeout()
             || progress.sent_bytes > MAX_COPY_COUNT * self.upload.encoded.encoding.stored_size
         {
             return Err(SendError::Slow);
@@ -276,8 +310,7 @@ impl<'a> Sender<'a> {
     /// Returns `error` unless waiting for this server costs less than starting over at another.
     fn check_resumable(&self, error: SendError) -> Result<(), SendError> {
         let progress = self.progress.lock();
-        let saved_seconds = progress.verified_bytes as f64 / RESUME_BYTES_PER_SECOND;
-        let timeout = RESUME_TIMEOUT.min(MAX_RETRY_DELAY + Duration::from_secs_f64(saved_seconds));
+        let timeout = MAX_RETRY_DELAY + progress.get_resume_timeout();
         if matches!(error, SendError::Request(RequestError::Transport(_))) {
             self.server.record_failure();
         }
