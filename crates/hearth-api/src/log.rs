@@ -38,6 +38,10 @@ pub const REVOKED_KEYS_PATH: &str = "/v1/revoked-keys";
 /// `POST`: a `hearth_verify::ConfirmationRequest` to this replica's linearizable
 /// `Signed<Confirmation>`. The answer is 409 if the log does not extend the request's checkpoint.
 pub const CONFIRM_PATH: &str = "/v1/confirm";
+/// `POST`: a [`crate::status::StatusRequest`] to this replica's linearizable `Signed<StatusResponse>`.
+pub const RELEASE_STATUS_PATH: &str = "/v1/release-status";
+/// `GET`: the linearizable number of leaves, as a `u64`.
+pub const SIZE_PATH: &str = "/v1/size";
 /// `GET`: a [`ReplicaStatus`] as JSON, also during recovery.
 pub const STATUS_PATH: &str = "/v1/status";
 

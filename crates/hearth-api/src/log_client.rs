@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH,
     ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState, MAX_RECORD_QUERY_LENGTH, RECORDS_PATH,
-    REVOKED_KEYS_PATH, Receipt, Rejection, STATE_PATH,
+    REVOKED_KEYS_PATH, Receipt, Rejection, SIZE_PATH, STATE_PATH,
 };
 use crate::replica_set::ReplicaSet;
 
@@ -220,6 +220,12 @@ impl LogClient {
         .await
     }
 
+    /// Returns a size that covers every entry that anyone was shown before the call. A follower that
+    /// has applied that many gives no stale answer.
+    pub async fn fetch_size(&self) -> Result<u64, LogError> {
+        decode_body(&self.get(SIZE_PATH, Duration::ZERO).await?)
+    }
+
     pub async fn fetch_amendments(&self) -> Result<Vec<MultiSigned<Amendment>>, LogError> {
         decode_body(&self.get(AMENDMENTS_PATH, Duration::ZERO).await?)
     }
@@ -247,7 +253,7 @@ impl LogClient {
         Ok(records)
     }
 
-    async fn post_query(
+    pub(crate) async fn post_query(
         &self,
         path: &str,
         query: &impl borsh::BorshSerialize,

@@ -9,10 +9,8 @@ mod objects;
 mod publish;
 mod recipe_file;
 mod source;
-mod status;
 
 pub use collection::{Collection, CollectionError};
 pub use load::load_collection;
 pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 pub use source::Source;
-pub use status::{StatusClient, StatusError};

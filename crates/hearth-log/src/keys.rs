@@ -1,8 +1,7 @@
 //! A replica's three keys, which derive from its one key file.
 
-use hearth_core::{Charter, NetworkId, Replica, SecretKey, Signed, VrfKey, VrfProof};
+use hearth_core::{Charter, NetworkId, Replica, SecretKey, Signable, Signed, VrfKey, VrfProof};
 use hearth_tlog::{Checkpoint, NoteKey, NoteSignature, NoteSigner};
-use hearth_verify::Confirmation;
 
 /// Signs checkpoints and produces seed shares.
 pub struct ReplicaKeys {
@@ -28,12 +27,8 @@ impl ReplicaKeys {
         NoteKey::for_log(origin, self.key.public_key().0)
     }
 
-    pub(crate) fn sign_confirmation(
-        &self,
-        network: &NetworkId,
-        confirmation: Confirmation,
-    ) -> Signed<Confirmation> {
-        Signed::new(network, &self.key, confirmation)
+    pub(crate) fn sign_response<T: Signable>(&self, network: &NetworkId, body: T) -> Signed<T> {
+        Signed::new(network, &self.key, body)
     }
 
     pub fn prove_share(&self, input: &[u8; 32]) -> VrfProof {

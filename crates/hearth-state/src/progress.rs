@@ -23,6 +23,8 @@ pub enum PackageStatus {
     Blocked,
     /// As `Installable`, but the runtime closure holds an output that the user must build.
     NeedsLocalBuild,
+    /// As `Installable`, but no mirror serves its whole closure now. The state never derives it.
+    Accepted,
 }
 
 impl PackageStatus {
@@ -39,6 +41,7 @@ pub struct Progress {
     pub waiting_count: u32,
     pub building_count: u32,
     pub installable_count: u32,
+    pub accepted_count: u32,
     pub needs_local_build_count: u32,
     pub disputed_count: u32,
     pub failed_count: u32,
@@ -56,6 +59,7 @@ impl Progress {
                 PackageStatus::Building => &mut progress.building_count,
                 PackageStatus::Installable => &mut progress.installable_count,
                 PackageStatus::NeedsLocalBuild => &mut progress.needs_local_build_count,
+                PackageStatus::Accepted => &mut progress.accepted_count,
                 PackageStatus::Disputed => &mut progress.disputed_count,
                 PackageStatus::Failed => &mut progress.failed_count,
                 PackageStatus::Inconclusive => &mut progress.inconclusive_count,

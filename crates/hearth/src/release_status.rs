@@ -1,21 +1,24 @@
-//! Selects a release, waits for a scheduler's report on it, and formats that.
+//! Selects a release, fetches or waits for its status, and formats that.
 
 use std::fmt::Write;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::anyhow;
-use hearth_api::status::{PackageReport, ReleaseQuery, ReleaseStatus};
-use hearth_collection::{StatusClient, StatusError};
-use hearth_core::{ChannelName, PackageName};
-use hearth_io::WithHint;
+use hearth_api::status::{LoggedStatus, PackageReport, ReleaseQuery, ReleaseStatus, StatusClient};
+use hearth_core::ChannelName;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::context::Context;
-use crate::exit::{ExitStatus, WithExitStatus};
+use crate::exit::ExitStatus;
 use crate::format::{format_count, format_table};
-use crate::network::Network;
+use crate::network::{Network, convert_log_error};
+use crate::progress::ProgressBar;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// How long a wait continues while no scheduler answers. It covers a failover and a log replay.
+/// Polls are this many times as far apart as one takes, so a large release costs a replica little.
+const POLL_IDLE_FACTOR: u32 = 20;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a wait continues while the log or every mirror is unavailable.
 const MAX_OUTAGE: Duration = Duration::from_secs(120);
 /// The number of packages in each list of the text report.
 const MAX_SHOWN_COUNT: usize = 10;
@@ -31,14 +34,12 @@ pub(crate) struct StatusArguments {
 }
 
 impl StatusArguments {
-    /// Asks the log for the selected release, and then a scheduler for its status.
-    pub(crate) async fn fetch_release_status(
+    /// Asks the log for the selected release.
+    pub(crate) async fn select_release(
         self,
         network: Network,
-        package: Option<PackageName>,
-        wait: &WaitArguments,
         context: &Context,
-    ) -> anyhow::Result<ReleaseStatus> {
+    ) -> anyhow::Result<(StatusClient, ChannelName, ReleaseQuery)> {
         let (charter, state) = network.fetch_heads().await?;
         let channel = network.select_channel(self.channel, &charter, context)?;
         let latest_sequence = state
@@ -56,17 +57,20 @@ impl StatusArguments {
         }
         let query = ReleaseQuery {
             sequence: Some(sequence),
-            package,
+            ..ReleaseQuery::default()
         };
-        let client = StatusClient::new(network.http, &charter);
-        fetch_status(&client, &channel, &query, wait, context).await
+        Ok((
+            StatusClient::new(network.http, &network.genesis, &charter),
+            channel,
+            query,
+        ))
     }
 }
 
 #[derive(Default, clap::Args)]
 pub(crate) struct WaitArguments {
     /// Wait until every package is installable or has a known reason not to be. The exit status is 3 if
-    /// another release supersedes this one first.
+    /// another release replaces an unfinished package first.
     #[arg(long)]
     pub(crate) wait: bool,
     /// Stop waiting after this many seconds, with exit status 4.
@@ -81,89 +85,188 @@ pub(crate) async fn fetch_status(
     query: &ReleaseQuery,
     wait: &WaitArguments,
     context: &Context,
-) -> anyhow::Result<ReleaseStatus> {
-    let started_at = Instant::now();
+) -> anyhow::Result<LoggedStatus> {
+    if wait.wait {
+        let seconds = wait.timeout.unwrap_or(u64::MAX);
+        return wait_for_release(
+            client,
+            channel,
+            query,
+            Duration::from_secs(seconds),
+            context,
+        )
+        .await;
+    }
+    let result = client.fetch_logged_status(channel, query).await;
+    let mut logged = result
+        .map_err(convert_log_error)?
+        .map_err(convert_unknown_name)?;
+    let (availability, planned) = tokio::join!(client.fetch_availability(&logged, query), async {
+        match logged.status.progress.is_settled() {
+            true => None,
+            false => client.fetch_planner_status(channel, query).await,
+        }
+    });
+    logged.status.apply_availability(availability.as_ref());
+    if let Some(planned) = planned {
+        logged.status.add_planner_details(planned);
+    }
+    Ok(logged)
+}
+
+async fn wait_for_release(
+    client: &StatusClient,
+    channel: &ChannelName,
+    query: &ReleaseQuery,
+    timeout: Duration,
+    context: &Context,
+) -> anyhow::Result<LoggedStatus> {
+    let (started_at, mut bar) = (Instant::now(), context.create_progress_bar());
     let mut last_answer_at = started_at;
-    let mut bar = context.create_progress_bar();
     loop {
-        match client.fetch_status(channel, query).await {
-            Ok(status) if !wait.wait || is_final(&status) => return Ok(status),
-            Ok(status) => {
-                last_answer_at = Instant::now();
-                let progress = status.progress;
-                let settled_count = progress
-                    .package_count
-                    .saturating_sub(progress.waiting_count)
-                    .saturating_sub(progress.building_count);
-                bar.update(
-                    settled_count.into(),
-                    progress.package_count.into(),
-                    &format_progress(&status),
-                );
-            }
-            Err(error @ StatusError::UnknownPackage(_)) => {
-                return Err(error)
-                    .with_hint("`hearth search` lists the packages of a channel")
-                    .with_exit_status(ExitStatus::InvalidInput);
-            }
-            Err(error) => {
-                // A scheduler reads a new release within milliseconds, but not at once.
-                let max_outage = if wait.wait {
-                    MAX_OUTAGE
+        let poll_time = Instant::now();
+        let result = client.fetch_logged_status(channel, query).await;
+        let next_poll_time = poll_time
+            + (poll_time.elapsed() * POLL_IDLE_FACTOR).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        let outage = match result {
+            Err(error) => Some(convert_log_error(error)),
+            Ok(logged) => {
+                let mut logged = logged.map_err(convert_unknown_name)?;
+                let has_ended = logged.is_abandoned || logged.status.progress.is_settled();
+                let availability = if has_ended {
+                    client.fetch_availability(&logged, query).await
                 } else {
-                    5 * POLL_INTERVAL
+                    None
                 };
-                if last_answer_at.elapsed() > max_outage {
-                    return Err(error)
-                        .with_hint("check that a scheduler is running")
-                        .with_exit_status(ExitStatus::Unavailable);
+                let status = &mut logged.status;
+                status.apply_availability(availability.as_ref());
+                if logged.is_abandoned || has_ended && status.progress.accepted_count == 0 {
+                    return Ok(logged);
                 }
+                if !has_ended
+                    && let Ok(Some(planned)) =
+                        timeout_at(next_poll_time, client.fetch_planner_status(channel, query))
+                            .await
+                {
+                    status.add_planner_details(planned);
+                }
+                draw_progress(&mut bar, status);
+                // A mirror restores an evicted output of a superseded release only for an install.
+                (has_ended && (availability.is_none() || status.is_superseded)).then(|| {
+                    let packages =
+                        format_count(status.progress.accepted_count as usize, "accepted package");
+                    ExitStatus::Unavailable.wrap_with_hint(
+                        anyhow!("no mirror serves {packages}"),
+                        "check that a mirror is running",
+                    )
+                })
             }
+        };
+        match outage {
+            None => last_answer_at = Instant::now(),
+            Some(error)
+                if last_answer_at.elapsed() > MAX_OUTAGE || started_at.elapsed() >= timeout =>
+            {
+                return Err(error);
+            }
+            Some(_) => {}
         }
-        if let Some(timeout) = wait
-            .timeout
-            .filter(|timeout| started_at.elapsed().as_secs() >= *timeout)
-        {
-            return Err(anyhow!("the release is still building after {timeout} s"))
-                .with_hint("`hearth status` shows what it waits for")
-                .with_exit_status(ExitStatus::Unavailable);
+        if started_at.elapsed() >= timeout {
+            let error = anyhow!(
+                "the release is not installable after {} s",
+                timeout.as_secs()
+            );
+            return Err(ExitStatus::Unavailable
+                .wrap_with_hint(error, "`hearth status` shows what it waits for"));
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        sleep_until(next_poll_time).await;
     }
 }
 
-/// A superseded release may never settle, because nothing new is scheduled for it.
-fn is_final(status: &ReleaseStatus) -> bool {
-    status.progress.is_settled() || status.is_superseded || status.error.is_some()
+fn convert_unknown_name(message: String) -> anyhow::Error {
+    ExitStatus::InvalidInput.wrap_with_hint(
+        anyhow!(message),
+        "`hearth search` lists the packages of a channel",
+    )
+}
+
+fn draw_progress(bar: &mut ProgressBar, status: &ReleaseStatus) {
+    let progress = status.progress;
+    let open_count = progress
+        .waiting_count
+        .saturating_add(progress.building_count);
+    let settled_count = progress.package_count.saturating_sub(open_count);
+    // Mirrors are not asked before the log has settled.
+    let message = match open_count {
+        0 => format_progress(status),
+        _ => format_counts(status, (progress.accepted_count, "accepted"), 0),
+    };
+    bar.update(
+        settled_count.into(),
+        progress.package_count.into(),
+        &message,
+    );
 }
 
 /// Fails if a wait ended although the release will not be finished.
-pub(crate) fn require_finished(status: &ReleaseStatus) -> anyhow::Result<()> {
+pub(crate) fn require_finished(
+    LoggedStatus {
+        status,
+        is_abandoned,
+        ..
+    }: &LoggedStatus,
+) -> anyhow::Result<()> {
     let release = format!("{} release {}", status.channel, status.sequence);
     let (error, hint) = match &status.error {
         Some(cause) => (
             anyhow!("{release} cannot be built: {cause}"),
             "publish a corrected release".to_owned(),
         ),
-        None if status.progress.is_settled() => return Ok(()),
-        None => (
+        None if !is_abandoned => return Ok(()),
+        None if status.is_superseded => (
             anyhow!("{release} was superseded before it was built"),
             format!(
                 "`hearth status --channel {} --wait` waits for the latest release",
                 status.channel
             ),
         ),
+        None => (
+            anyhow!("{release} has format version 1, which is no longer built"),
+            "publish its collection again".to_owned(),
+        ),
     };
     Err(ExitStatus::Refused.wrap_with_hint(error, hint))
 }
 
+pub(crate) fn format_package_status(package: &PackageReport) -> String {
+    match package.is_unbuildable {
+        true => "unbuildable".to_owned(),
+        false => serde_json::json!(package.status)
+            .as_str()
+            .unwrap_or_default()
+            .to_owned(),
+    }
+}
+
 fn format_progress(status: &ReleaseStatus) -> String {
     let progress = &status.progress;
-    let mut text = format!(
-        "{} of {} packages installable",
-        progress.installable_count, progress.package_count
-    );
+    format_counts(
+        status,
+        (progress.installable_count, "installable"),
+        progress.accepted_count,
+    )
+}
+
+fn format_counts(
+    status: &ReleaseStatus,
+    (count, label): (u32, &str),
+    unserved_count: u32,
+) -> String {
+    let progress = &status.progress;
+    let mut text = format!("{count} of {} packages {label}", progress.package_count);
     let counts = [
+        (unserved_count, "accepted but not served by a mirror"),
+        (progress.needs_local_build_count, "with a local build"),
         (progress.building_count, "building"),
         (progress.waiting_count, "waiting"),
         (progress.disputed_count, "disputed"),
@@ -219,7 +322,7 @@ pub(crate) fn format_status(status: &ReleaseStatus) -> String {
 fn format_row(package: &PackageReport) -> [String; 4] {
     [
         format!("  {}", package.name),
-        format!("{:?}", package.status).to_lowercase(),
+        format_package_status(package),
         format_count(package.dependent_count as usize, "dependent"),
         package.detail.clone().unwrap_or_default(),
     ]

@@ -5,8 +5,8 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use hearth_api::status::ReleaseQuery;
-use hearth_collection::{PublishOptions, Publisher, StatusClient, load_collection};
+use hearth_api::status::{ReleaseQuery, StatusClient};
+use hearth_collection::{PublishOptions, Publisher, load_collection};
 use hearth_devnet::Devnet;
 use hearth_io::{ClientOptions, build_client};
 
@@ -48,7 +48,7 @@ pub(crate) async fn build_sample_collection(
         .publish_collection(&collection, &options)
         .await?;
     let (client, query) = (
-        StatusClient::new(http, &devnet.genesis),
+        StatusClient::new(http, &devnet.genesis, &devnet.genesis),
         ReleaseQuery::default(),
     );
     let wait = WaitArguments {

@@ -3,6 +3,7 @@
 mod applier;
 mod blobs;
 mod checkpoints;
+mod confirmations;
 mod cosigners;
 mod error;
 mod fairness;

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::{ConnectInfo, DefaultBodyLimit, Path, Query, State};
-use axum::http::{Extensions, HeaderMap, StatusCode, header};
+use axum::http::{Extensions, HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use hearth_api::log::{
-    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, CHECKPOINT_PATH, CONFIRM_PATH, CheckpointQuery,
-    ENTRIES_PATH, EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES,
+    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH,
+    EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES,
     MAX_RECORD_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery,
     ReplicaStatus, STATE_PATH, STATUS_PATH,
 };
@@ -20,7 +20,6 @@ use hearth_consensus::Role;
 use hearth_core::{ActionId, ObjectId};
 use hearth_io::{Borsh, HttpError};
 use hearth_tlog::{SignedCheckpoint, TileId, TileKind, split_bundle};
-use hearth_verify::{ConfirmationRequest, MAX_CONFIRMED_ACTION_COUNT, MAX_CONFIRMED_PACKAGE_COUNT};
 use serde_json::json;
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
@@ -54,7 +53,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route(AMENDMENTS_PATH, get(get_amendments))
         .route(REVOKED_KEYS_PATH, get(get_revoked_keys))
         .route(RECORDS_PATH, post(list_records))
-        .route(CONFIRM_PATH, post(confirm_query))
+        .merge(super::confirmations::create_router())
         .route(STATUS_PATH, get(get_status))
         .route(HAS_OBJECTS_PATH, post(check_objects))
         .route(&format!("{ACTIONS_PATH}/{{action}}"), get(get_action))
@@ -310,34 +309,6 @@ async fn list_records(
     node.run_read(read_page).await
 }
 
-async fn confirm_query(
-    State(node): NodeState,
-    Borsh(request): Borsh<ConfirmationRequest>,
-) -> Result<Response, NodeError> {
-    if request.actions.len() > MAX_CONFIRMED_ACTION_COUNT
-        || request.packages.len() > MAX_CONFIRMED_PACKAGE_COUNT
-    {
-        return Err(HttpError::bad_request(format!(
-            "a request names at most {MAX_CONFIRMED_ACTION_COUNT} actions and {MAX_CONFIRMED_PACKAGE_COUNT} packages"
-        ))
-        .into());
-    }
-    node.check_recovered()?;
-    node.wait_for_barrier().await?;
-    let confirm = move |node: &Node| {
-        if let Some((size, root)) = request.checkpoint
-            && (size > *node.size.borrow() || node.files.compute_root(size)? != root)
-        {
-            let message = format!("the log does not extend the client's checkpoint of size {size}");
-            return Ok(HttpError::new(StatusCode::CONFLICT, message).into_response());
-        }
-        let confirmation =
-            hearth_api::create_confirmation(node.machine.read().get_state(), &request)?;
-        Ok(Borsh(node.keys.sign_confirmation(&node.network, confirmation)).into_response())
-    };
-    node.run_read(confirm).await
-}
-
 async fn get_action(
     State(node): NodeState,
     Path(action): Path<ActionId>,
@@ -360,6 +331,9 @@ async fn get_action(
             || json!({ "verdict": "unscheduled" }),
             |verdict| json!(verdict),
         );
+        if let Some(blob) = report.pointer("/content/blob").cloned() {
+            report["output"] = blob;
+        }
         report["action"] = json!(action);
         report["checkpoint_size"] = json!(size);
         report["entries"] = history

@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::context::Context;
 use crate::format::{format_count, format_release_options, format_table};
 use crate::network::NetworkArguments;
-use crate::release_status::{StatusArguments, WaitArguments};
+use crate::release_status::{StatusArguments, WaitArguments, fetch_status, format_package_status};
 
 /// List the disputed, inconclusive and failed packages of a release, those that block the most first.
 ///
@@ -34,8 +34,15 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let Arguments { release, network } = arguments;
     let options = format_release_options(release.channel.as_ref(), release.release);
     let (network, wait) = (network.connect(context)?, WaitArguments::default());
-    let mut status =
-        context.block_on(release.fetch_release_status(network, None, &wait, context))?;
+    let mut status = context.block_on(async {
+        let (client, channel, query) = release.select_release(network, context).await?;
+        Ok(fetch_status(&client, &channel, &query, &wait, context)
+            .await?
+            .status)
+    })?;
+    status.building.retain(|package| package.is_unbuildable);
+    let unbuildable_count = status.building.len() as u32;
+    status.blockers.append(&mut status.building);
     status
         .blockers
         .sort_by_key(|package| (Reverse(package.dependent_count), package.name.clone()));
@@ -46,7 +53,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         dispute_count: progress
             .disputed_count
             .saturating_add(progress.inconclusive_count)
-            .saturating_add(progress.failed_count),
+            .saturating_add(progress.failed_count)
+            .saturating_add(unbuildable_count),
         blocked_count: progress.blocked_count,
         disputes: status.blockers,
     };
@@ -60,7 +68,7 @@ fn format_report(report: &Report, options: &str) -> String {
     }
     let header = ["PACKAGE", "STATUS", "BLOCKS", "OUTPUTS"].map(str::to_owned);
     let format_row = |package: &PackageReport| {
-        let status = format!("{:?}", package.status).to_lowercase();
+        let status = format_package_status(package);
         [
             package.name.to_string(),
             status,

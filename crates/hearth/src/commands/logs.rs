@@ -1,6 +1,5 @@
 use anyhow::anyhow;
-use hearth_api::StatusClient;
-use hearth_api::status::ReleaseQuery;
+use hearth_api::status::{ReleaseQuery, StatusClient};
 use hearth_core::{ActionId, OperatorName, Outcome, PackageName};
 use hearth_inspect::{fetch_log, fetch_run_log};
 use hearth_io::SourceLocation;

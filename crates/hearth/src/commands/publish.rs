@@ -1,10 +1,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hearth_api::status::{ReleaseQuery, ReleaseStatus};
+use hearth_api::status::{ReleaseQuery, ReleaseStatus, StatusClient};
 use hearth_collection::{
-    DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher, StatusClient,
-    load_collection,
+    DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher, load_collection,
 };
 use hearth_core::{ChannelName, OperatorName};
 use hearth_fetch::UploadError;
@@ -102,7 +101,7 @@ struct Report {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let report = context.block_on(async {
+    context.block_on(async {
         let (network, publisher) = arguments.release.connect(context)?;
         let collection =
             load_collection(&arguments.directory, &context.get_directories()?.cache).await?;
@@ -123,21 +122,21 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             package_count,
             status: None,
         };
-        if arguments.wait.wait {
-            context.print_progress(format_report(&report));
-            let client = StatusClient::new(network.http, &charter);
-            let query = ReleaseQuery {
-                sequence: Some(report.publication.release.sequence),
-                package: None,
-            };
-            report.status = Some(
-                fetch_status(&client, &options.channel, &query, &arguments.wait, context).await?,
-            );
+        if !arguments.wait.wait {
+            return context.print_report(&report, format_report);
         }
-        Ok(report)
-    })?;
-    context.print_report(&report, format_report)?;
-    report.status.as_ref().map_or(Ok(()), require_finished)
+        context.print_progress(format_report(&report));
+        let client = StatusClient::new(network.http, &network.genesis, &charter);
+        let query = ReleaseQuery {
+            sequence: Some(report.publication.release.sequence),
+            ..ReleaseQuery::default()
+        };
+        let logged =
+            fetch_status(&client, &options.channel, &query, &arguments.wait, context).await?;
+        report.status = Some(logged.status.clone());
+        context.print_report(&report, format_report)?;
+        require_finished(&logged)
+    })
 }
 
 fn format_report(

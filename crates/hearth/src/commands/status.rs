@@ -1,16 +1,23 @@
-use hearth_core::PackageName;
+use hearth_api::status::ReleaseQuery;
+use hearth_core::{PackageName, Platform};
 
 use crate::context::Context;
 use crate::network::NetworkArguments;
-use crate::release_status::{StatusArguments, WaitArguments, format_status, require_finished};
+use crate::release_status::{
+    StatusArguments, WaitArguments, fetch_status, format_status, require_finished,
+};
 
 /// Show how far a release is built, and what it waits for.
 ///
-/// The report comes from a scheduler and is advisory: `install` verifies everything itself.
+/// The log reports what is accepted under the network's policy, and a mirror what can be fetched.
+/// `install` verifies everything itself.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// Report only on this package and the build graph below it.
     package: Option<PackageName>,
+    /// The platform of the package [default: this machine's].
+    #[arg(long, requires = "package")]
+    platform: Option<Platform>,
     #[command(flatten)]
     release: StatusArguments,
     #[command(flatten)]
@@ -22,16 +29,25 @@ pub(crate) struct Arguments {
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let Arguments {
         package,
+        platform,
         release,
         wait,
         network,
     } = arguments;
     let network = network.connect(context)?;
-    let status =
-        context.block_on(release.fetch_release_status(network, package, &wait, context))?;
-    context.print_report(&status, format_status)?;
+    let logged = context.block_on(async {
+        let (client, channel, query) = release.select_release(network, context).await?;
+        let platform = Some(platform.unwrap_or_else(Platform::get_host));
+        let query = ReleaseQuery {
+            package,
+            platform,
+            ..query
+        };
+        fetch_status(&client, &channel, &query, &wait, context).await
+    })?;
+    context.print_report(&logged.status, format_status)?;
     if wait.wait {
-        require_finished(&status)?;
+        require_finished(&logged)?;
     }
     Ok(())
 }

@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use hearth_client::{read_verified_state, record_fork};
-use hearth_core::{ActionId, Entry};
-use hearth_ledger::{Ledger, Resolution};
+use hearth_core::{ActionId, DerivationId, Entry};
 use hearth_log::{AuditError, LogAudit, audit_log};
+use hearth_state::{Event, MemoryStore, State, StoreError};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -44,18 +44,14 @@ pub(super) fn run(
         .map_err(convert_client_error)?
         .checkpoint;
     let scratch_directory = tempfile::Builder::new().prefix("hearth-audit-").tempdir()?;
-    let ledger = Arc::new(Mutex::new(
-        resolves_releases.then(|| Ledger::new(&network.genesis)),
-    ));
-    let (mut progress, mut position, followed_ledger) =
-        (context.create_progress_bar(), 0, ledger.clone());
+    let create_tracker =
+        || State::open(&network.genesis, MemoryStore::default()).map(ActionTracker::new);
+    let tracker = Arc::new(Mutex::new(resolves_releases.then(create_tracker)));
+    let (mut progress, mut position, shared_tracker) =
+        (context.create_progress_bar(), 0, tracker.clone());
     let visit = move |entries: Vec<Entry>, size| {
-        if let Some(ledger) = &mut *followed_ledger.lock() {
-            // The state machine's rules are stricter, and it has admitted these entries.
-            entries
-                .iter()
-                .for_each(|entry| _ = ledger.apply_entry(entry));
-        }
+        let mut tracker = shared_tracker.lock();
+        *tracker = tracker.take().map(|result| result?.apply_entries(&entries));
         position += entries.len() as u64;
         progress.update(
             position,
@@ -78,7 +74,11 @@ pub(super) fn run(
             }
             error => convert_audit_error(error),
         })?;
-    let unexplained_actions = ledger.lock().as_ref().map(list_unexplained_actions);
+    let unexplained_actions = tracker
+        .lock()
+        .take()
+        .map(|result| result?.list_unexplained_actions())
+        .transpose()?;
     context.print_report(
         &Report {
             audit,
@@ -89,29 +89,45 @@ pub(super) fn run(
     )
 }
 
-/// Each extra action is another draw, which a dishonest scheduler could use to favor colluders. An
-/// honest one also leaves some: actions built on a speculative or provisional input that was replaced.
-fn list_unexplained_actions(ledger: &Ledger) -> Vec<ActionId> {
-    let mut explained = HashSet::new();
-    for graph in ledger
-        .get_releases()
-        .iter()
-        .filter_map(|logged| ledger.build_graph(&logged.release).ok())
-    {
-        let resolution = Resolution::new(Arc::new(graph), ledger);
-        explained.extend(
-            resolution
-                .get_graph()
-                .list_indexes()
-                .filter_map(|index| resolution.get_action(index)),
-        );
+/// Finds the scheduled actions that are no derivation's final one. Each is an extra draw: an honest
+/// scheduler leaves one where a speculative input was refuted, and version 1 did not limit them.
+struct ActionTracker {
+    state: State<MemoryStore>,
+    actions: Vec<ActionId>,
+    derivations: HashSet<DerivationId>,
+}
+
+impl ActionTracker {
+    fn new(state: State<MemoryStore>) -> Self {
+        Self {
+            state,
+            actions: Vec::new(),
+            derivations: HashSet::new(),
+        }
     }
-    ledger
-        .get_actions()
-        .iter()
-        .map(|action| action.id)
-        .filter(|id| !explained.contains(id))
-        .collect()
+
+    fn apply_entries(mut self, entries: &[Entry]) -> Result<Self, StoreError> {
+        for entry in entries {
+            for event in self.state.apply_entry(entry)? {
+                match event {
+                    Event::Scheduled(action) => self.actions.push(action),
+                    Event::Release { added, .. } => self.derivations.extend(added),
+                    _ => {}
+                }
+            }
+        }
+        Ok(self)
+    }
+
+    fn list_unexplained_actions(mut self) -> Result<Vec<ActionId>, StoreError> {
+        let mut final_actions = HashSet::<ActionId>::new();
+        for id in &self.derivations {
+            final_actions.extend(self.state.get_derivation(id)?.action);
+        }
+        self.actions
+            .retain(|action| !final_actions.contains(action));
+        Ok(self.actions)
+    }
 }
 
 fn convert_audit_error(error: AuditError) -> anyhow::Error {

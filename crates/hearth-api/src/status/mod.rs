@@ -1,7 +1,10 @@
-//! The progress reports that every scheduler node serves as JSON. They are advisory: no install
-//! depends on them.
+//! Reports on the progress of a release. No install depends on them.
 
-use hearth_core::{ActionId, BlobRef, ChannelName, OperatorName, PackageName};
+mod client;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use client::StatusClient;
+use hearth_core::{ActionId, BlobRef, ChannelName, OperatorName, PackageName, Platform, Signable};
 pub use hearth_state::{PackageStatus, Progress};
 use serde::{Deserialize, Serialize};
 
@@ -15,12 +18,44 @@ pub const MAX_LISTED_PACKAGE_COUNT: usize = 50;
 /// The maximum size of a response.
 pub const MAX_STATUS_BYTES: usize = 16 << 20;
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct ReleaseQuery {
     /// The default is the channel's latest release.
     pub sequence: Option<u64>,
     /// Restricts the report to this package and the build graph below it.
     pub package: Option<PackageName>,
+    /// The platform of `package`. The default is the answering node's.
+    pub platform: Option<Platform>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StatusRequest {
+    /// Random, so that no earlier response matches the request.
+    pub nonce: [u8; 16],
+    pub channel: ChannelName,
+    pub query: ReleaseQuery,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StatusResponse {
+    pub request: StatusRequest,
+    /// A `Result<LoggedStatus, String>`, whose error names the unknown release or package.
+    pub json: String,
+}
+
+impl Signable for StatusResponse {
+    const DOMAIN: &'static str = "release-status";
+}
+
+/// A replica's report. It counts every accepted package as installable.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct LoggedStatus {
+    pub log_size: u64,
+    /// Whether the report covers an unfinished package that is no longer built.
+    pub is_abandoned: bool,
+    pub status: ReleaseStatus,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

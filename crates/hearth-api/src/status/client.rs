@@ -1,0 +1,199 @@
+//! Assembles a release's status: the log says what is accepted, a mirror what can be fetched, and
+//! the planner what the rest waits for.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hearth_core::{ChannelName, Charter, NetworkId, Signed};
+use hearth_io::wire::fetch_bytes;
+use rand::seq::SliceRandom;
+
+use super::{
+    LoggedStatus, MAX_LISTED_PACKAGE_COUNT, MAX_STATUS_BYTES, PackageStatus, RELEASES_PATH,
+    ReleaseQuery, ReleaseStatus, StatusRequest, StatusResponse,
+};
+use crate::log::RELEASE_STATUS_PATH;
+use crate::mirror::{AVAILABILITY_PATH, AvailabilityQuery, ReleaseAvailability};
+use crate::{LogClient, LogError, UrlOverrides};
+
+/// It covers a leader election.
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+const SCHEDULER_TIMEOUT: Duration = Duration::from_secs(2);
+const MIRROR_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a mirror may stay silent before the next is asked too.
+const MIRROR_HEDGE_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub struct StatusClient {
+    http: reqwest::Client,
+    log: LogClient,
+    network: NetworkId,
+    charter: Charter,
+    scheduler_index: AtomicUsize,
+}
+
+impl StatusClient {
+    pub fn new(http: reqwest::Client, genesis: &Charter, charter: &Charter) -> Self {
+        Self {
+            log: LogClient::new(http.clone(), charter, UrlOverrides::default())
+                .with_timeout(LOG_TIMEOUT),
+            http,
+            network: genesis.compute_network_id(),
+            charter: charter.clone(),
+            scheduler_index: AtomicUsize::new(0),
+        }
+    }
+
+    /// Returns what the log held at some time during the call, or which name it lacks.
+    pub async fn fetch_logged_status(
+        &self,
+        channel: &ChannelName,
+        query: &ReleaseQuery,
+    ) -> Result<Result<LoggedStatus, String>, LogError> {
+        let request = StatusRequest {
+            nonce: rand::random(),
+            channel: channel.clone(),
+            query: query.clone(),
+        };
+        let body = self.log.post_query(RELEASE_STATUS_PATH, &request).await?;
+        let is_authentic = |signed: &Signed<StatusResponse>| {
+            self.charter
+                .replicas
+                .iter()
+                .any(|replica| replica.key == signed.signer)
+                && signed.body.request == request
+                && signed.verify(&self.network).is_ok()
+        };
+        (borsh::from_slice(&body).ok().filter(is_authentic))
+            .and_then(|signed| serde_json::from_str(&signed.body.json).ok())
+            .ok_or(LogError::InvalidResponse)
+    }
+
+    /// Returns `None` if no mirror has read the log as far as `logged`.
+    pub async fn fetch_availability(
+        &self,
+        logged: &LoggedStatus,
+        query: &ReleaseQuery,
+    ) -> Option<ReleaseAvailability> {
+        let progress = &logged.status.progress;
+        if (progress.installable_count, progress.needs_local_build_count) == (0, 0) {
+            return Some(ReleaseAvailability::default());
+        }
+        self.ask_mirrors(AVAILABILITY_PATH, logged, query, |body| {
+            borsh::from_slice(body).ok()
+        })
+        .await
+    }
+
+    async fn ask_mirrors<T>(
+        &self,
+        path: &str,
+        logged: &LoggedStatus,
+        query: &ReleaseQuery,
+        decode: impl Fn(&[u8]) -> Option<T>,
+    ) -> Option<T> {
+        let ReleaseStatus {
+            channel, sequence, ..
+        } = &logged.status;
+        let query = AvailabilityQuery {
+            min_size: logged.log_size,
+            package: query.package.clone(),
+            platform: query.platform.clone(),
+        };
+        let path = format!(
+            "{path}/{channel}/{sequence}?{}",
+            serde_urlencoded::to_string(query).ok()?
+        );
+        let ask_mirror = async |(index, url): (u32, &String)| {
+            tokio::time::sleep(MIRROR_HEDGE_DELAY * index).await;
+            let request = self
+                .http
+                .get(format!("{url}{path}"))
+                .timeout(MIRROR_TIMEOUT);
+            decode(&fetch_bytes(request, MAX_STATUS_BYTES).await.ok()?)
+        };
+        let mut urls = Vec::from_iter(&self.charter.services.mirror_urls);
+        urls.shuffle(&mut rand::rng());
+        let responses: FuturesUnordered<_> = (0..).zip(urls).map(ask_mirror).collect();
+        responses.filter_map(std::future::ready).next().await
+    }
+
+    /// Returns the first scheduler's report that has an estimate or a reason for waiting.
+    pub async fn fetch_planner_status(
+        &self,
+        channel: &ChannelName,
+        query: &ReleaseQuery,
+    ) -> Option<ReleaseStatus> {
+        let (schedulers, query) = (
+            &self.charter.services.schedulers,
+            serde_urlencoded::to_string(query).ok()?,
+        );
+        for _ in schedulers {
+            // The index advances first, so a call that is cancelled leaves a silent scheduler.
+            let index = self.scheduler_index.fetch_add(1, Relaxed) % schedulers.len();
+            let url = format!("{}{RELEASES_PATH}/{channel}?{query}", schedulers[index].url);
+            if let Ok(body) = fetch_bytes(
+                self.http.get(url).timeout(SCHEDULER_TIMEOUT),
+                MAX_STATUS_BYTES,
+            )
+            .await
+                && let Ok(status) = serde_json::from_slice::<ReleaseStatus>(&body)
+                && (status.estimated_remaining_ms.is_some()
+                    || status.building.iter().any(|each| each.detail.is_some()))
+            {
+                self.scheduler_index.store(index, Relaxed);
+                return Some(status);
+            }
+        }
+        None
+    }
+}
+
+impl ReleaseStatus {
+    /// Leaves only the packages installable that a mirror serves. The others become `Accepted`.
+    pub fn apply_availability(&mut self, availability: Option<&ReleaseAvailability>) {
+        let progress = &mut self.progress;
+        let unavailable_count = availability.map_or(u32::MAX, |each| each.unavailable_count);
+        for count in [
+            &mut progress.installable_count,
+            &mut progress.needs_local_build_count,
+        ] {
+            let moved_count = unavailable_count
+                .saturating_sub(progress.accepted_count)
+                .min(*count);
+            *count -= moved_count;
+            progress.accepted_count += moved_count;
+        }
+        if let Some(package) = &mut self.package
+            && matches!(
+                package.status,
+                PackageStatus::Installable | PackageStatus::NeedsLocalBuild
+            )
+            && availability.is_none_or(|each| each.unavailable_packages.contains(&package.name))
+        {
+            package.status = PackageStatus::Accepted;
+            package.detail = Some("no mirror serves its whole closure now".to_owned());
+        }
+    }
+
+    /// Takes the estimate and the reasons for waiting from `planned`, and no count or verdict.
+    pub fn add_planner_details(&mut self, planned: Self) {
+        self.estimated_remaining_ms = planned.estimated_remaining_ms;
+        let unbuildable = planned.building.iter().filter(|each| each.is_unbuildable);
+        self.building
+            .retain(|each| unbuildable.clone().all(|other| other.action != each.action));
+        self.building.splice(..0, unbuildable.cloned());
+        self.building.truncate(MAX_LISTED_PACKAGE_COUNT);
+        for report in self.building.iter_mut().chain(&mut self.package) {
+            let mut others = planned.building.iter().chain(&planned.package);
+            if let Some(other) = others.find(|other| {
+                other.action == report.action && report.status == PackageStatus::Building
+            }) {
+                (report.detail, report.is_unbuildable) =
+                    (other.detail.clone(), other.is_unbuildable);
+            }
+        }
+    }
+}
