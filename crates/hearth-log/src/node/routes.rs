@@ -139,7 +139,7 @@ async fn get_entries(
 }
 
 impl Node {
-    async fn run_read<T: Send + 'static>(
+    pub(super) async fn run_read<T: Send + 'static>(
         self: &Arc<Self>,
         read: impl FnOnce(&Self) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, NodeError> {
