@@ -103,7 +103,7 @@ fn unpacks_with_fixed_modes_and_times() {
         let metadata = root.join(name).metadata().unwrap();
         assert_eq!(
             (metadata.mode() & 0o7777, metadata.mtime()),
-            (expected_mode, 1)
+            (expected_mode, hearth_core::STORED_FILE_TIME)
         );
     }
 }

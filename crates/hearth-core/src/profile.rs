@@ -12,6 +12,8 @@ pub const SANDBOX_VERSION: u32 = 2;
 pub const MAX_CPU_COUNT: u32 = 1024;
 /// ZIP archives cannot store a time before 1980-01-02 in every zone.
 pub const MIN_EPOCH: u64 = 315_619_200;
+/// The modification time of every input and installed file, in seconds since 1970.
+pub const STORED_FILE_TIME: i64 = MIN_EPOCH as i64;
 /// The largest time that a signed 32-bit field holds.
 pub const MAX_EPOCH: u64 = i32::MAX as u64;
 

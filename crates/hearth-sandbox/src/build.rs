@@ -111,6 +111,10 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
             });
         }
     };
+    let input_trees = build.inputs.iter().flat_map(|input| &input.trees);
+    for tree in input_trees.chain(build.sources.iter().map(|source| &source.path)) {
+        crate::tree::upgrade_tree(tree)?;
+    }
     let cgroup = BuildCgroup::create(build.limits)?;
     let request = prepare_request(build, root, cgroup.as_ref().map(BuildCgroup::get_directory))?;
     let (report, mut log) = run_watched(build, &request, cgroup.as_ref())?;

@@ -63,13 +63,13 @@ pub fn probe(directory: &Path, profile: &SandboxProfile) -> Result<(), HostError
         cancel: &CancellationToken::new(),
         console: Console::Capture,
     })?;
-    match (outcome, profile) {
+    match (outcome, profile.get_seal_parameters()) {
         (Outcome::Failure { exit_code, log }, _) => Err(HostError::Unsupported(format!(
             "the probe exited with code {exit_code} ({}); check that {} is not mounted noexec",
             String::from_utf8_lossy(&log).trim(),
             directory.display()
         ))),
-        (Outcome::Success { log, .. }, SandboxProfile::Sealed(parameters))
+        (Outcome::Success { log, .. }, Some(parameters))
             if log != parameters.epoch.to_le_bytes() =>
         {
             Err(HostError::Unsupported(

@@ -5,20 +5,21 @@ use std::fs::File;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::path::Path;
+use std::sync::Mutex;
 
 use hearth_io::tree::visit_tree;
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, SeekFrom, Stat, Timespec, Timestamps};
 
 use crate::error::Context;
 
-/// The modification time of every input: before any epoch, and not the 0 that `make` reserves.
+/// The modification time of every input: the earliest epoch, which ZIP archives can store.
 pub(crate) const INPUT_TIMESTAMPS: Timestamps = Timestamps {
     last_access: Timespec {
-        tv_sec: 1,
+        tv_sec: hearth_core::STORED_FILE_TIME,
         tv_nsec: 0,
     },
     last_modification: Timespec {
-        tv_sec: 1,
+        tv_sec: hearth_core::STORED_FILE_TIME,
         tv_nsec: 0,
     },
 };
@@ -32,7 +33,7 @@ pub(crate) fn set_input_times(path: &Path) -> io::Result<()> {
     )?)
 }
 
-/// Gives a tree the modes and times that unpacking its archive would: read-only files, time 1.
+/// Gives a tree the modes and times that unpacking its archive would: read-only files from 1980.
 /// It replaces hard links and sparse files with plain copies, since an archive has neither.
 ///
 /// Fails with [`io::ErrorKind::InvalidData`] on a socket, pipe or device.
@@ -68,6 +69,18 @@ pub fn normalize_tree(path: &Path) -> io::Result<()> {
         )?)
     })
     .context(format_args!("normalize {}", path.display()))
+}
+
+/// Normalizes a tree again if it has file time 1, as those of version 1 of the profiles have. The
+/// root's time changes last, so an interrupted upgrade is repeated.
+pub(crate) fn upgrade_tree(path: &Path) -> io::Result<()> {
+    // Builds that start together share inputs.
+    static UPGRADE_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = UPGRADE_LOCK.lock();
+    match fs::lstat(path).context(path.display())?.st_mtime {
+        1 => normalize_tree(path),
+        _ => Ok(()),
+    }
 }
 
 /// Replaces the file with a copy if it has another name or a hole. Returns its status afterwards.

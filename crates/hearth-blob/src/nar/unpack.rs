@@ -14,9 +14,8 @@ use crate::BlobError;
 const DIRECTORY_MODE: Mode = Mode::from_raw_mode(0o755);
 const EXECUTABLE_MODE: Mode = Mode::from_raw_mode(0o555);
 const FILE_MODE: Mode = Mode::from_raw_mode(0o444);
-/// One second after the epoch, as in Nix: some programs treat a time of zero as missing.
 const FIXED_TIME: Timespec = Timespec {
-    tv_sec: 1,
+    tv_sec: hearth_core::STORED_FILE_TIME,
     tv_nsec: 0,
 };
 const FIXED_TIMES: Timestamps = Timestamps {

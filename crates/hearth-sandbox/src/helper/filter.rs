@@ -7,7 +7,11 @@ use libc::{
 };
 use libc::{EAFNOSUPPORT, ENOSYS, EOPNOTSUPP, EPERM, c_long, sock_filter};
 
-use super::seal::{EMULATED_CALLS, REAL_TIME_CLOCKS, STUB_CALLS};
+use super::resources::FIXED_LIMITS;
+use super::seal::{
+    EMULATED_CALLS, MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS, TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS,
+    is_stub_call,
+};
 use crate::error::{Context, check_errno};
 
 const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
@@ -39,9 +43,6 @@ const UNAVAILABLE_CALLS: &[c_long] = &[
     libc::SYS_openat2,
     libc::SYS_quotactl,
     libc::SYS_ustat,
-    // System V memory and messages belong to no process, so the monitor could not measure them.
-    libc::SYS_shmget,
-    libc::SYS_msgget,
 ];
 /// Calls whose support depends on the host's file system. `fallocate` also fills a disk faster than
 /// the monitor samples it.
@@ -56,6 +57,23 @@ const UNSUPPORTED_CALLS: &[c_long] = &[
     libc::SYS_listxattr,
     libc::SYS_llistxattr,
     libc::SYS_flistxattr,
+];
+/// Calls that take user or group ids, and the indexes of those arguments.
+const IDENTITY_CALLS: &[(&[c_long], &[u32])] = &[
+    (
+        &[libc::SYS_chown, libc::SYS_fchown, libc::SYS_lchown],
+        &[1, 2],
+    ),
+    (&[libc::SYS_fchownat], &[2, 3]),
+    (&[libc::SYS_setuid, libc::SYS_setgid], &[0]),
+    (&[libc::SYS_setreuid, libc::SYS_setregid], &[0, 1]),
+    (&[libc::SYS_setresuid, libc::SYS_setresgid], &[0, 1, 2]),
+];
+const WALL_CLOCKS: [i32; 4] = [
+    libc::CLOCK_REALTIME,
+    libc::CLOCK_REALTIME_COARSE,
+    libc::CLOCK_REALTIME_ALARM,
+    libc::CLOCK_TAI,
 ];
 
 pub(super) fn compile_filter(is_sealed: bool) -> Vec<sock_filter> {
@@ -74,6 +92,21 @@ pub(super) fn compile_filter(is_sealed: bool) -> Vec<sock_filter> {
     filter.add_unconditional(UNSUPPORTED_CALLS, fail_with(EOPNOTSUPP));
     // The host's supplementary groups cannot be dropped without privileges, so report none.
     filter.add_unconditional(&[libc::SYS_getgroups], fail_with(0));
+    // The kernel rejects an id outside the namespace with EINVAL. An ordinary user gets EPERM, which
+    // is the error that `fakeroot`, `tar` and `cp` tolerate.
+    for (calls, indexes) in IDENTITY_CALLS {
+        let tests = indexes.iter().flat_map(|index| {
+            [
+                load_word(ARGUMENTS + index * 8),
+                jump_if(BPF_JEQ, rustix::process::geteuid().as_raw(), 2, 0),
+                jump_if(BPF_JEQ, u32::MAX, 1, 0),
+                return_action(fail_with(EPERM)),
+            ]
+        });
+        filter.add_rule(calls, tests.chain([return_action(ALLOW)]).collect());
+    }
+    // The operator's limit on CPUs may rest on the affinity.
+    filter.add_unconditional(&[libc::SYS_sched_setaffinity], fail_with(0));
     // A nested user namespace would give the build capabilities again.
     let clone_flags = libc::CLONE_NEWUSER | if is_sealed { libc::CLONE_UNTRACED } else { 0 };
     for call in [libc::SYS_clone, libc::SYS_unshare] {
@@ -97,16 +130,19 @@ pub(super) fn compile_filter(is_sealed: bool) -> Vec<sock_filter> {
     for call in [libc::SYS_socket, libc::SYS_socketpair] {
         filter.add_conditional(call, 0, BPF_JEQ, &families, ALLOW, fail_with(EAFNOSUPPORT));
     }
-    // These would let an interactive build type commands into the user's terminal.
-    let requests = [libc::TIOCSTI as u32, libc::TIOCLINUX as u32];
-    filter.add_conditional(
-        libc::SYS_ioctl,
-        1,
-        BPF_JEQ,
-        &requests,
-        fail_with(EPERM),
-        ALLOW,
-    );
+    // The first two would let an interactive build type commands into the user's terminal.
+    let mut actions = [libc::TIOCSTI, libc::TIOCLINUX]
+        .map(|request| (request as u32, fail_with(EPERM)))
+        .to_vec();
+    if is_sealed {
+        actions.extend(TIMESTAMP_REQUESTS.map(|(request, _)| (request, TRACE)));
+    }
+    let mut body = vec![load_word(ARGUMENTS + 8)];
+    for (request, action) in actions {
+        body.extend([jump_if(BPF_JEQ, request, 0, 1), return_action(action)]);
+    }
+    body.push(return_action(ALLOW));
+    filter.add_rule(&[libc::SYS_ioctl], body);
     filter.0.push(return_action(ALLOW));
     filter.0
 }
@@ -133,53 +169,59 @@ struct Filter(Vec<sock_filter>);
 
 impl Filter {
     fn add_sealing_rules(&mut self) {
-        for &call in STUB_CALLS {
-            // The stub marks its own call by passing the instruction pointer as the sixth argument.
-            let mut body = Vec::new();
-            for (half, remaining_length) in [(0, 5), (4, 1)] {
-                body.extend([
-                    load_word(INSTRUCTION_POINTER + half),
-                    create_instruction(BPF_MISC | libc::BPF_TAX, 0, 0, 0),
-                    load_word(ARGUMENTS + 5 * 8 + half),
-                    create_instruction(BPF_JMP | BPF_JEQ | BPF_X, 0, 0, remaining_length),
-                ]);
-            }
-            body.push(return_action(ALLOW));
-            match call {
-                libc::SYS_clock_gettime => {
-                    body.extend(test_argument(0, BPF_JEQ, &REAL_TIME_CLOCKS, TRACE, ALLOW))
-                }
-                _ => body.push(return_action(TRACE)),
-            }
-            self.add_rule(call, body);
-        }
-        // Only an absolute deadline on the real-time clock needs translation.
-        let mut futex_body = vec![
-            load_word(ARGUMENTS + 3 * 8 + 4),
-            jump_if(BPF_JEQ, 0, 0, 3),
-            load_word(ARGUMENTS + 3 * 8),
-            jump_if(BPF_JEQ, 0, 0, 1),
+        // The stub marks its own calls: the high half of the sixth argument is the low half of the
+        // instruction pointer.
+        let allow_marked_call = [
+            load_word(INSTRUCTION_POINTER),
+            create_instruction(BPF_MISC | libc::BPF_TAX, 0, 0, 0),
+            load_word(ARGUMENTS + 5 * 8 + 4),
+            create_instruction(BPF_JMP | BPF_JEQ | BPF_X, 0, 0, 1),
             return_action(ALLOW),
         ];
-        futex_body.extend(test_argument(
-            1,
-            BPF_JSET,
-            &[libc::FUTEX_CLOCK_REALTIME as u32],
-            TRACE,
-            ALLOW,
-        ));
-        self.add_rule(libc::SYS_futex, futex_body);
-        self.add_conditional(
-            libc::SYS_clock_nanosleep,
-            1,
-            BPF_JSET,
-            &[libc::TIMER_ABSTIME as u32],
-            TRACE,
-            ALLOW,
+        let calls = 0..c_long::from(FIRST_UNKNOWN_CALL);
+        let stub_calls: Vec<_> = calls.filter(|call| is_stub_call(*call)).collect();
+        self.add_rule(
+            &stub_calls,
+            [&allow_marked_call[..], &[return_action(TRACE)]].concat(),
         );
-        // Init sets these three limits to fixed values. The others are the host's or the operator's.
-        let fixed_limits =
-            [libc::RLIMIT_STACK, libc::RLIMIT_NOFILE, libc::RLIMIT_CORE].map(|limit| limit as _);
+        // A wait without a timeout cannot advance the clock.
+        for &(call, index) in POINTER_TIMEOUTS {
+            let trace_unless_null = [
+                load_word(ARGUMENTS + index as u32 * 8 + 4),
+                jump_if(BPF_JEQ, 0, 0, 3),
+                load_word(ARGUMENTS + index as u32 * 8),
+                jump_if(BPF_JEQ, 0, 0, 1),
+                return_action(ALLOW),
+                return_action(TRACE),
+            ];
+            self.add_rule(
+                &[call],
+                [&allow_marked_call[..], &trace_unless_null].concat(),
+            );
+        }
+        for &(call, index) in MILLISECOND_TIMEOUTS {
+            self.add_conditional(call, index as u32, BPF_JEQ, &[0, u32::MAX], ALLOW, TRACE);
+        }
+        for (call, index, values) in [
+            (libc::SYS_clock_gettime, 0, &WALL_CLOCKS[..]),
+            (libc::SYS_setitimer, 0, &[libc::ITIMER_REAL]),
+            (libc::SYS_kill, 1, &[0]),
+            (
+                libc::SYS_prctl,
+                0,
+                &[libc::PR_GET_DUMPABLE, libc::PR_SET_DUMPABLE],
+            ),
+            (
+                libc::SYS_setsockopt,
+                2,
+                &TIMESTAMP_OPTIONS.map(|(option, _)| option as i32),
+            ),
+        ] {
+            let values: Vec<_> = values.iter().map(|value| *value as u32).collect();
+            self.add_conditional(call, index, BPF_JEQ, &values, TRACE, ALLOW);
+        }
+        // The limits that init does not set to fixed values are the host's or the operator's.
+        let fixed_limits = FIXED_LIMITS.map(|(resource, ..)| resource as u32);
         self.add_conditional(libc::SYS_prlimit64, 1, BPF_JEQ, &fixed_limits, ALLOW, TRACE);
         self.add_conditional(libc::SYS_getrlimit, 0, BPF_JEQ, &fixed_limits, ALLOW, TRACE);
         self.add_unconditional(EMULATED_CALLS, TRACE);
@@ -187,20 +229,38 @@ impl Filter {
             &[libc::SYS_adjtimex, libc::SYS_clock_adjtime],
             fail_with(EPERM),
         );
-        self.add_unconditional(&[libc::SYS_getdents], fail_with(ENOSYS));
-        self.add_unconditional(&[libc::SYS_sched_setaffinity], fail_with(0));
+        // With `rseq`, the kernel would publish the number of the real CPU in the thread's memory.
+        self.add_unconditional(&[libc::SYS_getdents, libc::SYS_rseq], fail_with(ENOSYS));
+        // The results of these depend on the builder's I/O priority and locked memory limit.
+        let ignored_calls = [
+            libc::SYS_ioprio_get,
+            libc::SYS_mlock,
+            libc::SYS_mlock2,
+            libc::SYS_mlockall,
+        ];
+        self.add_unconditional(&ignored_calls, fail_with(0));
     }
 
-    fn add_rule(&mut self, call: c_long, body: Vec<sock_filter>) {
-        self.0
-            .push(jump_if(BPF_JEQ, call as u32, 0, body.len() as u8));
+    fn add_rule(&mut self, calls: &[c_long], body: Vec<sock_filter>) {
+        for (index, &call) in calls.iter().enumerate() {
+            let remaining_count = (calls.len() - index - 1) as u8;
+            let skip_if_false = if remaining_count == 0 {
+                body.len() as u8
+            } else {
+                0
+            };
+            self.0.push(jump_if(
+                BPF_JEQ,
+                call as u32,
+                remaining_count,
+                skip_if_false,
+            ));
+        }
         self.0.extend(body);
     }
 
     fn add_unconditional(&mut self, calls: &[c_long], action: u32) {
-        for &call in calls {
-            self.add_rule(call, vec![return_action(action)]);
-        }
+        self.add_rule(calls, vec![return_action(action)]);
     }
 
     fn add_conditional(
@@ -213,7 +273,7 @@ impl Filter {
         otherwise: u32,
     ) {
         self.add_rule(
-            call,
+            &[call],
             test_argument(index, test, values, on_match, otherwise),
         );
     }

@@ -5,11 +5,13 @@ use std::ffi::CString;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsRawFd;
 
+use hearth_core::SandboxProfile;
 use rustix::fs::Mode;
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use rustix::thread::CapabilitiesSecureBits;
 
+use super::bytecode::update_bytecode_times;
 use super::monitor::fork_process;
 use super::usage::UsageMeter;
 use super::{binary_formats, exit_process, filter, mounts, namespaces, resources, seal};
@@ -76,22 +78,22 @@ fn run_shell(
     let meter_reports = reports.try_clone()?;
     let meter_thread = std::thread::Builder::new()
         .spawn(move || send_message(meter_reports, &meter.wait_for_report(&report_receiver)))?;
-    let report = match request.profile.get_seal_parameters() {
-        None => {
-            start_writer.write_all(&[0])?;
-            reap_until_exit(shell_pid)
-        }
-        Some(parameters) => {
-            let supervisor = seal::Supervisor::attach(
-                shell_pid,
-                parameters,
-                &request.limits,
-                supervisor_mounts,
-            )?;
-            start_writer.write_all(&[0])?;
-            supervisor.run()
-        }
-    }?;
+    let mut supervisor = (request.profile.get_seal_parameters())
+        .map(|parameters| {
+            seal::Supervisor::attach(shell_pid, parameters, request, supervisor_mounts)
+        })
+        .transpose()?;
+    start_writer.write_all(&[0])?;
+    let report = match &mut supervisor {
+        Some(supervisor) => supervisor.run()?,
+        None => reap_until_exit(shell_pid)?,
+    };
+    if matches!(report, Report::Exited(0)) {
+        update_bytecode_times(request, |status| match &supervisor {
+            Some(supervisor) => supervisor.get_modification_seconds(status),
+            None => status.st_mtime as u64,
+        })?;
+    }
     // This fails if the meter has already reported an excess.
     let _ = report_sender.send(report);
     let result = meter_thread
@@ -174,6 +176,9 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
     rustix::thread::set_capabilities_secure_bits(secure_bits)?;
     rustix::thread::set_no_new_privs(true)?;
     start_signal.read_exact(&mut [0])?;
+    if matches!(request.profile, SandboxProfile::Serial(_)) {
+        seal::pin_processor()?;
+    }
     filter::install_filter(&filter, 0)?;
     // SAFETY: both arrays hold NUL-terminated strings that are never freed, and end with null.
     unsafe { libc::execve(arguments[0], arguments.as_ptr(), environment.as_ptr()) };

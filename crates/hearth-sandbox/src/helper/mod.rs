@@ -11,6 +11,8 @@ mod namespaces;
 #[cfg(target_arch = "x86_64")]
 mod binary_formats;
 #[cfg(target_arch = "x86_64")]
+mod bytecode;
+#[cfg(target_arch = "x86_64")]
 mod filter;
 #[cfg(target_arch = "x86_64")]
 mod init;

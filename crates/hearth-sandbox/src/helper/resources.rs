@@ -16,7 +16,7 @@ use crate::protocol::Request;
 
 const UNLIMITED: u64 = u64::MAX;
 /// Each resource with its name, its soft limit and its hard limit. The host must allow the former.
-const FIXED_LIMITS: [(Resource, &str, u64, u64); 8] = [
+pub(super) const FIXED_LIMITS: [(Resource, &str, u64, u64); 8] = [
     (Resource::As, "RLIMIT_AS", UNLIMITED, UNLIMITED),
     (Resource::Core, "RLIMIT_CORE", 0, 0),
     (Resource::Cpu, "RLIMIT_CPU", UNLIMITED, UNLIMITED),

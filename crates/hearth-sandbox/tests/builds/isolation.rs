@@ -35,7 +35,10 @@ fn success_returns_a_normalized_output() {
         let file = output_directory.join("d/f");
         assert_eq!(std::fs::read(&file).unwrap(), b"hello\n");
         let metadata = file.metadata().unwrap();
-        assert_eq!((metadata.mode() & 0o7777, metadata.mtime()), (0o444, 1));
+        assert_eq!(
+            (metadata.mode() & 0o7777, metadata.mtime()),
+            (0o444, hearth_core::STORED_FILE_TIME)
+        );
         assert_eq!(log, b"done\n");
     }
 }

@@ -1,5 +1,9 @@
 //! What the sealed profile pins, and what it must leave working.
 
+mod clock;
+mod file_times;
+mod system;
+
 use std::collections::BTreeSet;
 
 use hearth_core::{SandboxProfile, SealParameters};
@@ -10,6 +14,13 @@ const EPOCH: &str = "1704067200";
 
 fn run_sealed(script: &str) -> String {
     Fixture::new(SandboxProfile::default()).read_log(script)
+}
+
+/// Returns the log of a script that must print the same in two builds.
+fn read_repeatable_log(fixture: &Fixture, script: &str) -> String {
+    let log = fixture.read_log(script);
+    assert_eq!(log, fixture.read_log(script));
+    log
 }
 
 #[test]
@@ -25,12 +36,13 @@ fn c_probes_repeat_when_sealed_and_differ_when_isolated() {
         let script = "/src/probe; /src/probe";
         let log = fixture.read_log(script);
         assert_eq!(log, fixture.read_log(script));
-        for label in ["first", "second", "thread"] {
-            let expected = format!(
-                "{label} time {EPOCH} {EPOCH}.0 {EPOCH}.0 {EPOCH}.0\n{label} file {EPOCH}.0 {EPOCH}.0\n"
-            );
-            assert_eq!(log.matches(&expected).count(), 2, "{log}");
-        }
+        let time_lines =
+            (log.lines()).filter(|line| line.contains(" time ") || line.contains(" file "));
+        let times: Vec<_> = time_lines
+            .flat_map(|line| line.split(' ').skip(2))
+            .collect();
+        assert_eq!(times.len(), 36, "{log}");
+        assert!(times.iter().all(|time| time.starts_with(EPOCH)), "{log}");
         assert!(
             log.contains("host localhost 6.1.0 1000 4 4 8589934592 -1\n"),
             "{log}"
@@ -99,44 +111,6 @@ fn large_directories_are_sorted_and_survive_removal_during_a_read() {
         ls -f > ../actual; ls -a > ../expected; cmp ../actual ../expected; test $(wc -l < ../actual) = 3002
         perl -e 'opendir D, \".\"; unlink while $_ = readdir D; rewinddir D; @left = readdir D; exit(@left != 2)'",
     );
-}
-
-#[test]
-fn newer_files_look_newer_to_programs_that_compare_times() {
-    // `make` is in tests/interop/sealed.sh; these share its rule. Perl stands for a program that
-    // stamps a file with the frozen clock.
-    run_sealed(
-        "for update in 'touch source' 'echo > new; cp -p new source' 'perl -e \"utime time, time, q(source)\"'; do
-            touch source target; sleep 0.05; eval \"$update\"
-            test source -nt target; test \"$(ls -t target source | head -n 1)\" = source
-            test -n \"$(find source -newer target)\"
-        done",
-    );
-}
-
-#[test]
-fn timed_waits_last_their_duration() {
-    let code = r#"
-        #include <pthread.h>
-        #include <time.h>
-        static long read_milliseconds(void) {
-            struct timespec now;
-            clock_gettime(CLOCK_MONOTONIC, &now);
-            return now.tv_sec * 1000 + now.tv_nsec / 1000000;
-        }
-        int main(void) {
-            pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-            pthread_cond_t condition = PTHREAD_COND_INITIALIZER;
-            struct timespec deadline = {time(0), 100000000};
-            long start = read_milliseconds();
-            pthread_mutex_lock(&mutex);
-            pthread_cond_timedwait(&condition, &mutex, &deadline);
-            clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &deadline, 0);
-            return read_milliseconds() - start < 195;
-        }"#;
-    let mut fixture = Fixture::new(SandboxProfile::default());
-    fixture.add_c_program("wait", code, &[]);
-    fixture.read_log("/src/wait");
 }
 
 #[test]

@@ -11,7 +11,6 @@ use std::os::fd::OwnedFd;
 
 use rustix::fs::{RawDir, SeekFrom, seek};
 use rustix::io::Errno;
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::tracee::Tracee;
 use crate::error::Context;
@@ -55,7 +54,7 @@ impl DirectorySnapshots {
         descriptor: i32,
         capacity: usize,
     ) -> io::Result<Option<Vec<u8>>> {
-        let directory = match duplicate_descriptor(tracee, process_id, descriptor) {
+        let directory = match tracee.duplicate_descriptor(process_id, descriptor) {
             Err(Errno::BADF) => return Ok(None),
             result => result.context("pidfd_getfd")?,
         };
@@ -140,18 +139,6 @@ impl DirectorySnapshots {
         self.retention_order.push_back(id);
         id
     }
-}
-
-fn duplicate_descriptor(
-    tracee: Tracee,
-    process_id: i32,
-    descriptor: i32,
-) -> Result<OwnedFd, Errno> {
-    let open = |id: i32, flags| pidfd_open(Pid::from_raw(id).ok_or(Errno::SRCH)?, flags);
-    // PIDFD_THREAD, from Linux 6.9, also works after the main thread has exited.
-    let thread_flag = PidfdFlags::from_bits_retain(libc::O_EXCL as u32);
-    let process = open(tracee.0, thread_flag).or_else(|_| open(process_id, PidfdFlags::empty()))?;
-    pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())
 }
 
 fn list_sorted_entries(directory: &OwnedFd) -> Result<Vec<Entry>, Errno> {

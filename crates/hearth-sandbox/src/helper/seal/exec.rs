@@ -5,10 +5,12 @@ use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::rc::Rc;
 
+use super::Shared;
+use super::address_space::AddressSpace;
+use super::process::Task;
 use super::programs::Program;
-use super::stub::AddressSpace;
-use super::tracee::{Tracee, decode_words, encode_words};
-use super::{Shared, Task};
+use super::tracee::{Tracee, decode_words};
+use super::waits::ThreadWaits;
 
 /// Most initial stacks fit in one read of this size.
 const USUAL_STACK_BYTES: usize = 16 << 10;
@@ -22,16 +24,18 @@ pub(super) fn handle_exec(
     tracee: Tracee,
     task: &mut Task,
 ) -> io::Result<()> {
-    let registers = tracee.get_registers()?;
-    task.saved_registers = None;
-    task.address_space = Rc::default();
+    let mut registers = tracee.get_registers()?;
+    let mut process = task.process.borrow_mut();
+    (task.running_call, task.waits, task.cycle_count) = (None, ThreadWaits::default(), 0);
+    process.leave_address_space();
     if registers.cs != CODE_SEGMENT_64 {
         // The filter refuses every system call of a 32-bit program.
         return Ok(());
     }
     let stack = InitialStack::read(tracee, registers.rsp);
     let create_parse_error = || io::Error::other("cannot parse the initial stack of a process");
-    let arguments = stack.list_arguments().ok_or_else(create_parse_error)?;
+    let arguments = stack.list_strings(1).ok_or_else(create_parse_error)?;
+    let environment = (stack.list_strings(arguments.len() + 2)).ok_or_else(create_parse_error)?;
     let read_link = |name: &str| {
         // A path beyond PATH_MAX cannot be read, on any machine.
         std::fs::read_link(format!("/proc/{}/{name}", tracee.0))
@@ -39,31 +43,30 @@ pub(super) fn handle_exec(
             .into_os_string()
             .into_vec()
     };
-    task.random = match task.program.is_shell {
+    task.random = match process.program.is_shell {
         true => task.random.derive_from_fork_order(),
         false => task
             .random
             .derive_from_command(&arguments, &read_link("cwd")),
     };
-    task.program = Rc::new(Program::classify(read_link("exe"), &arguments));
+    let entry_address = (stack.find_auxiliary_entry(libc::AT_ENTRY)).unwrap_or_default();
+    let program = Program::new(read_link("exe"), entry_address, &environment);
+    process.start_program(program, shared.file_clock.get_time());
 
-    let (_, random_address) = stack
+    let random_address = stack
         .find_auxiliary_entry(libc::AT_RANDOM)
         .ok_or_else(create_parse_error)?;
-    let (entry_address, vdso_address) = (stack.find_auxiliary_entry(libc::AT_SYSINFO_EHDR))
+    let vdso_address = (stack.find_auxiliary_entry(libc::AT_SYSINFO_EHDR))
         .ok_or_else(|| io::Error::other("the kernel provides no vDSO"))?;
-    // Without a vDSO, the C library and Go read the clock through system calls. Its page then holds
-    // the stub.
-    if !tracee.write_memory(entry_address, &encode_words(&[libc::AT_IGNORE, 0]))
-        || !tracee.write_memory(random_address, &task.random.read_bytes(16))
-    {
+    if !tracee.write_memory(random_address, &task.random.read_bytes(16)) {
         return Err(io::Error::other(
             "cannot write the initial stack of a process",
         ));
     }
-    let address_space = AddressSpace::install_stub(shared, tracee, &task.program, vdso_address)?;
-    task.address_space = Rc::new(RefCell::new(address_space));
-    Ok(())
+    let address_space =
+        AddressSpace::install_stub(shared, tracee, &process, vdso_address, &mut registers)?;
+    process.address_space = Rc::new(RefCell::new(address_space));
+    tracee.set_registers(&registers)
 }
 
 /// The System V layout: `argc`, `argv`, null, `envp`, null, the auxiliary vector, then the strings.
@@ -88,20 +91,24 @@ impl InitialStack {
         }
     }
 
-    fn list_arguments(&self) -> Option<Vec<&[u8]>> {
-        let (count, pointers) = self.words.split_first()?;
-        (pointers.get(..*count as usize)?.iter())
-            .map(|pointer| {
-                let text = self
-                    .bytes
-                    .get(pointer.checked_sub(self.address)? as usize..)?;
-                text.split(|byte| *byte == 0).next()
-            })
-            .collect()
+    /// Returns the strings of the null-terminated array that starts at word `index`.
+    fn list_strings(&self, index: usize) -> Option<Vec<&[u8]>> {
+        (self
+            .words
+            .get(index..)?
+            .iter()
+            .take_while(|pointer| **pointer != 0))
+        .map(|pointer| {
+            let text = self
+                .bytes
+                .get(pointer.checked_sub(self.address)? as usize..)?;
+            text.split(|byte| *byte == 0).next()
+        })
+        .collect()
     }
 
-    /// Returns the address and the value of the entry of type `entry_type`.
-    fn find_auxiliary_entry(&self, entry_type: u64) -> Option<(u64, u64)> {
+    /// Returns the value of the entry of type `entry_type`.
+    fn find_auxiliary_entry(&self, entry_type: u64) -> Option<u64> {
         let environment_index = *self.words.first()? as usize + 2;
         let variable_count = self
             .words
@@ -110,11 +117,7 @@ impl InitialStack {
             .position(|word| *word == 0)?;
         let vector_index = environment_index + variable_count + 1;
         let entries = self.words[vector_index..].as_chunks::<2>().0;
-        let index = (entries.iter().take_while(|entry| entry[0] != libc::AT_NULL))
-            .position(|entry| entry[0] == entry_type)?;
-        Some((
-            self.address + (vector_index + 2 * index) as u64 * 8,
-            entries[index][1],
-        ))
+        (entries.iter().take_while(|entry| entry[0] != libc::AT_NULL))
+            .find_map(|entry| (entry[0] == entry_type).then_some(entry[1]))
     }
 }

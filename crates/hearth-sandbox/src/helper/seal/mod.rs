@@ -4,49 +4,63 @@
 //! EINTR. A stop costs tens of microseconds, so the frequent calls run in [`stub`] without one.
 //! Sealing makes honest builds repeatable. It is not a security boundary: a build can bypass it.
 
+mod address_space;
+mod clock;
 mod directory;
 mod emulate;
 mod exec;
+mod file_clock;
+mod process;
+mod processor;
 mod programs;
 mod random;
+mod scheduling;
 mod stub;
+mod substitute;
+mod timestamps;
 mod tracee;
+mod waits;
+mod writes;
 
 use std::cell::RefCell;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::rc::Rc;
 
-use hearth_core::SealParameters;
+use hearth_core::{SandboxProfile, SealParameters};
+use rustix::fs::Stat;
 use rustix::process::Pid;
 
+use self::address_space::CallSiteCache;
 use self::directory::DirectorySnapshots;
+use self::emulate::Call;
 pub(super) use self::emulate::EMULATED_CALLS;
-use self::programs::Program;
+use self::file_clock::{FileClock, SECOND};
+use self::process::{Process, Task};
+pub(super) use self::processor::pin_processor;
 use self::random::RandomStream;
-use self::stub::{AddressSpace, CallSiteCache};
-pub(super) use self::stub::{REAL_TIME_CLOCKS, STUB_CALLS};
+pub(super) use self::stub::is_stub_call;
+pub(super) use self::timestamps::{TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS};
 use self::tracee::{Registers, Tracee};
+pub(super) use self::waits::{MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS};
+use self::writes::WriteHistory;
 use super::init::create_exit_report;
 use super::mounts::SupervisorMounts;
 use crate::error::Context;
-use crate::protocol::Report;
+use crate::protocol::{Report, Request};
 use crate::{Limits, Resource};
-
-/// The state of one thread.
-struct Task {
-    process_id: i32,
-    program: Rc<Program>,
-    address_space: Rc<RefCell<AddressSpace>>,
-    random: RandomStream,
-    /// The registers at the entry of a call whose arguments were replaced, to restore at its exit.
-    saved_registers: Option<Box<Registers>>,
-}
 
 /// What the handlers of all tasks share.
 struct Shared<'a> {
     parameters: &'a SealParameters,
+    is_serial: bool,
     mounts: SupervisorMounts,
+    file_clock: FileClock,
+    writes: WriteHistory,
+    /// Some socket has been asked to attach timestamps to its messages.
+    has_socket_timestamps: bool,
+    /// The host has refused a write for lack of space.
+    is_disk_full: bool,
     directories: DirectorySnapshots,
     call_sites: CallSiteCache,
     /// Wait statuses that a handler took while it waited for its own task.
@@ -66,30 +80,30 @@ impl<'a> Supervisor<'a> {
     pub(super) fn attach(
         shell_pid: Pid,
         parameters: &'a SealParameters,
-        limits: &'a Limits,
+        request: &'a Request,
         mounts: SupervisorMounts,
     ) -> io::Result<Self> {
         let shell = Tracee(shell_pid.as_raw_pid());
         shell
             .seize()
             .context("ptrace (the sealed profile needs kernel.yama.ptrace_scope below 3)")?;
-        let task = Task {
-            process_id: shell.0,
-            program: Rc::default(),
-            address_space: Rc::default(),
-            random: RandomStream::from_seed(parameters.seed),
-            saved_registers: None,
-        };
+        let process = Rc::new(RefCell::new(Process::new(shell.0)));
+        let task = Task::new(process, RandomStream::from_seed(parameters.seed));
         let shared = Shared {
             parameters,
+            is_serial: matches!(request.profile, SandboxProfile::Serial(_)),
+            file_clock: FileClock::new(parameters.epoch, &mounts.procfs)?,
             mounts,
+            writes: WriteHistory::default(),
+            has_socket_timestamps: false,
+            is_disk_full: false,
             directories: DirectorySnapshots::default(),
             call_sites: CallSiteCache::default(),
             deferred_statuses: VecDeque::new(),
         };
         Ok(Self {
             shell,
-            limits,
+            limits: &request.limits,
             shared,
             tasks: HashMap::from([(shell, task)]),
             unclaimed_tasks: HashSet::new(),
@@ -97,7 +111,7 @@ impl<'a> Supervisor<'a> {
     }
 
     /// Handles stops until the shell exits.
-    pub(super) fn run(mut self) -> io::Result<Report> {
+    pub(super) fn run(&mut self) -> io::Result<Report> {
         loop {
             let (tracee, status) = match self.shared.deferred_statuses.pop_front() {
                 Some(event) => event,
@@ -107,17 +121,25 @@ impl<'a> Supervisor<'a> {
                 if tracee == self.shell {
                     return Ok(create_exit_report(status));
                 }
-                self.handle_exit(tracee, status);
+                self.handle_exit(tracee, status)?;
             } else if let Err(error) = self.handle_stop(tracee, status) {
                 // SIGKILL can end a task at any point of a handler. Its exit status follows.
                 if tracee.is_stopped() {
                     return Err(error).context("seal the build");
                 }
             }
+            if self.shared.is_disk_full {
+                return Ok(Report::Exhausted(Resource::Disk));
+            }
             if self.tasks.len() as u64 > self.limits.process_count {
                 return Ok(Report::LimitExceeded(Resource::Processes));
             }
         }
+    }
+
+    /// Returns the modification time that the build sees for a file of its own.
+    pub(super) fn get_modification_seconds(&self, status: &Stat) -> u64 {
+        self.shared.file_clock.get_modification_time(status) / SECOND
     }
 
     fn handle_stop(&mut self, tracee: Tracee, status: i32) -> io::Result<()> {
@@ -137,20 +159,24 @@ impl<'a> Supervisor<'a> {
         };
         match event {
             libc::PTRACE_EVENT_SECCOMP => {
-                return emulate::handle_call(&mut self.shared, tracee, task);
+                return Call::new(&mut self.shared, tracee, task)?.handle_entry();
             }
             libc::PTRACE_EVENT_EXEC => exec::handle_exec(&mut self.shared, tracee, task)?,
             libc::PTRACE_EVENT_FORK | libc::PTRACE_EVENT_VFORK | libc::PTRACE_EVENT_CLONE => {
                 let child = Tracee(tracee.get_event_message()? as i32);
-                let child_task =
-                    task.create_child(child, get_clone_flags(&tracee.get_registers()?));
+                let child_task = self.shared.handle_clone(tracee, task, child)?;
                 self.add_task(child, child_task);
             }
             libc::PTRACE_EVENT_STOP if signal != libc::SIGTRAP => {
                 return tracee.stay_in_group_stop();
             }
             libc::PTRACE_EVENT_STOP => {}
-            _ if signal == tracee::SYSCALL_STOP_SIGNAL => emulate::restore_arguments(tracee, task)?,
+            _ if signal == tracee::SYSCALL_STOP_SIGNAL => {
+                Call::new(&mut self.shared, tracee, task)?.handle_exit()?
+            }
+            _ if signal == libc::SIGSEGV
+                && self.shared.is_serial
+                && processor::emulate_instruction(tracee, task)? => {}
             _ => return tracee.resume(signal),
         }
         tracee.resume(0)
@@ -164,45 +190,51 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    fn handle_exit(&mut self, tracee: Tracee, status: i32) {
+    fn handle_exit(&mut self, tracee: Tracee, status: i32) -> io::Result<()> {
         self.unclaimed_tasks.remove(&tracee);
         let Some(mut task) = self.tasks.remove(&tracee) else {
-            return;
+            return Ok(());
         };
+        let mut process = task.process.borrow_mut();
+        // The thread that joins this one expects its waits to have taken time.
+        task.waits.apply_to_clock(&mut process.clock);
+        // The kernel reports the main thread last.
+        if tracee.0 == process.id {
+            process.report_exit();
+            let Shared {
+                writes, file_clock, ..
+            } = &mut self.shared;
+            writes.check_rewrites(file_clock, process.id)?;
+            writes.remove_rewrites(process.id);
+        }
+        drop(process);
         // A parent that is killed inside `fork` never reports its child, which init then adopts.
         if libc::WIFSIGNALED(status) {
             for orphan in tracee::list_adopted_processes() {
                 if !self.tasks.contains_key(&orphan) {
-                    let orphan_task = task.create_child(orphan, 0);
+                    let orphan_task =
+                        task.create_child(orphan, 0, self.shared.file_clock.get_time());
                     self.add_task(orphan, orphan_task);
                 }
             }
         }
+        Ok(())
     }
 }
 
-impl Task {
-    fn create_child(&mut self, child: Tracee, clone_flags: i32) -> Task {
-        let address_space = if clone_flags & libc::CLONE_VM == 0 {
-            Rc::new(RefCell::new(self.address_space.borrow().copy_for_fork()))
+impl Shared<'_> {
+    fn handle_clone(&mut self, tracee: Tracee, task: &mut Task, child: Tracee) -> io::Result<Task> {
+        let registers = tracee.get_registers()?;
+        let (flags, process) = (get_clone_flags(&registers), task.process.borrow());
+        if flags & (libc::CLONE_VM | libc::CLONE_VFORK) == libc::CLONE_VM {
+            let mut address_space = process.address_space.borrow_mut();
+            address_space.prepare_for_threads(self, tracee, &process.program, registers.rip);
         } else {
-            if clone_flags & libc::CLONE_VFORK == 0 {
-                self.address_space.borrow_mut().mark_multithreaded();
-            }
-            Rc::clone(&self.address_space)
-        };
-        let is_thread = clone_flags & libc::CLONE_THREAD != 0;
-        Task {
-            process_id: if is_thread { self.process_id } else { child.0 },
-            program: Rc::clone(&self.program),
-            address_space,
-            // Go moves a goroutine between threads, so its threads need one stream.
-            random: match is_thread && self.program.is_go() {
-                true => self.random.share(),
-                false => self.random.derive_child(is_thread),
-            },
-            saved_registers: None,
+            self.writes
+                .check_rewrites(&mut self.file_clock, process.id)?;
         }
+        drop(process);
+        Ok(task.create_child(child, flags, self.file_clock.get_time()))
     }
 }
 

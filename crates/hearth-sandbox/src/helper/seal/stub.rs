@@ -1,286 +1,224 @@
 //! Handles the frequent system calls inside the traced process, without a ptrace stop.
 //!
 //! At `execve` the supervisor overwrites the vDSO's first page with `stub.s`. A trapped call is
-//! cancelled and the thread is sent to the stub, which makes the call and corrects the result. Where
-//! it is safe, the instruction before the `syscall` is also replaced with a jump, so that later calls
-//! from there do not trap. Patching changes only the speed: both paths run the same stub.
+//! cancelled and the thread is sent to the stub, which makes the call and corrects the result. The
+//! stub also maps three regions at fixed addresses, which this module lays out:
 //!
 //! ```text
-//! page:  0 stub    1024 substitute path    1088 trampolines
+//! PRIVATE_ADDRESS: PrivateData    LOW_TRAMPOLINES_ADDRESS: code    SHARED_ADDRESS: SharedData
 //! ```
 
-use std::collections::HashMap;
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::mem::offset_of;
+use std::sync::atomic::AtomicU64;
 
 use libc::c_long;
 
-use super::Shared;
-use super::programs::Program;
-use super::tracee::{Registers, Tracee, encode_words};
-use crate::error::Context;
+use super::clock::READ_DURATION;
 
-pub(in crate::helper) const STUB_CALLS: &[c_long] = &[
-    libc::SYS_newfstatat,
-    libc::SYS_openat,
-    libc::SYS_statx,
-    libc::SYS_clock_gettime,
-    libc::SYS_gettimeofday,
-    libc::SYS_time,
-    libc::SYS_open,
-    libc::SYS_stat,
-    libc::SYS_fstat,
-    libc::SYS_lstat,
-];
-pub(in crate::helper) const REAL_TIME_CLOCKS: [u32; 4] = [
-    libc::CLOCK_REALTIME as u32,
-    libc::CLOCK_REALTIME_COARSE as u32,
-    libc::CLOCK_REALTIME_ALARM as u32,
-    libc::CLOCK_TAI as u32,
-];
-/// The build's path of the file that answers a redirected open.
-const SUBSTITUTE_PATH: &[u8] = b"/dev/.hearth/substitute\0";
+pub(super) const PAGE_BYTES: u64 = 4096;
+/// Within a 32-bit jump of a static executable, above its heap, and below the address sanitizer's
+/// shadow memory.
+const PRIVATE_ADDRESS: u64 = 0x7800_0000;
+pub(super) const LOW_TRAMPOLINES_ADDRESS: u64 = PRIVATE_ADDRESS + PAGE_BYTES;
+const SHARED_ADDRESS: u64 = PRIVATE_ADDRESS + 2 * PAGE_BYTES;
 
-const PAGE_BYTES: u64 = 4096;
-const ENTRY_OFFSET: u64 = 16;
-const SUBSTITUTE_PATH_OFFSET: u64 = 1024;
-const TRAMPOLINES_OFFSET: u64 = 1088;
-const TRAMPOLINE_BYTES: u64 = 17;
-/// The code before a return address that identifies a call site. It ends with the five-byte
-/// instruction that is displaced, and the `syscall`.
-const CONTEXT_BYTES: usize = 32;
-const MAX_CACHED_SITES_PER_PROGRAM: usize = 24;
-const MAX_CACHED_PROGRAMS: usize = 4096;
+pub(super) const WATCH_START_ADDRESS: u64 =
+    PRIVATE_ADDRESS + offset_of!(PrivateData, watch_start) as u64;
+pub(super) const LATEST_FILE_TIME_ADDRESS: u64 =
+    PRIVATE_ADDRESS + offset_of!(PrivateData, latest_file_time) as u64;
+pub(super) const NEXT_READING_ADDRESS: u64 =
+    PRIVATE_ADDRESS + offset_of!(PrivateData, next_reading) as u64;
+pub(super) const READING_LIMIT_ADDRESS: u64 =
+    PRIVATE_ADDRESS + offset_of!(PrivateData, reading_limit) as u64;
+pub(super) const MONOTONIC_READINGS_ADDRESS: u64 =
+    PRIVATE_ADDRESS + offset_of!(PrivateData, monotonic_readings) as u64;
+
+pub(super) const MAX_STEP_COUNT: usize = 2 << 20;
+const CALL_COUNT: usize = 448;
+/// A number that Linux reserves and does not implement. The stub calls it to report an event.
+pub(super) const NOTIFICATION_CALL: c_long = libc::SYS_tuxcall;
+/// The call in the low 16 bits of r9 is about to change a file.
+pub(super) const EVENT_WRITE: u64 = 1;
+/// The process read the status of a file that changed recently. The low bits of r9 say when.
+pub(super) const EVENT_STATUS: u64 = 2;
+pub(super) const CHANGED_IN_CURRENT_STEP: u64 = 1;
+pub(super) const CHANGED_DURING_SLEEP: u64 = 2;
+/// The call in the low 16 bits of r9 failed with ENOSPC or EDQUOT.
+pub(super) const EVENT_NO_SPACE: u64 = 3;
+
+/// The stub's variables in one address space. All times are nanoseconds.
+#[repr(C)]
+struct PrivateData {
+    /// If not 0, the real time at which the process began to sleep. The stub then reports every
+    /// write, and every file that has changed since.
+    watch_start: u64,
+    /// The latest logical time of any file whose status the process has read.
+    latest_file_time: u64,
+    /// The wall clock readings that the process may take without a stop.
+    next_reading: u64,
+    reading_limit: u64,
+    /// The last monotonic reading of each thread, by the low byte of its id.
+    monotonic_readings: [u64; 256],
+}
+
+/// Written by the supervisor, and mapped read-only in every process.
+#[repr(C)]
+pub(super) struct SharedData {
+    pub epoch: u64,
+    /// A file time before this one was set explicitly.
+    pub earliest_kernel_time: u64,
+    /// The device of `/proc` as `stat` encodes it, and as `statx` does.
+    pub procfs_device: u64,
+    pub procfs_device_pair: [u32; 2],
+    pub call_classes: [u8; CALL_COUNT],
+    pub step_count: AtomicU64,
+    pub steps: [Step; MAX_STEP_COUNT],
+}
+
+/// Files that change from `real_time` until the next step's have `logical_time`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub(super) struct Step {
+    pub real_time: u64,
+    pub logical_time: u64,
+}
+
+/// Selects the stub's handler. 0 stands for a call that it leaves to the filter.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum CallClass {
+    Stat = 1,
+    StatAt,
+    Statx,
+    Open,
+    OpenAt,
+    /// Allocates disk space.
+    Write,
+    /// Replaces the content at a path.
+    Replace,
+    /// A wait of Go's scheduler, which is too frequent to stop for and is not the program's own.
+    RuntimeWait,
+}
+
+pub(super) fn classify_call(call: c_long) -> Option<CallClass> {
+    Some(match call {
+        libc::SYS_stat | libc::SYS_fstat | libc::SYS_lstat => CallClass::Stat,
+        libc::SYS_newfstatat => CallClass::StatAt,
+        libc::SYS_statx => CallClass::Statx,
+        libc::SYS_open => CallClass::Open,
+        libc::SYS_openat => CallClass::OpenAt,
+        libc::SYS_mkdir
+        | libc::SYS_mkdirat
+        | libc::SYS_mknod
+        | libc::SYS_mknodat
+        | libc::SYS_link
+        | libc::SYS_linkat
+        | libc::SYS_symlink
+        | libc::SYS_symlinkat => CallClass::Write,
+        libc::SYS_creat
+        | libc::SYS_truncate
+        | libc::SYS_rename
+        | libc::SYS_renameat
+        | libc::SYS_renameat2 => CallClass::Replace,
+        libc::SYS_futex | libc::SYS_nanosleep => CallClass::RuntimeWait,
+        _ => return get_output_descriptor_index(call).map(|_| CallClass::Write),
+    })
+}
+
+/// Returns the index of the argument that holds the descriptor to which `call` writes.
+pub(super) fn get_output_descriptor_index(call: c_long) -> Option<usize> {
+    match call {
+        libc::SYS_write
+        | libc::SYS_writev
+        | libc::SYS_pwrite64
+        | libc::SYS_pwritev
+        | libc::SYS_pwritev2
+        | libc::SYS_sendfile
+        | libc::SYS_ftruncate
+        | libc::SYS_fsync
+        | libc::SYS_fdatasync => Some(0),
+        libc::SYS_splice | libc::SYS_copy_file_range => Some(2),
+        _ => None,
+    }
+}
+
+/// Returns whether every program must make `call` through the stub.
+pub(in crate::helper) fn is_stub_call(call: c_long) -> bool {
+    classify_call(call).is_some_and(|class| class != CallClass::RuntimeWait)
+}
 
 std::arch::global_asm!(
     include_str!("stub.s"),
-    newfstatat = const libc::SYS_newfstatat,
-    openat = const libc::SYS_openat,
-    statx = const libc::SYS_statx,
+    arch_prctl = const libc::SYS_arch_prctl,
     clock_gettime = const libc::SYS_clock_gettime,
+    getcpu = const libc::SYS_getcpu,
     gettimeofday = const libc::SYS_gettimeofday,
     time = const libc::SYS_time,
-    open = const libc::SYS_open,
-    stat = const libc::SYS_stat,
-    fstat = const libc::SYS_fstat,
-    lstat = const libc::SYS_lstat,
-    real_time_clock_mask = const {
-        let [first, second, third, fourth] = REAL_TIME_CLOCKS;
-        1u32 << first | 1 << second | 1 << third | 1 << fourth
-    },
+    gettid = const libc::SYS_gettid,
+    mmap = const libc::SYS_mmap,
+    shmat = const libc::SYS_shmat,
+    notification_call = const NOTIFICATION_CALL,
+    eacces = const libc::EACCES,
+    edquot = const libc::EDQUOT,
+    enospc = const libc::ENOSPC,
+    write_flags = const libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC,
+    event_write = const EVENT_WRITE,
+    event_status = const EVENT_STATUS,
+    event_no_space = const EVENT_NO_SPACE,
+    call_count = const CALL_COUNT,
+    class_stat = const CallClass::Stat as u8,
+    class_stat_at = const CallClass::StatAt as u8,
+    class_statx = const CallClass::Statx as u8,
+    class_open = const CallClass::Open as u8,
+    class_open_at = const CallClass::OpenAt as u8,
+    class_write = const CallClass::Write as u8,
+    class_replace = const CallClass::Replace as u8,
+    class_runtime_wait = const CallClass::RuntimeWait as u8,
+    private_address = const PRIVATE_ADDRESS,
+    watch_start = const WATCH_START_ADDRESS,
+    latest_file_time = const LATEST_FILE_TIME_ADDRESS,
+    read_duration = const READ_DURATION,
+    next_reading = const NEXT_READING_ADDRESS,
+    reading_limit = const READING_LIMIT_ADDRESS,
+    monotonic_readings = const MONOTONIC_READINGS_ADDRESS,
+    shared_address = const SHARED_ADDRESS,
+    epoch = const get_shared_address(offset_of!(SharedData, epoch)),
+    earliest_kernel_time = const get_shared_address(offset_of!(SharedData, earliest_kernel_time)),
+    procfs_device = const get_shared_address(offset_of!(SharedData, procfs_device)),
+    procfs_device_pair = const get_shared_address(offset_of!(SharedData, procfs_device_pair)),
+    call_classes = const get_shared_address(offset_of!(SharedData, call_classes)),
+    step_count = const get_shared_address(offset_of!(SharedData, step_count)),
+    steps = const get_shared_address(offset_of!(SharedData, steps)),
 );
 
-fn get_stub_code() -> &'static [u8] {
+const fn get_shared_address(offset: usize) -> u64 {
+    SHARED_ADDRESS + offset as u64
+}
+
+/// The assembled page, and the offsets of its public labels.
+pub(super) struct StubImage {
+    pub bytes: &'static [u8],
+    pub bootstrap_offset: u64,
+    pub entry_offset: u64,
+    /// The build's path of the file that answers a redirected open.
+    pub substitute_path_offset: u64,
+}
+
+pub(super) fn get_stub_image() -> StubImage {
     unsafe extern "C" {
         static hearth_stub_start: u8;
+        static hearth_stub_bootstrap: u8;
+        static hearth_stub_entry: u8;
+        static hearth_stub_path: u8;
         static hearth_stub_end: u8;
     }
-    let (start, end) = (&raw const hearth_stub_start, &raw const hearth_stub_end);
-    // SAFETY: the two symbols delimit one read-only section of this binary.
-    unsafe { std::slice::from_raw_parts(start, end as usize - start as usize) }
-}
-
-#[derive(Clone, PartialEq)]
-struct CallSite {
-    return_address: u64,
-    context: [u8; CONTEXT_BYTES],
-}
-
-/// The call sites at which each executable has trapped. Addresses are not randomized, so the next
-/// process that runs it can be patched at all of them in one stop.
-#[derive(Default)]
-pub(super) struct CallSiteCache(HashMap<Vec<u8>, Vec<CallSite>>);
-
-#[derive(Clone, Default)]
-pub(super) struct AddressSpace {
-    stub_address: u64,
-    trampoline_count: u64,
-    /// Another thread could execute a half-written instruction, so such a process is not patched.
-    is_multithreaded: bool,
-    /// Cached call sites whose library was not mapped yet at the last stop.
-    pending_sites: Vec<CallSite>,
-}
-
-impl AddressSpace {
-    pub(super) fn install_stub(
-        shared: &Shared<'_>,
-        tracee: Tracee,
-        program: &Program,
-        stub_address: u64,
-    ) -> io::Result<Self> {
-        let epoch = shared.parameters.epoch;
-        let file_time_limit = if program.sees_real_file_times {
-            i64::MAX as u64
-        } else {
-            epoch
-        };
-        let mut page = encode_words(&[
-            file_time_limit,
-            if program.sees_real_clock { 0 } else { epoch },
-        ]);
-        page.extend(&get_stub_code()[ENTRY_OFFSET as usize..]);
-        assert!(
-            page.len() as u64 <= SUBSTITUTE_PATH_OFFSET,
-            "the stub overlaps the substitute path"
-        );
-        page.resize(SUBSTITUTE_PATH_OFFSET as usize, 0);
-        page.extend(SUBSTITUTE_PATH);
-        // The rest of the page holds the host kernel's code until trampolines replace it.
-        page.resize(PAGE_BYTES as usize, 0);
-        let code = tracee.open_code(&shared.mounts.procfs)?;
-        code.write_all_at(&page, stub_address)
-            .context("write the stub through /proc/PID/mem")?;
-        let pending_sites = shared
-            .call_sites
-            .0
-            .get(&program.path)
-            .cloned()
-            .unwrap_or_default();
-        let mut address_space = Self {
-            stub_address,
-            pending_sites,
-            ..Self::default()
-        };
-        address_space.patch_mapped_sites(tracee, &code);
-        Ok(address_space)
+    let start = &raw const hearth_stub_start;
+    let get_offset = |label: *const u8| label as u64 - start as u64;
+    let length = get_offset(&raw const hearth_stub_end) as usize;
+    StubImage {
+        // SAFETY: the two symbols delimit one read-only section of this binary.
+        bytes: unsafe { std::slice::from_raw_parts(start, length) },
+        bootstrap_offset: get_offset(&raw const hearth_stub_bootstrap),
+        entry_offset: get_offset(&raw const hearth_stub_entry),
+        substitute_path_offset: get_offset(&raw const hearth_stub_path),
     }
-
-    pub(super) fn copy_for_fork(&self) -> Self {
-        Self {
-            is_multithreaded: false,
-            ..self.clone()
-        }
-    }
-
-    pub(super) fn mark_multithreaded(&mut self) {
-        self.is_multithreaded = true;
-    }
-
-    /// Is false only for init's child before it executes the shell, and for 32-bit programs.
-    pub(super) fn has_stub(&self) -> bool {
-        self.stub_address != 0
-    }
-
-    pub(super) fn is_in_stub(&self, address: u64) -> bool {
-        (self.stub_address..self.stub_address + PAGE_BYTES).contains(&address)
-    }
-
-    pub(super) fn get_substitute_path_address(&self) -> u64 {
-        self.stub_address + SUBSTITUTE_PATH_OFFSET
-    }
-
-    /// Changes the registers of a trapped call so that the stub makes it instead.
-    pub(super) fn redirect_call(&self, registers: &mut Registers) {
-        registers.rax = std::mem::replace(&mut registers.orig_rax, u64::MAX);
-        registers.rcx = std::mem::replace(&mut registers.rip, self.stub_address + ENTRY_OFFSET);
-    }
-
-    /// Adds the site of a trapped call to the pending sites and to the cache, if it can be patched.
-    pub(super) fn add_call_site(
-        &mut self,
-        cache: &mut CallSiteCache,
-        tracee: Tracee,
-        program: &Program,
-        registers: &Registers,
-    ) {
-        let return_address = registers.rip;
-        if self.is_multithreaded
-            || compute_displacement(return_address, self.stub_address).is_none()
-        {
-            return;
-        }
-        let Some(context) = read_context(tracee, return_address) else {
-            return;
-        };
-        // The bytes must decode as `mov eax, NUMBER` or `mov edi, AT_FDCWD`, then `syscall`.
-        let is_patchable = match context[CONTEXT_BYTES - 7..] {
-            [0xb8, low, high, 0, 0, 0x0f, 0x05] => {
-                u64::from(u16::from_le_bytes([low, high])) == registers.orig_rax
-            }
-            [0xbf, 0x9c, 0xff, 0xff, 0xff, 0x0f, 0x05] => registers.rdi as i32 == libc::AT_FDCWD,
-            _ => false,
-        };
-        let site = CallSite {
-            return_address,
-            context,
-        };
-        if !is_patchable || self.pending_sites.contains(&site) {
-            return;
-        }
-        if cache.0.len() >= MAX_CACHED_PROGRAMS {
-            cache.0.clear();
-        }
-        let cached_sites = cache.0.entry(program.path.clone()).or_default();
-        if cached_sites.len() < MAX_CACHED_SITES_PER_PROGRAM && !cached_sites.contains(&site) {
-            cached_sites.push(site.clone());
-        }
-        self.pending_sites.push(site);
-    }
-
-    pub(super) fn patch_pending_sites(
-        &mut self,
-        shared: &Shared<'_>,
-        tracee: Tracee,
-    ) -> io::Result<()> {
-        if !self.is_multithreaded && !self.pending_sites.is_empty() {
-            self.patch_mapped_sites(tracee, &tracee.open_code(&shared.mounts.procfs)?);
-        }
-        Ok(())
-    }
-
-    fn patch_mapped_sites(&mut self, tracee: Tracee, code: &File) {
-        let mut sites = std::mem::take(&mut self.pending_sites);
-        sites.retain(|site| match read_context(tracee, site.return_address) {
-            Some(context) if context == site.context => {
-                // A site that cannot be patched keeps trapping, which is slower but equivalent.
-                self.patch_site(code, site);
-                false
-            }
-            Some(_) => false,
-            None => true,
-        });
-        self.pending_sites = sites;
-    }
-
-    /// Replaces the five-byte instruction before the `syscall` with a jump to a trampoline. No
-    /// instruction boundary moves, so every jump into the site stays valid.
-    fn patch_site(&mut self, code: &File, site: &CallSite) -> Option<()> {
-        let offset = TRAMPOLINES_OFFSET + self.trampoline_count * TRAMPOLINE_BYTES;
-        if offset + TRAMPOLINE_BYTES > PAGE_BYTES {
-            return None;
-        }
-        let address = self.stub_address + offset;
-        let trampoline: [&[u8]; 5] = [
-            &site.context[CONTEXT_BYTES - 7..CONTEXT_BYTES - 2],
-            &[0x48, 0x8d, 0x0d], // lea rcx, [rip + displacement]
-            &compute_displacement(address + 12, site.return_address)?,
-            &[0xe9], // jmp displacement
-            &compute_displacement(address + TRAMPOLINE_BYTES, self.stub_address + ENTRY_OFFSET)?,
-        ];
-        let jump: [&[u8]; 2] = [
-            &[0xe9],
-            &compute_displacement(site.return_address - 2, address)?,
-        ];
-        code.write_all_at(&trampoline.concat(), address).ok()?;
-        self.trampoline_count += 1;
-        code.write_all_at(&jump.concat(), site.return_address - 7)
-            .ok()
-    }
-}
-
-fn read_context(tracee: Tracee, return_address: u64) -> Option<[u8; CONTEXT_BYTES]> {
-    tracee
-        .read_memory(
-            return_address.checked_sub(CONTEXT_BYTES as u64)?,
-            CONTEXT_BYTES,
-        )
-        .try_into()
-        .ok()
-}
-
-fn compute_displacement(origin: u64, target: u64) -> Option<[u8; 4]> {
-    i32::try_from(target.wrapping_sub(origin) as i64)
-        .ok()
-        .map(i32::to_le_bytes)
 }

@@ -1,168 +1,488 @@
-// Runs inside a sealed process in place of a `syscall` instruction. See stub.rs.
+// The page that replaces the first page of a sealed process's vDSO. See stub.rs.
 //
-// On entry, rax holds the call's number and rcx the address at which to continue. As with a real
-// system call, only rax, rcx and r11 change. The code is position-independent.
+// It is a complete ELF shared object, so every reader of the auxiliary vector finds valid symbols,
+// and an unwinder finds the frame of a thread that is cancelled in a blocking call.
 
-// Makes the call with the marker that the seccomp filter allows: r9 equal to the instruction pointer.
+// Makes the call with the marker that the seccomp filter allows: the low half of the instruction
+// pointer in the high half of r9. No call that the stub handles has a wider sixth argument.
 .macro hearth_marked_syscall
-    lea r9, [rip + 9f]
+    lea r11, [rip + 9f]
+    shl r11, 32
+    mov r9d, [rsp + 8]
+    or r9, r11
+    mov rax, [rsp]
     syscall
 9:
 .endm
 
-// Clamps the timestamp at offset `offset` from rcx to the limit in r11.
-.macro hearth_clamp offset
-    cmp [rcx + \offset], r11
-    jl 9f
-    mov [rcx + \offset], r11
-    mov qword ptr [rcx + \offset + 8], 0
-9:
+// Stops for the supervisor. r9 holds the number of the call, and the other arguments are unchanged.
+.macro hearth_notify event
+    or r9d, \event << 16
+    mov eax, {notification_call}
+    syscall
 .endm
 
-// Replaces the sizes that depend on the host's file system, in the structure at rcx.
-.macro hearth_normalize_sizes mode, size, blocks, block_size
+.macro hearth_notify_about_call event
+    mov r9d, [rsp]
+    hearth_notify \event
+.endm
+
+// Sets rax to the timestamp at `address`, in nanoseconds. The seconds must be below 2^33.
+.macro hearth_load_time address
+    imul rax, [\address], 1000000000
+    mov edx, [\address + 8]
+    add rax, rdx
+.endm
+
+// Corrects the structure at rcx, whose layout the arguments give, and returns 0 to the caller.
+.macro hearth_fix_status mode, size, blocks, block_size, device, procfs_device, access, modification, change, birth
+    test rax, rax
+    jnz .Lhearth_return
+    // Bit 0 of r11d: the file has content whose next change needs a new time. Bit 1: it is a regular
+    // file, for which a polling loop may have waited. Neither holds in procfs.
+    xor r11d, r11d
     mov r9d, [rcx + \mode]
     and r9d, 0xf000
     cmp r9d, 0x4000                     // S_IFDIR
-    jne 9f
+    jne 7f
     mov qword ptr [rcx + \size], 4096
-9:
+    inc r11d
+7:
+    cmp r9d, 0x8000                     // S_IFREG
+    jne 8f
+    cmp rax, [rcx + \size]
+    adc r11d, 2
+8:
     mov r9, [rcx + \size]
     add r9, 511
     shr r9, 9
     mov [rcx + \blocks], r9
     mov dword ptr [rcx + \block_size], 4096
+    mov r9, [rcx + \device]
+    cmp r9, [\procfs_device]
+    cmove r11d, eax
+    mov eax, \access | \modification << 8 | \change << 16 | \birth << 24
+    call .Lhearth_fix_times
+    xor eax, eax
+    jmp .Lhearth_return
+.endm
+
+.macro hearth_segment type, start, end, alignment
+    .long \type, 5
+    .quad \start - hearth_stub_start, \start - hearth_stub_start, \start - hearth_stub_start
+    .quad \end - \start, \end - \start, \alignment
+.endm
+
+.macro hearth_symbol name, code
+    .long \name - .Lhearth_strings
+    .byte 0x12, 0                       // a global function
+    .short 1
+    .quad \code - hearth_stub_start, 0
 .endm
 
 .pushsection .rodata.hearth_stub, "a"
-.globl hearth_stub_start, hearth_stub_end
-.hidden hearth_stub_start, hearth_stub_end
+.globl hearth_stub_start, hearth_stub_bootstrap, hearth_stub_entry, hearth_stub_path, hearth_stub_end
+.hidden hearth_stub_start, hearth_stub_bootstrap, hearth_stub_entry, hearth_stub_path, hearth_stub_end
+.balign 16
 hearth_stub_start:
-// The supervisor fills in these two words. The entry point follows them.
-.Lhearth_file_time_limit: .quad 0
-.Lhearth_frozen_time: .quad 0           // 0 leaves the clock real
+    .byte 0x7f, 0x45, 0x4c, 0x46, 2, 1, 1, 0
+    .quad 0
+    .short 3, 62                        // ET_DYN, EM_X86_64
+    .long 1
+    .quad 0, 64, 0
+    .long 0
+    .short 64, 56, 3, 64, 0, 0
+    hearth_segment 1, hearth_stub_start, hearth_stub_end, 4096                 // PT_LOAD
+    hearth_segment 2, .Lhearth_dynamic, .Lhearth_symbols, 8                    // PT_DYNAMIC
+    hearth_segment 0x6474e550, .Lhearth_frame_header, .Lhearth_common_frame, 4 // PT_GNU_EH_FRAME
+.Lhearth_dynamic:
+    .quad 4, .Lhearth_hash - hearth_stub_start                                 // DT_HASH
+    .quad 5, .Lhearth_strings - hearth_stub_start                              // DT_STRTAB
+    .quad 6, .Lhearth_symbols - hearth_stub_start                              // DT_SYMTAB
+    .quad 10, hearth_stub_path - .Lhearth_strings                              // DT_STRSZ
+    .quad 11, 24                                                               // DT_SYMENT
+    .quad 14, .Lhearth_library_name - .Lhearth_strings                         // DT_SONAME
+    .quad 0x6ffffffc, .Lhearth_versions - hearth_stub_start                    // DT_VERDEF
+    .quad 0x6ffffff0, .Lhearth_symbol_versions - hearth_stub_start             // DT_VERSYM
+    .quad 0, 0
+.Lhearth_symbols:
+    .quad 0, 0, 0
+    hearth_symbol .Lhearth_clock_gettime_name, .Lhearth_clock_gettime
+    hearth_symbol .Lhearth_getcpu_name, .Lhearth_getcpu
+    hearth_symbol .Lhearth_gettimeofday_name, .Lhearth_gettimeofday
+    hearth_symbol .Lhearth_time_name, .Lhearth_time
+.Lhearth_hash:
+    .long 1, 5, 1, 0, 2, 3, 4, 0        // one bucket, whose chain has all symbols
+.Lhearth_versions:                      // Go requires one
+    .short 1, 0, 2, 1
+    .long 0x03ae75f6, 20, 0, .Lhearth_version_name - .Lhearth_strings, 0
+.Lhearth_symbol_versions:
+    .short 0, 2, 2, 2, 2, 0
+.Lhearth_frame_header:
+    .byte 1, 0x1b, 0xff, 0xff           // a relative pointer to the frames, and no search table
+    .long 4
+.Lhearth_common_frame:
+    .long 20, 0
+    .byte 1, 0x7a, 0x52, 0, 1, 0x78, 16, 1, 0x1b
+    .byte 0x0c, 7, 0x98, 1              // the caller's stack pointer is rsp + 152
+    .byte 0x90, 17, 0                   // its instruction pointer is stored 136 bytes below that
+    .long 16, 28
+    .long .Lhearth_dispatch - ., .Lhearth_return + 1 - .Lhearth_dispatch, 0
+    .long 0
+.Lhearth_strings:
+    .byte 0
+.Lhearth_library_name: .asciz "linux-vdso.so.1"
+.Lhearth_version_name: .asciz "LINUX_2.6"
+.Lhearth_clock_gettime_name: .asciz "__vdso_clock_gettime"
+.Lhearth_getcpu_name: .asciz "__vdso_getcpu"
+.Lhearth_gettimeofday_name: .asciz "__vdso_gettimeofday"
+.Lhearth_time_name: .asciz "__vdso_time"
+hearth_stub_path: .asciz "/dev/.hearth/substitute"
 
+// Runs before the program's entry point, which is in r12. r13 holds the id of the shared segment,
+// and r14 the value of `watch_start`. If r15 is not 0, `cpuid` is made to fault.
+hearth_stub_bootstrap:
+    mov edi, {private_address}
+    mov esi, 8192
+    mov edx, 7                          // PROT_READ | PROT_WRITE | PROT_EXEC
+    mov r10d, 0x100022                  // MAP_FIXED_NOREPLACE | MAP_ANONYMOUS | MAP_PRIVATE
+    xor r9d, r9d
+    mov eax, {mmap}
+    syscall
+    mov edi, r13d
+    mov esi, {shared_address}
+    mov edx, 0x1000                     // SHM_RDONLY
+    mov eax, {shmat}
+    syscall
+    test r14, r14
+    jz 2f
+    mov [{watch_start}], r14
+2:
+    test r15, r15
+    jz 2f
+    mov edi, 0x1012                     // ARCH_SET_CPUID
+    xor esi, esi
+    mov eax, {arch_prctl}
+    syscall
+2:
+    xor eax, eax
+    xor edx, edx                        // no finalizer
+    jmp r12
+
+.Lhearth_getcpu:
+    mov ecx, {getcpu}
+.Lhearth_call_from_vdso:
+    mov eax, ecx
+    syscall
+    ret
+
+// Sets rax and rdx to the seconds and nanoseconds of the next reading that the supervisor has granted.
+// Without one it jumps to `fallback`, which makes the call that the filter sends to the supervisor.
+.macro hearth_take_reading fallback
+    mov rdx, [{reading_limit}]
+    test rdx, rdx
+    jz \fallback
+    mov eax, {read_duration}
+    lock xadd [{next_reading}], rax
+    cmp rdx, [{reading_limit}]          // the grant may have been revoked meanwhile
+    jne \fallback
+    cmp rax, rdx
+    jae \fallback
+    xor edx, edx
+    mov r8d, 1000000000
+    div r8
+.endm
+
+.Lhearth_time:
+    mov ecx, {time}
+    hearth_take_reading .Lhearth_call_from_vdso
+    test rdi, rdi
+    jz 2f
+    mov [rdi], rax
+2:
+    ret
+
+.Lhearth_gettimeofday:
+    mov ecx, {gettimeofday}
+    test rdi, rdi
+    jz .Lhearth_call_from_vdso
+    test rsi, rsi
+    jnz .Lhearth_call_from_vdso
+    hearth_take_reading .Lhearth_call_from_vdso
+    mov [rdi], rax
+    mov eax, edx
+    xor edx, edx
+    mov ecx, 1000
+    div ecx
+    mov [rdi + 8], rax
+    xor eax, eax
+    ret
+
+// A monotonic reading is recorded, so that the supervisor can tell the exact duration of a wait whose
+// deadline was computed from it.
+.Lhearth_clock_gettime:
+    test edi, edi                       // CLOCK_REALTIME
+    jnz 2f
+    hearth_take_reading 2f
+    mov [rsi], rax
+    mov [rsi + 8], rdx
+    xor eax, eax
+    ret
+2:
+    mov eax, {clock_gettime}
+    syscall
+    cmp edi, 1                          // CLOCK_MONOTONIC
+    jne 2f
+    test eax, eax
+    jnz 2f
+    mov eax, {gettid}
+    syscall
+    movzx ecx, al
+    hearth_load_time rsi
+    mov [{monotonic_readings} + rcx * 8], rax
+    xor eax, eax
+2:
+    ret
+
+// Runs in place of a `syscall` instruction. rax holds the call's number, and rcx the address at
+// which to continue. As with a real system call, only rax, rcx and r11 change.
+hearth_stub_entry:
     lea rsp, [rsp - 128]                // skip the caller's red zone
     push rcx
     push r9
-    cmp eax, {newfstatat}
-    je .Lhearth_newfstatat
-    cmp eax, {openat}
-    je .Lhearth_openat
-    cmp eax, {statx}
+    push rax
+.Lhearth_dispatch:
+    cmp rax, {call_count}
+    jae .Lhearth_unmarked_call
+    movzx ecx, byte ptr [{call_classes} + rax]
+    cmp ecx, {class_stat_at}
+    je .Lhearth_stat_at
+    cmp ecx, {class_open_at}
+    je .Lhearth_open_at
+    cmp ecx, {class_write}
+    je .Lhearth_write
+    cmp ecx, {class_stat}
+    je .Lhearth_stat
+    cmp ecx, {class_statx}
     je .Lhearth_statx
-    cmp eax, {clock_gettime}
-    je .Lhearth_clock_gettime
-    cmp eax, {gettimeofday}
-    je .Lhearth_gettimeofday
-    cmp eax, {time}
-    je .Lhearth_time
-    cmp eax, {open}
+    cmp ecx, {class_open}
     je .Lhearth_open
-    cmp eax, {stat}
-    je .Lhearth_stat
-    cmp eax, {fstat}
-    je .Lhearth_stat
-    cmp eax, {lstat}
-    je .Lhearth_stat
+    cmp ecx, {class_replace}
+    je .Lhearth_announce_write
+    cmp ecx, {class_runtime_wait}
+    je .Lhearth_run_write
 .Lhearth_unmarked_call:                 // the filter decides, as for any other code
+    mov rax, [rsp]
+    mov r9, [rsp + 8]
     syscall
-.Lhearth_return:
-    pop r9
-    pop rcx
-    lea rsp, [rsp + 128]
-    jmp rcx
+    jmp .Lhearth_return
 
 .Lhearth_stat:
     hearth_marked_syscall
     mov rcx, rsi
     jmp .Lhearth_fix_stat
-.Lhearth_newfstatat:
+.Lhearth_stat_at:
     hearth_marked_syscall
     mov rcx, rdx
 .Lhearth_fix_stat:
-    test rax, rax
-    jnz .Lhearth_return
-    mov r11, [rip + .Lhearth_file_time_limit]
-    hearth_clamp 72
-    hearth_clamp 88
-    hearth_clamp 104
-    hearth_normalize_sizes 24, 48, 64, 56
-    jmp .Lhearth_return
-
+    hearth_fix_status 24, 48, 64, 56, 0, {procfs_device}, 72, 88, 104, 0
 .Lhearth_statx:
     hearth_marked_syscall
-    test rax, rax
-    jnz .Lhearth_return
     mov rcx, r8
-    mov r11, [rip + .Lhearth_file_time_limit]
-    hearth_clamp 64
-    hearth_clamp 80
-    hearth_clamp 96
-    hearth_clamp 112
-    hearth_normalize_sizes 28, 40, 48, 4
-    jmp .Lhearth_return
+    hearth_fix_status 28, 40, 48, 4, 136, {procfs_device_pair}, 64, 112, 96, 80
 
-// The supervisor sees an open only if the path starts with "/proc" or the kernel answers EACCES,
-// as it does for the random devices.
+// The supervisor answers an open only if the path starts with "/pr" or the kernel returns EACCES,
+// as it does for the random devices. It is told of every open for writing, except of "/dev/null".
 .Lhearth_open:
     mov rcx, rdi
+    mov r11d, esi
     jmp .Lhearth_check_path
-.Lhearth_openat:
+.Lhearth_open_at:
     mov rcx, rsi
+    mov r11d, edx
 .Lhearth_check_path:
-    test rcx, rcx
-    jz .Lhearth_try_open
-    cmp byte ptr [rcx], 0x2f
-    jne .Lhearth_try_open
-    cmp byte ptr [rcx + 1], 0x70
-    jne .Lhearth_try_open
-    cmp byte ptr [rcx + 2], 0x72
+    cmp rcx, 4096
+    jl .Lhearth_run_open
+    xor eax, eax                        // collects up to 7 bytes of the path, the first one highest
+2:
+    shl rax, 8
+    or al, [rcx]
+    jz 3f
+    cmp rax, 0x2f7072
     je .Lhearth_unmarked_call
-.Lhearth_try_open:
-    push rax
+    inc rcx
+    mov r9, rax
+    shr r9, 48
+    jz 2b
+    movabs r9, 0x2f6465762f6e75
+    cmp rax, r9
+    je .Lhearth_run_open
+3:
+    test r11d, {write_flags}
+    jz .Lhearth_run_open
+    hearth_notify_about_call {event_write}
+.Lhearth_run_open:
     hearth_marked_syscall
-    pop r9
-    cmp rax, -13
+    cmp rax, -{eacces}
+    je .Lhearth_unmarked_call
+    jmp .Lhearth_check_space
+
+.Lhearth_write:
+    cmp qword ptr [{watch_start}], 0
+    je .Lhearth_run_write
+.Lhearth_announce_write:
+    hearth_notify_about_call {event_write}
+.Lhearth_run_write:
+    hearth_marked_syscall
+.Lhearth_check_space:
+    cmp rax, -{enospc}
+    je 2f
+    cmp rax, -{edquot}
     jne .Lhearth_return
-    mov rax, r9
-    jmp .Lhearth_unmarked_call
+2:
+    hearth_notify_about_call {event_no_space}
+    mov rax, -{enospc}                  // the supervisor returns only for "/dev/full"
+.Lhearth_return:
+    mov r9, [rsp + 8]
+    mov rcx, [rsp + 16]
+    lea rsp, [rsp + 152]
+    jmp rcx
 
-.Lhearth_clock_gettime:
-    hearth_marked_syscall
-    cmp edi, 31
-    ja .Lhearth_return
-    mov ecx, {real_time_clock_mask}
-    bt ecx, edi
-    jnc .Lhearth_return
-    mov rcx, rsi
-    jmp .Lhearth_freeze
-.Lhearth_gettimeofday:
-    hearth_marked_syscall
-    mov rcx, rdi
-.Lhearth_freeze:
-    mov r11, [rip + .Lhearth_frozen_time]
-    test rax, rax
-    jnz .Lhearth_return
-    test rcx, rcx
-    jz .Lhearth_return
-    test r11, r11
-    jz .Lhearth_return
-    mov [rcx], r11
-    mov qword ptr [rcx + 8], 0
-    jmp .Lhearth_return
+// Replaces the timestamps in the structure at rcx. The bytes of eax are their offsets, and r11d has
+// the bits above. `FileClock::get_modification_time` applies the same rules in the supervisor.
+.Lhearth_fix_times:
+    push rbx
+    push rdx
+    push rsi
+    push rdi
+    push r8
+    movzx ebx, al
+    add rbx, rcx                        // the access time
+    movzx edi, ah
+    add rdi, rcx                        // the modification time
+    shr eax, 16
+    movzx esi, al
+    add rsi, rcx                        // the change time
+    shr eax, 8
+    lea r8, [rcx + rax]                 // the birth time, or 0
+    cmovz r8, rax
+    hearth_load_time rsi
+    cmp rax, [{steps}]
+    jb .Lhearth_clamp_times
+    imul rdx, [{step_count}], 16
+    cmp rax, [{steps} - 16 + rdx]
+    jae 2f
+    and r11d, 2                         // it changed before the current step
+2:
+    mov rdx, [{watch_start}]
+    dec rdx                             // 0 becomes the largest value
+    cmp rax, rdx
+    ja 2f
+    and r11d, 1                         // it has not changed since the process began to sleep
+2:
+    mov r9d, r11d
+    test r9d, r9d
+    jz 2f
+    hearth_notify {event_status}
+2:
+    hearth_load_time rsi
+    push rax
+    call .Lhearth_map_time
+    cmp r11, [{latest_file_time}]
+    jbe 2f
+    mov [{latest_file_time}], r11
+    mov qword ptr [{reading_limit}], 0
+2:
+    mov rsi, rdi
+    call .Lhearth_load_kernel_time
+    pop rdx
+    cmp rax, rdx                        // a time after the change time was set explicitly
+    ja 2f
+    call .Lhearth_map_time
+2:
+    mov rsi, rbx                        // whether reads update this one depends on the host
+    call .Lhearth_load_kernel_time
+    inc rax
+    jz 2f
+    mov rax, [rdi]
+    mov [rbx], rax
+    mov eax, [rdi + 8]
+    mov [rbx + 8], eax
+2:
+    mov rsi, r8
+    test r8, r8
+    jz .Lhearth_times_fixed
+    call .Lhearth_map_time
+    jmp .Lhearth_times_fixed
+.Lhearth_clamp_times:                   // the build has not changed this file
+    call .Lhearth_clamp_time
+    mov rsi, rdi
+    call .Lhearth_clamp_time
+    mov rax, [rdi]
+    mov [rbx], rax
+    mov dword ptr [rbx + 8], 0
+    test r8, r8
+    jz .Lhearth_times_fixed
+    mov [r8], rax
+    mov dword ptr [r8 + 8], 0
+.Lhearth_times_fixed:
+    pop r8
+    pop rdi
+    pop rsi
+    pop rdx
+    pop rbx
+    ret
 
-.Lhearth_time:
-    hearth_marked_syscall
-    mov r11, [rip + .Lhearth_frozen_time]
-    test rax, rax
-    js .Lhearth_return
-    test r11, r11
-    jz .Lhearth_return
+// Clamps the timestamp at rsi to the epoch.
+.Lhearth_clamp_time:
+    mov rax, [{epoch}]
+    cmp [rsi], rax
+    jl 2f
+    mov [rsi], rax
+    mov dword ptr [rsi + 8], 0
+2:
+    ret
+
+// Sets rax to the timestamp at rsi if the kernel can have assigned it, and otherwise to -1.
+.Lhearth_load_kernel_time:
+    mov rax, [rsi]
+    shr rax, 33
+    jnz 2f
+    hearth_load_time rsi
+    test edx, edx
+    jz 2f
+    cmp rax, [{earliest_kernel_time}]
+    jae 3f
+2:
+    or rax, -1
+3:
+    ret
+
+// Replaces the real timestamp at rsi with the logical time of its step, which r11 also receives.
+.Lhearth_map_time:
+    hearth_load_time rsi
+    xor ecx, ecx
+    mov r9, [{step_count}]
+2:                                      // the step is at least rcx, and less than r9
+    lea rdx, [rcx + r9]
+    shr rdx, 1
+    cmp rdx, rcx
+    je 3f
+    imul r11, rdx, 16
+    cmp rax, [{steps} + r11]
+    cmovae rcx, rdx
+    cmovb r9, rdx
+    jmp 2b
+3:
+    shl rcx, 4
+    mov r11, [{steps} + 8 + rcx]
     mov rax, r11
-    test rdi, rdi
-    jz .Lhearth_return
-    mov [rdi], r11
-    jmp .Lhearth_return
+    xor edx, edx
+    mov ecx, 1000000000
+    div rcx
+    mov [rsi], rax
+    mov [rsi + 8], edx
+    ret
+.balign 8
 hearth_stub_end:
 .popsection

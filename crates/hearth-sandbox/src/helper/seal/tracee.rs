@@ -1,7 +1,18 @@
 //! Safe wrappers around ptrace and the memory of a traced thread.
 
+use std::cell::OnceCell;
+use std::ffi::OsString;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use rustix::fs::{Mode, OFlags, Stat};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::error::{Context, check_errno};
 
@@ -138,17 +149,113 @@ impl Tracee {
         count == bytes.len() as isize
     }
 
-    /// Opens the thread's memory for writes that ignore page protections, as a debugger's do.
-    /// `/proc` is mounted read-only for the build, so this goes through `procfs`, a writable mount.
-    pub(super) fn open_code(self, procfs: impl std::os::fd::AsFd) -> io::Result<File> {
-        let flags = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::CLOEXEC;
-        let memory = rustix::fs::openat(
+    /// Returns `None` if the string is unreadable or longer than a path can be.
+    pub(super) fn read_string(self, address: u64) -> Option<Vec<u8>> {
+        [256, libc::PATH_MAX as usize]
+            .into_iter()
+            .find_map(|length| {
+                let mut bytes = self.read_memory(address, length);
+                bytes.truncate(memchr::memchr(0, &bytes)?);
+                Some(bytes)
+            })
+    }
+
+    /// Returns the absolute form of the path at `address`, which is relative to `directory`.
+    pub(super) fn read_path(
+        self,
+        process_id: i32,
+        directory: i32,
+        address: u64,
+    ) -> Option<PathBuf> {
+        let path = PathBuf::from(OsString::from_vec(self.read_string(address)?));
+        let base = match directory {
+            _ if path.is_absolute() => return Some(path),
+            libc::AT_FDCWD => std::fs::read_link(format!("/proc/{}/cwd", self.0)),
+            _ => {
+                let directory = self.duplicate_descriptor(process_id, directory).ok()?;
+                std::fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd()))
+            }
+        };
+        Some(base.ok()?.join(path))
+    }
+
+    pub(super) fn duplicate_descriptor(
+        self,
+        process_id: i32,
+        descriptor: i32,
+    ) -> Result<OwnedFd, Errno> {
+        let open = |id: i32, flags| pidfd_open(Pid::from_raw(id).ok_or(Errno::SRCH)?, flags);
+        // PIDFD_THREAD, from Linux 6.9, also works after the main thread has exited.
+        let thread_flag = PidfdFlags::from_bits_retain(libc::O_EXCL as u32);
+        let process =
+            open(self.0, thread_flag).or_else(|_| open(process_id, PidfdFlags::empty()))?;
+        pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())
+    }
+
+    pub(super) fn get_descriptor_status(self, process_id: i32, descriptor: i32) -> Option<Stat> {
+        rustix::fs::fstat(self.duplicate_descriptor(process_id, descriptor).ok()?).ok()
+    }
+
+    pub(super) fn list_mappings(self) -> Vec<Range<u64>> {
+        let maps = std::fs::read(format!("/proc/{}/maps", self.0)).unwrap_or_default();
+        let parse_range = |line: &str| {
+            let (start, end) = line.split_once(' ')?.0.split_once('-')?;
+            Some(u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?)
+        };
+        String::from_utf8_lossy(&maps)
+            .lines()
+            .filter_map(parse_range)
+            .collect()
+    }
+
+    /// `/proc` is mounted read-only for the build, so this needs `procfs`, a writable mount.
+    pub(super) fn open_code(self, procfs: &OwnedFd) -> CodeWriter<'_> {
+        CodeWriter {
+            tracee: self,
             procfs,
-            format!("{}/mem", self.0),
-            flags,
-            rustix::fs::Mode::empty(),
-        );
-        Ok(memory.context("open the memory of a process")?.into())
+            memory: OnceCell::new(),
+        }
+    }
+}
+
+/// Writes to a stopped thread's memory whatever its page protections, as a debugger does.
+pub(super) struct CodeWriter<'a> {
+    tracee: Tracee,
+    procfs: &'a OwnedFd,
+    memory: OnceCell<Option<File>>,
+}
+
+impl CodeWriter<'_> {
+    pub(super) fn write_code(&self, address: u64, code: &[u8]) -> io::Result<()> {
+        let memory = self.memory.get_or_init(|| {
+            let (path, flags) = (
+                format!("{}/mem", self.tracee.0),
+                OFlags::RDWR | OFlags::CLOEXEC,
+            );
+            Some(
+                rustix::fs::openat(self.procfs, path, flags, Mode::empty())
+                    .ok()?
+                    .into(),
+            )
+        });
+        if (memory.as_ref()).is_some_and(|memory| memory.write_all_at(code, address).is_ok()) {
+            return Ok(());
+        }
+        // The file belongs to the host's root if the program is execute-only, and a kernel can be
+        // configured to refuse such writes. Ptrace always works, one word at a time.
+        let (start, offset) = (address & !7, address as usize & 7);
+        let mut bytes = (self.tracee).read_memory(start, (offset + code.len()).next_multiple_of(8));
+        (bytes
+            .get_mut(offset..offset + code.len())
+            .ok_or(Errno::FAULT)?)
+        .copy_from_slice(code);
+        for (address, word) in (start..).step_by(8).zip(decode_words(&bytes)) {
+            // SAFETY: the address is the other process's, and the word is passed by value.
+            check_errno(unsafe {
+                libc::ptrace(libc::PTRACE_POKETEXT, self.tracee.0, address, word)
+            })?;
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,75 @@
+//! Keeps Python's bytecode files valid when the output's file times are reset.
+//!
+//! A `.pyc` file records its source's modification time, and an output stores no times. So a header
+//! that matches its source gets the time that every input has, and no other header keeps that time.
+
+use std::collections::HashSet;
+use std::ffi::CStr;
+use std::fs::File;
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use hearth_io::tree::visit_tree;
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
+
+use crate::error::Context;
+use crate::protocol::Request;
+use crate::tree::INPUT_TIMESTAMPS;
+
+/// The header of PEP 552: a magic number that ends in CRLF, flags, the time and the source's size.
+const HEADER_BYTES: usize = 16;
+const TIMESTAMP_FORMAT: &[u8] = b"\r\n\0\0\0\0";
+const TIME_OFFSET: usize = 8;
+
+/// `get_seconds` returns a file's modification time as the build saw it.
+pub(super) fn update_bytecode_times(
+    request: &Request,
+    get_seconds: impl Fn(&Stat) -> u64,
+) -> io::Result<()> {
+    let output_directory = &match request.is_root_writable {
+        true => PathBuf::from("/usr"),
+        false => Path::new("/pkg").join(&request.name),
+    };
+    if !output_directory.exists() {
+        return Ok(());
+    }
+    let mut visited_inodes = HashSet::new();
+    visit_tree(output_directory, |parent, name, status| {
+        let is_bytecode = name.to_bytes().ends_with(b".pyc")
+            && FileType::from_raw_mode(status.st_mode).is_file()
+            && status.st_size >= HEADER_BYTES as i64;
+        if !is_bytecode {
+            return Ok(());
+        }
+        // The source of `__pycache__/NAME.TAG.pyc` is `NAME.py`.
+        let module = name.to_bytes().split(|byte| *byte == b'.').next();
+        let source = [b"../", module.unwrap_or_default(), b".py"].concat();
+        match rustix::fs::statat(parent, source, AtFlags::empty()) {
+            Ok(source) if visited_inodes.insert(status.st_ino) => {
+                update_header(parent, name, get_seconds(&source) as u32)
+            }
+            _ => Ok(()),
+        }
+    })
+    .context("update the times in Python bytecode files")
+}
+
+fn update_header(parent: BorrowedFd<'_>, name: &CStr, source_time: u32) -> io::Result<()> {
+    let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::openat(parent, name, flags, Mode::empty())?);
+    let mut header = [0; HEADER_BYTES];
+    file.read_exact_at(&mut header, 0)?;
+    let has_time = |time: u32| {
+        header[..TIME_OFFSET].ends_with(TIMESTAMP_FORMAT)
+            && header[TIME_OFFSET..].starts_with(&time.to_le_bytes())
+    };
+    let input_time = INPUT_TIMESTAMPS.last_modification.tv_sec as u32;
+    let time = match (has_time(source_time), has_time(input_time)) {
+        (true, _) => input_time,
+        (false, true) => 0,
+        (false, false) => return Ok(()),
+    };
+    file.write_all_at(&time.to_le_bytes(), TIME_OFFSET as u64)
+}

@@ -1,0 +1,284 @@
+//! Installs the stub in a process, and patches its call sites so that they reach it without a stop.
+//!
+//! The instructions before a `syscall` are replaced with a jump to a trampoline, which repeats them
+//! and enters the stub. Patching changes only the speed: a trapped call runs the same stub.
+
+use std::collections::HashMap;
+use std::io;
+use std::ops::Range;
+
+use super::Shared;
+use super::process::Process;
+use super::programs::Program;
+use super::stub::{
+    LOW_TRAMPOLINES_ADDRESS, PAGE_BYTES, WATCH_START_ADDRESS, classify_call, get_stub_image,
+    is_stub_call,
+};
+use super::tracee::{CodeWriter, Registers, Tracee};
+use crate::error::Context;
+
+const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
+/// The code before a return address that identifies a call site. It ends with the `syscall`.
+const CONTEXT_BYTES: usize = 32;
+const MAX_CACHED_SITES_PER_PROGRAM: usize = 32;
+const MAX_CACHED_PROGRAMS: usize = 4096;
+/// Covers the code of a C library, and the runtime at the start of a Go executable.
+const MAX_SCANNED_BYTES: u64 = 2 << 20;
+
+#[derive(Clone, PartialEq)]
+struct CallSite {
+    return_address: u64,
+    context: [u8; CONTEXT_BYTES],
+}
+
+impl CallSite {
+    /// Returns the instructions before the `syscall` that a jump can replace.
+    fn get_displaced_code(&self, program: &Program) -> Option<&[u8]> {
+        let code = self.context.strip_suffix(&SYSCALL_INSTRUCTION)?;
+        let length = match *code {
+            // mov eax, NUMBER
+            [.., 0xb8, low, high, 0, 0] => {
+                let call = u16::from_le_bytes([low, high]).into();
+                classify_call(call).filter(|_| is_stub_call(call) || program.is_go())?;
+                5
+            }
+            // mov edi, AT_FDCWD
+            [.., 0xbf, 0x9c, 0xff, 0xff, 0xff] => 5,
+            // mov rsi, rcx; mov rdi, rbx: the function through which Go makes most calls.
+            [.., 0x48, 0x89, 0xce, 0x48, 0x89, 0xdf] if program.is_go() => 6,
+            _ => return None,
+        };
+        Some(&code[code.len() - length..])
+    }
+}
+
+/// The call sites at which each executable has trapped. Addresses are not randomized, so the next
+/// process that runs it can be patched at all of them in one stop.
+#[derive(Default)]
+pub(super) struct CallSiteCache(HashMap<Vec<u8>, Vec<CallSite>>);
+
+#[derive(Clone, Default)]
+pub(super) struct AddressSpace {
+    stub_address: u64,
+    /// Unused space for trampolines: near the libraries, and near a static executable.
+    trampoline_ranges: [Range<u64>; 2],
+    /// Another thread could execute a half-written instruction, so such a process is not patched.
+    is_multithreaded: bool,
+    /// Cached call sites whose library was not mapped yet at the last stop.
+    pending_sites: Vec<CallSite>,
+    /// The value of the stub's variable of that name.
+    watch_start: u64,
+}
+
+impl AddressSpace {
+    /// Writes the stub, and changes `registers` so that its bootstrap code runs first.
+    pub(super) fn install_stub(
+        shared: &Shared<'_>,
+        tracee: Tracee,
+        process: &Process,
+        stub_address: u64,
+        registers: &mut Registers,
+    ) -> io::Result<Self> {
+        let (image, program) = (get_stub_image(), &process.program);
+        let writer = tracee.open_code(&shared.mounts.procfs);
+        (writer.write_code(stub_address, image.bytes)).context("write the stub")?;
+        let cached_sites = shared.call_sites.0.get(&program.path);
+        let mut address_space = Self {
+            stub_address,
+            trampoline_ranges: [
+                stub_address + image.bytes.len() as u64..stub_address + PAGE_BYTES,
+                LOW_TRAMPOLINES_ADDRESS..LOW_TRAMPOLINES_ADDRESS + PAGE_BYTES,
+            ],
+            watch_start: process.get_watch_start(),
+            ..Self::default()
+        };
+        // The page of the low trampolines does not exist until the bootstrap code has run.
+        let (low_sites, high_sites) = (cached_sites.into_iter().flatten().cloned())
+            .partition(|site| site.return_address < LOW_TRAMPOLINES_ADDRESS);
+        address_space.pending_sites = high_sites;
+        address_space.patch_mapped_sites(tracee, program, &writer);
+        address_space.pending_sites.extend::<Vec<_>>(low_sites);
+        registers.r12 =
+            std::mem::replace(&mut registers.rip, stub_address + image.bootstrap_offset);
+        registers.r13 = shared.file_clock.get_segment_id() as u64;
+        registers.r14 = address_space.watch_start;
+        registers.r15 = shared.is_serial.into();
+        Ok(address_space)
+    }
+
+    pub(super) fn copy_for_fork(&self) -> Self {
+        Self {
+            is_multithreaded: false,
+            // The supervisor may have changed the variable while the kernel copied the memory.
+            watch_start: if self.watch_start == 0 { 0 } else { u64::MAX },
+            ..self.clone()
+        }
+    }
+
+    /// Is false only for init's child before it executes the shell, and for 32-bit programs.
+    pub(super) fn has_stub(&self) -> bool {
+        self.stub_address != 0
+    }
+
+    pub(super) fn is_in_stub(&self, address: u64) -> bool {
+        (self.stub_address..self.stub_address + PAGE_BYTES).contains(&address)
+    }
+
+    pub(super) fn get_substitute_path_address(&self) -> u64 {
+        self.stub_address + get_stub_image().substitute_path_offset
+    }
+
+    pub(super) fn set_watch_start(&mut self, tracee: Tracee, watch_start: u64) {
+        if self.watch_start != watch_start
+            && tracee.write_memory(WATCH_START_ADDRESS, &watch_start.to_le_bytes())
+        {
+            self.watch_start = watch_start;
+        }
+    }
+
+    /// Changes the registers of a trapped call so that the stub makes it instead.
+    pub(super) fn redirect_call(&self, registers: &mut Registers) {
+        let entry_address = self.stub_address + get_stub_image().entry_offset;
+        registers.rax = std::mem::replace(&mut registers.orig_rax, u64::MAX);
+        registers.rcx = std::mem::replace(&mut registers.rip, entry_address);
+    }
+
+    /// Adds the site of a trapped call to the pending sites and to the cache, if it can be patched.
+    pub(super) fn add_call_site(
+        &mut self,
+        cache: &mut CallSiteCache,
+        tracee: Tracee,
+        program: &Program,
+        return_address: u64,
+    ) {
+        if self.is_multithreaded {
+            return;
+        }
+        let Some(site) = read_call_site(tracee, return_address) else {
+            return;
+        };
+        if site.get_displaced_code(program).is_none() || self.pending_sites.contains(&site) {
+            return;
+        }
+        if cache.0.len() >= MAX_CACHED_PROGRAMS {
+            cache.0.clear();
+        }
+        let cached_sites = cache.0.entry(program.path.clone()).or_default();
+        if cached_sites.len() < MAX_CACHED_SITES_PER_PROGRAM && !cached_sites.contains(&site) {
+            cached_sites.push(site.clone());
+        }
+        self.pending_sites.push(site);
+    }
+
+    /// Patches every site that can be found, because the process is about to run a second thread.
+    /// `clone_address` is in the code that starts threads, which is the C library or Go's runtime.
+    pub(super) fn prepare_for_threads(
+        &mut self,
+        shared: &Shared<'_>,
+        tracee: Tracee,
+        program: &Program,
+        clone_address: u64,
+    ) {
+        if self.is_multithreaded || !self.has_stub() {
+            return;
+        }
+        for mapping in tracee.list_mappings() {
+            if !(mapping.contains(&clone_address)
+                || program.is_go() && mapping.contains(&program.entry_address))
+            {
+                continue;
+            }
+            let length = (mapping.end - mapping.start).min(MAX_SCANNED_BYTES);
+            let code = tracee.read_memory(mapping.start, length as usize);
+            let sites =
+                memchr::memmem::find_iter(&code, &SYSCALL_INSTRUCTION).filter_map(|index| {
+                    let end = index + SYSCALL_INSTRUCTION.len();
+                    Some(CallSite {
+                        return_address: mapping.start + end as u64,
+                        context: *code[..end].last_chunk()?,
+                    })
+                });
+            (self.pending_sites)
+                .extend(sites.filter(|site| site.get_displaced_code(program).is_some()));
+        }
+        // A patch changes the context of a site that follows it closely.
+        (self.pending_sites).sort_by_key(|site| std::cmp::Reverse(site.return_address));
+        self.patch_pending_sites(shared, tracee, program);
+        self.is_multithreaded = true;
+    }
+
+    pub(super) fn patch_pending_sites(
+        &mut self,
+        shared: &Shared<'_>,
+        tracee: Tracee,
+        program: &Program,
+    ) {
+        if !self.is_multithreaded && !self.pending_sites.is_empty() {
+            self.patch_mapped_sites(tracee, program, &tracee.open_code(&shared.mounts.procfs));
+        }
+    }
+
+    fn patch_mapped_sites(&mut self, tracee: Tracee, program: &Program, writer: &CodeWriter<'_>) {
+        let mut sites = std::mem::take(&mut self.pending_sites);
+        sites.retain(|site| {
+            let mapped_site = read_call_site(tracee, site.return_address);
+            if mapped_site.as_ref() == Some(site) {
+                // A site that cannot be patched keeps trapping, which is slower but equivalent.
+                self.patch_site(program, writer, site);
+            }
+            mapped_site.is_none()
+        });
+        self.pending_sites = sites;
+    }
+
+    /// The `syscall` stays where it is, so a jump to it or to the displaced code stays valid.
+    fn patch_site(
+        &mut self,
+        program: &Program,
+        writer: &CodeWriter<'_>,
+        site: &CallSite,
+    ) -> Option<()> {
+        let displaced_code = site.get_displaced_code(program)?;
+        let jump_address =
+            site.return_address - (displaced_code.len() + SYSCALL_INSTRUCTION.len()) as u64;
+        let range = (self.trampoline_ranges.iter_mut())
+            .find(|range| encode_jump(jump_address, range.start).is_some())?;
+        let mut trampoline = displaced_code.to_vec();
+        trampoline.extend([0x48, 0x8d, 0x0d]); // lea rcx, [rip + displacement]
+        let next_address = range.start + trampoline.len() as u64 + 4;
+        trampoline.extend(compute_displacement(next_address, site.return_address)?);
+        let entry_address = self.stub_address + get_stub_image().entry_offset;
+        trampoline.extend(encode_jump(next_address, entry_address).unwrap_or_else(|| {
+            // mov r11, ADDRESS; jmp r11
+            [
+                &[0x49, 0xbb][..],
+                &entry_address.to_le_bytes(),
+                &[0x41, 0xff, 0xe3],
+            ]
+            .concat()
+        }));
+        let address = range.start;
+        range.start = Some(address + trampoline.len() as u64).filter(|end| *end <= range.end)?;
+        writer.write_code(address, &trampoline).ok()?;
+        (writer.write_code(jump_address, &encode_jump(jump_address, address)?)).ok()
+    }
+}
+
+fn read_call_site(tracee: Tracee, return_address: u64) -> Option<CallSite> {
+    let context_address = return_address.checked_sub(CONTEXT_BYTES as u64)?;
+    let context = tracee.read_memory(context_address, CONTEXT_BYTES);
+    Some(CallSite {
+        return_address,
+        context: context.try_into().ok()?,
+    })
+}
+
+fn encode_jump(address: u64, target: u64) -> Option<Vec<u8>> {
+    Some([&[0xe9][..], &compute_displacement(address + 5, target)?].concat())
+}
+
+fn compute_displacement(origin: u64, target: u64) -> Option<[u8; 4]> {
+    i32::try_from(target.wrapping_sub(origin) as i64)
+        .ok()
+        .map(i32::to_le_bytes)
+}

@@ -1,0 +1,205 @@
+//! The clock that dates the files of a build.
+//!
+//! The kernel stamps files with the real time, however they are changed. The supervisor divides
+//! real time into steps, and the stub reports each stamp as the logical time of its step. The mapping
+//! never decreases, so a file is never older than one that was written before it.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use rustix::fs::{MemfdFlags, Stat, Timespec, Timestamps, UTIME_NOW};
+use rustix::time::ClockId;
+
+use super::stub::{MAX_STEP_COUNT, SharedData, Step, classify_call};
+use crate::error::{Context, check_errno};
+
+pub(super) const MICROSECOND: u64 = 1_000;
+pub(super) const MILLISECOND: u64 = 1_000_000;
+pub(super) const SECOND: u64 = 1_000_000_000;
+/// Wall clocks round the file time up to a multiple of this, so they do not show how many
+/// microsecond steps parallel jobs have taken.
+const WALL_CLOCK_ROUNDING: u64 = 10 * MILLISECOND;
+/// The sandbox's writable directories are created at most this long before the first step.
+const MAX_SETUP_TIME: u64 = 3600 * SECOND;
+const KERNEL_TICK_POLL_INTERVAL: Duration = Duration::from_micros(100);
+
+pub(super) const CURRENT_TIMESTAMPS: Timestamps = {
+    let now = Timespec {
+        tv_sec: 0,
+        tv_nsec: UTIME_NOW,
+    };
+    Timestamps {
+        last_access: now,
+        last_modification: now,
+    }
+};
+
+/// All times are nanoseconds since 1970.
+pub(super) struct FileClock {
+    segment_id: i32,
+    data: &'static mut SharedData,
+    /// An anonymous file, which shows the stamp that the kernel assigns now.
+    stamp_file: OwnedFd,
+}
+
+impl FileClock {
+    pub(super) fn new(epoch: u64, procfs: impl AsFd) -> io::Result<Self> {
+        // A process can attach a System V segment without a path and without a free descriptor.
+        // SAFETY: the segment is as large as `SharedData`, for which zero bytes are valid, and is
+        // never detached. Its mode lets only the supervisor's capabilities attach it for writing.
+        let (segment_id, data) = unsafe {
+            let flags = libc::SHM_NORESERVE | 0o400;
+            let id = libc::shmget(libc::IPC_PRIVATE, size_of::<SharedData>(), flags);
+            check_errno(id).context("shmget")?;
+            let address = libc::shmat(id, std::ptr::null(), 0);
+            check_errno(address as i64).context("shmat")?;
+            libc::shmctl(id, libc::IPC_RMID, std::ptr::null_mut());
+            (id, &mut *address.cast::<SharedData>())
+        };
+        data.epoch = epoch;
+        data.earliest_kernel_time = read_clock(ClockId::Realtime) - MAX_SETUP_TIME;
+        let device = rustix::fs::fstat(procfs)?.st_dev;
+        data.procfs_device = device;
+        data.procfs_device_pair = [rustix::fs::major(device), rustix::fs::minor(device)];
+        data.call_classes =
+            std::array::from_fn(|call| classify_call(call as i64).map_or(0, |class| class as u8));
+        let mut clock = Self {
+            segment_id,
+            data,
+            stamp_file: rustix::fs::memfd_create("stamp", MemfdFlags::CLOEXEC)?,
+        };
+        clock.add_step(epoch * SECOND)?;
+        clock.check_resolution()?;
+        Ok(clock)
+    }
+
+    fn check_resolution(&self) -> io::Result<()> {
+        let directory = std::fs::File::open("/build")?;
+        rustix::fs::futimens(&directory, &CURRENT_TIMESTAMPS)?;
+        match get_change_time(&rustix::fs::fstat(&directory)?) >= self.get_steps()[0].real_time {
+            true => Ok(()),
+            false => Err(io::Error::other(
+                "the file system of the data directory does not store nanosecond file times",
+            )),
+        }
+    }
+
+    pub(super) fn get_segment_id(&self) -> i32 {
+        self.segment_id
+    }
+
+    fn get_steps(&self) -> &[Step] {
+        &self.data.steps[..self.data.step_count.load(Ordering::Relaxed) as usize]
+    }
+
+    /// Returns the logical time of a file that changes now.
+    pub(super) fn get_time(&self) -> u64 {
+        self.get_steps().last().map_or(0, |step| step.logical_time)
+    }
+
+    pub(super) fn advance_by(&mut self, duration: u64) -> io::Result<()> {
+        self.add_step(self.get_time() + duration)
+    }
+
+    pub(super) fn advance_to(&mut self, logical_time: u64) -> io::Result<()> {
+        match logical_time > self.get_time() {
+            true => self.add_step(logical_time),
+            false => Ok(()),
+        }
+    }
+
+    fn add_step(&mut self, logical_time: u64) -> io::Result<()> {
+        let real_time = self.wait_for_new_stamp()?;
+        let index = self.get_steps().len();
+        let step = self.data.steps.get_mut(index).ok_or_else(|| {
+            io::Error::other(format!(
+                "the build needs more than {MAX_STEP_COUNT} distinct file times"
+            ))
+        })?;
+        *step = Step {
+            real_time,
+            logical_time,
+        };
+        (self.data.step_count).store(index as u64 + 1, Ordering::Release);
+        Ok(())
+    }
+
+    /// Returns a stamp above every one that the kernel has assigned, and not above any later one.
+    ///
+    /// Since Linux 6.13, the second attempt gets one. Before that, it takes until the next tick.
+    fn wait_for_new_stamp(&self) -> io::Result<u64> {
+        let last_stamp = self.get_steps().last().map_or(0, |step| step.real_time);
+        let start_time = read_clock(ClockId::Realtime).max(last_stamp);
+        for attempt_index in 0.. {
+            if read_clock(ClockId::Realtime) < start_time {
+                break;
+            }
+            rustix::fs::futimens(&self.stamp_file, &CURRENT_TIMESTAMPS)?;
+            let stamp = get_change_time(&rustix::fs::fstat(&self.stamp_file)?);
+            if stamp > start_time {
+                return Ok(stamp);
+            }
+            if attempt_index > 0 {
+                std::thread::sleep(KERNEL_TICK_POLL_INTERVAL);
+            }
+        }
+        Err(io::Error::other("the system clock was set back"))
+    }
+
+    /// Returns the modification time that the build sees for a file that it has changed.
+    pub(super) fn get_modification_time(&self, status: &Stat) -> u64 {
+        let time = get_real_modification_time(status);
+        if !self.has_kernel_stamp(status) {
+            return time;
+        }
+        let steps = self.get_steps();
+        let count = steps.partition_point(|step| step.real_time <= time);
+        steps[count.saturating_sub(1)].logical_time
+    }
+
+    /// Returns the value to store so that a file shows the explicit `logical_time`. It differs only
+    /// if the epoch is so recent that the value would be taken for one of the kernel's stamps.
+    pub(super) fn get_stored_time(&self, logical_time: u64) -> u64 {
+        if !self.is_kernel_time(logical_time) || logical_time > self.get_time() {
+            return logical_time;
+        }
+        let steps = self.get_steps();
+        let count = steps.partition_point(|step| step.logical_time <= logical_time);
+        steps[count.saturating_sub(1)].real_time
+    }
+
+    /// Returns false if the file's modification time was set explicitly.
+    pub(super) fn has_kernel_stamp(&self, status: &Stat) -> bool {
+        let time = get_real_modification_time(status);
+        self.is_kernel_time(time) && time <= get_change_time(status)
+    }
+
+    fn is_kernel_time(&self, time: u64) -> bool {
+        time >= self.data.earliest_kernel_time && !time.is_multiple_of(SECOND)
+    }
+}
+
+/// Returns the earliest wall clock time at which a file with `file_time` exists.
+pub(super) fn to_wall_time(file_time: u64) -> u64 {
+    file_time.saturating_add(WALL_CLOCK_ROUNDING) / WALL_CLOCK_ROUNDING * WALL_CLOCK_ROUNDING
+}
+
+/// Saturates in the year 2262, so the sum of two results cannot overflow.
+pub(super) fn to_nanoseconds(seconds: u64, nanoseconds: u64) -> u64 {
+    (seconds.saturating_mul(SECOND).saturating_add(nanoseconds)).min(i64::MAX as u64)
+}
+
+pub(super) fn read_clock(clock: ClockId) -> u64 {
+    let time = rustix::time::clock_gettime(clock);
+    to_nanoseconds(time.tv_sec as u64, time.tv_nsec as u64)
+}
+
+fn get_real_modification_time(status: &Stat) -> u64 {
+    to_nanoseconds(status.st_mtime.max(0) as u64, status.st_mtime_nsec)
+}
+
+fn get_change_time(status: &Stat) -> u64 {
+    to_nanoseconds(status.st_ctime as u64, status.st_ctime_nsec)
+}

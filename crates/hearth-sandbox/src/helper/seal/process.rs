@@ -1,0 +1,263 @@
+//! The supervisor's state of each thread and process, and how it passes between parent and child.
+
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
+
+use rustix::fs::FileType;
+
+use super::address_space::AddressSpace;
+use super::clock::{ProcessClock, READ_DURATION, WaitStart};
+use super::emulate::Completion;
+use super::programs::Program;
+use super::random::RandomStream;
+use super::stub::{NEXT_READING_ADDRESS, READING_LIMIT_ADDRESS};
+use super::tracee::{Registers, Tracee};
+use super::waits::{ThreadWaits, Timers};
+use super::writes::WriterState;
+
+const GRANTED_READING_COUNT: u64 = 4096;
+
+/// One thread.
+pub(super) struct Task {
+    pub process: Rc<RefCell<Process>>,
+    pub random: RandomStream,
+    pub waits: ThreadWaits,
+    pub nice_value: i32,
+    /// The affinity that the thread has set, which has no effect on scheduling.
+    pub cpu_mask: Option<Vec<u8>>,
+    /// The last value of the emulated time stamp counter.
+    pub cycle_count: u64,
+    /// The registers at the entry of a call that stops again at its exit, and what happens then.
+    pub running_call: Option<(Box<Registers>, Completion)>,
+}
+
+#[derive(Default)]
+pub(super) struct Process {
+    pub id: i32,
+    parent: Weak<RefCell<Process>>,
+    pub program: Rc<Program>,
+    pub address_space: Rc<RefCell<AddressSpace>>,
+    pub clock: ProcessClock,
+    pub timers: Timers,
+    pub writer: WriterState,
+    pub is_non_dumpable: bool,
+    /// The latest result of the call `time`, in seconds.
+    pub time_call_result: Option<u64>,
+    /// The latest end of any thread's timeout.
+    pub timeout_end_time: u64,
+    /// The end of the readings that the stub may return by itself.
+    reading_limit: Option<u64>,
+    /// The real time at which the latest run of sleeps began, or 0. A file that changed since then
+    /// was changed by another process, so a process that finds one has been polling.
+    watch_start: u64,
+    /// The sleeps in question were the parent's, as when a loop runs `grep` on a log.
+    is_watch_inherited: bool,
+    has_finished_parent_poll: bool,
+    /// The parent's clocks at the fork.
+    fork_time: WaitStart,
+    has_executed: bool,
+    has_forked: bool,
+    /// The ancestor that reads this process's standard output.
+    output_reader: Weak<RefCell<Process>>,
+}
+
+impl Task {
+    pub(super) fn new(process: Rc<RefCell<Process>>, random: RandomStream) -> Self {
+        Self {
+            process,
+            random,
+            waits: ThreadWaits::default(),
+            nice_value: 0,
+            cpu_mask: None,
+            cycle_count: 0,
+            running_call: None,
+        }
+    }
+
+    pub(super) fn create_child(&mut self, child: Tracee, clone_flags: i32, file_time: u64) -> Self {
+        let is_thread = clone_flags & libc::CLONE_THREAD != 0;
+        let mut parent = self.process.borrow_mut();
+        // Go moves a goroutine between threads, so its threads need one stream.
+        let random = match is_thread && parent.program.is_go() {
+            true => self.random.share(),
+            false => self.random.derive_child(is_thread),
+        };
+        let process = if is_thread {
+            Rc::clone(&self.process)
+        } else {
+            if parent.reading_limit.is_some() {
+                parent.revoke_readings();
+                child.write_memory(READING_LIMIT_ADDRESS, &[0; 8]);
+            }
+            self.waits.apply_to_clock(&mut parent.clock);
+            parent.has_forked = true;
+            Rc::new(RefCell::new(Process {
+                id: child.0,
+                parent: Rc::downgrade(&self.process),
+                program: Rc::clone(&parent.program),
+                address_space: match clone_flags & libc::CLONE_VM {
+                    0 => Rc::new(RefCell::new(parent.address_space.borrow().copy_for_fork())),
+                    _ => Rc::clone(&parent.address_space),
+                },
+                clock: parent.clock.copy_for_fork(),
+                is_non_dumpable: parent.is_non_dumpable,
+                watch_start: parent.watch_start,
+                is_watch_inherited: parent.watch_start != 0,
+                fork_time: parent.clock.start_child(file_time),
+                ..Process::default()
+            }))
+        };
+        Self {
+            nice_value: self.nice_value,
+            cpu_mask: self.cpu_mask.clone(),
+            cycle_count: self.cycle_count,
+            ..Self::new(process, random)
+        }
+    }
+}
+
+impl Process {
+    pub(super) fn new(id: i32) -> Self {
+        Self {
+            id,
+            ..Self::default()
+        }
+    }
+
+    /// After `vfork`, the process may have changed the stub's variable in its parent's memory.
+    pub(super) fn leave_address_space(&mut self) {
+        self.address_space = Rc::default();
+        if let Some(parent) = self.parent.upgrade() {
+            let watch_start = parent.borrow().watch_start;
+            parent.borrow_mut().set_watch_start(watch_start);
+        }
+    }
+
+    pub(super) fn start_program(&mut self, program: Program, file_time: u64) {
+        self.program = Rc::new(program);
+        self.clock.start_program(file_time);
+        self.writer = WriterState::default();
+        (self.has_executed, self.has_forked, self.is_non_dumpable) = (true, false, false);
+    }
+
+    fn list_ancestors(&self) -> impl Iterator<Item = Rc<RefCell<Self>>> + use<> {
+        std::iter::successors(self.parent.upgrade(), |process| {
+            process.borrow().parent.upgrade()
+        })
+    }
+
+    /// Lets the stub return the readings after `time`, if they are those that the supervisor would.
+    pub(super) fn grant_readings(&mut self, time: u64) {
+        // A child that has slept may exit at any moment.
+        let has_sleeping_child = self.has_forked && self.watch_start != 0;
+        if self.clock.is_read_often() && self.timeout_end_time <= time && !has_sleeping_child {
+            let limit = time + GRANTED_READING_COUNT * READ_DURATION;
+            for (address, value) in [
+                (NEXT_READING_ADDRESS, time + READ_DURATION),
+                (READING_LIMIT_ADDRESS, limit),
+            ] {
+                Tracee(self.id).write_memory(address, &value.to_le_bytes());
+            }
+            self.reading_limit = Some(limit);
+        }
+    }
+
+    /// Must precede every other use of the clock.
+    pub(super) fn revoke_readings(&mut self) {
+        let tracee = Tracee(self.id);
+        if let Some(limit) = self.reading_limit.take()
+            && tracee.write_memory(READING_LIMIT_ADDRESS, &[0; 8])
+            && let Some([next_reading]) = tracee.read_words(NEXT_READING_ADDRESS)
+        {
+            self.clock
+                .add_readings(next_reading.min(limit).saturating_sub(READ_DURATION));
+        }
+    }
+
+    pub(super) fn get_watch_start(&self) -> u64 {
+        self.watch_start
+    }
+
+    /// Records that a sleep began at `real_time`. The ancestors are told now, because they continue
+    /// without a stop when this process exits.
+    pub(super) fn start_watch(&mut self, real_time: u64) {
+        if std::mem::take(&mut self.is_watch_inherited) || self.watch_start == 0 {
+            self.set_watch_start(real_time);
+        }
+        for ancestor in self.list_ancestors() {
+            let mut ancestor = ancestor.borrow_mut();
+            ancestor.revoke_readings();
+            if std::mem::take(&mut ancestor.is_watch_inherited) || ancestor.watch_start == 0 {
+                ancestor.set_watch_start(real_time);
+            }
+        }
+    }
+
+    pub(super) fn stop_watch(&mut self) {
+        self.is_watch_inherited = false;
+        self.set_watch_start(0);
+    }
+
+    fn set_watch_start(&mut self, real_time: u64) {
+        self.watch_start = real_time;
+        (self.address_space.borrow_mut()).set_watch_start(Tracee(self.id), real_time);
+    }
+
+    /// Handles evidence that another process did something while this one slept.
+    pub(super) fn finish_poll(&mut self) {
+        if self.watch_start != 0 {
+            self.clock.finish_poll();
+            self.has_finished_parent_poll |= self.is_watch_inherited;
+        }
+        self.stop_watch();
+    }
+
+    /// Finds out whether a program captures the standard output, as a shell does in `$(date)`.
+    pub(super) fn find_output_reader(&mut self) {
+        let get_pipe = |id: i32| {
+            let status = Tracee(id).get_descriptor_status(id, libc::STDOUT_FILENO)?;
+            (FileType::from_raw_mode(status.st_mode) == FileType::Fifo).then_some(status.st_ino)
+        };
+        // Init's standard output is the log.
+        let pipe = get_pipe(self.id).filter(|pipe| get_pipe(1) != Some(*pipe));
+        let reader = pipe.and_then(|_| {
+            self.list_ancestors().find(|ancestor| {
+                let ancestor = ancestor.borrow();
+                ancestor.has_executed && get_pipe(ancestor.id) != pipe
+            })
+        });
+        self.output_reader = reader.as_ref().map(Rc::downgrade).unwrap_or_default();
+    }
+
+    /// Passes on what the parent learns from this process's exit.
+    pub(super) fn report_exit(&self) {
+        let Some(parent) = self.parent.upgrade() else {
+            return;
+        };
+        let mut parent = parent.borrow_mut();
+        parent.revoke_readings();
+        if self.has_finished_parent_poll {
+            parent.finish_poll();
+        }
+        parent.clock.finish_child(self.fork_time, &self.clock);
+        parent.writer.end_batch();
+        drop(parent);
+        let has_other_effects = self.has_forked || self.writer.has_written();
+        if self.has_executed && self.clock.has_only_read() && !has_other_effects {
+            let reader = self.output_reader.upgrade();
+            let is_captured = reader.is_some();
+            // Subshells in between continue with that time too.
+            for ancestor in self.list_ancestors() {
+                let is_reader = (reader.as_ref()).map(|reader| Rc::ptr_eq(reader, &ancestor));
+                let mut ancestor = ancestor.borrow_mut();
+                let is_last = is_reader.unwrap_or(ancestor.has_executed);
+                if is_last || !ancestor.has_executed {
+                    ancestor.clock.accept_report(&self.clock, is_captured);
+                }
+                if is_last {
+                    break;
+                }
+            }
+        }
+    }
+}

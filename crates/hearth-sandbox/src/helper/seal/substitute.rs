@@ -1,0 +1,95 @@
+//! Answers an open of a random device, or of a file in `/proc` that describes the host.
+
+use std::fs::File;
+use std::io::{self, Write};
+
+use rustix::fs::{AtFlags, Mode, OFlags};
+
+use super::emulate::{Call, Completion};
+use super::tracee;
+
+/// The length of `/dev/urandom` for each open.
+const RANDOM_FILE_BYTES: usize = 256 << 10;
+const BULK_RANDOM_FILE_BYTES: usize = 64 << 20;
+const SUBSTITUTE_NAME: &str = "substitute";
+
+impl Call<'_, '_> {
+    /// Handles `open` or `openat`, and resumes the thread.
+    pub(super) fn open_file(mut self) -> io::Result<()> {
+        let path_index = usize::from(self.number == libc::SYS_openat);
+        let path = self.tracee.read_string(self.get_arguments()[path_index]);
+        let Some(content) = path.and_then(|path| self.create_content(&path)) else {
+            return self.tracee.resume(0);
+        };
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::CLOEXEC;
+        let directory = &self.shared.mounts.substitute_directory;
+        let file = rustix::fs::openat(
+            directory,
+            SUBSTITUTE_NAME,
+            flags,
+            Mode::from_raw_mode(0o444),
+        );
+        File::from(file?).write_all(&content)?;
+        let address_space = self.task.process.borrow().address_space.clone();
+        self.set_argument(
+            path_index,
+            address_space.borrow().get_substitute_path_address(),
+        );
+        // All threads share the name, so no other stop is handled until this open, which cannot
+        // block, has returned. Other statuses are still collected: if the process dies, the exit of
+        // its main thread is reported only after those of the others.
+        let result = self
+            .run_until_exit(Completion::RestoreArguments)
+            .and_then(|()| {
+                loop {
+                    let (stopped, status) = tracee::wait_for_task()?;
+                    self.shared.deferred_statuses.push_back((stopped, status));
+                    if stopped == self.tracee {
+                        return Ok(());
+                    }
+                }
+            });
+        let directory = &self.shared.mounts.substitute_directory;
+        rustix::fs::unlinkat(directory, SUBSTITUTE_NAME, AtFlags::empty())?;
+        result
+    }
+
+    fn create_content(&mut self, path: &[u8]) -> Option<Vec<u8>> {
+        let name = path.rsplit(|byte| *byte == b'/').next()?;
+        Some(match (path.starts_with(b"/proc/"), name) {
+            (false, b"random" | b"urandom") => {
+                let is_bulk = self.task.process.borrow().program.reads_bulk_randomness;
+                let length = if is_bulk {
+                    BULK_RANDOM_FILE_BYTES
+                } else {
+                    RANDOM_FILE_BYTES
+                };
+                self.task.random.read_bytes(length)
+            }
+            (true, b"uuid") => format_uuid(&self.task.random.read_bytes(16)).into_bytes(),
+            // The real files name the host's paths, devices, users and limits.
+            (true, b"mountinfo") => {
+                b"1 1 0:1 / / ro - tmpfs tmpfs ro\n2 1 0:2 / /proc ro - proc proc ro\n".to_vec()
+            }
+            (true, b"mounts") => b"tmpfs / tmpfs ro 0 0\nproc /proc proc ro 0 0\n".to_vec(),
+            (true, b"cgroup") => b"0::/\n".to_vec(),
+            (true, b"gid_map" | b"limits" | b"mountstats" | b"uid_map") => Vec::new(),
+            _ => return None,
+        })
+    }
+}
+
+fn format_uuid(random_bytes: &[u8]) -> String {
+    let digits: String = random_bytes
+        .iter()
+        .map(|byte| format!("{byte:02x}"))
+        .collect();
+    format!(
+        "{}-{}-4{}-8{}-{}\n",
+        &digits[..8],
+        &digits[8..12],
+        &digits[13..16],
+        &digits[17..20],
+        &digits[20..]
+    )
+}
