@@ -64,7 +64,7 @@ impl Call<'_, '_> {
 }
 
 /// An `id` of 0 stands for the caller.
-fn is_process_absent(id: u64) -> bool {
+pub(super) fn is_process_absent(id: u64) -> bool {
     (id as i32) < 0 || Pid::from_raw(id as i32).is_some_and(|id| test_kill_process(id).is_err())
 }
 

@@ -263,10 +263,11 @@ impl Call<'_, '_> {
         let Some((mut words, time)) =
             words.and_then(|words| Some((words, decode_time(words[2], words[3], 1)?)))
         else {
-            match (words, path_address) {
+            let batch_file_count = self.task.process.borrow().writer.batch_file_count;
+            match (words, batch_file_count) {
                 (Some([.., nanoseconds]), _) if nanoseconds != libc::UTIME_NOW as u64 => {}
-                // The open of the descriptor has counted as the edit.
-                (_, 0) => self.advance_file_clock(MICROSECOND)?,
+                // An open has counted as the edit.
+                (_, 1..) => self.advance_file_clock(MICROSECOND)?,
                 _ => self.advance_file_clock(self.get_edit_step())?,
             }
             return Ok(Disposition::Run);
