@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use hearth_api::{LogClient, LogError};
 use hearth_core::{
     ActionId, BlobRef, Level, LoggedRecord, OperatorId, OperatorName, Outcome, OutputName,
-    PackageName, VoteStatus,
+    OutputRef, PackageName, VoteStatus,
 };
 use hearth_verify::{OutputReport, PackageReport, VerifiedGraph};
 use serde::Serialize;
@@ -29,6 +29,15 @@ pub struct Finding {
     pub is_contested: bool,
     /// Whether the vouchers pass the draw rule with the revoked ones, but not without them.
     pub depends_on_revoked_keys: bool,
+}
+
+impl Finding {
+    pub fn to_output_ref(&self) -> OutputRef {
+        OutputRef {
+            package: self.package.clone(),
+            output: self.output_name.clone(),
+        }
+    }
 }
 
 #[derive(Debug, Clone)]

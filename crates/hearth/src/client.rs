@@ -170,7 +170,9 @@ fn describe_evidence_error(error: &FetchError) -> (ExitStatus, &'static str) {
             "`hearth status` shows the latest release of a channel"
         }
         LookupError::UnknownPackage(_) => "`hearth search` lists the packages of a channel",
-        LookupError::Cycle(_) => "report this to the channel's maintainers",
+        LookupError::Cycle(_) | LookupError::InvalidRelease(_) => {
+            "report this to the channel's maintainers"
+        }
         LookupError::TooLarge => "name fewer packages in one command",
     };
     (ExitStatus::InvalidInput, hint)

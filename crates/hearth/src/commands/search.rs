@@ -1,5 +1,5 @@
 use hearth_client::ClientError;
-use hearth_core::ChannelName;
+use hearth_core::{ChannelName, Platform};
 use hearth_evidence::{SearchRequest, search_packages};
 use hearth_verify::Query;
 
@@ -37,6 +37,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             let request = SearchRequest {
                 channel: channel.clone(),
                 release_sequence: Some(head.release.sequence),
+                platform: Platform::get_host(),
                 text: text.to_owned(),
             };
             let result =
