@@ -66,6 +66,33 @@ for profile_option in "" --isolated; do
 done
 expect_host_error RLIMIT_FSIZE prlimit --fsize=$((1 << 30)) "${as_user[@]}" ./hearth build collection tolerant
 
+# The disk is full for about 0.1 ms at a time, which a sample rarely sees.
+cc -x c - -o shrink-disk <<'END'
+#include <stdio.h>
+#include <sys/mount.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+int main(void) {
+    for (int index = 0; index < 8; index++) {
+        struct statvfs status;
+        char option[64];
+        usleep(100000);
+        statvfs("disk", &status);
+        sprintf(option, "nr_blocks=%lu", status.f_blocks - status.f_bfree + 4);
+        if (!mount(0, "disk", 0, MS_REMOUNT, option)) usleep(100);
+        mount(0, "disk", 0, MS_REMOUNT, "size=3g");
+    }
+}
+END
+write_recipe appender 'echo started; index=0
+  while [ $((index += 1)) -lt 1500000 ]; do printf "%100s" || echo refused >&2; done > file'
+if "${in_namespace[@]}" "${mount_disk/500m/3g}; set -o pipefail
+  ./hearth build collection appender --verbose 2>&1 | { grep -qx started; ./shrink-disk; cat; }" >error.log; then
+  ! grep -q refused error.log || report_failure "a build that was refused a write has an outcome"
+else
+  grep -q "ran out of disk" error.log || report_failure "$(cat error.log)"
+fi
+
 # The build that takes most of the disk ends, and the one beside it finishes.
 write_recipe filler 'cat /dev/zero > file || sleep 5'
 "${in_namespace[@]}" "${mount_disk/500m/3g}; set -o pipefail
