@@ -20,4 +20,4 @@ pub use execution::{Execution, JobOutcome, Options, PreparedJob, copy_tree};
 pub use local::{LocalOutcome, LocalStore};
 pub use outputs::{OutputTrees, TemporaryTree};
 pub use plan::Plan;
-pub use task::create_task;
+pub use task::{GraphTasks, create_task};

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use hearth_api::scheduler::{Build, LocalBuild, Task};
-use hearth_core::{
-    ActionId, ClosureId, ClosureNode, Content, Job, Level, OutputName, PackageName, Resources,
-};
-use hearth_verify::{ClosurePackage, PackageReport, VerifiedGraph};
+use hearth_api::scheduler::Task;
+use hearth_core::{ActionId, Content, Job, OutputName, PackageName, Resources};
+use hearth_executor::GraphTasks;
+use hearth_verify::{ClosurePackage, VerifiedGraph};
 
 /// The log records no build times, so the expected time is a guess from the size of the sources.
 const SOURCE_BYTES_PER_SECOND: u64 = 64 << 10;
@@ -108,12 +107,7 @@ fn get_content(graph: &VerifiedGraph, package: &ClosurePackage) -> Option<Conten
 }
 
 fn list_builds(graph: &VerifiedGraph, closure: &[ClosurePackage]) -> Vec<Arc<PlannedBuild>> {
-    let nodes: HashMap<_, _> = graph.packages.iter().flat_map(list_closure_nodes).collect();
-    let local_builds: HashMap<_, _> = graph
-        .packages
-        .iter()
-        .filter_map(create_local_build)
-        .collect();
+    let tasks = GraphTasks::new(graph);
     let local_packages = closure.iter().filter(|package| package.is_built_locally);
     let mut actions: HashSet<_> = local_packages.map(|package| package.action).collect();
     let mut builds = Vec::new();
@@ -126,12 +120,9 @@ fn list_builds(graph: &VerifiedGraph, closure: &[ClosurePackage]) -> Vec<Arc<Pla
         if !actions.contains(&action) {
             continue;
         }
-        let task = hearth_executor::create_task(
-            local_builds[&action].build.clone(),
-            |id| nodes.get(id).cloned(),
-            |action| local_builds.get(action).cloned(),
-        )
-        .expect("the graph has every input of a resolved action");
+        let task = tasks
+            .create_task(action)
+            .expect("the graph has every input of a resolved action");
         let local_inputs =
             BTreeSet::from_iter(task.closure.iter().filter_map(|node| match node.content {
                 Content::Local(action) => Some(action),
@@ -151,41 +142,4 @@ fn list_builds(graph: &VerifiedGraph, closure: &[ClosurePackage]) -> Vec<Arc<Pla
     }
     builds.reverse();
     builds
-}
-
-fn list_closure_nodes(
-    package: &PackageReport,
-) -> impl Iterator<Item = (ClosureId, Arc<ClosureNode>)> {
-    package.outputs.iter().filter_map(|output| {
-        let node =
-            package
-                .spec
-                .as_ref()?
-                .create_closure(&package.recipe, &output.name, output.content?);
-        Some((output.closure_id?, Arc::new(node)))
-    })
-}
-
-fn create_local_build(package: &PackageReport) -> Option<(ActionId, LocalBuild)> {
-    let build = Build {
-        recipe: package.recipe.clone(),
-        inputs: package.spec.as_ref()?.inputs.clone(),
-        // A sibling that is bound at `Serial` reproduces only there.
-        level: package
-            .outputs
-            .iter()
-            .filter_map(|output| output.bound_level)
-            .max()
-            .unwrap_or(Level::Base),
-        resources: package.package.metadata.resources,
-    };
-    let bound_outputs =
-        (package.outputs.iter()).filter_map(|output| Some((output.name.clone(), output.content?)));
-    Some((
-        package.action?,
-        LocalBuild {
-            build,
-            bound_outputs: bound_outputs.collect(),
-        },
-    ))
 }

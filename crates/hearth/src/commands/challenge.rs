@@ -1,13 +1,12 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::anyhow;
 use hearth_blob::{TreeDifference, diff_trees};
-use hearth_builder::{LocalAction, LocalInputs, LocalStore, list_mounted_packages};
-use hearth_core::{ActionId, BlobRef, OperatorName, PackageName};
-use hearth_fetch::Fetcher;
+use hearth_core::{ActionId, BlobRef, Level, OperatorName, OutputName, OutputRef, PackageName};
+use hearth_executor::{GraphTasks, LocalStore};
 use hearth_io::WithHint;
-use hearth_verify::{PackageReport, VerifiedGraph};
+use hearth_verify::{OutputReport, Status};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -20,7 +19,7 @@ use crate::selection::QueryArguments;
 /// Rebuild a published package on this machine, and compare the result with the network's.
 ///
 /// The recipe, its sources and its dependencies' outputs are verified as for an install. The exit
-/// status is 3 unless the local output equals the accepted one.
+/// status is 3 unless `out` is accepted, and each accepted output equals the local one.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The package to rebuild.
@@ -35,9 +34,20 @@ pub(crate) struct Arguments {
 struct Report {
     package: PackageName,
     action: ActionId,
+    /// The output `out`.
+    #[serde(flatten)]
+    default_output: Comparison,
+    /// The other outputs, except those that are empty here and on the network.
+    other_outputs: BTreeMap<OutputName, Comparison>,
+}
+
+#[derive(Serialize)]
+struct Comparison {
+    /// The level at which the output is bound, and was built here.
+    level: Level,
     /// The network's result under the policy.
     #[serde(flatten)]
-    status: hearth_verify::Status,
+    status: Status,
     local_output: BlobRef,
     local_path: PathBuf,
     /// Whether the local output is the accepted one.
@@ -52,15 +62,18 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let options = format_release_options(arguments.query.channel.as_ref(), arguments.query.release);
     let report = context.block_on(challenge_package(arguments, context))?;
     context.print_report(&report, format_report)?;
-    let (package, status) = (&report.package, &report.status);
-    match status.get_output() {
-        _ if report.is_confirmed => Ok(()),
-        Some(_) => Err(anyhow!(
-            "the local build of {package} differs from the network's output"
+    let package = &report.package;
+    let differing = report
+        .list_comparisons()
+        .find(|(_, each)| has_agreed_content(&each.status) && !each.is_confirmed);
+    match differing {
+        Some((output, _)) => Err(anyhow!(
+            "the local build of {output} differs from the network's output"
         ))
         .with_hint(
             "run this again: if the local outputs agree, report the action to the maintainers",
         ),
+        None if report.default_output.is_confirmed => Ok(()),
         None => Err(anyhow!("{package} has no accepted output to confirm")).with_hint(format!(
             "`hearth why {package}{options}` lists the operators' results"
         )),
@@ -68,99 +81,135 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     .with_exit_status(ExitStatus::Refused)
 }
 
+impl Report {
+    fn list_comparisons(&self) -> impl Iterator<Item = (OutputRef, &Comparison)> {
+        let outputs = [(OutputName::get_default(), &self.default_output)]
+            .into_iter()
+            .chain(&self.other_outputs);
+        outputs.map(|(name, comparison)| {
+            (
+                OutputRef {
+                    package: self.package.clone(),
+                    output: name.clone(),
+                },
+                comparison,
+            )
+        })
+    }
+}
+
+fn has_agreed_content(status: &Status) -> bool {
+    matches!(status, Status::Accepted { .. } | Status::Waived { .. })
+}
+
+fn get_level(output: &OutputReport) -> Level {
+    output.bound_level.unwrap_or(Level::Base)
+}
+
 async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::Result<Report> {
     let inspection = Inspection::fetch(arguments.package, arguments.query, context).await?;
-    let (graph, package) = (&inspection.graph, inspection.get_package());
+    let package = inspection.get_package();
     let recipe = &*package.recipe;
     check_platform(recipe)?;
-    let (action, inputs) = resolve_inputs(graph, package)
+    let mut task = (package.action)
+        .and_then(|action| GraphTasks::new(&inspection.graph).create_task(action))
         .ok_or_else(|| anyhow!("{} is {}", recipe.name, package.status))
         .with_hint("challenge that dependency instead")
         .with_exit_status(ExitStatus::Refused)?;
 
-    let fetcher = inspection.create_fetcher();
     let mut store = open_local_store(context)?;
-    context.print_progress(format_args!("Fetching the inputs of {}", recipe.name));
-    for blob in inputs
-        .values()
-        .map(|(blob, _)| *blob)
-        .chain(recipe.list_sources())
-    {
-        store
-            .fetch_tree(&fetcher, blob)
-            .await
+    let mut comparisons = BTreeMap::new();
+    for level in BTreeSet::from_iter(package.outputs.iter().map(get_level)) {
+        task.build.level = level;
+        let plan = store.create_plan(&task)?;
+        context.print_progress(format_args!("Fetching the inputs of {}", recipe.name));
+        (store
+            .fetch_trees(&inspection.create_fetcher(), &plan.list_blobs())
+            .await)
             .with_exit_status(ExitStatus::Unavailable)?;
+        context.print_progress(format_args!("Building {}", recipe.name));
+        let outputs = tokio::task::block_in_place(|| {
+            (arguments.sandbox).run_plan(
+                &mut store,
+                &plan,
+                recipe,
+                "add --verbose for the whole log",
+            )
+        })?;
+        for output in package
+            .outputs
+            .iter()
+            .filter(|output| get_level(output) == level)
+        {
+            let blob = outputs.get(&output.name).copied();
+            if output.name.is_default() || blob.or(output.status.get_blob()).is_some() {
+                let comparison =
+                    compare_output(&inspection, &mut store, output, blob, context).await?;
+                comparisons.insert(output.name.clone(), comparison);
+            }
+        }
     }
-    context.print_progress(format_args!("Building {}", recipe.name));
-    let local_output = tokio::task::block_in_place(|| {
-        let action = LocalAction {
-            id: action,
-            recipe,
-            inputs: &inputs,
-        };
-        arguments
-            .sandbox
-            .run_action(&mut store, action, "add --verbose for the whole log")
-    })?;
-
-    let mut vouchers = group_vouchers(graph, package);
-    let agreeing_operators = vouchers.remove(&local_output).unwrap_or_default();
-    let most_vouched = vouchers
-        .iter()
-        .max_by_key(|(_, operators)| operators.len())
-        .map(|(output, _)| *output);
-    let difference = match package
-        .status
-        .get_output()
-        .or(most_vouched)
-        .filter(|output| *output != local_output)
-    {
-        Some(other) => diff_outputs(&mut store, &fetcher, other, local_output, context).await?,
-        None => None,
-    };
     Ok(Report {
         package: recipe.name.clone(),
-        action,
-        status: package.status.clone(),
+        action: task.build.compute_action_id(),
+        default_output: comparisons
+            .remove(OutputName::get_default())
+            .expect("every recipe has `out`"),
+        other_outputs: comparisons,
+    })
+}
+
+async fn compare_output(
+    inspection: &Inspection,
+    store: &mut LocalStore,
+    output: &OutputReport,
+    local_blob: Option<BlobRef>,
+    context: &Context,
+) -> anyhow::Result<Comparison> {
+    let (local_output, local_path) = store.get_output_tree(local_blob)?;
+    let mut vouchers = group_vouchers(inspection, output);
+    let agreeing_operators = vouchers.remove(&local_blob).unwrap_or_default();
+    let most_vouched = vouchers.iter().max_by_key(|(_, operators)| operators.len());
+    let agreed_blob = has_agreed_content(&output.status).then(|| output.status.get_blob());
+    let mut difference = None;
+    if let Some(blob) =
+        (agreed_blob.or(most_vouched.map(|(blob, _)| *blob))).filter(|blob| *blob != local_blob)
+    {
+        // The verdict needs only the hashes, so an output that cannot be fetched is a warning.
+        match store
+            .fetch_trees(&inspection.create_fetcher(), blob.as_slice())
+            .await
+        {
+            Ok(()) => difference = Some(diff_trees(&store.get_output_tree(blob)?.1, &local_path)?),
+            Err(error) => {
+                context.print_warning(format_args!("cannot show the difference: {error:#}"))
+            }
+        }
+    }
+    Ok(Comparison {
+        level: get_level(output),
+        status: output.status.clone(),
         local_output,
-        local_path: store.get_tree_path(local_output),
-        is_confirmed: package.status.get_output() == Some(local_output),
+        local_path,
+        is_confirmed: agreed_blob == Some(local_blob),
         agreeing_operators,
         difference,
     })
 }
 
-/// Returns the action of `package` and the outputs that it mounts, unless a dependency has none.
-fn resolve_inputs(
-    graph: &VerifiedGraph,
-    package: &PackageReport,
-) -> Option<(ActionId, LocalInputs)> {
-    let names = list_mounted_packages(&package.recipe, |name| {
-        Some(&graph.get_package(name)?.recipe)
-    });
-    let get_input = |(name, role): (&PackageName, _)| {
-        Some((
-            name.clone(),
-            (graph.get_package(name)?.status.get_output()?, role),
-        ))
-    };
-    Some((
-        package.action?,
-        names.into_iter().map(get_input).collect::<Option<_>>()?,
-    ))
-}
-
+/// The key `None` is for the operators who found `output` empty.
 fn group_vouchers(
-    graph: &VerifiedGraph,
-    package: &PackageReport,
-) -> BTreeMap<BlobRef, Vec<OperatorName>> {
+    inspection: &Inspection,
+    output: &OutputReport,
+) -> BTreeMap<Option<BlobRef>, Vec<OperatorName>> {
     let mut vouchers: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for vote in package.records.iter().filter_map(|record| record.to_vote()) {
-        if let (Some(output), Some(operator)) =
-            (vote.output, graph.roster.get_operator(vote.operator))
+    for record in &inspection.get_package().records {
+        if record.level == get_level(output)
+            && let Some(outputs) = record.get_vouched_outputs()
+            && let Some(operator) = inspection.graph.roster.get_operator(record.operator)
         {
             vouchers
-                .entry(output)
+                .entry(outputs.get(&output.name).copied())
                 .or_default()
                 .push(operator.name.clone());
         }
@@ -168,41 +217,23 @@ fn group_vouchers(
     vouchers
 }
 
-/// The verdict needs only the hashes, so an output that cannot be fetched is a warning.
-async fn diff_outputs(
-    store: &mut LocalStore,
-    fetcher: &Fetcher,
-    remote: BlobRef,
-    local: BlobRef,
-    context: &Context,
-) -> anyhow::Result<Option<TreeDifference>> {
-    if let Err(error) = store.fetch_tree(fetcher, remote).await {
-        context.print_warning(format_args!("cannot show the difference: {error:#}"));
-        return Ok(None);
-    }
-    Ok(Some(diff_trees(
-        &store.get_tree_path(remote),
-        &store.get_tree_path(local),
-    )?))
-}
-
 fn format_report(report: &Report) -> String {
-    let operators = format_count(report.agreeing_operators.len(), "operator");
-    let mut text = match report.is_confirmed {
-        true => format!(
-            "Confirmed {}: the local output equals that of {operators}\n",
-            report.package
-        ),
-        false => format!(
-            "{} is {}\nThe local output equals that of {operators}\n",
-            report.package, report.status
-        ),
-    };
-    if let Some(difference) = &report.difference {
-        text += &format!(
-            "--- the network's output\n+++ {}\n{difference}",
-            report.local_path.display()
-        );
+    let mut text = String::new();
+    for (name, comparison) in report.list_comparisons() {
+        let operators = format_count(comparison.agreeing_operators.len(), "operator");
+        text += &match comparison.is_confirmed {
+            true => format!("Confirmed {name}: the local output equals that of {operators}\n"),
+            false => format!(
+                "{name} is {}\nThe local output equals that of {operators}\n",
+                comparison.status
+            ),
+        };
+        if let Some(difference) = &comparison.difference {
+            text += &format!(
+                "--- the network's output\n+++ {}\n{difference}",
+                comparison.local_path.display()
+            );
+        }
     }
     text
 }
