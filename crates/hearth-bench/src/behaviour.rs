@@ -1,11 +1,12 @@
 //! What one run does, given its package and its operator's script. The real fleet and the
 //! simulator both follow these decisions.
 
+use hearth_core::Level;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 
-use crate::workload::{Behaviour, NondeterminismKind, Package};
+use crate::workload::{Behaviour, NondeterminismCause, NondeterminismKind, Package};
 
 /// The standard deviations of the logarithm of a duration, between runs and between revisions.
 const RUN_SIGMA: f64 = 0.2;
@@ -80,13 +81,14 @@ pub(crate) fn choose_run_script(
     behaviour: &Behaviour,
     package: &Package,
     action_id: &[u8; 32],
+    level: Level,
     has_collusion_started: bool,
     rng: &mut impl Rng,
 ) -> RunScript {
     if is_forgery_target(behaviour, package, action_id, has_collusion_started) {
         return RunScript::Forge;
     }
-    let variant = choose_honest_variant(package, rng);
+    let variant = choose_honest_variant(package, level, rng);
     let roll = rng.random::<f64>();
     match *behaviour {
         Behaviour::Hoard { .. } => RunScript::Stall,
@@ -107,8 +109,15 @@ pub(crate) fn choose_run_script(
     }
 }
 
-fn choose_honest_variant(package: &Package, rng: &mut impl Rng) -> OutputVariant {
-    let differs = rng.random::<f64>() < package.nondeterminism_probability;
+pub(crate) fn choose_honest_variant(
+    package: &Package,
+    level: Level,
+    rng: &mut impl Rng,
+) -> OutputVariant {
+    use NondeterminismCause::{Processor, Scheduling};
+    let is_pinned =
+        level == Level::Serial && matches!(package.nondeterminism_cause, Scheduling | Processor);
+    let differs = rng.random::<f64>() < package.nondeterminism_probability && !is_pinned;
     match package.nondeterminism_kind {
         NondeterminismKind::TwoValued if differs => OutputVariant::Alternative,
         NondeterminismKind::Unique if differs => OutputVariant::Unique(rng.random()),

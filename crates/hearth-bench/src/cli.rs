@@ -26,6 +26,8 @@ pub enum Command {
     Install(crate::install::InstallCommand),
     /// Run load with random faults, and check the history against the five promises.
     Faults(crate::faults::FaultsCommand),
+    /// Publish thousands of releases, and measure what grows with history.
+    Age(crate::age::AgeCommand),
     /// Run many cold installs a second.
     Crowd(crate::crowd::CrowdCommand),
     /// Fetch every blob of a mirror once, without evidence.
@@ -55,6 +57,7 @@ impl Command {
             Self::Log(command) => command.run(),
             Self::Install(command) => command.run(),
             Self::Faults(command) => command.run(),
+            Self::Age(command) => command.run(),
             Self::Crowd(command) => command.run(),
             Self::Fetch(command) => command.run(),
             Self::Serve(command) => command.run(),

@@ -1,5 +1,6 @@
 //! Load generators, the simulator, the promise checkers and all scripted misbehavior.
 
+pub mod age;
 pub mod behaviour;
 pub mod bound;
 pub mod cli;
@@ -10,9 +11,11 @@ pub mod generate;
 pub mod ground_truth;
 pub mod host;
 pub mod install;
+pub mod installability;
 mod link;
 pub mod log;
 mod network;
+mod outputs;
 mod process;
 mod recipes;
 pub mod remote;

@@ -4,13 +4,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use hearth_api::UrlOverrides;
+use anyhow::{Context, Result};
 use hearth_api::status::MAX_STATUS_BYTES;
+use hearth_api::{LogClient, UrlOverrides};
 use hearth_builder::{Builder, BuilderOptions};
 use hearth_collection::Publisher;
 use hearth_core::{
-    ActionId, BlobRef, Charter, NetworkId, Outcome, Platform, Record, SecretKey, Signed,
+    ActionId, BlobRef, Charter, Entry, Level, MAX_SCHEDULE_BYTES, NetworkId, Outcome, Platform,
+    Record, Schedule, SecretKey, Seed, Signed, Submission,
 };
 use hearth_devnet::{Devnet, DevnetOperator, DevnetOptions};
 use hearth_io::wire::fetch_bytes;
@@ -21,6 +22,7 @@ use crate::process::get_hearth_program;
 
 /// One of a devnet's default channels.
 pub(crate) const CHANNEL: &str = "stable";
+const ENTRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns the options of a devnet without operators, whose nodes run this executable.
 pub(crate) fn create_devnet_options(directory: impl Into<PathBuf>) -> Result<DevnetOptions> {
@@ -50,12 +52,13 @@ pub(crate) fn create_publisher(devnet: &Devnet, http: &reqwest::Client) -> Publi
     Publisher::new(http.clone(), genesis, key, UrlOverrides::default())
 }
 
-/// Returns a builder with its own connections, and without an outbox on disk.
+/// Returns a builder with its own connections, which keeps its records and outputs in memory.
 pub(crate) fn create_builder(
     genesis: Arc<Charter>,
     key: SecretKey,
     slot_count: u32,
     url_overrides: UrlOverrides,
+    max_output_bytes: u64,
 ) -> Result<Builder> {
     let options = BuilderOptions {
         genesis,
@@ -64,7 +67,10 @@ pub(crate) fn create_builder(
         slot_count,
         profiles: Vec::new(),
         url_overrides,
-        outbox_directory: None,
+        capacity: Default::default(),
+        cache_urls: Vec::new(),
+        data_directory: None,
+        max_output_bytes,
     };
     Ok(Builder::new(
         options,
@@ -79,8 +85,10 @@ pub(crate) fn sign_output(
     action: ActionId,
     output: BlobRef,
 ) -> Signed<Record> {
-    let outcome = Outcome::Success { output };
-    Signed::new(network, key, Record { action, outcome })
+    let outcome = Outcome::Success {
+        outputs: output.into(),
+    };
+    Signed::new(network, key, Record::new(action, Level::Base, outcome))
 }
 
 /// Returns the JSON status at `url`, or `None` if the node gives none within `timeout`.
@@ -91,4 +99,41 @@ pub(crate) async fn fetch_status<T: DeserializeOwned>(
 ) -> Option<T> {
     let body = fetch_bytes(http.get(url).timeout(timeout), MAX_STATUS_BYTES).await;
     serde_json::from_slice(&body.ok()?).ok()
+}
+
+/// The most actions in a `Schedule` entry. Each takes two ids.
+pub(crate) const MAX_SCHEDULE_LENGTH: usize = MAX_SCHEDULE_BYTES / 64 - 1;
+
+/// Appends `schedule`, and follows the log to its seed.
+pub(crate) async fn draw_seed(log: &LogClient, schedule: Signed<Schedule>) -> Result<Seed> {
+    let index = log.append(Submission::Schedule(schedule)).await?.index;
+    wait_for_entry(log, index + 1, |entry| match entry {
+        Entry::Seed(entry) if entry.schedule_index == index => Some(entry.seed),
+        _ => None,
+    })
+    .await
+    .map(|(_, seed)| seed)
+}
+
+/// Returns the first result of `find` for the entries from index `start` on, with its entry's index.
+pub(crate) async fn wait_for_entry<T>(
+    log: &LogClient,
+    mut start: u64,
+    find: impl Fn(&Entry) -> Option<T>,
+) -> Result<(u64, T)> {
+    let follow_log = async {
+        loop {
+            let (entries, _) = log.fetch_entries(start, Duration::from_secs(1)).await?;
+            if let Some(found) = (start..)
+                .zip(&entries)
+                .find_map(|(index, entry)| Some((index, find(entry)?)))
+            {
+                return Ok(found);
+            }
+            start += entries.len() as u64;
+        }
+    };
+    (tokio::time::timeout(ENTRY_TIMEOUT, follow_log).await).with_context(|| {
+        format!("an expected entry did not reach the log within {ENTRY_TIMEOUT:?}")
+    })?
 }

@@ -8,75 +8,90 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use hearth_core::{
-    DependencyKind, Job, NondeterminismKind, PackageName, Platform, Recipe, SyntheticJob,
+    ActionId, ActionSpec, DependencyKind, DerivationId, Job, Package, PackageName, Recipe,
+    SyntheticJob,
 };
 
 use crate::ground_truth::Revision;
-use crate::workload::{RENAME_SUFFIX, Workload};
+use crate::workload::{NondeterminismCause, RENAME_SUFFIX, Workload};
 
-/// Returns the recipes of `base`, indexed like `workload.packages`.
-pub(crate) fn create_base_recipes(workload: &Workload) -> Result<Vec<Arc<Recipe>>> {
-    let mut recipes = Vec::<Arc<Recipe>>::with_capacity(workload.packages.len());
+/// Returns the packages of `base`, indexed like `workload.packages`.
+pub(crate) fn create_base_recipes(workload: &Workload) -> Result<Vec<Arc<Package>>> {
+    let mut published = Vec::<Arc<Package>>::with_capacity(workload.packages.len());
     for (package, dependencies) in workload.packages.iter().zip(&workload.dependencies) {
         let mut recipe = create_recipe(&package.name, package.output_bytes)?;
-        recipe.dependencies = (dependencies.iter())
-            .map(|&index| {
-                let kind = match package.build_deps.contains(&workload.packages[index].name) {
-                    true => DependencyKind::Build,
-                    false => DependencyKind::Runtime,
-                };
-                (recipes[index].name.clone(), kind)
-            })
-            .collect();
-        recipes.push(Arc::new(recipe));
+        for &index in dependencies {
+            let kind = match package.build_deps.contains(&workload.packages[index].name) {
+                true => DependencyKind::Build,
+                false => DependencyKind::Runtime,
+            };
+            recipe
+                .dependencies
+                .insert(published[index].recipe.name.clone().into(), kind);
+        }
+        if package.nondeterminism_cause == NondeterminismCause::Documentation {
+            recipe
+                .outputs
+                .insert("doc".parse()?, ["share/doc".to_owned()].into());
+        }
+        let mut leaf = Package::from(recipe);
+        leaf.metadata.demand = package.demand.ceil() as u64;
+        published.push(Arc::new(leaf));
     }
-    Ok(recipes)
+    Ok(published)
 }
 
-/// Returns `base_recipes` with a new version for each package that `revision` changes, and a new
+/// Returns `base_packages` with a new version for each package that `revision` changes, and a new
 /// name for each that it renames.
 pub(crate) fn apply_revision(
-    base_recipes: &[Arc<Recipe>],
+    base_packages: &[Arc<Package>],
     revision: &Revision,
-) -> Result<Vec<Arc<Recipe>>> {
-    let mut recipes = base_recipes.to_vec();
-    for (&package, version) in &revision.versions {
-        Arc::make_mut(&mut recipes[package]).version = version.to_string();
+) -> Result<Vec<Arc<Package>>> {
+    let mut packages = base_packages.to_vec();
+    for (&index, version) in &revision.versions {
+        get_recipe_mut(&mut packages[index]).version = version.to_string();
     }
     let mut new_names = HashMap::<_, PackageName>::new();
-    for &package in &revision.renamed_packages {
-        let name = &base_recipes[package].name;
+    for &index in &revision.renamed_packages {
+        let name = &base_packages[index].recipe.name;
         new_names.insert(name, format!("{name}{RENAME_SUFFIX}").parse()?);
     }
-    for (recipe, base_recipe) in recipes.iter_mut().zip(base_recipes) {
-        if let Some(new_name) = new_names.get(&base_recipe.name) {
-            Arc::make_mut(recipe).name = new_name.clone();
+    for (package, base) in packages.iter_mut().zip(base_packages) {
+        if let Some(new_name) = new_names.get(&base.recipe.name) {
+            get_recipe_mut(package).name = new_name.clone();
         }
-        for (name, &kind) in &base_recipe.dependencies {
-            if let Some(new_name) = new_names.get(name) {
-                let dependencies = &mut Arc::make_mut(recipe).dependencies;
-                dependencies.remove(name);
-                dependencies.insert(new_name.clone(), kind);
+        for (output, &kind) in &base.recipe.dependencies {
+            if let Some(new_name) = new_names.get(&output.package) {
+                let dependencies = &mut get_recipe_mut(package).dependencies;
+                dependencies.remove(output);
+                dependencies.insert(new_name.clone().into(), kind);
             }
         }
     }
-    Ok(recipes)
+    Ok(packages)
+}
+
+pub(crate) fn get_recipe_mut(package: &mut Arc<Package>) -> &mut Recipe {
+    Arc::make_mut(&mut Arc::make_mut(package).recipe)
 }
 
 /// Returns a recipe without dependencies, such as a background job's.
 pub(crate) fn create_recipe(name: &str, output_bytes: u64) -> Result<Recipe> {
-    Ok(Recipe {
-        name: name.parse()?,
-        version: "0".to_owned(),
-        description: String::new(),
-        platform: Platform::get_host(),
-        retry: 0,
-        dependencies: Default::default(),
-        job: Job::Synthetic(SyntheticJob {
-            cpu_ms: 0,
-            output_bytes,
-            nondeterminism_ppm: 0,
-            nondeterminism_kind: NondeterminismKind::None,
-        }),
-    })
+    let job = SyntheticJob {
+        output_bytes,
+        ..SyntheticJob::default()
+    };
+    Ok(Recipe::new(name.parse()?, "0", Job::Synthetic(job)))
+}
+
+/// Returns the derivation and the action of a recipe without dependencies.
+pub(crate) fn resolve_leaf_recipe(recipe: &Recipe) -> (DerivationId, ActionId) {
+    let spec = ActionSpec {
+        recipe: recipe.compute_id(),
+        inputs: Vec::new(),
+    };
+    (
+        DerivationId::new(&spec.recipe, &[]),
+        spec.compute_id(recipe),
+    )
 }

@@ -4,6 +4,7 @@ use serde::Serialize;
 
 use crate::bound::LowerBound;
 use crate::ground_truth::GroundTruth;
+use crate::installability::{Installability, OutputBinding};
 use crate::report::{Violations, select_quantile, select_weighted_quantile};
 use crate::workload::Workload;
 
@@ -13,6 +14,8 @@ pub struct RolloutMeasurements {
     /// Per package: the time from the start of the change until its action in the final revision
     /// was accepted with its whole build graph and could be fetched.
     pub installable_ms: Vec<Option<f64>>,
+    /// Per package: the binding of its output in the final revision, at the end.
+    pub bindings: Vec<OutputBinding>,
     /// Leased runs that started before the last scored action became installable.
     pub run_count: u64,
     /// Actions that were accepted in the same interval.
@@ -27,7 +30,7 @@ pub struct RolloutMeasurements {
     pub mirror_egress_bytes: u64,
     /// In any phase.
     pub forged_accepted_count: u64,
-    /// Invalidated actions that were disputed or inconclusive, and not accepted, at the end.
+    /// Invalidated actions that ended with a local output `out`, or inconclusive.
     pub disputed_count: u64,
     pub violations: Violations,
 }
@@ -70,6 +73,8 @@ pub struct RolloutReport {
     /// Invalidated actions that never agree, or are downstream of one that does not.
     pub blocked_count: usize,
     pub blocked_share: Option<f64>,
+    #[serde(flatten)]
+    pub installability: Installability,
     #[serde(flatten)]
     pub violations: Violations,
 }
@@ -132,6 +137,7 @@ impl RolloutReport {
             disputed_count: measurements.disputed_count,
             blocked_count,
             blocked_share: compute_ratio(blocked_count as f64, invalidated_count as f64),
+            installability: Installability::new(workload, &measurements.bindings),
             violations: measurements.violations,
         }
     }

@@ -1,6 +1,6 @@
 //! The roster that the product's weight tool gives a workload's fleet.
 
-use hearth_core::DrawPolicy;
+use hearth_core::{DrawPolicy, Format};
 use hearth_verify::DrawRule;
 use hearth_verify::weights::{WEIGHT_PER_CAPACITY, choose_weights};
 
@@ -47,7 +47,7 @@ impl FleetRoster {
             capped_capacities: (weights.iter())
                 .map(|&weight| f64::from(weight) / WEIGHT_PER_CAPACITY)
                 .collect(),
-            rule: DrawRule::new(weights.clone(), &policy),
+            rule: DrawRule::new(weights.clone(), &policy.to_single_draw(Format::V2)),
             weights,
         }
     }

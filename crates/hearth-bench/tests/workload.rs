@@ -4,6 +4,7 @@
 use hearth_bench::bound::compute_lower_bound;
 use hearth_bench::generate::{GenerateOptions, Shape, generate_workload};
 use hearth_bench::ground_truth::GroundTruth;
+use hearth_bench::installability::{Installability, OutputBinding};
 use hearth_bench::report::select_quantile;
 use hearth_bench::roster::{FleetRoster, PolicyName};
 use hearth_bench::workload::{Behaviour, NondeterminismCause, Workload};
@@ -257,4 +258,27 @@ fn a_build_dependency_invalidates_its_dependent_but_is_not_installed() {
     assert_eq!(workload.compute_runtime_closure(&[2]), [0, 2]);
     let error = load_workload(&packages.replace("build_deps", "unknown")).unwrap_err();
     assert!(format!("{error:#}").contains(r#"lists "b", which is not a dependency"#));
+}
+
+#[test]
+fn a_local_output_costs_only_the_installs_that_need_it() {
+    use OutputBinding::{Accepted, Local, Unbound};
+    let packages = [
+        r#"{"name": "a", "deps": [], "cpu_ms": 1, "output_bytes": 1}"#,
+        r#"{"name": "b", "deps": [], "build_deps": ["a"], "cpu_ms": 10, "output_bytes": 1}"#,
+        r#"{"name": "c", "deps": [], "build_deps": ["a"], "cpu_ms": 100, "output_bytes": 1}"#,
+        r#"{"name": "d", "deps": ["a", "c"], "cpu_ms": 1000, "output_bytes": 1}"#,
+        r#"{"name": "e", "deps": [], "cpu_ms": 1, "output_bytes": 1}"#,
+    ];
+    let workload = load_workload(&packages.join("\n")).unwrap();
+    let expected = Installability {
+        installable_share: 0.2,
+        installable_share_with_local_builds: 0.8,
+        local_build_ms_p50: Some(101.0),
+        local_build_ms_p99: Some(101.0),
+    };
+    assert_eq!(
+        Installability::new(&workload, &[Local, Accepted, Local, Accepted, Unbound]),
+        expected
+    );
 }

@@ -18,7 +18,7 @@ use crate::{Run, RunError};
 /// A tree in the cache. It is not evicted while any other reference to it exists.
 #[derive(Debug)]
 pub struct CachedInput {
-    pub(crate) path: PathBuf,
+    pub path: PathBuf,
     /// Set once this process has checked the tree. Trees are not synced, so one from an earlier
     /// process may be damaged.
     is_verified: OnceCell<()>,

@@ -3,22 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use hearth_blob::Tree;
-use hearth_builder::synthetic::{CANONICAL_VARIANT, create_output};
-use hearth_core::{BlobRef, ChannelName, DependencyKind, PackageName, Recipe};
+use hearth_core::{BlobRef, ChannelName, DependencyKind, OutputName, PackageName, Recipe};
 use hearth_devnet::Role;
+use hearth_executor::synthetic::{SyntheticInput, compute_interface};
 use hearth_fetch::Content;
-use hearth_verify::{compute_action_id, compute_closure_id};
 use rand::rngs::StdRng;
 use rand::seq::index::sample_weighted;
 use rand::{RngExt, SeedableRng};
 use rand_distr::LogNormal;
 use serde::{Deserialize, Serialize};
 
+use crate::behaviour::OutputVariant;
 use crate::install::closure::{DISPUTED_PACKAGE, Output, Package};
 use crate::install::network::Witnesses;
 use crate::network::CHANNEL;
+use crate::outputs::create_package_nars;
 use crate::recipes::create_recipe;
 use crate::run::BASE_CHANNEL;
 use crate::static_mirror::TRUST_FILE_NAME;
@@ -98,26 +99,32 @@ pub(super) fn extend_workload(
         generate_packages(shape)?,
         Workload::load(workload_directory)?,
     );
-    let (mut closure_ids, mut outputs) = (HashMap::new(), HashMap::new());
+    let (mut inputs_by_name, mut outputs) = (HashMap::new(), HashMap::new());
     for package in &packages {
         let Recipe {
             name, dependencies, ..
         } = &package.recipe;
         let output_bytes = package.blob.size;
-        workload.packages.push(workload::Package {
+        let true_package = workload::Package {
             deps: dependencies.keys().map(ToString::to_string).collect(),
             ..workload::Package::new(name.to_string(), 0.0, output_bytes)
-        });
+        };
         let recipe = Recipe {
             dependencies: dependencies.clone(),
             ..create_recipe(name.as_str(), output_bytes)?
         };
-        let get_closure_id = |name: &PackageName| closure_ids.get(name).copied();
-        let action = compute_action_id(&recipe.compute_id(), &recipe, get_closure_id)
-            .map_err(|dependency| anyhow!("{dependency} does not precede {name}"))?;
-        let output = BlobRef::from_nar(&create_output(&action, output_bytes, CANONICAL_VARIANT));
-        let closure_id = compute_closure_id(&recipe, output, get_closure_id);
-        closure_ids.extend(closure_id.map(|id| (name, id)));
+        let inputs: Vec<_> = dependencies
+            .keys()
+            .map(|input| inputs_by_name[&input.package])
+            .collect();
+        let nars = create_package_nars(&true_package, &recipe, &inputs, OutputVariant::Canonical);
+        let output = BlobRef::from_nar(&nars[OutputName::get_default()]);
+        let input = SyntheticInput {
+            interface: Some(compute_interface(&recipe, &inputs)),
+            content: Some(output.id),
+        };
+        inputs_by_name.insert(name, input);
+        workload.packages.push(true_package);
         outputs.insert(name, output);
     }
     // A run publishes `BASE_CHANNEL` only if an install event needs it.
@@ -163,9 +170,13 @@ fn write_manifest(
         .filter(|recipe| !recipe.dependencies.is_empty())
         .map(|root| Profile {
             root: root.name.clone(),
-            outputs: (root.dependencies.keys().chain([&root.name]))
-                .map(|name| outputs[name])
-                .collect(),
+            outputs: (root
+                .dependencies
+                .keys()
+                .map(|input| &input.package)
+                .chain([&root.name]))
+            .map(|name| outputs[name])
+            .collect(),
         });
     let manifest = Manifest {
         shape: shape.clone(),

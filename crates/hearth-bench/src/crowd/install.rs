@@ -71,7 +71,7 @@ pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResu
     let outputs: BTreeSet<_> = graph?
         .to_closure()?
         .iter()
-        .map(|package| package.output)
+        .filter_map(|package| package.output)
         .collect();
 
     let peer_count = sources.len();

@@ -1,9 +1,10 @@
 //! One checker per promise. Each sees only the recorded history, the final state and the ground
-//! truth, and shares no decision logic with the product.
+//! truth, and uses the product only to list the scheduled actions.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use hearth_core::{ActionId, BlobRef, Entry, OperatorId, Outcome, Schedule};
+use hearth_core::{ActionId, BlobRef, Content, Entry, Level, OperatorId, Outcome};
+use hearth_state::{MemoryStore, State};
 use hearth_tlog::{Frontier, Hash};
 
 use super::history::{Event, FinalState, Operation, ReplicaState};
@@ -74,7 +75,7 @@ fn collect_signers(entries: &[Entry]) -> HashMap<ActionId, HashMap<Outcome, BTre
                 let operators = signers
                     .entry(logged.record.action)
                     .or_default()
-                    .entry(logged.record.outcome)
+                    .entry(logged.record.outcome.clone())
                     .or_default();
                 operators.extend(owners.get(&logged.key_index));
             }
@@ -93,13 +94,24 @@ fn check_policy(history: &History<'_>, violations: &mut Vec<String>) {
         .operations
         .iter()
         .flat_map(|operation| list_acceptances(&operation.event));
-    let bound: BTreeSet<_> = log
-        .iter()
-        .filter_map(|entry| match entry {
-            Entry::Evidence(bound) => Some((bound.action, bound.output)),
-            _ => None,
-        })
-        .collect();
+    let mut bound = BTreeSet::new();
+    for binding in log.iter().filter_map(Entry::to_binding) {
+        let action = binding.action;
+        for content in binding.outputs.values() {
+            bound.extend(content.get_blob().map(|output| (action, output)));
+            let is_expected = match content {
+                Content::Blob(_) => binding.level == Level::Base,
+                Content::Local(_) => history.truth.is_nondeterministic(&action),
+                Content::Empty => false,
+            };
+            if !is_expected {
+                violations.push(format!(
+                    "action {action} was bound to {content:?} at level {:?}",
+                    binding.level
+                ));
+            }
+        }
+    }
     for (action, output) in shown
         .map(|(action, output, _)| (action, output))
         .chain(bound.iter().copied())
@@ -111,9 +123,11 @@ fn check_policy(history: &History<'_>, violations: &mut Vec<String>) {
                 output.id
             ));
         }
-        let operators = signers
-            .get(&action)
-            .and_then(|outcomes| outcomes.get(&Outcome::Success { output }));
+        let operators = signers.get(&action).and_then(|outcomes| {
+            outcomes.get(&Outcome::Success {
+                outputs: output.into(),
+            })
+        });
         // An output that the final log neither binds nor has a record of is a loss, which P2 reports.
         if let Some(count) = operators
             .map(BTreeSet::len)
@@ -226,8 +240,8 @@ fn check_durability(history: &History<'_>, violations: &mut Vec<String>) {
 fn check_monotonicity(history: &History<'_>, violations: &mut Vec<String>) {
     // For each action: the earliest end of an acceptance, and the smallest checkpoint of one.
     let (mut first_shown, mut smallest_size) = (HashMap::new(), HashMap::new());
-    // For each client: the actions that it has installed, and its newest checkpoint.
-    let mut clients = HashMap::<usize, (BTreeSet<ActionId>, u64)>::new();
+    // For each client: the size of its newest checkpoint.
+    let mut client_sizes = HashMap::new();
     for operation in history.operations {
         for (action, _, size) in list_acceptances(&operation.event) {
             first_shown
@@ -262,17 +276,12 @@ fn check_monotonicity(history: &History<'_>, violations: &mut Vec<String>) {
             // One client's operations do not overlap, so their order here is their order in time.
             Event::Installed {
                 client,
-                packages,
                 checkpoint_size,
                 ..
-            } => {
-                let (actions, size) = clients.entry(*client).or_default();
-                actions.extend(packages.iter().map(|package| package.action));
-                std::mem::replace(size, *checkpoint_size) > *checkpoint_size
-            }
-            Event::Refused { client, action, .. } => clients
-                .get(client)
-                .is_some_and(|(actions, _)| actions.contains(action)),
+            } => client_sizes.insert(client, checkpoint_size) > Some(checkpoint_size),
+            Event::Refused { action, .. } => first_shown
+                .get(action)
+                .is_some_and(|end| *end <= operation.start_us),
             _ => false,
         };
         violations.extend(is_regression.then(|| format!("an answer went backward: {operation:?}")));
@@ -287,49 +296,37 @@ fn check_monotonicity(history: &History<'_>, violations: &mut Vec<String>) {
     }
 }
 
+/// Replicas skip the items of a `Schedule` entry that no longer apply, so this replays `entries`.
 pub(super) fn list_scheduled_actions(entries: &[Entry]) -> BTreeSet<ActionId> {
-    let schedules = entries.iter().filter_map(|entry| match entry {
-        Entry::Schedule { schedule, .. } => Some(&schedule.body),
-        _ => None,
-    });
-    schedules.flat_map(Schedule::compute_action_ids).collect()
+    let Some(Entry::Genesis(genesis)) = entries.first() else {
+        return BTreeSet::new();
+    };
+    let mut state = State::open(genesis, MemoryStore::default()).expect("the store is empty");
+    (entries.iter())
+        .flat_map(|entry| {
+            state
+                .apply_entry(entry)
+                .expect("a replica has applied the entry")
+        })
+        .filter_map(|event| match event {
+            hearth_state::Event::Scheduled(action) => Some(action),
+            _ => None,
+        })
+        .collect()
 }
 
-/// Returns the scheduled actions that are neither accepted nor, if they cannot be, built by enough
-/// operators. Only a speculative action whose input no mirror holds is exempt.
-pub(super) fn list_unfinished_actions(
-    truth: &Truth,
-    entries: &[Entry],
-    unbuildable_actions: &BTreeSet<ActionId>,
-) -> BTreeSet<ActionId> {
-    let (signers, mut unfinished) = (collect_signers(entries), list_scheduled_actions(entries));
-    unfinished.retain(|action| {
-        truth.actions.contains_key(action) || !unbuildable_actions.contains(action)
-    });
-    for entry in entries {
-        if let Entry::Evidence(bound) = entry {
-            unfinished.remove(&bound.action);
-        }
+/// Returns the scheduled actions that have no binding.
+pub(super) fn list_unfinished_actions(entries: &[Entry]) -> BTreeSet<ActionId> {
+    let mut unfinished = list_scheduled_actions(entries);
+    for binding in entries.iter().filter_map(Entry::to_binding) {
+        unfinished.remove(&binding.action);
     }
-    let count_operators = |action: &ActionId| {
-        signers.get(action).map_or(0, |outcomes| {
-            outcomes.values().flatten().collect::<BTreeSet<_>>().len()
-        })
-    };
-    unfinished.retain(|action| {
-        !truth.actions.contains_key(action)
-            || truth.get_acceptable_output(action).is_some()
-            || count_operators(action) < THRESHOLD
-    });
     unfinished
 }
 
 /// P4: every scheduled action gets its builds, and the last release installs.
 fn check_completion(history: &History<'_>, violations: &mut Vec<String>) {
-    let History { truth, state, .. } = history;
-    for action in
-        list_unfinished_actions(truth, state.get_longest_log(), &state.unbuildable_actions)
-    {
+    for action in list_unfinished_actions(history.state.get_longest_log()) {
         let name = history
             .truth
             .actions
@@ -378,21 +375,26 @@ fn check_exits(history: &History<'_>, violations: &mut Vec<String>) {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{Evidence, Seed};
+    use hearth_core::{Binding, OutputName, Seed};
     use rand::SeedableRng;
 
     use super::*;
 
     #[test]
-    fn evidence_without_any_record_violates_p1() {
+    fn a_binding_without_any_record_violates_p1() {
         let truth = Truth::generate(1, &mut SeedableRng::seed_from_u64(0)).unwrap();
         let package = truth.releases[0]
             .list_deterministic_packages()
             .next()
             .unwrap();
-        let entry = Entry::Evidence(Evidence {
+        let entry = Entry::Binding(Binding {
             action: package.action,
-            output: package.output,
+            level: Level::Base,
+            outputs: [(
+                OutputName::get_default().clone(),
+                Content::Blob(package.output),
+            )]
+            .into(),
             seed: Seed([0; 32]),
             roster_sequence: 0,
             witnesses: Vec::new(),

@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use hearth_blob::get_blob_path;
-use hearth_core::{ActionId, BlobId, BlobRef};
+use hearth_core::BlobRef;
 use hearth_fetch::{Fetcher, Source};
 use hearth_tlog::hash_leaf;
 use hearth_verify::Query;
@@ -118,27 +117,6 @@ impl Load {
         }
     }
 
-    /// Whether every mirror answers 404 for `blob`. An unreachable mirror may hold it.
-    async fn is_on_no_mirror(&self, blob: BlobId) -> bool {
-        let requests = self.genesis.services.mirror_urls.iter().map(|url| {
-            let request = self.http.get(format!("{url}/{}", get_blob_path(blob)));
-            request.timeout(READ_TIMEOUT).send()
-        });
-        join_all(requests).await.into_iter().all(|response| {
-            response.is_ok_and(|response| response.status() == reqwest::StatusCode::NOT_FOUND)
-        })
-    }
-
-    /// Asks the mirrors directly, because a builder's fetch also fails during an injected fault.
-    async fn list_unbuildable_actions(&self) -> BTreeSet<ActionId> {
-        let missing_inputs = self.truth.missing_inputs.lock().clone();
-        let mut actions = BTreeSet::new();
-        for (action, blob) in missing_inputs {
-            actions.extend(self.is_on_no_mirror(blob).await.then_some(action));
-        }
-        actions
-    }
-
     /// Waits until the last release installs and every scheduled action is finished, or until `deadline`.
     pub(super) async fn wait_for_completion(
         &self,
@@ -168,19 +146,14 @@ impl Load {
             let state = self
                 .read_log(rand::random_range(0..self.genesis.replicas.len()), 0)
                 .await?;
-            let unbuildable_actions = self.list_unbuildable_actions().await;
             ensure!(
-                list_unfinished_actions(&self.truth, &state.entries, &unbuildable_actions)
-                    .is_empty(),
+                list_unfinished_actions(&state.entries).is_empty(),
                 "actions are unfinished"
             );
-            Ok(unbuildable_actions)
+            Ok(())
         };
         // The checker names whatever is still unfinished in the final log.
-        let unbuildable_actions = match retry_until(deadline, check_log).await {
-            Ok(actions) => actions,
-            Err(_) => self.list_unbuildable_actions().await,
-        };
+        let _ = retry_until(deadline, check_log).await;
         let fetch_all = || async {
             let fetches = release
                 .list_deterministic_packages()
@@ -195,7 +168,6 @@ impl Load {
         };
         FinalState {
             replica_count: self.genesis.replicas.len(),
-            unbuildable_actions,
             install_error,
             fetch_error,
             ..FinalState::default()

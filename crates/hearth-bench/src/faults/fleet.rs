@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hearth_api::UrlOverrides;
-use hearth_builder::synthetic::CANONICAL_VARIANT;
 use hearth_builder::{Executor, Product, Run, RunError};
-use hearth_core::{ActionId, Charter, SecretKey};
+use hearth_core::{ActionId, BlobRef, Charter, OutputName, SecretKey};
 use hearth_devnet::DevnetOperator;
+use hearth_executor::synthetic::CANONICAL_VARIANT;
+use hearth_fetch::Destination;
 use hearth_io::CancellationToken;
 use parking_lot::Mutex;
 use tokio_util::sync::DropGuard;
@@ -19,6 +20,7 @@ use crate::network::{create_builder, create_operator};
 
 pub(super) const FORGED_VARIANT: u64 = 2;
 const SLOT_COUNT: u32 = 8;
+const MAX_KEPT_OUTPUT_BYTES: u64 = 32 << 20;
 const COLLUDER_KEY_COUNT: usize = 4;
 const BUILD_MS: std::ops::Range<u64> = 10..80;
 /// The runs of a hanging package that finish before the others start to hang.
@@ -42,7 +44,10 @@ const SCRIPTS: [Script; 9] = {
 pub(super) const OPERATOR_COUNT: usize = SCRIPTS.len();
 const MISBEHAVIOR_PROBABILITY: f64 = 0.3;
 
+#[derive(Clone)]
 struct ScriptedExecutor {
+    /// The blobs that this machine has fetched or built since it started.
+    held_blobs: Arc<Mutex<HashSet<BlobRef>>>,
     operator: usize,
     truth: Arc<Truth>,
     /// The operators that have started each hanging action.
@@ -56,8 +61,10 @@ impl Executor for ScriptedExecutor {
             .actions
             .get(&run.action)
             .map_or(PackageKind::Ordinary, |package| package.kind);
-        let create_product =
-            |variant| Product::from_nar(create_nar(&run.assignment.recipe, &run.action, variant));
+        let create_product = |variant| {
+            let nar = create_nar(&run.assignment.task.build.recipe, &run.action, variant);
+            Product::from_nars([(OutputName::get_default().clone(), nar)])
+        };
         let (script, is_misbehaving) = (
             SCRIPTS[self.operator],
             rand::random_bool(MISBEHAVIOR_PROBABILITY),
@@ -73,23 +80,25 @@ impl Executor for ScriptedExecutor {
         if is_hanging || (script == Script::Stall && is_misbehaving) {
             return std::future::pending().await;
         }
-        let verification = run.verify_inputs().await;
-        match verification {
-            Err(RunError::InputUnavailable(blob)) => {
-                self.truth.missing_inputs.lock().insert(run.action, blob)
-            }
-            _ => self.truth.missing_inputs.lock().remove(&run.action),
-        };
-        verification?;
+        let mut inputs: Vec<_> = run.assignment.task.list_input_blobs().collect();
+        inputs.retain(|blob| !self.held_blobs.lock().contains(blob));
+        let jobs = inputs
+            .iter()
+            .map(|&blob| (blob, Destination::Discard))
+            .collect();
+        run.run_fetch_phase(run.get_fetcher().fetch_many(jobs, |_| {}))
+            .await?;
+        self.held_blobs.lock().extend(inputs);
         tokio::time::sleep(Duration::from_millis(rand::random_range(BUILD_MS))).await;
         let variant = match kind {
             PackageKind::Nondeterministic => rand::random_range(FORGED_VARIANT + 1..u64::MAX),
             _ => CANONICAL_VARIANT,
         };
         let mut product = create_product(variant);
-        product
-            .content
-            .take_if(|_| script == Script::Withhold && is_misbehaving);
+        self.held_blobs.lock().extend(product.outcome.list_blobs());
+        if script == Script::Withhold && is_misbehaving {
+            product.contents.clear();
+        }
         Ok(product)
     }
 }
@@ -99,7 +108,7 @@ pub(super) struct Fleet {
     url_overrides: UrlOverrides,
     /// Each operator's builder keys. Its machine uses the first.
     keys: Vec<Vec<SecretKey>>,
-    executors: Vec<Arc<ScriptedExecutor>>,
+    executors: Vec<ScriptedExecutor>,
     running: Mutex<HashMap<usize, DropGuard>>,
 }
 
@@ -114,12 +123,11 @@ impl Fleet {
             (0..key_count).map(|_| SecretKey::generate()).collect()
         };
         let attempts = Arc::default();
-        let create_executor = |operator| {
-            Arc::new(ScriptedExecutor {
-                operator,
-                truth: truth.clone(),
-                attempts: Arc::clone(&attempts),
-            })
+        let create_executor = |operator| ScriptedExecutor {
+            held_blobs: Arc::default(),
+            operator,
+            truth: truth.clone(),
+            attempts: Arc::clone(&attempts),
         };
         Self {
             genesis: Arc::new(genesis.clone()),
@@ -157,8 +165,18 @@ impl Fleet {
                 continue;
             }
             let (genesis, key) = (self.genesis.clone(), self.keys[operator][0].clone());
-            let builder = create_builder(genesis, key, SLOT_COUNT, self.url_overrides.clone())?;
-            let (executor, kill) = (self.executors[operator].clone(), CancellationToken::new());
+            let builder = create_builder(
+                genesis,
+                key,
+                SLOT_COUNT,
+                self.url_overrides.clone(),
+                MAX_KEPT_OUTPUT_BYTES,
+            )?;
+            let executor = Arc::new(ScriptedExecutor {
+                held_blobs: Arc::default(),
+                ..self.executors[operator].clone()
+            });
+            let kill = CancellationToken::new();
             tokio::spawn(kill.clone().run_until_cancelled_owned(async move {
                 builder.run(executor, CancellationToken::new()).await
             }));

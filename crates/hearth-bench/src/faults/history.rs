@@ -1,6 +1,6 @@
 //! What the clients of a fault run sent and received, and the state that the network ended in.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use hearth_core::{ActionId, BlobRef, Entry, PackageName, Record, Release, Signed};
@@ -150,8 +150,6 @@ pub(super) struct FinalState {
     pub replicas: BTreeMap<usize, ReplicaState>,
     /// For each node, the time from healing until it answered with everything shown before, or why it did not.
     pub catch_ups: BTreeMap<String, Result<u64, String>>,
-    /// The actions with an input for which every mirror answered 404 after healing.
-    pub unbuildable_actions: BTreeSet<ActionId>,
     /// The outcome of installing the last release from the mirrors.
     pub install_error: Option<String>,
     /// The outcome of fetching its outputs with the bad sources listed first.

@@ -156,10 +156,14 @@ impl Load {
             .first()
             .context("the install names no release")?;
         let (sequence, checkpoint_size) = (release.sequence, release.checkpoint_size);
-        let inspect = move |package: hearth_verify::ClosurePackage| InstalledPackage {
-            action: package.action,
-            output: package.output,
-            stored: hash_path(&store.get_path(package.output.id)).ok(),
+        let inspect = move |package: hearth_verify::ClosurePackage| {
+            // No true output equals the default, so the checker reports an install without a blob.
+            let output = package.output.unwrap_or(BlobRef::from_nar(&[]));
+            InstalledPackage {
+                action: package.action,
+                output,
+                stored: hash_path(&store.get_path(output.id)).ok(),
+            }
         };
         let packages =
             run_blocking(move || report.closure.into_iter().map(inspect).collect()).await;

@@ -15,7 +15,7 @@ use hearth_api::log::{
 };
 use hearth_collection::{PublishOptions, Publisher};
 use hearth_core::{
-    ActionId, BlobRef, ChannelName, Charter, Entry, Record, SecretKey, Signed, Submission,
+    ActionId, Binding, BlobRef, ChannelName, Charter, Entry, Record, SecretKey, Signed, Submission,
 };
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_tlog::{SignedCheckpoint, hash_leaf};
@@ -186,14 +186,14 @@ impl Load {
         );
         for leaf in leaves {
             match hearth_core::decode(&leaf)? {
-                Entry::Schedule { schedule, .. } => schedule
-                    .body
-                    .compute_action_ids()
-                    .for_each(|action| self.observe_schedule(action)),
-                Entry::Evidence(history) => {
+                Entry::Schedule { schedule, .. } => {
+                    for (_, action) in schedule.body.actions {
+                        self.observe_schedule(action);
+                    }
+                }
+                Entry::Binding(Binding { action, .. }) => {
                     let accepted = &mut self.observations.lock().accepted_actions;
-                    accepted
-                        .extend((!accepted.contains(&history.action)).then_some(history.action));
+                    accepted.extend((!accepted.contains(&action)).then_some(action));
                 }
                 _ => {}
             }

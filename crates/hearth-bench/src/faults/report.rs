@@ -25,8 +25,6 @@ pub(super) struct Report {
     scheduled_action_count: usize,
     /// Scheduled on a speculative input that was not accepted.
     unexplained_action_count: usize,
-    /// Unexplained, and exempt from P4 because no mirror holds an input.
-    unbuildable_action_count: usize,
     catch_up_max_ms: Option<u64>,
     catch_up_ms: BTreeMap<String, Option<u64>>,
     /// From healing until all work was complete and the last release was installed.
@@ -76,9 +74,6 @@ pub(super) fn create_report(
         scheduled_action_count: scheduled.len(),
         unexplained_action_count: scheduled
             .iter()
-            .filter(|action| !history.truth.actions.contains_key(action))
-            .count(),
-        unbuildable_action_count: (history.state.unbuildable_actions.iter())
             .filter(|action| !history.truth.actions.contains_key(action))
             .count(),
         catch_up_max_ms: catch_up_ms

@@ -7,15 +7,16 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use hearth_blob::Tree;
-use hearth_builder::synthetic::{CANONICAL_VARIANT, create_output};
 use hearth_collection::{Collection, Source};
 use hearth_core::{
-    ActionDigest, ActionId, BlobId, BlobRef, ClosureId, ClosureNode, DependencyKind, Job,
-    PackageName, Recipe,
+    ActionId, BlobRef, ClosureId, Content, DependencyKind, Job, OutputName, PackageName, Recipe,
+    resolve_action,
 };
+use hearth_executor::synthetic::CANONICAL_VARIANT;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use crate::outputs::create_random_nar;
 use crate::recipes::create_recipe;
 
 const ORDINARY_PACKAGE_COUNT: usize = 12;
@@ -29,7 +30,7 @@ pub(super) enum PackageKind {
     Imported,
     /// After two runs, each operator's first run hangs. It completes only if leases expire.
     Hanging,
-    /// Every run gives different bytes, so it is never accepted.
+    /// Every run gives different bytes, so its output becomes local.
     Nondeterministic,
 }
 
@@ -45,22 +46,14 @@ pub(super) struct Package {
 
 impl Package {
     fn resolve(recipe: Recipe, kind: PackageKind, resolved: &BTreeMap<PackageName, Self>) -> Self {
-        let inputs: Vec<_> = recipe
-            .dependencies
-            .keys()
-            .map(|name| resolved[name].closure_id)
-            .collect();
-        let action = ActionId::new(
-            &recipe.platform,
-            &ActionDigest::new(&recipe.compute_id(), &inputs),
-        );
+        let (action, spec) = resolve_action(recipe.compute_id(), &recipe, |input| {
+            Some(resolved[&input.package].closure_id)
+        })
+        .expect("every input has a closure");
         let output = BlobRef::from_nar(&create_nar(&recipe, &action, CANONICAL_VARIANT));
-        let closure_id = ClosureNode {
-            name: recipe.name.clone(),
-            output,
-            runtime_dependencies: inputs,
-        }
-        .compute_id();
+        let closure_id = spec
+            .create_closure(&recipe, OutputName::get_default(), Content::Blob(output))
+            .compute_id();
         Self {
             recipe: Arc::new(recipe),
             kind,
@@ -86,7 +79,7 @@ fn create_source_nar(version: &str, variant: u64) -> Vec<u8> {
 
 pub(super) fn create_nar(recipe: &Recipe, action: &ActionId, variant: u64) -> Vec<u8> {
     match &recipe.job {
-        Job::Synthetic(job) => create_output(action, job.output_bytes, variant),
+        Job::Synthetic(job) => create_random_nar(action, job.output_bytes, variant),
         _ => create_source_nar(&recipe.version, variant),
     }
 }
@@ -95,8 +88,11 @@ pub(super) struct Release(pub BTreeMap<PackageName, Package>);
 
 impl Release {
     pub(super) fn to_collection(&self) -> Result<Collection> {
-        let mut collection =
-            Collection::from_recipes(self.0.values().map(|package| package.recipe.clone()))?;
+        let mut collection = Collection::from_packages(
+            self.0
+                .values()
+                .map(|package| hearth_core::Package::from(Recipe::clone(&package.recipe))),
+        )?;
         for package in self.list_packages(PackageKind::Imported) {
             collection.add_source(Source::from_nar(package.create_nar(CANONICAL_VARIANT)));
         }
@@ -117,8 +113,6 @@ impl Release {
 pub(super) struct Truth {
     pub releases: Vec<Release>,
     pub actions: HashMap<ActionId, Package>,
-    /// The input that each action's latest run could not fetch. A mirror may still hold it.
-    pub missing_inputs: parking_lot::Mutex<HashMap<ActionId, BlobId>>,
 }
 
 impl Truth {
@@ -138,7 +132,7 @@ impl Truth {
                 .clone();
                 recipe
                     .dependencies
-                    .insert(dependency, DependencyKind::Runtime);
+                    .insert(dependency.into(), DependencyKind::Runtime);
             }
             recipes.push((recipe, PackageKind::Ordinary));
         }
@@ -180,23 +174,25 @@ impl Truth {
         let actions = packages
             .map(|package| (package.action, package.clone()))
             .collect();
-        Ok(Self {
-            releases,
-            actions,
-            missing_inputs: Default::default(),
-        })
+        Ok(Self { releases, actions })
     }
 
     /// Whether an honest build of `action` gives `output`. An action that no release explains is a
     /// speculative one, of an ordinary package on an input that was not accepted.
     pub(super) fn is_true_output(&self, action: &ActionId, output: BlobRef) -> bool {
         let is_canonical = |size: &u64| {
-            BlobRef::from_nar(&create_output(action, *size, CANONICAL_VARIANT)) == output
+            BlobRef::from_nar(&create_random_nar(action, *size, CANONICAL_VARIANT)) == output
         };
         match self.actions.contains_key(action) {
             true => self.get_acceptable_output(action) == Some(output),
             false => OUTPUT_BYTES.iter().any(is_canonical),
         }
+    }
+
+    pub(super) fn is_nondeterministic(&self, action: &ActionId) -> bool {
+        self.actions
+            .get(action)
+            .is_some_and(|package| package.kind == PackageKind::Nondeterministic)
     }
 
     /// Returns the output that may be accepted for `action`, if any may.

@@ -1,42 +1,30 @@
 //! The scripted [`Executor`]: true durations, speeds, nondeterminism and misbehavior around the
 //! real builder. A build sleeps, to stand for another machine's CPU.
 
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hearth_builder::synthetic::create_output;
-use hearth_builder::{Executor, InputCache, Product, Run, RunError};
-use hearth_core::ActionId;
+use anyhow::Context;
+use hearth_api::scheduler::Build;
+use hearth_builder::{CachedInput, Executor, InputCache, Product, Run, RunError};
+use hearth_core::{ActionId, BlobRef, ClosureId, Content, OutputName};
+use hearth_executor::synthetic::{SyntheticInput, compute_interface};
 use hearth_fetch::run_blocking;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
-use super::script::{CostTable, DriverState};
-use crate::behaviour::{OutputVariant, RunScript, choose_run_script, sample_work_ms};
-use crate::workload::{Behaviour, strip_rename_suffix};
-
-/// A forgery does not depend on the package, so colluders can sign it from the action id alone.
-const FORGED_OUTPUT_BYTES: u64 = 64;
-
-/// Returns the NAR that `variant` gives for `action`.
-pub(crate) fn create_variant_nar(
-    action: &ActionId,
-    output_bytes: u64,
-    variant: OutputVariant,
-) -> Vec<u8> {
-    let is_forged = variant == OutputVariant::Forged;
-    let output_bytes = if is_forged {
-        FORGED_OUTPUT_BYTES
-    } else {
-        output_bytes
-    };
-    create_output(action, output_bytes, variant.to_nonce())
-}
+use super::script::{DriverState, PackageTable};
+use crate::behaviour::{
+    OutputVariant, RunScript, choose_honest_variant, choose_run_script, sample_work_ms,
+};
+use crate::outputs::{create_forged_nar, create_package_nars};
+use crate::workload::{Behaviour, Package, strip_rename_suffix};
 
 /// What the machines of one host share.
 pub(super) struct HostContext {
-    pub(super) costs: CostTable,
+    pub(super) packages: PackageTable,
     pub(super) setup_time_factor: f64,
     pub(super) state: watch::Receiver<DriverState>,
     /// Runs that started after setup and are not reported yet.
@@ -51,62 +39,173 @@ pub(super) struct ScriptedExecutor {
     pub(super) behaviour: Behaviour,
     pub(super) speed: f64,
     pub(super) cache: Arc<InputCache>,
+    /// What a dependent that embeds it reads from this machine's copy of each local output.
+    pub(super) local_copies: Mutex<HashMap<ActionId, Arc<OnceCell<SyntheticInput>>>>,
+}
+
+/// The inputs of one run and of its local builds.
+struct RunInputs {
+    contents: HashMap<ClosureId, Content>,
+    trees: HashMap<BlobRef, Arc<CachedInput>>,
+    local_copies: HashMap<ActionId, SyntheticInput>,
+}
+
+impl RunInputs {
+    fn read_direct_inputs(
+        &self,
+        build: &Build,
+        package: &Package,
+    ) -> anyhow::Result<Vec<SyntheticInput>> {
+        let mut inputs = Vec::new();
+        for (dependency, id) in build.recipe.dependencies.keys().zip(&build.inputs) {
+            let describe_omission = || format!("the task omits the input {dependency}");
+            let mut input = match self.contents.get(id).with_context(describe_omission)? {
+                Content::Empty => continue,
+                Content::Local(action) => *self
+                    .local_copies
+                    .get(action)
+                    .with_context(describe_omission)?,
+                Content::Blob(blob) => SyntheticInput {
+                    // The cache has verified this hash.
+                    content: Some(blob.id),
+                    ..SyntheticInput::read(&self.trees[blob].path, false)?
+                },
+            };
+            input
+                .content
+                .take_if(|_| !package.embeds(dependency.package.as_str()));
+            inputs.push(input);
+        }
+        Ok(inputs)
+    }
+}
+
+impl ScriptedExecutor {
+    fn get_package(&self, build: &Build) -> &Package {
+        &self.host.packages[strip_rename_suffix(build.recipe.name.as_str())]
+    }
+
+    /// Fetches the closure, and builds the local inputs of which this machine has no copy.
+    async fn prepare_inputs(&self, run: &Run) -> Result<RunInputs, RunError> {
+        let (task, trees) = (&run.assignment.task, self.cache.fetch_closure(run).await?);
+        let mut inputs = RunInputs {
+            contents: (task.closure.iter())
+                .map(|node| (node.compute_id(), node.content))
+                .collect(),
+            trees: task.list_input_blobs().zip(trees).collect(),
+            local_copies: HashMap::new(),
+        };
+        run.run_fetch_phase(async move {
+            let cache = self.cache.clone();
+            run_blocking(move || cache.evict_inputs()).await?;
+            for local in &task.local_builds {
+                let action = local.build.compute_action_id();
+                let cell = self.local_copies.lock().entry(action).or_default().clone();
+                let copy = *cell
+                    .get_or_try_init(|| self.build_local_copy(&local.build, &inputs))
+                    .await?;
+                inputs.local_copies.insert(action, copy);
+            }
+            Ok(inputs)
+        })
+        .await
+    }
+
+    async fn build_local_copy(
+        &self,
+        build: &Build,
+        inputs: &RunInputs,
+    ) -> anyhow::Result<SyntheticInput> {
+        let package = self.get_package(build);
+        let inputs = inputs.read_direct_inputs(build, package)?;
+        let variant = choose_honest_variant(package, build.level, &mut rand::rng());
+        let nars = self.run_build(build, &inputs, variant).await;
+        Ok(SyntheticInput {
+            interface: Some(compute_interface(&build.recipe, &inputs)),
+            content: Some(BlobRef::from_nar(&nars[OutputName::get_default()]).id),
+        })
+    }
+
+    async fn run_build(
+        &self,
+        build: &Build,
+        inputs: &[SyntheticInput],
+        variant: OutputVariant,
+    ) -> BTreeMap<OutputName, Vec<u8>> {
+        let (package, is_setup) = (
+            self.get_package(build),
+            !self.host.state.borrow().is_setup_complete,
+        );
+        let mut duration_ms = sample_work_ms(package, is_setup, &mut rand::rng()) / self.speed;
+        if is_setup {
+            duration_ms *= self.host.setup_time_factor;
+        }
+        if duration_ms > 0.0 {
+            tokio::time::sleep(Duration::from_secs_f64(duration_ms / 1000.0)).await;
+        }
+        create_package_nars(package, &build.recipe, inputs, variant)
+    }
 }
 
 impl Executor for ScriptedExecutor {
     async fn execute(&self, run: &Run) -> Result<Product, RunError> {
-        let (host, action) = (&self.host, run.action);
-        let name = strip_rename_suffix(run.assignment.recipe.name.as_str());
-        let package = host.costs[name].to_package(name);
+        let (host, action, build) = (&self.host, run.action, &run.assignment.task.build);
+        let package = self.get_package(build);
         let (is_setup_complete, has_collusion_started) = {
             let state = host.state.borrow();
             (state.is_setup_complete, state.has_collusion_started)
         };
-        let mut duration_ms =
-            sample_work_ms(&package, !is_setup_complete, &mut rand::rng()) / self.speed;
         if is_setup_complete {
             host.started_runs.lock().push((action, Instant::now()));
-        } else {
-            duration_ms *= host.setup_time_factor;
         }
-        let create_product =
-            |variant| Product::from_nar(create_variant_nar(&action, package.output_bytes, variant));
-        let build = async |variant| {
-            let _pinned_inputs = self.cache.fetch_closure(run).await?;
-            let cache = self.cache.clone();
-            run_blocking(move || cache.evict_inputs()).await?;
-            if duration_ms > 0.0 {
-                let start = Instant::now();
-                tokio::time::sleep(Duration::from_secs_f64(duration_ms / 1000.0)).await;
-                if is_setup_complete {
-                    let build = (action, self.machine_index, start..Instant::now());
-                    host.finished_builds.lock().push(build);
-                }
-            }
-            Ok::<_, RunError>(create_product(variant))
-        };
         let script = choose_run_script(
             &self.behaviour,
-            &package,
+            package,
             &action.0,
+            build.level,
             has_collusion_started,
             &mut rand::rng(),
         );
-        match script {
-            RunScript::Build(variant) => build(variant).await,
-            RunScript::Forge => Ok(create_product(OutputVariant::Forged)),
+        let variant = match script {
+            RunScript::Forge => {
+                let nars = [(
+                    OutputName::get_default().clone(),
+                    create_forged_nar(&action),
+                )];
+                return Ok(Product::from_nars(nars));
+            }
             RunScript::Stall => std::future::pending().await,
             RunScript::ReportFailure => {
-                Ok(Product::from_failure_log(b"scripted failure\n".to_vec()))
+                return Ok(Product::from_failure_log(b"scripted failure\n".to_vec()));
             }
-            RunScript::Withhold(variant) => Ok(Product {
-                content: None,
-                ..build(variant).await?
-            }),
-            RunScript::Equivocate(first, second) => {
-                run.publisher.publish(action, build(first).await?).await;
-                Ok(create_product(second))
-            }
+            RunScript::Build(variant)
+            | RunScript::Withhold(variant)
+            | RunScript::Equivocate(variant, _) => variant,
+        };
+        let run_inputs = self.prepare_inputs(run).await?;
+        let (inputs, start) = (
+            run_inputs.read_direct_inputs(build, package)?,
+            Instant::now(),
+        );
+        let mut product = Product::from_nars(self.run_build(build, &inputs, variant).await);
+        if is_setup_complete && package.cpu_ms > 0.0 {
+            host.finished_builds
+                .lock()
+                .push((action, self.machine_index, start..Instant::now()));
         }
+        match script {
+            RunScript::Withhold(_) => product.contents.clear(),
+            RunScript::Equivocate(_, second) => {
+                run.publisher.publish(action, build.level, product).await;
+                product = Product::from_nars(create_package_nars(
+                    package,
+                    &build.recipe,
+                    &inputs,
+                    second,
+                ));
+            }
+            _ => {}
+        }
+        Ok(product)
     }
 }

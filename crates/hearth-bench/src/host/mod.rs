@@ -20,7 +20,6 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-pub(crate) use executor::create_variant_nar;
 use executor::{HostContext, ScriptedExecutor};
 use links::{MirrorLinks, TrafficShaper, forward_reservations};
 use script::*;
@@ -30,8 +29,10 @@ use crate::workload::Behaviour;
 
 /// A host exits when the driver is unreachable for this long. It outlasts an injected partition.
 const DRIVER_TIMEOUT: Duration = Duration::from_secs(120);
-/// Spreads the downloads of the cost table, which is megabytes for each of thousands of hosts.
+/// Spreads the downloads of the package table, which is megabytes for each of thousands of hosts.
 const START_INTERVAL: Duration = Duration::from_millis(10);
+/// The outputs that a machine keeps after their upload. They are in its host's memory.
+const MAX_KEPT_OUTPUT_BYTES: u64 = 1 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
@@ -66,10 +67,12 @@ impl HostCommand {
             retry_request(|| fetch_bytes(http.get(&script_url), MAX_MESSAGE_BYTES)).await?;
         let script: HostScript = serde_json::from_slice(&script)?;
         tokio::time::sleep(START_INTERVAL * self.host_index).await;
-        let costs_url = format!("{}{COSTS_PATH}", self.driver_url);
+        let packages_url = format!("{}{PACKAGES_PATH}", self.driver_url);
+        let packages = retry_request(|| fetch_bytes(http.get(&packages_url), MAX_MESSAGE_BYTES));
+        let packages = serde_json::from_slice(&packages.await?)?;
         let (state_sender, state) = watch::channel(DriverState::default());
         let host = Arc::new(HostContext {
-            costs: retry_request(|| fetch_borsh(http.get(&costs_url), MAX_MESSAGE_BYTES)).await?,
+            packages,
             setup_time_factor: script.setup_time_factor,
             state,
             started_runs: Default::default(),
@@ -184,7 +187,13 @@ async fn run_machine(
         .next()
         .context("the machine has no key")?;
     let slot_count = script.machine.slots * slot_multiplier;
-    let builder = create_builder(genesis, key, slot_count, url_overrides)?;
+    let builder = create_builder(
+        genesis,
+        key,
+        slot_count,
+        url_overrides,
+        MAX_KEPT_OUTPUT_BYTES,
+    )?;
     let mut state = host.state.clone();
     let executor = Arc::new(ScriptedExecutor {
         host,
@@ -192,6 +201,7 @@ async fn run_machine(
         behaviour: script.behaviour,
         speed: script.machine.speed,
         cache: Arc::new(cache),
+        local_copies: Default::default(),
     });
     let is_offline = |state: &DriverState| state.offline_machines.contains(&script.index);
     loop {

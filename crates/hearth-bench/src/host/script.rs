@@ -8,12 +8,12 @@ use hearth_core::{ActionId, Charter, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::link::Direction;
-use crate::workload::{Behaviour, Machine, NondeterminismKind, Package};
+use crate::workload::{Behaviour, EventKind, Machine, Package, Workload};
 
 /// `GET <path>/<host index>`: a [`HostScript`] as JSON.
 pub(crate) const SCRIPT_PATH: &str = "/script";
-/// `GET`: a [`CostTable`].
-pub(crate) const COSTS_PATH: &str = "/costs";
+/// `GET`: a [`PackageTable`] as JSON.
+pub(crate) const PACKAGES_PATH: &str = "/packages";
 /// `POST`: a [`HostReport`] to a [`DriverState`].
 pub(crate) const REPORT_PATH: &str = "/report";
 /// `POST`: a list of [`Reservation`]s to the delay of each, in milliseconds.
@@ -49,35 +49,31 @@ impl MachineScript {
     }
 }
 
-/// The true costs of each package and background job, by name.
-pub(crate) type CostTable = BTreeMap<String, TrueCost>;
+/// The true properties of each package and background job, by name.
+pub(crate) type PackageTable = BTreeMap<String, Package>;
 
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TrueCost {
-    pub(crate) cpu_ms: f64,
-    pub(crate) output_bytes: u64,
-    pub(crate) nondeterminism_probability: f64,
-    pub(crate) nondeterminism_kind: NondeterminismKind,
-}
-
-impl TrueCost {
-    pub(crate) fn from_package(package: &Package) -> Self {
-        Self {
-            cpu_ms: package.cpu_ms,
-            output_bytes: package.output_bytes,
-            nondeterminism_probability: package.nondeterminism_probability,
-            nondeterminism_kind: package.nondeterminism_kind,
-        }
-    }
-
-    /// Returns a package without dependencies.
-    pub(crate) fn to_package(self, name: &str) -> Package {
-        Package {
-            nondeterminism_probability: self.nondeterminism_probability,
-            nondeterminism_kind: self.nondeterminism_kind,
-            ..Package::new(name.to_owned(), self.cpu_ms, self.output_bytes)
-        }
-    }
+/// Omits `deps` and `build_deps`, which the recipes state.
+pub(crate) fn create_package_table(workload: &Workload) -> PackageTable {
+    let jobs = workload
+        .events
+        .iter()
+        .filter_map(|event| match &event.kind {
+            EventKind::BackgroundJob {
+                name,
+                cpu_ms,
+                output_bytes,
+                ..
+            } => Some(Package::new(name.clone(), *cpu_ms, *output_bytes)),
+            _ => None,
+        });
+    let packages = workload.packages.iter().map(|package| Package {
+        deps: Vec::new(),
+        build_deps: Vec::new(),
+        ..package.clone()
+    });
+    jobs.chain(packages)
+        .map(|package| (package.name.clone(), package))
+        .collect()
 }
 
 /// A request to transmit one chunk on a mirror's link.

@@ -58,7 +58,11 @@ impl Package {
         output: Output,
     ) -> Result<Self> {
         let recipe = Recipe {
-            dependencies,
+            dependencies: dependencies
+                .into_iter()
+                .map(|(name, kind)| (name.into(), kind))
+                .collect(),
+            skips_serial: name == DISPUTED_PACKAGE,
             ..create_recipe(name, blob.size)?
         };
         Ok(Self {
@@ -66,6 +70,10 @@ impl Package {
             blob,
             output,
         })
+    }
+
+    pub(super) fn is_disputed(&self) -> bool {
+        self.recipe.name.as_str() == DISPUTED_PACKAGE
     }
 
     fn create_small(name: &str, dependencies: &[&Package], kind: DependencyKind) -> Result<Self> {

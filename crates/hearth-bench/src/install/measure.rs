@@ -138,11 +138,11 @@ impl<'a> ClientHome<'a> {
         }
         for package in packages
             .values()
-            .filter(|each| outputs.get(&each.name) != Some(&each.output))
+            .filter(|each| outputs.get(&each.name) != each.output.as_ref())
         {
             violations.add(format!(
-                "{} was installed with the wrong output {}",
-                package.name, package.output.id
+                "{} was installed with the wrong output {:?}",
+                package.name, package.output
             ));
         }
         Ok(())

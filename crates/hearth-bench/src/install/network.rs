@@ -13,19 +13,21 @@ use hearth_api::log::{MAX_APPEND_LENGTH, Rejection};
 use hearth_api::mirror::HAS_BLOBS_PATH;
 use hearth_collection::{Collection, PublishOptions};
 use hearth_core::{
-    ActionDigest, ActionId, BlobRef, DrawPolicy, Entry, MAX_SCHEDULE_LENGTH, OperatorId, Platform,
-    Provisional, PublicKey, Record, Schedule, SecretKey, Seed, Signed, Submission,
+    ActionId, BlobRef, ClosureId, Content, DerivationId, DrawPolicy, Format, OperatorId,
+    OutputName, OutputRef, Platform, PublicKey, Record, Schedule, SecretKey, Seed, Signed,
+    Submission, resolve_action,
 };
 use hearth_devnet::{Devnet, DevnetOptions, Role};
 use hearth_fetch::{UploadAuthorization, Uploader};
 use hearth_io::wire::{encode, fetch_borsh};
-use hearth_verify::{DrawRule, compute_closure_id, get_half_points};
+use hearth_verify::{DrawRule, get_half_points};
 use rayon::prelude::*;
 
-use super::closure::{DISPUTED_PACKAGE, Package};
+use super::closure::Package;
 use crate::behaviour::hash_to_fraction;
 use crate::network::{
-    CHANNEL, create_devnet_options, create_operator, create_publisher, sign_output,
+    CHANNEL, MAX_SCHEDULE_LENGTH, create_devnet_options, create_operator, create_publisher,
+    draw_seed, sign_output,
 };
 
 /// The share of drawn operators that answer.
@@ -38,7 +40,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) struct Network {
     pub(super) devnet: Devnet,
-    /// The root key of the operator whose output stands in for the disputed package.
+    /// The root key of the operator whose variant of the disputed package is stored.
     pub(super) waiver_key: PublicKey,
 }
 
@@ -50,6 +52,48 @@ pub(crate) struct Witnesses {
     root_keys: Vec<PublicKey>,
     builder_keys: Vec<Vec<SecretKey>>,
     rule: DrawRule,
+}
+
+struct PackageAction<'a> {
+    package: &'a Package,
+    id: ActionId,
+    derivation: DerivationId,
+    closure: ClosureId,
+    /// The length of the longest chain of dependencies below the package.
+    depth: usize,
+}
+
+/// `packages` is in topological order.
+fn resolve_packages(packages: &[Package]) -> Result<Vec<PackageAction<'_>>> {
+    let (mut indexes, mut actions) = (HashMap::<_, usize>::new(), Vec::<PackageAction>::new());
+    for package in packages {
+        let recipe = &package.recipe;
+        let find_input = |input: &OutputRef| Some(&actions[*indexes.get(&input.package)?]);
+        let (id, spec) = resolve_action(recipe.compute_id(), recipe, |input| {
+            Some(find_input(input)?.closure)
+        })
+        .with_context(|| format!("a dependency of {} does not precede it", recipe.name))?;
+        let inputs = recipe.dependencies.keys().filter_map(find_input);
+        let content = if package.is_disputed() {
+            Content::Local(id)
+        } else {
+            Content::Blob(package.blob)
+        };
+        actions.push(PackageAction {
+            package,
+            id,
+            derivation: DerivationId::new(
+                &spec.recipe,
+                &Vec::from_iter(inputs.clone().map(|input| input.derivation)),
+            ),
+            closure: spec
+                .create_closure(recipe, OutputName::get_default(), content)
+                .compute_id(),
+            depth: inputs.map(|input| input.depth + 1).max().unwrap_or(0),
+        });
+        indexes.insert(&recipe.name, actions.len() - 1);
+    }
+    Ok(actions)
 }
 
 /// Starts the network, and returns once every mirror serves all of `packages`.
@@ -94,7 +138,7 @@ impl Witnesses {
         let roster = devnet.admit_operators(&operators).await?;
         let rule = DrawRule::new(
             roster.get_weights(&Platform::get_host()),
-            &DrawPolicy::DEFAULT,
+            &DrawPolicy::DEFAULT.to_single_draw(Format::V2),
         );
         let http = hearth_io::build_client(&Default::default())?;
         let root_keys = operators
@@ -111,132 +155,77 @@ impl Witnesses {
         })
     }
 
-    /// Returns the operator of the provisional output.
+    /// Returns the operator whose variant of the disputed package is stored.
     pub(crate) async fn publish_packages(&self, packages: &[Package]) -> Result<OperatorId> {
-        let Devnet {
-            genesis, network, ..
-        } = &self.devnet;
-        let collection = Collection::from_recipes(packages.iter().map(|each| each.recipe.clone()))?;
-        let release_index = create_publisher(&self.devnet, &self.http)
-            .publish_collection(&collection, &PublishOptions::new(CHANNEL.parse()?))
-            .await?
-            .log_index;
-
-        let (mut closure_ids, mut digests) = (HashMap::new(), Vec::new());
-        for Package { recipe, blob, .. } in packages {
-            let inputs: Vec<_> = recipe
-                .dependencies
-                .keys()
-                .map(|name| closure_ids[name])
-                .collect();
-            digests.push(ActionDigest::new(&recipe.compute_id(), &inputs));
-            let closure_id =
-                compute_closure_id(recipe, *blob, |name| closure_ids.get(name).copied());
-            closure_ids.insert(
-                &recipe.name,
-                closure_id.context("the packages are not in topological order")?,
-            );
-        }
-        let draws = self.schedule_actions(&digests, release_index).await?;
-        let records: Vec<_> = (packages.par_iter().zip(&draws))
-            .map(|(package, (action, seed))| self.sign_records(package, *action, seed))
-            .collect();
-        self.append_all(
-            records
-                .iter()
-                .flatten()
-                .map(|(_, record)| Submission::Record(record.clone()))
-                .collect(),
-        )
-        .await?;
-
-        let uploader = Uploader::new(self.http.clone(), genesis, str::to_owned);
-        let disputed_index = packages
+        let leaves = packages
             .iter()
-            .position(|each| each.recipe.name.as_str() == DISPUTED_PACKAGE)
-            .context("no package is disputed")?;
-        let (disputed, operator) = (&packages[disputed_index], records[disputed_index][0].0);
-        let authorization =
-            UploadAuthorization::sign_source(network, &self.scheduler_key, disputed.blob);
-        uploader
-            .upload_source(authorization, disputed.output.read_content()?)
+            .map(|each| hearth_core::Package::from(each.recipe.clone()));
+        create_publisher(&self.devnet, &self.http)
+            .publish_collection(
+                &Collection::from_packages(leaves)?,
+                &PublishOptions::new(CHANNEL.parse()?),
+            )
             .await?;
-        let provisional = Provisional {
-            action: draws[disputed_index].0,
-            output: disputed.blob,
-            operator,
-            release_index,
-        };
-        self.append_all(vec![Submission::Provisional(Signed::new(
-            network,
-            &self.scheduler_key,
-            provisional,
-        ))])
-        .await?;
+        // The replicas schedule an action only once its inputs are bound.
+        let mut actions = resolve_packages(packages)?;
+        actions.sort_by_key(|action| action.depth);
+        let levels = actions.chunk_by(|left, right| left.depth == right.depth);
+        let mut first_operators = Vec::new();
+        for batch in levels.flat_map(|level| level.chunks(MAX_SCHEDULE_LENGTH)) {
+            first_operators.extend(self.bind_actions(batch).await?);
+        }
 
-        let upload_output = |(package, records): (&Package, &Vec<(OperatorId, Signed<Record>)>)| {
-            let (output, record, uploader) = (
-                package.output.clone(),
-                records[0].1.clone(),
-                uploader.clone(),
+        let uploader = &Uploader::new(self.http.clone(), &self.devnet.genesis, str::to_owned);
+        let upload_output = async |(action, operator): (&PackageAction<'_>, &OperatorId)| {
+            let (key, output) = (
+                &self.builder_keys[operator.0 as usize][0],
+                action.package.output.clone(),
             );
-            async move {
-                let content = tokio::task::spawn_blocking(move || output.read_content()).await??;
-                anyhow::Ok(uploader.upload_output(&record, content).await?)
-            }
+            let authorization =
+                UploadAuthorization::sign(&self.devnet.network, key, action.package.blob);
+            let content = tokio::task::spawn_blocking(move || output.read_content()).await??;
+            anyhow::Ok(
+                uploader
+                    .upload_to_mirror(&authorization, content, None)
+                    .await?,
+            )
         };
-        let uploads = futures::stream::iter(packages.iter().zip(&records)).map(upload_output);
+        let uploads =
+            futures::stream::iter(actions.iter().zip(&first_operators)).map(upload_output);
         uploads
             .buffer_unordered(MAX_CONCURRENT_UPLOADS)
             .try_collect::<()>()
             .await?;
-        Ok(operator)
+        let disputed_index = actions
+            .iter()
+            .position(|action| action.package.is_disputed());
+        Ok(first_operators[disputed_index.context("no package is disputed")?])
     }
 
-    /// Returns the action id and the seed for each of `digests`.
-    async fn schedule_actions(
-        &self,
-        digests: &[ActionDigest],
-        mut next_index: u64,
-    ) -> Result<Vec<(ActionId, Seed)>> {
-        let mut draws = Vec::new();
-        for digests in digests.chunks(MAX_SCHEDULE_LENGTH) {
-            let schedule = Schedule {
-                platform: Platform::get_host(),
-                digests: digests.to_vec(),
-            };
-            let signed = Signed::new(&self.devnet.network, &self.scheduler_key, schedule.clone());
-            let schedule_index = self
-                .devnet
-                .log
-                .append(Submission::Schedule(signed))
-                .await?
-                .index;
-            let deadline = Instant::now() + SETUP_TIMEOUT;
-            let seed = loop {
-                ensure!(
-                    Instant::now() < deadline,
-                    "the log gave no seed within {SETUP_TIMEOUT:?}"
-                );
-                let (entries, _) = self
-                    .devnet
-                    .log
-                    .fetch_entries(next_index, Duration::from_secs(1))
-                    .await?;
-                next_index += entries.len() as u64;
-                let find_seed = |entry| match entry {
-                    Entry::Seed(entry) if entry.schedule_index == schedule_index => {
-                        Some(entry.seed)
-                    }
-                    _ => None,
-                };
-                if let Some(seed) = entries.into_iter().find_map(find_seed) {
-                    break seed;
-                }
-            };
-            draws.extend(schedule.compute_action_ids().map(|action| (action, seed)));
-        }
-        Ok(draws)
+    /// Schedules `actions` and appends their records. Returns the first operator of each.
+    async fn bind_actions(&self, actions: &[PackageAction<'_>]) -> Result<Vec<OperatorId>> {
+        let schedule = Schedule {
+            actions: actions
+                .iter()
+                .map(|action| (action.derivation, action.id))
+                .collect(),
+            ..Schedule::default()
+        };
+        let seed = draw_seed(
+            &self.devnet.log,
+            Signed::new(&self.devnet.network, &self.scheduler_key, schedule),
+        )
+        .await?;
+        let records: Vec<_> = (actions.par_iter())
+            .map(|action| self.sign_records(action.package, action.id, &seed))
+            .collect();
+        let first_operators = records.iter().map(|records| records[0].0).collect();
+        let submissions = records
+            .into_iter()
+            .flatten()
+            .map(|(_, record)| Submission::Record(record));
+        self.append_all(submissions.collect()).await?;
+        Ok(first_operators)
     }
 
     /// Signs records in draw order until the draw rule passes. For the disputed package, every
@@ -247,7 +236,7 @@ impl Witnesses {
         action: ActionId,
         seed: &Seed,
     ) -> Vec<(OperatorId, Signed<Record>)> {
-        let is_disputed = package.recipe.name.as_str() == DISPUTED_PACKAGE;
+        let is_disputed = package.is_disputed();
         let target_half_points =
             2 * i64::from(self.rule.threshold() + if is_disputed { 2 } else { 0 });
         // A small roster has no operator to spare.

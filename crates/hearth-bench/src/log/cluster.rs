@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hearth_api::{LogClient, UrlOverrides, format_trust_file};
+use hearth_collection::Publisher;
 use hearth_core::{Charter, DrawPolicy, Quorum, Scheduler, SecretKey, Services, hash_in_domain};
 use hearth_io::{ClientOptions, build_client};
 use hearth_log::{Config, Options, Quota, describe_replica};
@@ -170,6 +171,20 @@ pub(super) struct Cluster {
 }
 
 impl Cluster {
+    /// Returns a publisher with new connections.
+    pub(super) fn create_publisher(&self, seed: u64) -> Result<Publisher> {
+        let (http, key) = (
+            hearth_io::build_client(&Default::default())?,
+            derive_key(seed, "publisher", 0),
+        );
+        Ok(Publisher::new(
+            http,
+            self.genesis.clone(),
+            key,
+            Default::default(),
+        ))
+    }
+
     /// Starts `local_count` replicas, unless `remote_addresses` names running ones. The charter
     /// lists addresses that are `round_trip` away, and the cluster's own clients bypass that delay.
     pub(super) fn start(

@@ -244,7 +244,7 @@ impl LogCommand {
 }
 
 /// Checks that each acknowledged record is at the index of its receipt, that the log holds no
-/// other, and that every action has its `Evidence` entry.
+/// other, and that every action has its binding.
 async fn audit_records(
     cluster: &Cluster,
     generator: &RecordGenerator,
@@ -276,7 +276,7 @@ async fn audit_records(
     }
     if audit.evidence_count != generator.action_count {
         report.violations.add(format!(
-            "{} of {} actions have an Evidence entry",
+            "{} of {} actions have a binding",
             audit.evidence_count, generator.action_count
         ));
     }

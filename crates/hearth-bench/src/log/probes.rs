@@ -1,17 +1,19 @@
 //! Measurements on the filled log: dependency levels, publishing, a restart and lookups.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use hearth_collection::{Collection, PublishOptions, Publisher};
-use hearth_core::{Entry, Recipe};
+use hearth_collection::{Collection, PublishOptions};
+use hearth_core::{Entry, Package};
 use serde::Serialize;
 
-use super::cluster::{CHANNEL, Cluster, derive_key};
+use super::cluster::{CHANNEL, Cluster};
 use super::load::{Tally, append_records};
 use super::records::RecordGenerator;
 use super::select_median_and_p99;
-use crate::recipes::create_recipe;
+use crate::network::{draw_seed, wait_for_entry};
+use crate::recipes::{create_recipe, get_recipe_mut};
 use crate::report::Violations;
 
 /// Keeps the log idle between levels.
@@ -25,7 +27,7 @@ pub(super) struct ProbeReport {
     /// From sending a `Schedule` until a follower of the log has its `Seed`.
     seed_p50_ms: Option<f64>,
     seed_p99_ms: Option<f64>,
-    /// From sending the deciding record until a follower of the log has the `Evidence`.
+    /// From sending the deciding record until a follower of the log has the `Binding`.
     evidence_p50_ms: Option<f64>,
     evidence_p99_ms: Option<f64>,
     /// By a new client, without the time to hash the collection.
@@ -55,17 +57,20 @@ impl ProbeReport {
         let (mut seed_ms, mut evidence_ms) = (Vec::new(), Vec::new());
         for _ in 0..level_count {
             tokio::time::sleep(LEVEL_INTERVAL).await;
-            let action = generator.get_action(generator.action_count);
-            let (schedule, start_time) = (generator.create_schedule(1), Instant::now());
-            let (_, seed) = generator.draw_seed(&schedule).await?;
+            let action = generator.get_action(generator.action_count)?;
+            let (schedule, start_time) = (
+                generator.create_schedules(1).await?.remove(0),
+                Instant::now(),
+            );
+            let seed = draw_seed(&cluster.log, schedule).await?;
             seed_ms.push(get_elapsed_ms(start_time));
             let records: Vec<_> = generator
                 .sign_records(&seed, action, generator.get_threshold())
                 .collect();
             tally.add(append_records(&cluster.log, &records[1..]).await?);
             let start_time = Instant::now();
-            let evidence = generator.wait_for_entry(tally.log_size, |entry| {
-                matches!(entry, Entry::Evidence(evidence) if evidence.action == action)
+            let evidence = wait_for_entry(&cluster.log, tally.log_size, |entry| {
+                matches!(entry, Entry::Binding(binding) if binding.action == action)
                     .then(|| get_elapsed_ms(start_time))
             });
             let (appended, (_, elapsed_ms)) =
@@ -90,26 +95,20 @@ impl ProbeReport {
             return Ok(());
         }
         let create_package = |index| {
-            Ok(Recipe {
-                description: "x".repeat(DESCRIPTION_BYTES),
-                ..create_recipe(&format!("package-{index}"), 1)?
-            })
+            let mut package = Package::from(create_recipe(&format!("package-{index}"), 1)?);
+            package.metadata.description = "x".repeat(DESCRIPTION_BYTES);
+            Ok(Arc::new(package))
         };
-        let mut recipes: Vec<_> = (0..package_count)
+        let mut packages: Vec<_> = (0..package_count)
             .map(create_package)
             .collect::<Result<_>>()?;
         for elapsed_ms in [
             &mut self.first_publication_ms,
             &mut self.one_change_publication_ms,
         ] {
-            recipes[0].retry += 1;
-            let collection = Collection::from_recipes(recipes.clone())?;
-            let publisher = Publisher::new(
-                hearth_io::build_client(&Default::default())?,
-                cluster.genesis.clone(),
-                derive_key(seed, "publisher", 0),
-                Default::default(),
-            );
+            get_recipe_mut(&mut packages[0]).retry += 1;
+            let collection = Collection::from_packages(packages.clone())?;
+            let publisher = cluster.create_publisher(seed)?;
             let (options, start_time) = (PublishOptions::new(CHANNEL.parse()?), Instant::now());
             publisher.publish_collection(&collection, &options).await?;
             *elapsed_ms = Some(get_elapsed_ms(start_time));
@@ -141,17 +140,17 @@ impl ProbeReport {
     ) -> Result<()> {
         let mut lookup_ms = Vec::new();
         for _ in 0..LOOKUP_COUNT {
-            let action = generator.get_action(rand::random_range(0..generator.action_count));
+            let action = generator.get_action(rand::random_range(0..generator.action_count))?;
             let start_time = Instant::now();
             let history = cluster.replicas[0]
                 .fetch_action(&action, Some(tally.log_size))
                 .await?;
             lookup_ms.push(get_elapsed_ms(start_time));
             if !history.entries.iter().any(
-                |(_, entry)| matches!(entry, Entry::Evidence(evidence) if evidence.action == action),
+                |(_, entry)| matches!(entry, Entry::Binding(binding) if binding.action == action),
             ) {
                 violations.add(format!(
-                    "the query for accepted action {action} returned no Evidence entry"
+                    "the query for accepted action {action} returned no binding"
                 ));
             }
         }

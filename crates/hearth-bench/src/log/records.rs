@@ -1,22 +1,24 @@
 //! The signed workload: 400 operators of uneven size answer the draws of fresh actions.
 
-use std::time::Duration;
-
-use anyhow::{Context, Result};
+use anyhow::Result;
 use hearth_api::LogClient;
+use hearth_collection::{Collection, PublishOptions, Publisher};
 use hearth_core::{
-    ActionDigest, ActionId, BlobId, BlobRef, Delegation, DrawPolicy, Entry, MAX_SCHEDULE_LENGTH,
-    MultiSigned, NetworkId, Operator, OperatorId, Outcome, Platform, Record, Roster, RosterUpdate,
-    Schedule, SecretKey, Seed, Signed, Submission, hash_in_domain,
+    ActionId, BlobId, BlobRef, Delegation, DrawPolicy, Format, MultiSigned, NetworkId, Operator,
+    OperatorId, Package, Platform, Recipe, Record, Roster, RosterUpdate, Schedule, SecretKey, Seed,
+    Signed, Submission, hash_in_domain,
 };
 use hearth_verify::DrawRule;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 
-use super::cluster::{Cluster, derive_key};
+use super::cluster::{CHANNEL, Cluster, derive_key};
+use crate::network::{MAX_SCHEDULE_LENGTH, draw_seed, sign_output};
+use crate::recipes::{create_recipe, resolve_leaf_recipe};
 
 const OPERATOR_COUNT: usize = 400;
+const OUTPUT_BYTES: u64 = 60_000;
 const MAX_WEIGHT: usize = 8;
 /// Records for each action beyond those that its acceptance needs.
 const SPARE_RECORD_COUNT: usize = 2;
@@ -25,12 +27,17 @@ const SHUFFLE_WINDOW: usize = 50_000;
 
 pub(super) struct RecordGenerator {
     log: LogClient,
+    publisher: Publisher,
     seed: u64,
     network: NetworkId,
     rule: DrawRule,
     /// By operator. The largest has 200 keys and the median 3.
     builder_keys: Vec<Vec<SecretKey>>,
     pub action_count: u64,
+}
+
+fn create_action_recipe(index: u64) -> Result<Recipe> {
+    create_recipe(&format!("action-{index}"), OUTPUT_BYTES)
 }
 
 impl RecordGenerator {
@@ -89,9 +96,10 @@ impl RecordGenerator {
         for result in cluster.log.append_batch(&delegations).await? {
             anyhow::ensure!(!result?.is_duplicate, "the replicas are not fresh");
         }
-        let rule = DrawRule::new(weights, &DrawPolicy::DEFAULT);
+        let rule = DrawRule::new(weights, &DrawPolicy::DEFAULT.to_single_draw(Format::V2));
         Ok(Self {
             log: cluster.log.clone(),
+            publisher: cluster.create_publisher(seed)?,
             seed,
             network,
             rule,
@@ -100,12 +108,8 @@ impl RecordGenerator {
         })
     }
 
-    fn create_digest(&self, index: u64) -> ActionDigest {
-        ActionDigest(hash_in_domain("bench-log-action", &(self.seed, index)))
-    }
-
-    pub(super) fn get_action(&self, index: u64) -> ActionId {
-        ActionId::new(&Platform::get_host(), &self.create_digest(index))
+    pub(super) fn get_action(&self, index: u64) -> Result<ActionId> {
+        Ok(resolve_leaf_recipe(&create_action_recipe(index)?).1)
     }
 
     /// The number of records after which an action is accepted.
@@ -113,60 +117,33 @@ impl RecordGenerator {
         self.rule.threshold() as usize
     }
 
-    /// Signs a schedule of the next `count` actions.
-    pub(super) fn create_schedule(&mut self, count: usize) -> Signed<Schedule> {
-        let digests = (self.action_count..)
+    /// Publishes the next `count` packages, and returns the schedules of their actions.
+    pub(super) async fn create_schedules(&mut self, count: usize) -> Result<Vec<Signed<Schedule>>> {
+        let recipes: Vec<_> = (self.action_count..)
             .take(count)
-            .map(|index| self.create_digest(index))
-            .collect();
+            .map(create_action_recipe)
+            .collect::<Result<_>>()?;
         self.action_count += count as u64;
-        Signed::new(
-            &self.network,
-            &derive_key(self.seed, "scheduler", 0),
-            Schedule {
-                platform: Platform::get_host(),
-                digests,
-            },
-        )
-    }
-
-    /// Appends `schedule` and follows the log to its seed. Also returns the seed's leaf index.
-    pub(super) async fn draw_seed(&self, schedule: &Signed<Schedule>) -> Result<(u64, Seed)> {
-        let index = self
-            .log
-            .append(Submission::Schedule(schedule.clone()))
-            .await?
-            .index;
-        let find_seed = |entry: &Entry| match entry {
-            Entry::Seed(entry) if entry.schedule_index == index => Some(entry.seed),
-            _ => None,
+        let actions: Vec<_> = recipes.iter().map(resolve_leaf_recipe).collect();
+        let collection = Collection::from_packages(recipes.into_iter().map(Package::from))?;
+        self.publisher
+            .publish_collection(&collection, &PublishOptions::new(CHANNEL.parse()?))
+            .await?;
+        let key = derive_key(self.seed, "scheduler", 0);
+        let sign_schedule = |actions: &[_]| {
+            Signed::new(
+                &self.network,
+                &key,
+                Schedule {
+                    actions: actions.to_vec(),
+                    ..Schedule::default()
+                },
+            )
         };
-        self.wait_for_entry(index + 1, find_seed).await
-    }
-
-    pub(super) async fn wait_for_entry<T>(
-        &self,
-        mut start: u64,
-        find: impl Fn(&Entry) -> Option<T>,
-    ) -> Result<(u64, T)> {
-        let follow = async {
-            loop {
-                for entry in self
-                    .log
-                    .fetch_entries(start, Duration::from_secs(1))
-                    .await?
-                    .0
-                {
-                    if let Some(found) = find(&entry) {
-                        return Ok((start, found));
-                    }
-                    start += 1;
-                }
-            }
-        };
-        tokio::time::timeout(Duration::from_secs(60), follow)
-            .await
-            .context("an expected entry never reached the log")?
+        Ok(actions
+            .chunks(MAX_SCHEDULE_LENGTH)
+            .map(sign_schedule)
+            .collect())
     }
 
     /// Signs the records of the first `count` operators of the draw.
@@ -178,21 +155,18 @@ impl RecordGenerator {
     ) -> impl Iterator<Item = Signed<Record>> {
         let output = BlobRef {
             id: BlobId(hash_in_domain("bench-log-output", &action)),
-            size: 60_000,
-        };
-        let record = Record {
-            action,
-            outcome: Outcome::Success { output },
+            size: OUTPUT_BYTES,
         };
         self.rule
             .draw(seed, &action)
             .take(count)
             .map(move |operator| {
                 let keys = &self.builder_keys[operator.0 as usize];
-                Signed::new(
+                sign_output(
                     &self.network,
                     &keys[usize::from(action.0[0]) % keys.len()],
-                    record,
+                    action,
+                    output,
                 )
             })
     }
@@ -203,18 +177,19 @@ impl RecordGenerator {
         record_count: usize,
     ) -> Result<Vec<Signed<Record>>> {
         let records_per_action = self.get_threshold() + SPARE_RECORD_COUNT;
-        let (mut missing_count, mut draws) =
-            (record_count.div_ceil(records_per_action), Vec::new());
-        while missing_count > 0 {
-            let schedule = self.create_schedule(missing_count.min(MAX_SCHEDULE_LENGTH));
-            let (_, seed) = self.draw_seed(&schedule).await?;
+        let mut draws = Vec::new();
+        for schedule in self
+            .create_schedules(record_count.div_ceil(records_per_action))
+            .await?
+        {
+            let seed = draw_seed(&self.log, schedule.clone()).await?;
             draws.extend(
                 schedule
                     .body
-                    .compute_action_ids()
-                    .map(|action| (seed, action)),
+                    .actions
+                    .iter()
+                    .map(|(_, action)| (seed, *action)),
             );
-            missing_count -= schedule.body.digests.len();
         }
         let sign = |(seed, action): &(Seed, ActionId)| {
             self.sign_records(seed, *action, records_per_action)

@@ -1,6 +1,7 @@
 //! What scripted operators send without a lease: forged records, forged outputs and floods.
 //!
-//! Colluders learn of an action from its `Schedule` entry, so they answer before anyone else.
+//! Colluders learn of an action from its `Schedule` entry, so they answer before anyone else. They
+//! forge an escalated action again, and try to make reproducible outputs look disputed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,21 +9,26 @@ use std::time::Duration;
 use anyhow::Result;
 use hearth_api::LogClient;
 use hearth_api::log::MAX_APPEND_LENGTH;
-use hearth_core::{ActionId, BlobRef, NetworkId, SecretKey, Submission};
-use hearth_fetch::{Content, Uploader};
+use hearth_core::{
+    ActionId, BlobRef, Level, NetworkId, Outcome, Record, SecretKey, Signed, Submission,
+};
+use hearth_fetch::{Content, UploadAuthorization, Uploader};
 use rand::seq::IndexedRandom;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::fleet::FleetDriver;
 use super::observer::LogEvent;
-use crate::behaviour::{OutputVariant, is_forgery_target};
-use crate::host::create_variant_nar;
+use crate::behaviour::is_forgery_target;
 use crate::network::sign_output;
+use crate::outputs::{compute_forged_blob, create_forged_nar, create_random_nar};
 use crate::workload::{Behaviour, Workload};
 
 /// For one in this many targets, a colluder signs with every key that it has.
 const ALL_KEYS_PERIOD: u8 = 64;
+/// For one in this many targets, each colluder signs an output of its own at `Base`, to fake a
+/// dispute, and the shared forgery at `Serial`, before any escalation.
+const FAKE_DISPUTE_PERIOD: u8 = 32;
 const MAX_EVENTS_PER_BATCH: usize = 64;
 const MAX_CONCURRENT_BATCHES: usize = 8;
 const FLOOD_UPLOAD_BYTES: u64 = 64 << 10;
@@ -87,7 +93,7 @@ impl Adversary {
             .any(|(behaviour, _)| matches!(behaviour, Behaviour::Collude { .. }));
         let mut events = Vec::new();
         while receiver.recv_many(&mut events, MAX_EVENTS_PER_BATCH).await > 0 {
-            if let Some(LogEvent::Scheduled(action, _)) = events.last() {
+            if let Some(LogEvent::Building(action, ..)) = events.last() {
                 latest_action.send_replace(Some(*action));
             }
             let (adversary, events) = (self.clone(), std::mem::take(&mut events));
@@ -107,24 +113,14 @@ impl Adversary {
         let mut submissions = Vec::new();
         for event in events {
             match event {
-                LogEvent::Scheduled(action, package) => {
-                    submissions.extend(self.sign_forgeries(action, package));
+                LogEvent::Building(action, level, package) => {
+                    submissions.extend(self.sign_forgeries(action, level, package))
                 }
-                LogEvent::Accepted(evidence) => {
-                    let nar = create_variant_nar(&evidence.action, 0, OutputVariant::Forged);
-                    if BlobRef::from_nar(&nar) == evidence.output {
-                        let record = sign_output(
-                            &self.network,
-                            &self.operators[0].1[0],
-                            evidence.action,
-                            evidence.output,
-                        );
-                        let _ = self
-                            .uploader
-                            .upload_output(&record, Content::Nar(nar.into()))
-                            .await;
-                    }
+                LogEvent::Accepted(action, output) if output == compute_forged_blob(&action) => {
+                    self.upload_nar(&self.operators[0].1[0], create_forged_nar(&action))
+                        .await;
                 }
+                LogEvent::Accepted(..) => {}
             }
         }
         for batch in submissions.chunks(MAX_APPEND_LENGTH) {
@@ -132,10 +128,34 @@ impl Adversary {
         }
     }
 
-    fn sign_forgeries(&self, action: ActionId, package: Option<usize>) -> Vec<Submission> {
+    async fn upload_nar(&self, key: &SecretKey, nar: Vec<u8>) {
+        let authorization = UploadAuthorization::sign(&self.network, key, BlobRef::from_nar(&nar));
+        let _ = self
+            .uploader
+            .upload_to_mirror(&authorization, Content::Nar(nar.into()), None)
+            .await;
+    }
+
+    fn sign_forgeries(
+        &self,
+        action: ActionId,
+        level: Level,
+        package: Option<usize>,
+    ) -> Vec<Submission> {
         let package = package.map(|index| &self.workload.packages[index]);
         let has_started = self.fleet.has_collusion_started();
-        let output = BlobRef::from_nar(&create_variant_nar(&action, 0, OutputVariant::Forged));
+        let forgery = compute_forged_blob(&action);
+        let fakes_dispute = level == Level::Base && action.0[1].is_multiple_of(FAKE_DISPUTE_PERIOD);
+        let sign_record = |key, level, output: BlobRef| {
+            let record = Record::new(
+                action,
+                level,
+                Outcome::Success {
+                    outputs: output.into(),
+                },
+            );
+            Submission::Record(Signed::new(&self.network, key, record))
+        };
         let uses_all_keys = action.0[0].is_multiple_of(ALL_KEYS_PERIOD);
         (self.operators.iter())
             .filter(|(behaviour, _)| {
@@ -150,7 +170,13 @@ impl Adversary {
             .flat_map(|(_, keys)| {
                 keys.sample(&mut rand::rng(), if uses_all_keys { keys.len() } else { 1 })
             })
-            .map(|key| Submission::Record(sign_output(&self.network, key, action, output)))
+            .flat_map(|key| match fakes_dispute {
+                true => vec![
+                    sign_record(key, Level::Base, generate_blob_ref()),
+                    sign_record(key, Level::Serial, forgery),
+                ],
+                false => vec![sign_record(key, level, forgery)],
+            })
             .collect()
     }
 
@@ -168,25 +194,21 @@ impl Adversary {
             let Some(action) = *latest_action.borrow() else {
                 continue;
             };
-            let create_nar =
-                |size| create_variant_nar(&action, size, OutputVariant::Unique(rand::random()));
-            let nar = create_nar(FLOOD_UPLOAD_BYTES);
-            let upload = sign_output(&self.network, key, action, BlobRef::from_nar(&nar));
+            let nar = create_random_nar(&action, FLOOD_UPLOAD_BYTES, rand::random());
             let submissions: Vec<_> = (0..FLOOD_RECORDS_PER_REQUEST)
                 .map(|_| {
-                    Submission::Record(sign_output(
-                        &self.network,
-                        key,
-                        action,
-                        BlobRef::from_nar(&create_nar(0)),
-                    ))
+                    Submission::Record(sign_output(&self.network, key, action, generate_blob_ref()))
                 })
                 .collect();
             let _ = tokio::join!(
-                self.uploader
-                    .upload_output(&upload, Content::Nar(nar.into())),
-                self.log.append_batch(&submissions),
+                self.upload_nar(key, nar),
+                self.log.append_batch(&submissions)
             );
         }
     }
+}
+
+/// Returns a reference to a blob that nobody holds.
+fn generate_blob_ref() -> BlobRef {
+    BlobRef::from_nar(&rand::random::<[u8; 32]>())
 }

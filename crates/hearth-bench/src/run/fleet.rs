@@ -12,7 +12,6 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use hearth_core::{ActionId, Charter};
 use hearth_devnet::DevnetOperator;
-use hearth_io::wire::encode;
 use hearth_io::{Borsh, HttpError};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -21,7 +20,7 @@ use crate::host::script::*;
 use crate::link::Link;
 use crate::network::create_operator;
 use crate::roster::FleetRoster;
-use crate::workload::{EventKind, NondeterminismKind, Workload};
+use crate::workload::Workload;
 
 /// The driver receives about this many reports per second from a large number of hosts.
 const MAX_REPORTS_PER_SECOND: u64 = 2_000;
@@ -34,7 +33,7 @@ pub(super) struct FleetDriver {
     /// Set once the machines' keys are delegated. Hosts get their scripts only then.
     pub(super) genesis: SetOnce<Charter>,
     setup_time_factor: f64,
-    encoded_costs: Bytes,
+    encoded_packages: Bytes,
     max_cache_bytes: u64,
     are_mirrors_limited: bool,
     /// Indexed by mirror, then by direction.
@@ -93,7 +92,9 @@ impl FleetDriver {
             machines,
             genesis: SetOnce::new(),
             setup_time_factor,
-            encoded_costs: encode(&create_cost_table(workload)).into(),
+            encoded_packages: serde_json::to_vec(&create_package_table(workload))
+                .expect("the keys are strings")
+                .into(),
             max_cache_bytes: workload.compute_cache_bytes(),
             are_mirrors_limited: workload.fleet.mirror_mbit_s.is_some(),
             mirror_links: Mutex::new(vec![
@@ -130,8 +131,8 @@ impl FleetDriver {
         Router::new()
             .route(&format!("{SCRIPT_PATH}/{{host_index}}"), get(get_script))
             .route(
-                COSTS_PATH,
-                get(async |State(fleet): State<Arc<Self>>| fleet.encoded_costs.clone()),
+                PACKAGES_PATH,
+                get(async |State(fleet): State<Arc<Self>>| fleet.encoded_packages.clone()),
             )
             .route(REPORT_PATH, post(handle_report))
             .route(RESERVATIONS_PATH, post(handle_reservations))
@@ -212,32 +213,6 @@ impl FleetDriver {
         }
         Ok(self.machines.iter().skip(host_index).step_by(host_count))
     }
-}
-
-fn create_cost_table(workload: &Workload) -> CostTable {
-    let packages = (workload.packages.iter())
-        .map(|package| (package.name.clone(), TrueCost::from_package(package)));
-    let jobs = workload
-        .events
-        .iter()
-        .filter_map(|event| match &event.kind {
-            EventKind::BackgroundJob {
-                name,
-                cpu_ms,
-                output_bytes,
-                ..
-            } => {
-                let cost = TrueCost {
-                    cpu_ms: *cpu_ms,
-                    output_bytes: *output_bytes,
-                    nondeterminism_probability: 0.0,
-                    nondeterminism_kind: NondeterminismKind::None,
-                };
-                Some((name.clone(), cost))
-            }
-            _ => None,
-        });
-    jobs.chain(packages).collect()
 }
 
 async fn get_script(

@@ -127,7 +127,7 @@ impl Installer {
             profile
                 .roots
                 .iter()
-                .map(|name| name.parse())
+                .map(|name| name.parse::<hearth_core::PackageName>())
                 .collect::<Result<Vec<_>, _>>()?,
         );
         let mut state = self.clients[client].lock().await;
@@ -241,12 +241,13 @@ fn is_installable(
         .revisions
         .get(&revision)
         .is_some_and(|revision| {
-            closure.into_iter().all(|package| {
-                let fetchable_time = revision
-                    .get_action(package)
-                    .and_then(|action| observations.get_fetchable_time(&action));
-                revision.is_installable(package) && (fetchable_time.is_some() || !must_be_fetchable)
-            })
+            roots.iter().all(|&root| revision.is_installable(root))
+                && closure.into_iter().all(|package| {
+                    let fetchable_time = revision
+                        .get_action(package)
+                        .and_then(|action| observations.get_fetchable_time(&action));
+                    fetchable_time.is_some() || !must_be_fetchable
+                })
         })
 }
 
@@ -276,9 +277,9 @@ async fn check_installation(
         let accepted_output = observations
             .acceptances
             .get(&package.action)
-            .map(|each| each.evidence.output);
+            .and_then(|each| each.content.get_blob());
         ensure!(
-            accepted_output == Some(package.output),
+            accepted_output.is_some() && accepted_output == package.output,
             "package {name} was installed with an unaccepted output"
         );
         ensure!(
@@ -287,7 +288,7 @@ async fn check_installation(
             "package {name} was installed from another revision"
         );
         installed.insert(index);
-        outputs.push(package.output);
+        outputs.extend(package.output);
     }
     ensure!(
         installed

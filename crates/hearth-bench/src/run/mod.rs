@@ -99,8 +99,6 @@ struct RunReport {
     base_publish_ms: Option<f64>,
     /// The same for the final revision.
     publish_ms: Option<f64>,
-    /// The share of all packages of the final revision that the policy installs at the end.
-    installable_share: f64,
     level_p50_ms: Option<f64>,
     background_slowdown_p50: Option<f64>,
     background_slowdown_p99: Option<f64>,
@@ -187,6 +185,9 @@ impl RunCommand {
             if self.compare_idle_jobs {
                 slowdowns = driver.compute_job_slowdowns(&driver.repeat_jobs_when_idle().await?);
             }
+            driver
+                .wait_until_settled(driver.ground_truth.final_revision)
+                .await?;
             anyhow::Ok((
                 start - setup_start,
                 start,
@@ -217,13 +218,12 @@ impl RunCommand {
             key_owners,
             observations,
         }
-        .check_run(&mut measurements);
+        .check_run(&mut measurements)?;
         let installs = driver
             .installer
             .summarize_installs(&mut measurements.violations);
         let lower_bound = compute_lower_bound(&workload, ground_truth, &roster);
         let get_publish_ms = |revision| driver.publish_times_ms.lock().get(&revision).copied();
-        let final_resolution = &observations.revisions[&ground_truth.final_revision].resolution;
         Ok(RunReport {
             rollout: RolloutReport::new(
                 &workload,
@@ -242,13 +242,11 @@ impl RunCommand {
             setup_ms: setup_duration.as_secs_f64() * 1000.0,
             base_publish_ms: get_publish_ms(0),
             publish_ms: get_publish_ms(ground_truth.final_revision),
-            installable_share: final_resolution.get_installable_count() as f64
-                / workload.packages.len() as f64,
             replica_count: self.get_node_count(Role::Log),
             scheduler_count: self.get_node_count(Role::Scheduler),
             mirror_count: self.get_node_count(Role::Mirror),
             host_count: self.get_host_count(&workload),
-            log_size: observations.ledger.get_size(),
+            log_size: observations.state.get_size(),
             usage,
         })
     }
@@ -298,7 +296,7 @@ impl RunCommand {
             })
             .collect();
 
-        let observer = Arc::new(Observer::new(http.clone(), &genesis));
+        let observer = Arc::new(Observer::new(http.clone(), &genesis)?);
         let uploader = Uploader::new(http.clone(), &genesis, str::to_owned);
         let adversary = Adversary::new(
             workload.clone(),

@@ -5,14 +5,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use hearth_api::LogClient;
+use hearth_api::{LogClient, LogFollower};
 use hearth_blob::get_blob_path;
-use hearth_core::{ActionId, BlobId, Charter, Entry, Evidence, Recipe};
+use hearth_core::{
+    ActionId, Binding, BlobId, BlobRef, Charter, ClosureId, Content, DerivationId, Entry, Level,
+    OutputName, Package, Signature,
+};
 use hearth_fetch::rank_mirrors;
-use hearth_io::wire::fetch_bytes;
-use hearth_ledger::{Change, Ledger, PackageGraph, PackageIndex, Resolution};
+use hearth_state::{ActionStatus, Derivation, Event, MemoryStore, PackageStatus, Progress, State};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
+
+use crate::installability::OutputBinding;
 
 const LOG_WAIT: Duration = Duration::from_secs(1);
 /// Keeps the observer from waking a node for every single entry.
@@ -21,26 +25,42 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_PROBES: usize = 128;
 
-/// One revision's packages, resolved against the log.
+/// The current derivation of each package of one revision, indexed like the workload's packages.
 pub(super) struct ObservedRevision {
-    pub(super) resolution: Resolution,
-    /// Maps a package's index in the workload to its index in the resolution.
-    pub(super) graph_indexes: Vec<PackageIndex>,
-    workload_indexes: Vec<usize>,
+    /// `None` until a release holds the derivation.
+    derivations: Vec<Option<Arc<Derivation>>>,
+    indexes: HashMap<DerivationId, usize>,
 }
 
 impl ObservedRevision {
     pub(super) fn get_action(&self, package: usize) -> Option<ActionId> {
-        self.resolution.get_action(self.graph_indexes[package])
+        self.derivations[package].as_ref()?.action
+    }
+
+    pub(super) fn get_status(&self, package: usize) -> PackageStatus {
+        (self.derivations[package].as_ref()).map_or(PackageStatus::Waiting, |row| row.status)
+    }
+
+    pub(super) fn get_binding(&self, package: usize) -> OutputBinding {
+        (self.derivations[package].as_deref())
+            .map_or(OutputBinding::Unbound, OutputBinding::from_derivation)
     }
 
     pub(super) fn is_installable(&self, package: usize) -> bool {
-        self.resolution.is_installable(self.graph_indexes[package])
+        self.get_status(package) == PackageStatus::Installable
+    }
+
+    pub(super) fn count_statuses(&self) -> Progress {
+        Progress::count_statuses(
+            (0..self.derivations.len()).map(|package| self.get_status(package)),
+        )
     }
 }
 
+/// The first binding of an action's output `out`.
 pub(super) struct Acceptance {
-    pub(super) evidence: Evidence,
+    pub(super) binding: Binding,
+    pub(super) content: Content,
     pub(super) entry_index: u64,
     pub(super) observed_at: Instant,
     /// When a mirror first had the output. It is only probed after setup.
@@ -49,53 +69,51 @@ pub(super) struct Acceptance {
 
 /// What the scripted operators react to.
 pub(super) enum LogEvent {
-    /// An action was scheduled. It has its package's index if an observed revision resolves to it.
-    Scheduled(ActionId, Option<usize>),
-    Accepted(Evidence),
+    /// An action needs votes at a level. It has its package's index if an observed revision holds it.
+    Building(ActionId, Level, Option<usize>),
+    Accepted(ActionId, BlobRef),
 }
 
 pub(super) struct Observations {
-    pub(super) ledger: Ledger,
+    pub(super) state: State<MemoryStore>,
     /// By the revision's index in the ground truth.
     pub(super) revisions: HashMap<usize, ObservedRevision>,
+    /// In log order.
+    pub(super) scheduled_actions: Vec<ActionId>,
+    /// For each input of those actions, an earlier one that produces it.
+    pub(super) producers: HashMap<ClosureId, ActionId>,
+    /// The signature of each record, by its entry's index.
+    pub(super) signatures: HashMap<u64, Signature>,
+    /// Every binding, with its entry's index.
+    pub(super) bindings: Vec<(u64, Binding)>,
     pub(super) acceptances: HashMap<ActionId, Acceptance>,
-    /// Actions with more than one `Evidence` entry.
-    pub(super) rebound_actions: Vec<ActionId>,
     /// Each increase of the log size that some mirror's evidence covers.
     pub(super) served_sizes: Vec<(u64, Instant)>,
     pub(super) is_probing: bool,
 }
 
 impl Observations {
-    /// Starts resolving the revision that `recipes`, in the workload's order, make up.
-    pub(super) fn observe_revision(
-        &mut self,
-        revision: usize,
-        recipes: &[Arc<Recipe>],
-    ) -> Result<()> {
-        let identified = recipes
-            .iter()
-            .map(|recipe| (recipe.compute_id(), recipe.clone()));
-        let graph = Arc::new(PackageGraph::new(identified.collect())?);
-        let graph_indexes: Vec<_> = (recipes.iter())
-            .map(|recipe| {
-                graph
-                    .find_package(recipe.name.as_str())
-                    .expect("the graph has each recipe")
-            })
-            .collect();
-        let mut workload_indexes: Vec<_> = (0..recipes.len()).collect();
-        workload_indexes.sort_unstable_by_key(|&package| graph_indexes[package]);
-        let resolution = Resolution::new(graph, &self.ledger);
+    /// Starts following the revision that `packages`, in the workload's order, make up.
+    pub(super) fn observe_revision(&mut self, revision: usize, packages: &[Arc<Package>]) {
+        let (mut ids, mut indexes, mut derivations) = (HashMap::new(), HashMap::new(), Vec::new());
+        for recipe in packages.iter().map(|package| &package.recipe) {
+            let dependencies: Vec<_> = recipe
+                .dependencies
+                .keys()
+                .map(|input| ids[&input.package])
+                .collect();
+            let id = DerivationId::new(&recipe.compute_id(), &dependencies);
+            ids.insert(&recipe.name, id);
+            indexes.insert(id, derivations.len());
+            derivations.push(self.state.get_derivation(&id).ok());
+        }
         self.revisions.insert(
             revision,
             ObservedRevision {
-                resolution,
-                graph_indexes,
-                workload_indexes,
+                derivations,
+                indexes,
             },
         );
-        Ok(())
     }
 
     pub(super) fn get_served_size(&self) -> u64 {
@@ -115,54 +133,87 @@ impl Observations {
         )
     }
 
-    fn apply_entries(
+    fn apply_entry(
         &mut self,
-        entries: Vec<Entry>,
+        entry: Entry,
         observed_at: Instant,
-    ) -> Result<Vec<LogEvent>> {
-        let (mut changed_actions, mut scheduled_ranges, mut events) =
-            (Vec::new(), Vec::new(), Vec::new());
-        for entry in entries {
-            let entry_index = self.ledger.get_size();
-            match (self.ledger.apply_entry(&entry)?, entry) {
-                (Change::Scheduled(range), _) => scheduled_ranges.push(range),
-                (_, Entry::Provisional(provisional)) => {
-                    changed_actions.push(provisional.body.action)
+        events: &mut Vec<LogEvent>,
+    ) -> Result<()> {
+        let entry_index = self.state.get_size();
+        for event in self.state.apply_entry(&entry)? {
+            match event {
+                Event::Release { added, .. } => {
+                    added.iter().try_for_each(|id| self.update_derivation(id))?
                 }
-                (_, Entry::Evidence(evidence))
-                    if self.acceptances.contains_key(&evidence.action) =>
-                {
-                    self.rebound_actions.push(evidence.action);
+                Event::DerivationChanged(id) => self.update_derivation(&id)?,
+                Event::Record(record) => self.signatures.extend([(entry_index, record.signature)]),
+                Event::Scheduled(action) => {
+                    self.scheduled_actions.push(action);
+                    for input in self
+                        .state
+                        .get_spec(&action)?
+                        .into_iter()
+                        .flat_map(|spec| spec.inputs)
+                    {
+                        if let Some((_, producer)) = self.state.get_closure(&input)? {
+                            self.producers.entry(input).or_insert(producer);
+                        }
+                    }
+                    events.push(LogEvent::Building(
+                        action,
+                        Level::Base,
+                        self.find_package(&action)?,
+                    ));
                 }
-                (_, Entry::Evidence(evidence)) => {
-                    changed_actions.push(evidence.action);
-                    events.push(LogEvent::Accepted(evidence.clone()));
-                    let available_at = (!self.is_probing).then_some(observed_at);
-                    let acceptance = Acceptance {
-                        evidence,
-                        entry_index,
-                        observed_at,
-                        available_at,
-                    };
-                    self.acceptances
-                        .insert(acceptance.evidence.action, acceptance);
+                Event::StatusChanged(action, ActionStatus::Building(Level::Serial)) => {
+                    events.push(LogEvent::Building(
+                        action,
+                        Level::Serial,
+                        self.find_package(&action)?,
+                    ));
                 }
                 _ => {}
             }
         }
+        if let Entry::Binding(binding) = entry {
+            self.bindings.push((entry_index, binding.clone()));
+            if let Some(&content) = binding.outputs.get(OutputName::get_default())
+                && !self.acceptances.contains_key(&binding.action)
+            {
+                let (action, blob) = (binding.action, content.get_blob());
+                events.extend(blob.map(|blob| LogEvent::Accepted(action, blob)));
+                let available_at = (!self.is_probing || blob.is_none()).then_some(observed_at);
+                self.acceptances.insert(
+                    action,
+                    Acceptance {
+                        binding,
+                        content,
+                        entry_index,
+                        observed_at,
+                        available_at,
+                    },
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn update_derivation(&mut self, id: &DerivationId) -> Result<()> {
         for revision in self.revisions.values_mut() {
-            revision
-                .resolution
-                .update_actions(changed_actions.iter().copied(), &self.ledger);
+            if let Some(&index) = revision.indexes.get(id) {
+                revision.derivations[index] = Some(self.state.get_derivation(id)?);
+            }
         }
-        for index in scheduled_ranges.into_iter().flatten() {
-            let action = self.ledger.get_actions()[index as usize].id;
-            let package = self.revisions.values().find_map(|revision| {
-                Some(revision.workload_indexes[revision.resolution.find_package(&action)? as usize])
-            });
-            events.push(LogEvent::Scheduled(action, package));
-        }
-        Ok(events)
+        Ok(())
+    }
+
+    fn find_package(&self, action: &ActionId) -> Result<Option<usize>> {
+        let origin = self
+            .state
+            .get_action(action)?
+            .and_then(|action| action.origin);
+        Ok((self.revisions.values())
+            .find_map(|revision| revision.indexes.get(&origin?.derivation).copied()))
     }
 }
 
@@ -174,20 +225,23 @@ pub(super) struct Observer {
 }
 
 impl Observer {
-    pub(super) fn new(http: reqwest::Client, genesis: &Charter) -> Self {
-        Self {
+    pub(super) fn new(http: reqwest::Client, genesis: &Charter) -> Result<Self> {
+        Ok(Self {
             observations: Mutex::new(Observations {
-                ledger: Ledger::new(genesis),
+                state: State::open(genesis, MemoryStore::default())?,
                 revisions: HashMap::new(),
                 acceptances: HashMap::new(),
-                rebound_actions: Vec::new(),
+                scheduled_actions: Vec::new(),
+                producers: HashMap::new(),
+                signatures: HashMap::new(),
+                bindings: Vec::new(),
                 served_sizes: Vec::new(),
                 is_probing: false,
             }),
             http,
             mirror_urls: genesis.services.mirror_urls.clone(),
             probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES),
-        }
+        })
     }
 
     /// Returns only if the log holds an entry that cannot follow the ones before it.
@@ -196,29 +250,26 @@ impl Observer {
         log: LogClient,
         events: mpsc::UnboundedSender<LogEvent>,
     ) -> Result<()> {
-        let mut size = 0;
+        let mut follower = LogFollower::resume(log, &self.observations.lock().state);
         loop {
-            let (entries, log_size) = log.fetch_entries_with_retry(size, LOG_WAIT).await;
-            size += entries.len() as u64;
-            let observed_at = Instant::now();
-            let (new_events, is_probing) = {
+            let page = follower.fetch_page().await;
+            let (is_last, observed_at, mut new_events) =
+                (page.is_last(), Instant::now(), Vec::new());
+            let is_probing = {
                 let mut observations = self.observations.lock();
-                (
-                    observations.apply_entries(entries, observed_at)?,
-                    observations.is_probing,
-                )
+                for entry in page.entries {
+                    observations.apply_entry(entry, observed_at, &mut new_events)?;
+                }
+                observations.is_probing
             };
             for event in new_events {
-                if let (LogEvent::Accepted(evidence), true) = (&event, is_probing) {
-                    tokio::spawn(
-                        self.clone()
-                            .probe_output(evidence.action, evidence.output.id),
-                    );
+                if let (LogEvent::Accepted(action, output), true) = (&event, is_probing) {
+                    tokio::spawn(self.clone().probe_output(*action, output.id));
                 }
                 // Without scripted operators nothing receives.
                 let _ = events.send(event);
             }
-            if size >= log_size {
+            if is_last {
                 tokio::time::sleep(POLL_DELAY).await;
             }
         }
@@ -230,10 +281,8 @@ impl Observer {
             for &index in &order {
                 let url = format!("{}/{}", self.mirror_urls[index], get_blob_path(output));
                 let _permit = self.probe_permits.acquire().await;
-                if fetch_bytes(self.http.head(url).timeout(PROBE_TIMEOUT), usize::MAX)
-                    .await
-                    .is_ok()
-                {
+                let response = self.http.head(url).timeout(PROBE_TIMEOUT).send().await;
+                if response.is_ok_and(|response| response.status() == reqwest::StatusCode::OK) {
                     let mut observations = self.observations.lock();
                     let acceptance = observations
                         .acceptances

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use hearth_api::status::NodeStatus;
 use hearth_core::Recipe;
-use hearth_ledger::Progress;
 use parking_lot::Mutex;
 
 use super::driver::{Driver, SubmittedJob, convert_milliseconds};
@@ -61,9 +60,9 @@ impl ProgressMonitor {
         tracing::info!(
             seconds = self.start.elapsed().as_secs(),
             installable = observations.revisions[&revision]
-                .resolution
-                .get_installable_count(),
-            log_size = observations.ledger.get_size(),
+                .count_statuses()
+                .installable_count,
+            log_size = observations.state.get_size(),
             timed_runs = driver.fleet.get_run_count(),
             machines = planner.online_machine_count,
             open = planner.open_action_count,
@@ -80,10 +79,8 @@ impl Driver {
     fn compute_stall_timeout(&self, observations: &Observations, revision: usize) -> Duration {
         let revision = &observations.revisions[&revision];
         let longest_ms = (self.workload.packages.iter().enumerate())
-            .filter(|(index, package)| {
-                let action = revision
-                    .get_action(*index)
-                    .filter(|_| !package.never_agrees());
+            .filter(|(index, _)| {
+                let action = revision.get_action(*index);
                 action.is_some_and(|action| !observations.acceptances.contains_key(&action))
             })
             .fold(0.0, |longest, (_, package)| package.cpu_ms.max(longest));
@@ -99,7 +96,8 @@ impl Driver {
         self.observer
             .observations
             .lock()
-            .observe_revision(revision, &recipes)
+            .observe_revision(revision, &recipes);
+        Ok(())
     }
 
     /// Whether the planner has nothing left to run, and each package of `revision` has a verdict.
@@ -107,11 +105,25 @@ impl Driver {
         let planner = self.network.fetch_planner_status().await;
         planner.is_some_and(|(_, status)| status.open_action_count == 0) && {
             let observations = self.observer.observations.lock();
-            let statuses = observations.revisions[&revision]
-                .resolution
-                .list_statuses(&observations.ledger);
-            Progress::count_statuses(&statuses).is_settled()
+            observations.revisions[&revision]
+                .count_statuses()
+                .is_settled()
         }
+    }
+
+    /// Returns false if the log stops growing before every event has ended and `revision` is settled.
+    pub(super) async fn wait_until_settled(&self, revision: usize) -> Result<bool> {
+        let mut monitor = ProgressMonitor::new();
+        while !(self.collect_event_tasks()? && self.is_settled(revision).await) {
+            let log_size = self.observer.observations.lock().state.get_size();
+            if !monitor
+                .wait_for_check(self, revision, log_size as usize)
+                .await
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns when revision `base` has nothing left to run.
@@ -119,17 +131,10 @@ impl Driver {
         self.observe_revision(0)?;
         self.fleet.synchronize_hosts().await?;
         self.play_phase(Phase::Setup, Instant::now()).await?;
-        let mut monitor = ProgressMonitor::new();
-        loop {
-            if self.collect_event_tasks()? && self.is_settled(0).await {
-                break;
-            }
-            let log_size = self.observer.observations.lock().ledger.get_size();
-            ensure!(
-                monitor.wait_for_check(self, 0, log_size as usize).await,
-                "setup stalled: the log does not grow, and revision base still has actions to run"
-            );
-        }
+        ensure!(
+            self.wait_until_settled(0).await?,
+            "setup stalled: the log does not grow, and revision base still has actions to run"
+        );
         let is_base_installed = self.workload.events.iter().any(|event| match &event.kind {
             EventKind::Install {
                 revision,
@@ -156,7 +161,7 @@ impl Driver {
 
     async fn wait_until_mirrors_catch_up(&self) {
         let deadline = Instant::now() + STALL_TIMEOUT;
-        let log_size = self.observer.observations.lock().ledger.get_size();
+        let log_size = self.observer.observations.lock().state.get_size();
         while Instant::now() < deadline
             && self.observer.observations.lock().get_served_size() < log_size
         {
@@ -207,11 +212,12 @@ impl Driver {
                         .is_some_and(|action| observations.get_fetchable_time(&action).is_some())
                 };
                 if is_settled {
-                    // What a final dispute blocks will never be installable.
+                    // These statuses are final.
                     pending.retain(|&package| revision.is_installable(package));
                 }
                 while pending.pop_if(is_fetchable).is_some() {}
-                revision.resolution.get_installable_count()
+                let progress = revision.count_statuses();
+                (progress.installable_count + progress.needs_local_build_count) as usize
             };
             if pending.is_empty()
                 || !monitor

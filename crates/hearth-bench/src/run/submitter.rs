@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hearth_collection::{Collection, PublishError, PublishOptions, Publisher};
-use hearth_core::{ActionDigest, ActionId, ChannelName, Recipe};
+use hearth_core::{ActionId, ChannelName, Package, Recipe};
 use hearth_fetch::run_blocking;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::ground_truth::GroundTruth;
-use crate::recipes::apply_revision;
+use crate::recipes::{apply_revision, resolve_leaf_recipe};
 use crate::workload::{EventKind, Workload};
 
 /// Keeps revision `base` installable after its submitter's channel has moved on.
@@ -63,7 +63,7 @@ pub(super) fn assign_channels(
 pub(super) struct Submitter {
     publisher: Publisher,
     ground_truth: Arc<GroundTruth>,
-    base_recipes: Vec<Arc<Recipe>>,
+    base_recipes: Vec<Arc<Package>>,
     prepared_collections: Mutex<HashMap<usize, Collection>>,
     /// Publications on one channel wait for each other, in order.
     channel_locks: Mutex<HashMap<ChannelName, Arc<tokio::sync::Mutex<()>>>>,
@@ -73,7 +73,7 @@ impl Submitter {
     pub(super) fn new(
         publisher: Publisher,
         ground_truth: Arc<GroundTruth>,
-        base_recipes: Vec<Arc<Recipe>>,
+        base_recipes: Vec<Arc<Package>>,
     ) -> Self {
         Self {
             publisher,
@@ -84,13 +84,13 @@ impl Submitter {
         }
     }
 
-    pub(super) fn list_recipes(&self, revision: usize) -> Result<Vec<Arc<Recipe>>> {
+    pub(super) fn list_recipes(&self, revision: usize) -> Result<Vec<Arc<Package>>> {
         apply_revision(&self.base_recipes, &self.ground_truth.revisions[revision])
     }
 
     /// Hashes the revision's recipes now, which a maintainer does before publishing starts.
     pub(super) fn prepare_revision(&self, revision: usize) -> Result<()> {
-        let collection = Collection::from_recipes(self.list_recipes(revision)?)?;
+        let collection = Collection::from_packages(self.list_recipes(revision)?)?;
         self.prepared_collections
             .lock()
             .insert(revision, collection);
@@ -108,7 +108,7 @@ impl Submitter {
             Some(collection) => collection,
             None => {
                 let recipes = self.list_recipes(revision)?;
-                run_blocking(|| Collection::from_recipes(recipes)).await?
+                run_blocking(|| Collection::from_packages(recipes)).await?
             }
         };
         self.publish_with_retry(&collection, &PublishOptions::new(channel))
@@ -121,17 +121,17 @@ impl Submitter {
         recipe: Recipe,
         channel: ChannelName,
     ) -> Result<ActionId> {
-        let action = ActionId::new(
-            &recipe.platform,
-            &ActionDigest::new(&recipe.compute_id(), &[]),
-        );
+        let (_, action) = resolve_leaf_recipe(&recipe);
         let _guard = self.lock_channel(&channel).await;
         let options = PublishOptions {
             supersedes_previous: false,
             ..PublishOptions::new(channel)
         };
-        self.publish_with_retry(&Collection::from_recipes([recipe])?, &options)
-            .await?;
+        self.publish_with_retry(
+            &Collection::from_packages([Package::from(recipe)])?,
+            &options,
+        )
+        .await?;
         Ok(action)
     }
 

@@ -72,6 +72,9 @@ impl Driver {
                 .and_then(|own| input_times.try_fold(own, |latest, time| Some(latest.max(time?))));
             installable_times.push(time);
         }
+        for (package, time) in installable_times.iter_mut().enumerate() {
+            time.take_if(|_| !revision.is_installable(package));
+        }
         let scored_times = self
             .ground_truth
             .list_scored()
@@ -89,7 +92,7 @@ impl Driver {
             |starts: &Vec<Instant>| starts.iter().filter(|&&time| time <= end).count() as u64;
         measurements.run_count = run_starts.values().map(count_runs).sum();
         for (action, acceptance) in &observations.acceptances {
-            if (start..=end).contains(&acceptance.observed_at) {
+            if (start..=end).contains(&acceptance.observed_at) && !acceptance.content.is_local() {
                 measurements.accepted_count += 1;
                 measurements.accepted_action_run_count +=
                     run_starts.get(action).map_or(0, count_runs);
@@ -132,10 +135,10 @@ impl Driver {
     }
 
     fn list_witness_builds(&self, observations: &Observations) -> Vec<Range<Instant>> {
-        let keys = observations.ledger.get_keys();
+        let keys = observations.state.get_registry().get_keys();
         (observations.acceptances.iter())
             .flat_map(|(action, acceptance)| {
-                acceptance.evidence.witnesses.iter().filter_map(|witness| {
+                acceptance.binding.witnesses.iter().filter_map(|witness| {
                     let operator = keys.get(witness.key_index.0 as usize)?.operator;
                     self.fleet.get_build(*action, operator.0 as usize)
                 })

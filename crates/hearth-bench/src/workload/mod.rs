@@ -16,17 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use events::*;
 pub use fleet::*;
-pub use hearth_core::NondeterminismKind;
-
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum NondeterminismCause {
-    #[default]
-    Irreducible,
-    Scheduling,
-    Processor,
-    Documentation,
-}
+pub use hearth_core::{NondeterminismCause, NondeterminismKind};
 
 const PACKAGES_FILE: &str = "packages.jsonl";
 const FLEET_FILE: &str = "fleet.json";
@@ -103,10 +93,11 @@ impl Package {
             || self.nondeterminism_probability <= 0.0
     }
 
-    /// Whether no output can be expected to pass the draw rule. A voucher scores +1 and any other
+    /// Whether `out` is expected to pass the draw rule at no level. A voucher scores +1 and any other
     /// operator -1/2, so the score only rises if more than a third of the runs agree.
     pub(crate) fn never_agrees(&self) -> bool {
         self.nondeterminism_kind == NondeterminismKind::Unique
+            && self.nondeterminism_cause == NondeterminismCause::Irreducible
             && self.nondeterminism_probability >= 2.0 / 3.0
     }
 }
