@@ -10,9 +10,9 @@ use hearth_evidence::fixture::{
     TestLog, compute_output, create_recipe, derive_key, get_channel, parse_name,
 };
 use hearth_evidence::{EvidenceWriter, SearchRequest, Snapshot};
-use hearth_inspect::{LogCheck, explain_package, export_provenance, list_advisories};
-use hearth_ledger::Ledger;
-use hearth_log::{LogMachine, MemoryStore, Operation};
+use hearth_inspect::{LogCheck, explain_output, export_provenance, list_findings};
+use hearth_log::{LogMachine, MemoryLogStore, Operation};
+use hearth_state::{MemoryStore, State};
 use hearth_tlog::{append_bundle_entry, split_bundle};
 use hearth_verify::{Bundle, ClientState, Detail, Policy, Query, Status, Verifier};
 
@@ -35,8 +35,7 @@ pub(crate) static LOG: LazyLock<TestLog> = LazyLock::new(|| {
     log.build_recipe(&recipes[1]);
     let action = log.schedule_recipe(&recipes[2]);
     log.add_record(KeyIndex(4), action, None);
-    (0..4).for_each(|key| log.add_record(KeyIndex(key), action, Some(key + 1)));
-    log.fix_provisional(&recipes[2], action, OperatorId(0), 1);
+    log.build_recipe_with(&recipes[2], |_, _, operator| operator.0 + 1);
     log.revoke_key(KeyIndex(2));
     log.set_weights([3], 2);
     log.amend_charter(
@@ -65,13 +64,22 @@ fn check_verdicts(bundle: &Bundle) {
     };
     for package in &graph.packages {
         if let (Some(action), Status::Accepted { output }) = (package.action, &package.status) {
-            assert_eq!(*output, compute_output(&action, 0));
+            assert_eq!(*output, Some(compute_output(&action, 0)));
         }
-        explain_package(&graph, package);
-        export_provenance(&graph, &LOG.network, &package.recipe.name);
+        for output in &package.outputs {
+            explain_output(&graph, package, output);
+        }
+        export_provenance(
+            &graph,
+            &LOG.network,
+            &package.recipe.name.clone().into(),
+            None,
+        );
     }
-    assert!(graph.to_closure().is_err(), "stamp has no accepted output");
-    list_advisories(&graph, &LogCheck::default());
+    for package in graph.to_closure().into_iter().flatten() {
+        assert_eq!(package.is_built_locally, package.name.as_str() == "stamp");
+    }
+    list_findings(&graph, &LogCheck::default());
 }
 
 fn assemble_bundle(mirror_directory: &Path) -> Option<Bundle> {
@@ -79,6 +87,10 @@ fn assemble_bundle(mirror_directory: &Path) -> Option<Bundle> {
         .ok()?
         .assemble_bundle(&VERIFIER.create_request())
         .ok()
+}
+
+fn open_state(genesis: &Charter) -> State<MemoryStore> {
+    State::open(genesis, MemoryStore::default()).expect("an empty store")
 }
 
 fn create_directory() -> tempfile::TempDir {
@@ -115,9 +127,9 @@ pub(crate) fn check_signed_log(input: &[u8]) {
     {
         check_verdicts(&bundle);
     }
-    let mut ledger = Ledger::new(&log.genesis);
+    let mut state = open_state(&log.genesis);
     let mut entries = log.leaves.iter().map_while(|leaf| decode(leaf).ok());
-    let _ = entries.try_for_each(|entry| ledger.apply_entry(&entry).map(drop));
+    let _ = entries.try_for_each(|entry| state.apply_entry(&entry).map(drop));
 }
 
 fn join_leaves(leaves: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
@@ -149,7 +161,8 @@ pub(crate) fn check_admission(input: &[u8]) {
         return;
     };
     let genesis = create_genesis_with_scheduler();
-    let mut machine = LogMachine::open(&genesis, MemoryStore::default()).expect("a valid charter");
+    let mut machine =
+        LogMachine::open(&genesis, MemoryLogStore::default()).expect("a valid charter");
     for operation in operations
         .into_iter()
         .filter_map(|bytes| decode::<Operation>(bytes).ok())
@@ -158,11 +171,9 @@ pub(crate) fn check_admission(input: &[u8]) {
             .apply_operation(&operation)
             .expect("no operation corrupts the store");
     }
-    let mut ledger = Ledger::new(&genesis);
-    for entry in (0..hearth_log::Store::count_leaves(machine.get_store()))
-        .map(|index| machine.read_entry(index))
-    {
-        ledger
+    let mut state = open_state(&genesis);
+    for entry in (0..machine.get_state().get_size()).map(|index| machine.read_entry(index)) {
+        state
             .apply_entry(&entry.expect("a stored leaf"))
             .expect("an admitted entry");
     }
@@ -190,7 +201,6 @@ pub(crate) fn create_admission_seeds() -> Vec<Vec<u8>> {
                 &derive_key(&format!("builder-{}", logged.key_index.0)),
                 logged.record,
             )),
-            Entry::Provisional(provisional) => Submission::Provisional(provisional),
             _ => return None,
         };
         Some(encode(&Operation::Submit(submission)))
@@ -252,6 +262,7 @@ pub(crate) fn check_mirror_files(input: &[u8]) {
         let request = SearchRequest {
             release_sequence: None,
             channel: get_channel(),
+            platform: Platform::get_host(),
             text: String::new(),
         };
         if let Ok(Ok(summaries)) =
