@@ -13,7 +13,7 @@ use hearth_core::{KeyIndex, OperatorId};
 
 use self::leases::reconcile_leases;
 use self::machine::{Lease, Machine, OFFLINE_TIMEOUT_MS};
-use self::placement::{RecentBlobs, choose_machine};
+use self::placement::{RecentBlobs, choose_machine, list_largest_inputs};
 use self::queue::{Queue, QueuedRun};
 use crate::Millis;
 use crate::protocol::{JobId, NodeIndex, Offer, Order, Report, SpeedKey, choose_node};
@@ -176,6 +176,7 @@ impl Dispatcher {
     pub fn handle_order(&mut self, now: Millis, order: Order) {
         match order {
             Order::Enqueue { job, task, tickets } => {
+                let largest_inputs = list_largest_inputs(&task);
                 for ticket in tickets {
                     let state = self.operators.entry(ticket.operator).or_default();
                     let report = state.leased_jobs.get(&job).and_then(|key| {
@@ -190,6 +191,7 @@ impl Dispatcher {
                         state.queue.insert(QueuedRun {
                             job,
                             task: task.clone(),
+                            largest_inputs: largest_inputs.clone(),
                             deadline: now.saturating_add(ticket.deadline_ms),
                             ticket,
                         });
@@ -349,7 +351,9 @@ impl Dispatcher {
             choose_machine(now, &self.machines, state, run)
         })?;
         let (run, machine) = (state.queue.remove(&job)?, self.machines.get_mut(&key)?);
-        machine.recent_blobs.extend(run.task.list_input_blobs());
+        machine
+            .recent_blobs
+            .extend(run.largest_inputs.iter().copied());
         self.next_lease_id = self.next_lease_id.wrapping_add(1);
         self.granted_lease_count += 1;
         let lease = Lease {

@@ -1,5 +1,9 @@
 //! Which of an operator's machines takes a queued run.
 
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use hearth_api::scheduler::Task;
 use hearth_core::{BlobRef, KeyIndex};
 
 use super::machine::Machine;
@@ -18,6 +22,8 @@ const MIN_WAITING_GAIN_MS: f32 = 50.0;
 /// Smaller inputs cost less to fetch than to remember.
 const MIN_REMEMBERED_BYTES: u64 = 4096;
 const REMEMBERED_BLOB_COUNT: usize = 256;
+/// Sizes have a heavy tail, so this many inputs hold most bytes of a closure.
+const CONSIDERED_INPUT_COUNT: usize = 16;
 
 /// A direct-mapped table of the blobs that a machine recently used or built.
 #[derive(Debug)]
@@ -53,9 +59,17 @@ impl RecentBlobs {
     }
 }
 
+pub(super) fn list_largest_inputs(task: &Task) -> Arc<[BlobRef]> {
+    let mut blobs = Vec::from_iter(task.list_input_blobs());
+    if blobs.len() > CONSIDERED_INPUT_COUNT {
+        blobs.select_nth_unstable_by_key(CONSIDERED_INPUT_COUNT, |blob| Reverse(blob.size));
+    }
+    blobs.into_iter().take(CONSIDERED_INPUT_COUNT).collect()
+}
+
 fn count_missing_bytes(machine: &Machine, run: &QueuedRun) -> u64 {
-    run.task
-        .list_input_blobs()
+    run.largest_inputs
+        .iter()
         .filter(|input| !machine.recent_blobs.contains(input))
         .fold(0, |sum, input| input.size.saturating_add(sum))
 }

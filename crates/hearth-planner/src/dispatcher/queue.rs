@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use hearth_api::scheduler::Task;
+use hearth_core::BlobRef;
 
 use crate::protocol::{Class, JobId, Ticket};
 
@@ -14,6 +15,8 @@ pub(super) type QueueKey = (Class, u64, u64);
 pub(super) struct QueuedRun {
     pub job: JobId,
     pub task: Arc<Task>,
+    /// The inputs that placement considers.
+    pub largest_inputs: Arc<[BlobRef]>,
     pub ticket: Ticket,
     /// The ticket's deadline on the local clock.
     pub deadline: crate::Millis,

@@ -22,14 +22,23 @@ use crate::Millis;
 use crate::protocol::{Class, JobId};
 
 /// Work that gets one share of the fleet.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Flow {
     Channel(ChannelName),
     /// Rebuilds of outputs that no mirror holds.
     Repair,
     /// Actions that no release needs, and the parts of a large release that need local builds. It
     /// gets [`BACKGROUND_SHARE`] and the idle slots.
+    #[default]
     Background,
+}
+
+/// The runs of one job that count toward its flow.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub(super) struct Charge {
+    flow: Flow,
+    run_count: i32,
+    overtaking_count: i32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -45,7 +54,9 @@ impl Admission {
             (Flow::Background, true) => Class::Bulk,
             (Flow::Background, false) => Class::Idle,
             (_, true) if priority.is_small => Class::Express,
-            _ if self.is_within_share || priority.is_urgent => Class::Urgent,
+            _ if self.is_within_share || (priority.is_urgent && priority.can_overtake) => {
+                Class::Urgent
+            }
             _ => Class::Bulk,
         }
     }
@@ -56,6 +67,8 @@ impl Admission {
 struct FlowQueue {
     /// The queued and running runs, without those of [`Class::Idle`].
     run_count: i32,
+    /// Those of them that went ahead of [`Class::Bulk`].
+    overtaking_count: i32,
     by_latest_start: BinaryHeap<Reverse<(Millis, JobId)>>,
     /// The bits of non-negative floats are ordered like their values.
     by_demand: BinaryHeap<(u32, JobId)>,
@@ -108,8 +121,28 @@ impl FairQueue {
         });
     }
 
-    fn add_runs(&mut self, flow: &Flow, run_count: i32) {
-        self.0.entry(flow.clone()).or_default().run_count += run_count;
+    /// `sign` is 1 to add the charge and -1 to remove it.
+    fn count_charge(&mut self, charge: &Charge, sign: i32) {
+        let queue = self.0.entry(charge.flow.clone()).or_default();
+        queue.run_count += sign * charge.run_count;
+        queue.overtaking_count += sign * charge.overtaking_count;
+    }
+
+    fn list_active_flows(&self) -> impl Iterator<Item = &FlowQueue> {
+        (self.0.range(..Flow::Background).map(|(_, queue)| queue))
+            .filter(|queue| queue.run_count > 0 || queue.has_jobs())
+    }
+
+    /// Whether more runs of `flow` may go ahead: up to its share, and what the other flows leave.
+    pub(super) fn can_overtake(&self, flow: &Flow, slot_count: f32) -> bool {
+        let Some(own) = self.0.get(flow) else {
+            return true;
+        };
+        let (flow_count, run_count) = self.list_active_flows().fold((0.0, 0), |sum, queue| {
+            (sum.0 + 1.0, sum.1 + queue.run_count)
+        });
+        (own.overtaking_count as f32)
+            < (slot_count / flow_count).max(slot_count - (run_count - own.run_count) as f32)
     }
 
     /// Removes the next job to admit. `get_work` returns `None` for a job that no longer waits.
@@ -120,10 +153,7 @@ impl FairQueue {
         get_work: impl Fn(&JobId) -> Option<f32>,
     ) -> Option<(JobId, Admission)> {
         loop {
-            let is_active = |(flow, queue): &(&Flow, &FlowQueue)| {
-                **flow != Flow::Background && (queue.run_count > 0 || queue.has_jobs())
-            };
-            let fair_share = fleet.slot_count / self.0.iter().filter(is_active).count() as f32;
+            let fair_share = fleet.slot_count / self.list_active_flows().count() as f32;
             let admissible = self.0.iter_mut().filter_map(|(flow, queue)| {
                 let (share, class) = match flow {
                     Flow::Background => {
@@ -137,7 +167,9 @@ impl FairQueue {
             });
             let (is_within_share, _, queue) =
                 admissible.min_by_key(|(is_within_share, class, queue)| {
-                    (!is_within_share, *class, queue.run_count)
+                    // Runs that overtake hold slots without lengthening the queues.
+                    let has_share = queue.overtaking_count as f32 >= fair_share;
+                    (!is_within_share, *class, has_share, queue.run_count)
                 })?;
             if let Some(id) = queue.pop_job(now, &get_work) {
                 return Some((
@@ -184,15 +216,20 @@ pub(super) fn can_preempt(
 impl Planner {
     /// Counts the job's runs toward its flow, or toward `new_flow` from now on.
     pub(super) fn charge_flow(&mut self, job: &mut Job, new_flow: Option<&Flow>) {
-        let run_count = job.count_runs(|run| match run.state {
-            RunState::Queued { entry, .. } => entry.class != Class::Idle,
-            state => state == RunState::Running && run.class != Class::Idle,
-        }) as i32;
-        if run_count != job.charge.1 || new_flow.is_some() {
+        let count_through = |class| {
+            job.count_runs(|run| {
+                (run.is_queued() || run.state == RunState::Running) && run.class <= class
+            }) as i32
+        };
+        let charge = Charge {
+            flow: new_flow.unwrap_or(&job.charge.flow).clone(),
+            run_count: count_through(Class::Bulk),
+            overtaking_count: count_through(Class::Urgent),
+        };
+        if charge != job.charge {
             let queue = self.queues.entry(job.platform).or_default();
-            queue.add_runs(&job.charge.0, -job.charge.1);
-            job.charge = (new_flow.unwrap_or(&job.charge.0).clone(), run_count);
-            queue.add_runs(&job.charge.0, run_count);
+            queue.count_charge(&std::mem::replace(&mut job.charge, charge), -1);
+            queue.count_charge(&job.charge, 1);
         }
     }
 
@@ -203,7 +240,7 @@ impl Planner {
         job: &mut Job,
         priority: &Priority,
     ) -> Option<Admission> {
-        let has_new_flow = job.charge.0 != priority.flow;
+        let has_new_flow = job.charge.flow != priority.flow;
         if has_new_flow {
             self.charge_flow(job, Some(&priority.flow));
         }

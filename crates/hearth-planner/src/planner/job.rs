@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hearth_api::scheduler::Task;
 use hearth_core::{DerivationId, KeyIndex, OperatorId, Recipe, Resources};
 
-use super::admission::{Admission, Flow};
+use super::admission::{Admission, Charge};
 use super::estimates::Prior;
 use super::fleet::{Fleet, PlatformIndex, QueueEntry};
 use super::hedging::{Hedging, compute_backoff_ms};
@@ -119,8 +119,7 @@ pub(super) struct Job {
     pub prior: Prior,
     pub stage: Stage,
     pub runs: Vec<Run>,
-    /// The flow that is charged for the runs, and for how many.
-    pub charge: (Flow, i32),
+    pub charge: Charge,
     pub hedging: Hedging,
     /// The expected duration on a machine of speed 1.
     pub work_ms: f32,
@@ -169,7 +168,7 @@ impl Job {
             prior,
             stage: Stage::Drawing,
             runs: Vec::new(),
-            charge: (Flow::Background, 0),
+            charge: Charge::default(),
             hedging: Hedging::default(),
             work_ms: 0.0,
             expected_finish_at: None,

@@ -20,9 +20,10 @@ impl Planner {
         let min_work_ms = (self.estimates.get_known_work(job.prior)).map_or(0.0, |work_ms| {
             MIN_PLAUSIBLE_SHARE * (work_ms - self.estimates.get_overhead_ms())
         });
-        let (mut planned_outcome, mut is_as_planned, mut answer_count) = (None, true, 0);
+        let (mut planned_outcome, mut is_as_planned) = (None, true);
+        let (mut answer_count, mut unassigned_count) = (0, 0);
         for vote in list_votes(action, job.id.level) {
-            let mut is_credible = action.get_outcome(vote).get_outputs().is_some()
+            let is_credible = action.get_outcome(vote).get_outputs().is_some()
                 && !self.estimates.is_suspected(vote.operator);
             if let Some(run) = job
                 .runs
@@ -45,10 +46,16 @@ impl Planner {
                 }
                 is_as_planned &=
                     *planned_outcome.get_or_insert(vote.outcome_index) == vote.outcome_index;
-                is_credible = run.is_credible;
+                answer_count += usize::from(run.is_credible);
+            } else {
+                unassigned_count += usize::from(is_credible);
             }
-            answer_count += usize::from(is_credible);
         }
+        // Nobody timed an unassigned vote, unless an earlier planner did.
+        answer_count += match job.is_inherited {
+            true => unassigned_count,
+            false => unassigned_count.min((min_work_ms <= 0.0).into()),
+        };
         // The first answer shows how long the build takes.
         is_as_planned &=
             std::mem::replace(&mut job.hedging.answer_count, answer_count) > 0 || answer_count == 0;

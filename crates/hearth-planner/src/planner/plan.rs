@@ -353,7 +353,8 @@ impl Planner {
             let output_due_ms = priority
                 .output_due_ms
                 .filter(|_| job.get_or_add_run(operator).is_lead);
-            let class = if output_due_ms.is_some() && class == Class::Bulk {
+            let class = if output_due_ms.is_some() && class == Class::Bulk && priority.can_overtake
+            {
                 Class::Urgent
             } else {
                 class
@@ -410,7 +411,10 @@ impl Planner {
                 entry,
                 queued_at,
                 expected_start_at,
-            } if entry.class != class || now >= expected_start_at + MAX_BACKOFF_MS => {
+            } if class < entry.class
+                || (class == Class::Idle) != (entry.class == Class::Idle)
+                || now >= expected_start_at + MAX_BACKOFF_MS =>
+            {
                 (Some(entry), queued_at)
             }
             _ => return None,
@@ -429,7 +433,9 @@ impl Planner {
         previous.inspect(|previous| self.fleet.count_queue_entry(operator, previous, -1));
         self.fleet.count_queue_entry(operator, &entry, 1);
         let expected_start_at = now + (timing.wait_ms as Millis).min(self.limits.max_lease_ms);
-        job.get_or_add_run(operator).state = RunState::Queued {
+        let run = job.get_or_add_run(operator);
+        run.class = class;
+        run.state = RunState::Queued {
             entry,
             queued_at,
             expected_start_at,

@@ -33,6 +33,8 @@ pub(super) struct Priority {
     pub flow: Flow,
     pub is_small: bool,
     pub is_urgent: bool,
+    /// Whether the flow may put more runs ahead of the queues.
+    pub can_overtake: bool,
     /// When it becomes urgent.
     pub latest_start_at: Millis,
     pub demand_per_ms: f32,
@@ -192,6 +194,7 @@ impl Planner {
                 },
                 is_small: false,
                 is_urgent: false,
+                can_overtake: false,
                 latest_start_at: repair_index.map_or(Millis::MAX, |index| index as Millis),
                 demand_per_ms: 0.0,
                 due_ms: URGENCY_FACTOR * build_ms,
@@ -220,12 +223,17 @@ impl Planner {
             .max(now)
             .saturating_sub((URGENCY_FACTOR * height_ms) as Millis);
         let release_ms = (now - release.opened_at + GRACE_MS) as f32 + due_ms;
+        let flow = if forecast.is_deferred {
+            Flow::Background
+        } else {
+            Flow::Channel(release.channel.clone())
+        };
         Priority {
-            flow: if forecast.is_deferred {
-                Flow::Background
-            } else {
-                Flow::Channel(release.channel.clone())
-            },
+            can_overtake: self
+                .queues
+                .get(&job.platform)
+                .is_none_or(|queue| queue.can_overtake(&flow, fleet.slot_count)),
+            flow,
             is_small: release.is_small(),
             is_urgent: latest_start_at <= now,
             latest_start_at,

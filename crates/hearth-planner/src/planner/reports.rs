@@ -176,10 +176,7 @@ impl Planner {
             !run.is_queued() && !run.is_running_on(key),
         );
         match run.state {
-            RunState::Queued { entry, .. } => {
-                self.fleet.count_queue_entry(operator, &entry, -1);
-                run.class = entry.class;
-            }
+            RunState::Queued { entry, .. } => self.fleet.count_queue_entry(operator, &entry, -1),
             RunState::Unassigned => {}
             RunState::Completed { .. } if run.build_ms.is_none() => {}
             _ if is_known => {}

@@ -43,7 +43,7 @@ impl Goal {
 
 #[derive(Debug, Default)]
 pub(super) struct Quorum {
-    /// The operators whose votes are still needed, each with the time until its vote.
+    /// The operators whose votes are still needed, in draw order, each with the time until its vote.
     pub members: Vec<(OperatorId, f32)>,
     /// Whether those votes would meet the goal.
     pub is_sufficient: bool,
@@ -126,11 +126,10 @@ impl<I: Iterator<Item = (OperatorId, Candidate)>> Candidates<I> {
             }
         }
         let (last_index, required_count) = best?;
-        let indexes = costs
-            .iter()
-            .map(|each| each.1)
-            .filter(|&index| index <= last_index);
-        Some(self.create_quorum(indexes.take(required_count), true))
+        costs.retain(|each| each.1 <= last_index);
+        costs.truncate(required_count);
+        costs.sort_unstable_by_key(|each| each.1);
+        Some(self.create_quorum(costs.iter().map(|each| each.1), true))
     }
 }
 

@@ -1,16 +1,17 @@
 //! The speculation rule: dependents start once [`SPECULATION_VOTE_SHARE`] of the threshold agrees.
 //!
-//! A vote counts if the planner assigned it to a trusted operator and it took a plausible time, and
-//! each such vote against the outputs cancels one for them. The quorum's first runs to finish are
-//! its *leads*, which go ahead of the queues. An operator whose outputs lose is no longer trusted.
+//! That many of the quorum's runs are its *leads*, which go ahead of the queues. The draw picks them
+//! from the faster half, so colluders cannot win them with fast machines. A vote counts if the planner
+//! assigned it to a trusted operator and it took a plausible time: a lead's in full, and any other by
+//! half. Votes for other outputs are subtracted. An operator whose outputs lose is no longer trusted.
 
 use hearth_core::{Level, OperatorId};
-use hearth_state::Action;
+use hearth_state::{Action, RecordSummary};
 
 use super::Planner;
 use super::constants::SPECULATION_VOTE_SHARE;
-use super::estimates::Agreement;
-use super::job::{Job, RunState};
+use super::estimates::{Agreement, select_median};
+use super::job::Job;
 use super::selection::Quorum;
 use super::storage::{Replication, Waiter};
 use super::tally::list_votes;
@@ -41,7 +42,8 @@ impl Planner {
             self.estimates.is_trusted(operator)
                 && job.find_run(operator).is_none_or(|run| !run.is_lead)
         });
-        members.sort_by(|left, right| left.1.total_cmp(&right.1));
+        let median_ms = select_median(members.iter().map(|member| member.1));
+        members.retain(|member| Some(member.1) <= median_ms);
         members.truncate(self.count_required_votes(job).saturating_sub(lead_count));
         members.into_iter().map(|member| member.0).collect()
     }
@@ -61,16 +63,22 @@ impl Planner {
         {
             return;
         }
-        let votes = list_votes(action, Level::Base).filter(|vote| {
-            self.estimates.is_trusted(vote.operator)
-                && job
-                    .find_run(vote.operator)
-                    .is_some_and(|run| run.state == RunState::Recorded && run.is_credible)
-        });
-        let outcomes: Vec<_> = votes.map(|vote| vote.outcome_index).collect();
-        let count_votes = |outcome: &&u32| outcomes.iter().filter(|other| other == outcome).count();
-        if let Some(leader) = outcomes.iter().max_by_key(count_votes)
-            && 2 * count_votes(&leader) >= outcomes.len() + self.count_required_votes(job)
+        let weigh_vote = |vote: &RecordSummary| {
+            let run = job
+                .find_run(vote.operator)
+                .filter(|run| run.is_credible && self.estimates.is_trusted(run.operator))?;
+            Some((vote.outcome_index, if run.is_lead { 1.0 } else { 0.5 }))
+        };
+        let votes = Vec::from_iter(list_votes(action, Level::Base).filter_map(weigh_vote));
+        let compute_margin = |outcome| {
+            votes
+                .iter()
+                .map(|vote| if vote.0 == outcome { vote.1 } else { -vote.1 })
+                .sum::<f32>()
+        };
+        if let Some((leader, _)) = votes
+            .iter()
+            .find(|vote| compute_margin(vote.0) >= self.count_required_votes(job) as f32)
             && let Some(outputs) = action.outcomes[*leader as usize].get_outputs()
             && self.storage.require_blobs(
                 outputs.values().copied(),

@@ -1,0 +1,100 @@
+//! Escalation and local inputs.
+
+use std::sync::Arc;
+
+use hearth_core::{CommandJob, Job, Level, OperatorId, hash_in_domain};
+use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
+
+use crate::network::{Ending, Network, Script, create_package, get_name};
+
+/// Each run of `library` at one of `levels` gives new bytes.
+fn create_network(operator_count: u32, levels: &'static [Level]) -> Network {
+    Network::new(operator_count, move |index, task| {
+        let differs = get_name(task) == "library" && levels.contains(&task.build.level);
+        Script::with_ending(Ending::Output(if differs { index as u64 + 1 } else { 0 }))
+    })
+}
+
+#[test]
+fn a_dispute_that_the_serial_level_settles_needs_no_local_build() {
+    for operator_count in [4, 5, 40] {
+        let mut network = create_network(operator_count, &[Level::Base]);
+        network.publish(
+            "stable",
+            [
+                create_package("library", &[]),
+                create_package("program", &["library"]),
+            ],
+        );
+        network.wait_for_status("stable", "program", Installable, 15_000);
+    }
+}
+
+#[test]
+fn an_action_that_always_differs_becomes_local_whenever_the_scheduler_restarts() {
+    for restart_ms in (0..6_000).step_by(300) {
+        let mut network = create_network(8, &[Level::Base, Level::Serial]);
+        network.builders[0].is_online = false;
+        network.publish(
+            "stable",
+            [
+                create_package("library", &[]),
+                create_package("program", &["library"]),
+            ],
+        );
+        network.advance(restart_ms);
+        network.restart_scheduler();
+        network.wait_for_status("stable", "program", NeedsLocalBuild, 30_000);
+        let task = &network.started_runs.last().unwrap().1;
+        assert_eq!(task.local_builds[0].build.recipe.name.as_str(), "library");
+    }
+}
+
+#[test]
+fn the_reference_operator_builds_both_levels_of_a_dispute() {
+    for operator in 0..8 {
+        let mut network = create_network(60, &[Level::Base, Level::Serial]);
+        network.log.reference_operator = Some(OperatorId(operator));
+        network.publish("stable", [create_package("library", &[])]);
+        network.advance(15_000);
+        let runs = network
+            .started_runs
+            .iter()
+            .filter(|run| run.0 == operator as usize);
+        assert_eq!(
+            Vec::from_iter(runs.map(|run| run.1.build.level)),
+            [Level::Base, Level::Serial]
+        );
+    }
+}
+
+#[test]
+fn the_serial_level_is_abandoned_if_no_machine_has_its_profile() {
+    let mut network = create_network(5, &[Level::Base]);
+    let mut package = create_package("library", &["shell"]);
+    Arc::make_mut(&mut package.recipe).job = Job::Command(CommandJob {
+        script: String::new(),
+        environment: Default::default(),
+        sources: Default::default(),
+        root: "shell".parse().unwrap(),
+        root_scripts: Vec::new(),
+        profile: Default::default(),
+    });
+    network.publish("stable", [create_package("shell", &[]), package]);
+    network.wait_for_status("stable", "library", NeedsLocalBuild, 40_000);
+}
+
+#[test]
+fn packages_whose_runs_mostly_agree_are_all_accepted() {
+    let mut run_count = 0u64;
+    let mut network = Network::new(40, move |_, _| {
+        run_count += 1;
+        let differs = hash_in_domain("run", &run_count)[0] < 77;
+        Script::with_ending(Ending::Output(if differs { run_count } else { 0 }))
+    });
+    let names = Vec::from_iter((0..600).map(|index| format!("package-{index}")));
+    network.publish("stable", names.iter().map(|name| create_package(name, &[])));
+    for name in &names {
+        network.wait_for_status("stable", name, Installable, 200_000);
+    }
+}

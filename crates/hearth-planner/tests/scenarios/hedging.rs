@@ -1,0 +1,184 @@
+//! Hung, slow and stalling runs.
+
+use hearth_planner::WaitReason;
+use hearth_state::PackageStatus::Installable;
+
+use crate::network::{Ending, Network, Script, create_package, get_name};
+
+fn create_network_with_hanging_builds(operator_count: u32) -> Network {
+    Network::new(operator_count, |_, task| {
+        match get_name(task).starts_with("hung") {
+            true => Script::with_ending(Ending::Hang),
+            false => Script::QUICK,
+        }
+    })
+}
+
+#[test]
+fn hung_recipes_delay_no_other_release() {
+    for (operator_count, hung_count) in [(3, 1), (5, 1), (5, 4), (16, 6)] {
+        let mut network = create_network_with_hanging_builds(operator_count);
+        let hung_packages =
+            (0..hung_count).map(|index| create_package(&format!("hung-{index}"), &[]));
+        network.publish("staging", hung_packages.clone());
+        network.advance(600_000);
+        for (channel, name) in [
+            ("stable", "first"),
+            ("staging", "second"),
+            ("stable", "third"),
+        ] {
+            let others = hung_packages.clone().filter(|_| channel == "staging");
+            network.publish(channel, others.chain([create_package(name, &[])]));
+            network.wait_for_status(channel, name, Installable, 15_000);
+            network.advance(30_000);
+        }
+    }
+}
+
+#[test]
+fn a_hung_recipe_does_not_block_its_own_release_for_ever() {
+    let mut network = create_network_with_hanging_builds(3);
+    network.publish(
+        "stable",
+        [
+            create_package("hung", &[]),
+            create_package("library", &[]),
+            create_package("program", &["library"]),
+        ],
+    );
+    network.wait_for_status("stable", "program", Installable, 400_000);
+}
+
+#[test]
+fn a_hung_recipe_holds_few_slots_and_none_once_it_is_removed() {
+    let mut network = create_network_with_hanging_builds(16);
+    network.publish("staging", [create_package("hung", &[])]);
+    for _ in 0..60 {
+        network.advance(10_000);
+        assert!(
+            (3..=9).contains(&network.count_running("hung")),
+            "{}",
+            network.count_running("hung")
+        );
+    }
+    assert!(matches!(
+        network.get_reason("staging", "hung"),
+        WaitReason::Building {
+            is_overdue: true,
+            ..
+        }
+    ));
+    assert_eq!(network.estimate_remaining_ms(), None);
+    network.publish("staging", []);
+    network.advance(1_000);
+    assert_eq!(network.count_running("hung"), 0);
+}
+
+#[test]
+fn operators_that_are_all_building_are_not_too_few() {
+    let mut network = create_network_with_hanging_builds(3);
+    network.publish("stable", [create_package("hung", &[])]);
+    network.advance(120_000);
+    let reason = network.get_reason("stable", "hung").to_string();
+    assert_eq!(
+        reason,
+        "3 runs in progress, 0 queued; the build takes longer than expected"
+    );
+    network.builders[0].is_online = false;
+    network.advance(10_000);
+    assert!(matches!(
+        network.get_reason("stable", "hung"),
+        WaitReason::TooFewOperators { .. }
+    ));
+}
+
+#[test]
+fn a_long_build_finishes_although_it_is_preempted_or_removed() {
+    for is_removed in [false, true] {
+        let mut network = Network::new(3, |_, task| {
+            Script::with_build_ms(if get_name(task) == "long" {
+                100_000
+            } else {
+                500
+            })
+        });
+        network.publish("staging", [create_package("long", &[])]);
+        for index in 0..60 {
+            network.advance(20_000);
+            if is_removed {
+                network.publish("staging", []);
+            } else {
+                network.publish("stable", [create_package(&format!("fix-{index}"), &[])]);
+            }
+        }
+        network.advance(5_000);
+        assert_eq!(
+            network.log.state.list_open_actions().len(),
+            0,
+            "is_removed: {is_removed}"
+        );
+    }
+}
+
+#[test]
+fn the_first_finisher_restarts_no_other_run() {
+    for (operator_count, first_ms, other_ms) in [
+        (3, 27_000, 30_000),
+        (3, 5_000, 45_000),
+        (5, 200_000, 600_000),
+    ] {
+        let mut network = Network::new(operator_count, move |index, _| {
+            Script::with_build_ms(if index == 0 { first_ms } else { other_ms })
+        });
+        network.publish("stable", [create_package("new", &[])]);
+        network.wait_for_status("stable", "new", Installable, other_ms + 2_000);
+        assert!(network.count_started("new") <= operator_count as usize);
+    }
+}
+
+#[test]
+fn runs_that_hang_once_are_restarted_after_another_has_finished() {
+    for has_failover in [false, true] {
+        let mut has_hung = [false; 3];
+        let mut network = Network::new(3, move |index, _| {
+            match index > 0 && !std::mem::replace(&mut has_hung[index], true) {
+                true => Script::with_ending(Ending::Hang),
+                false => Script::QUICK,
+            }
+        });
+        network.publish("stable", [create_package("flaky", &[])]);
+        network.advance(2_000);
+        if has_failover {
+            network.restart_scheduler();
+        }
+        network.wait_for_status("stable", "flaky", Installable, 45_000);
+    }
+}
+
+#[test]
+fn a_builder_that_never_stops_fetching_is_replaced() {
+    let mut network = Network::new(4, |index, _| Script {
+        fetch_ms: if index == 0 { 1 << 40 } else { 0 },
+        ..Script::QUICK
+    });
+    network.builders[3].is_online = false;
+    network.advance(10_000);
+    network.publish("stable", [create_package("program", &[])]);
+    network.advance(300);
+    network.builders[3].is_online = true;
+    network.wait_for_status("stable", "program", Installable, 15_000);
+}
+
+#[test]
+fn the_estimate_follows_a_known_build() {
+    let mut network = Network::new(3, |_, _| Script::with_build_ms(60_000));
+    let mut package = create_package("program", &[]);
+    network.publish("stable", [package.clone()]);
+    network.advance(5_000);
+    assert_eq!(network.estimate_remaining_ms(), None);
+    network.wait_for_status("stable", "program", Installable, 60_000);
+    std::sync::Arc::make_mut(&mut package.recipe).version = "2".into();
+    network.publish("stable", [package]);
+    network.advance(20_000);
+    assert!((39_000..42_000).contains(&network.estimate_remaining_ms().unwrap()));
+}

@@ -1,0 +1,68 @@
+//! Builds that need more than machines have.
+
+use hearth_state::PackageStatus::Installable;
+
+use crate::network::{Ending, GIB, Network, Script, create_package};
+
+/// Twelve operators have a small builder. Three of them have a large one too, which is offline.
+fn create_network() -> Network {
+    let operators = [0, 0, 1, 1, 2, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
+    let mut network = Network::with_builders(&operators, |index, _| {
+        match LARGE_BUILDERS.contains(&index) {
+            true => Script::QUICK,
+            false => Script::with_ending(Ending::OverLimit),
+        }
+    });
+    set_large_builders_online(&mut network, false);
+    network.advance(10_000);
+    network
+}
+
+const LARGE_BUILDERS: [usize; 3] = [1, 3, 5];
+
+fn set_large_builders_online(network: &mut Network, is_online: bool) {
+    for index in LARGE_BUILDERS {
+        network.builders[index].is_online = is_online;
+        network.builders[index].poll.capacity.memory_bytes = 64 * GIB;
+    }
+}
+
+#[test]
+fn a_build_over_every_limit_is_shown_and_waits_for_larger_machines() {
+    let mut network = create_network();
+    network.publish("stable", [create_package("browser", &[])]);
+    network.advance(600_000);
+    assert!(
+        network.count_started("browser") <= 5,
+        "{}",
+        network.count_started("browser")
+    );
+    let reason = network.get_reason("stable", "browser");
+    assert!(
+        reason.is_unbuildable() && reason.to_string().ends_with("its memory limit"),
+        "{reason}"
+    );
+    assert_eq!(network.estimate_remaining_ms(), None);
+    set_large_builders_online(&mut network, true);
+    network.wait_for_status("stable", "browser", Installable, 20_000);
+}
+
+#[test]
+fn declared_needs_keep_a_build_off_smaller_machines() {
+    let mut network = create_network();
+    let mut package = create_package("browser", &[]);
+    package.metadata.resources.memory_bytes = 128 * GIB;
+    network.publish("stable", [package.clone()]);
+    set_large_builders_online(&mut network, true);
+    network.advance(10_000);
+    let reason = network.get_reason("stable", "browser").to_string();
+    assert_eq!(
+        reason,
+        "too few operators have a machine with 131072 MiB of memory"
+    );
+    // The corrected metadata keeps the action id.
+    package.metadata.resources.memory_bytes = 32 * GIB;
+    network.publish("stable", [package]);
+    network.wait_for_status("stable", "browser", Installable, 3_000);
+    assert_eq!(network.count_started("browser"), 3);
+}

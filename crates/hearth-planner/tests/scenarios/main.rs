@@ -1,0 +1,10 @@
+//! The planner and a dispatcher with scripted builders, in virtual time. `hearth-bench` has the tests
+//! that need generated workloads or several nodes.
+
+mod disputes;
+mod hedging;
+mod history;
+mod limits;
+mod network;
+mod reports;
+mod storage;

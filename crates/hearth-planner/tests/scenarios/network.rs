@@ -1,0 +1,375 @@
+//! A log, one scheduler node, mirrors and builders, all without latency.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hearth_api::scheduler::{ActiveRun, FinishedRun, LeaseId, Poll, RunPhase, RunResult, Task};
+use hearth_core::{
+    BlobId, BlobRef, DependencyKind, DerivationId, DrawPolicy, Job, KeyIndex, OperatorId, Outcome,
+    Package, Platform, Recipe, Record, Resources, SandboxProfile, Seed, SyntheticJob,
+    hash_in_domain,
+};
+use hearth_planner::{
+    Dispatcher, Estimates, Limits, Millis, Planner, TICK_INTERVAL_MS, WaitReason,
+};
+use hearth_state::fixture::UnsignedLog;
+use hearth_state::{Event, PackageStatus};
+
+pub(crate) const GIB: u64 = 1 << 30;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum Ending {
+    /// Runs of one action with the same number give the same bytes.
+    Output(u64),
+    OverLimit,
+    Hang,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Script {
+    pub fetch_ms: Millis,
+    pub build_ms: Millis,
+    pub ending: Ending,
+}
+
+impl Script {
+    pub(crate) const QUICK: Self = Self {
+        fetch_ms: 0,
+        build_ms: 500,
+        ending: Ending::Output(0),
+    };
+
+    pub(crate) fn with_ending(ending: Ending) -> Self {
+        Self {
+            ending,
+            ..Self::QUICK
+        }
+    }
+
+    pub(crate) fn with_build_ms(build_ms: Millis) -> Self {
+        Self {
+            build_ms,
+            ..Self::QUICK
+        }
+    }
+}
+
+struct Run {
+    lease: LeaseId,
+    task: Arc<Task>,
+    script: Script,
+    build_starts_at: Millis,
+}
+
+pub(crate) struct Builder {
+    pub is_online: bool,
+    pub poll: Poll,
+    runs: Vec<Run>,
+}
+
+/// Gets the builder's index.
+type ChooseScript = Box<dyn FnMut(usize, &Task) -> Script>;
+
+pub(crate) struct Network {
+    pub now: Millis,
+    pub log: UnsignedLog,
+    pub planner: Planner,
+    dispatcher: Dispatcher,
+    pub builders: Vec<Builder>,
+    pub choose_script: ChooseScript,
+    pub stored_blobs: BTreeSet<BlobId>,
+    /// Uploads wait here while it is `Some`.
+    pub held_uploads: Option<Vec<BlobId>>,
+    /// Every run that started, with its builder's index.
+    pub started_runs: Vec<(usize, Arc<Task>)>,
+}
+
+pub(crate) fn create_package(name: &str, dependencies: &[&str]) -> Package {
+    let mut recipe = Recipe::new(
+        name.parse().unwrap(),
+        "1",
+        Job::Synthetic(SyntheticJob::default()),
+    );
+    recipe.dependencies = dependencies
+        .iter()
+        .map(|name| (name.parse().unwrap(), DependencyKind::Runtime))
+        .collect();
+    recipe.into()
+}
+
+pub(crate) fn get_name(task: &Task) -> &str {
+    task.build.recipe.name.as_str()
+}
+
+pub(crate) fn create_poll(sequence: u64) -> Poll {
+    Poll {
+        sequence,
+        platform: Platform::get_host(),
+        profiles: vec![SandboxProfile::default()],
+        slot_count: 1,
+        capacity: Resources {
+            memory_bytes: 4 * GIB,
+            disk_bytes: 20 * GIB,
+            cpu_count: 4,
+        },
+        is_accepting_runs: true,
+        active_runs: Vec::new(),
+        finished_runs: Vec::new(),
+    }
+}
+
+impl Network {
+    /// Each operator has one builder with one slot, and three agreeing operators suffice.
+    pub(crate) fn new(
+        operator_count: u32,
+        choose_script: impl FnMut(usize, &Task) -> Script + 'static,
+    ) -> Self {
+        Self::with_builders(&Vec::from_iter(0..operator_count), choose_script)
+    }
+
+    /// `operators` has each builder's operator, in increasing order.
+    pub(crate) fn with_builders(
+        operators: &[u32],
+        choose_script: impl FnMut(usize, &Task) -> Script + 'static,
+    ) -> Self {
+        let weights = vec![1; *operators.last().unwrap() as usize + 1];
+        let log = UnsignedLog::new(
+            &weights,
+            operators.iter().copied().map(OperatorId),
+            DrawPolicy::THREE,
+        )
+        .unwrap();
+        let create_builder = |_| Builder {
+            is_online: true,
+            poll: create_poll(0),
+            runs: Vec::new(),
+        };
+        let mut network = Self {
+            now: 1_000,
+            log,
+            planner: Planner::default(),
+            dispatcher: Dispatcher::new(0, 0),
+            builders: operators.iter().map(create_builder).collect(),
+            choose_script: Box::new(choose_script),
+            stored_blobs: BTreeSet::new(),
+            held_uploads: None,
+            started_runs: Vec::new(),
+        };
+        network.restart_scheduler();
+        network.advance(3_000);
+        network
+    }
+
+    pub(crate) fn restart_scheduler(&mut self) {
+        self.planner = Planner::new(
+            self.now,
+            &self.log.state,
+            Limits::default(),
+            Estimates::default(),
+        )
+        .unwrap();
+        self.planner.attach_node(self.now, 0);
+        self.dispatcher = Dispatcher::new(0, self.now << 20);
+    }
+
+    fn deliver_events(&mut self, events: Vec<Event>) {
+        for event in events {
+            self.planner
+                .handle_event(self.now, &self.log.state, &event)
+                .unwrap();
+        }
+    }
+
+    pub(crate) fn publish(&mut self, channel: &str, packages: impl IntoIterator<Item = Package>) {
+        let packages = Vec::from_iter(packages.into_iter().map(Arc::new));
+        let events = self
+            .log
+            .append_release(&channel.parse().unwrap(), &packages, true);
+        self.deliver_events(events.unwrap());
+    }
+
+    fn find_derivation(&self, channel: &str, name: &str) -> DerivationId {
+        let member = self.log.state.find_member(
+            &channel.parse().unwrap(),
+            &name.parse().unwrap(),
+            &Platform::get_host(),
+        );
+        member.unwrap().unwrap().1
+    }
+
+    pub(crate) fn get_status(&self, channel: &str, name: &str) -> PackageStatus {
+        self.log
+            .state
+            .get_derivation(&self.find_derivation(channel, name))
+            .unwrap()
+            .status
+    }
+
+    pub(crate) fn get_reason(&self, channel: &str, name: &str) -> WaitReason {
+        self.planner
+            .get_wait_reason(&self.find_derivation(channel, name))
+            .unwrap()
+    }
+
+    pub(crate) fn estimate_remaining_ms(&self) -> Option<Millis> {
+        self.planner
+            .estimate_remaining_ms(self.now, self.log.state.list_open_derivations())
+    }
+
+    pub(crate) fn count_started(&self, name: &str) -> usize {
+        self.started_runs
+            .iter()
+            .filter(|run| get_name(&run.1) == name)
+            .count()
+    }
+
+    pub(crate) fn count_running(&self, name: &str) -> usize {
+        let runs = self.builders.iter().flat_map(|builder| &builder.runs);
+        runs.filter(|run| get_name(&run.task) == name).count()
+    }
+
+    #[track_caller]
+    pub(crate) fn wait_for_status(
+        &mut self,
+        channel: &str,
+        name: &str,
+        expected: PackageStatus,
+        timeout_ms: Millis,
+    ) {
+        let deadline = self.now + timeout_ms;
+        while self.get_status(channel, name) != expected && self.now < deadline {
+            self.advance(TICK_INTERVAL_MS);
+        }
+        assert_eq!(
+            self.get_status(channel, name),
+            expected,
+            "{name} after {timeout_ms} ms"
+        );
+    }
+
+    pub(crate) fn advance(&mut self, duration_ms: Millis) {
+        for _ in 0..duration_ms / TICK_INTERVAL_MS {
+            self.now += TICK_INTERVAL_MS;
+            for index in 0..self.builders.len() {
+                if self.builders[index].is_online {
+                    self.finish_runs(index);
+                    self.send_poll(index);
+                }
+            }
+            self.run_planner();
+            self.answer_polls();
+        }
+    }
+
+    fn finish_runs(&mut self, index: usize) {
+        let is_finished = |run: &mut Run| {
+            run.script.ending != Ending::Hang
+                && self.now >= run.build_starts_at + run.script.build_ms
+        };
+        for run in Vec::from_iter(self.builders[index].runs.extract_if(.., is_finished)) {
+            let (action, level) = (run.task.build.compute_action_id(), run.task.build.level);
+            let result = match run.script.ending {
+                Ending::Output(variant) => {
+                    let outputs =
+                        BlobRef::from_nar(&hash_in_domain("output", &(action, variant))).into();
+                    RunResult::Completed(Outcome::Success { outputs })
+                }
+                _ => RunResult::LimitExceeded("the build exceeded its memory limit".into()),
+            };
+            self.builders[index].poll.finished_runs.push(FinishedRun {
+                lease: run.lease,
+                action,
+                level,
+                build_ms: run.script.build_ms,
+                result,
+            });
+        }
+    }
+
+    fn send_poll(&mut self, index: usize) {
+        let (builder, key) = (
+            &mut self.builders[index],
+            self.log.state.get_registry().get_keys()[index],
+        );
+        let describe_run = |run: &Run| ActiveRun {
+            lease: run.lease,
+            action: run.task.build.compute_action_id(),
+            level: run.task.build.level,
+            phase: if self.now < run.build_starts_at {
+                RunPhase::Fetching
+            } else {
+                RunPhase::Building
+            },
+            build_ms: self.now.saturating_sub(run.build_starts_at),
+        };
+        builder.poll.sequence += 1;
+        builder.poll.active_runs = builder.runs.iter().map(describe_run).collect();
+        self.dispatcher
+            .handle_poll(self.now, key.index, key.operator, &builder.poll);
+        for run in std::mem::take(&mut builder.poll.finished_runs) {
+            if let RunResult::Completed(outcome) = run.result {
+                let blob = outcome.list_blobs()[0].id;
+                match &mut self.held_uploads {
+                    Some(blobs) => blobs.push(blob),
+                    None => drop(self.stored_blobs.insert(blob)),
+                }
+                let events = self
+                    .log
+                    .append_record(key.index, Record::new(run.action, run.level, outcome));
+                self.deliver_events(events.unwrap());
+            }
+        }
+    }
+
+    fn run_planner(&mut self) {
+        self.dispatcher.handle_tick(self.now);
+        for report in self.dispatcher.take_reports() {
+            self.planner
+                .handle_report(self.now, &self.log.state, 0, report)
+                .unwrap();
+        }
+        self.planner.handle_tick(self.now, &self.log.state).unwrap();
+        let effects = self.planner.flush(self.now, &self.log.state).unwrap();
+        for (_, order) in effects.orders {
+            self.dispatcher.handle_order(self.now, order);
+        }
+        for (blob, replication) in effects.blob_queries {
+            if self.stored_blobs.contains(&blob.id) {
+                self.planner.confirm_blob(blob, replication);
+            }
+        }
+        if effects.schedule.count_items() > 0 {
+            let index = self.log.state.get_size();
+            let mut events = self.log.append_schedule(effects.schedule).unwrap();
+            if events
+                .iter()
+                .any(|event| matches!(event, Event::Scheduled(_)))
+            {
+                events.extend(
+                    self.log
+                        .append_seed(index, Seed(hash_in_domain("seed", &index)))
+                        .unwrap(),
+                );
+            }
+            self.deliver_events(events);
+        }
+    }
+
+    fn answer_polls(&mut self) {
+        for (KeyIndex(index), response) in self.dispatcher.flush(self.now) {
+            let runs = &mut self.builders[index as usize].runs;
+            runs.retain(|run| !response.cancelled_leases.contains(&run.lease));
+            for assignment in response.assignments {
+                let (lease, task) = (assignment.lease, assignment.task);
+                let script = (self.choose_script)(index as usize, &task);
+                self.started_runs.push((index as usize, task.clone()));
+                runs.push(Run {
+                    lease,
+                    task,
+                    script,
+                    build_starts_at: self.now + script.fetch_ms,
+                });
+            }
+        }
+    }
+}
