@@ -37,10 +37,12 @@ pub(crate) async fn follow_log_forever(node: &Node) -> Infallible {
             }
             follower.fetch_page().await
         };
-        ((), page) = tokio::join!(
-            node.try_call(move |driver| driver.apply_page(&page)),
-            fetch_next_page
-        );
+        let apply_page = async {
+            let size = node
+                .try_call(move |driver| driver.apply_page(&page).map(|()| driver.state.get_size()));
+            node.applied_size.send_replace(size.await);
+        };
+        ((), page) = tokio::join!(apply_page, fetch_next_page);
     }
 }
 

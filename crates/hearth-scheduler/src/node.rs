@@ -30,6 +30,8 @@ pub(crate) struct Node {
     pub http: reqwest::Client,
     pub log: LogClient,
     pub metrics: Arc<Metrics>,
+    /// The number of log entries in the state.
+    pub applied_size: watch::Sender<u64>,
     /// The planner that this node's dispatcher is attached to, if it is another node.
     pub planner_url: watch::Sender<Option<String>>,
     /// The content of the estimates file, which the other nodes copy.
@@ -74,6 +76,7 @@ impl Node {
             key,
             http,
             metrics,
+            applied_size: watch::Sender::default(),
             planner_url: watch::Sender::default(),
             encoded_estimates: watch::Sender::default(),
             commands,

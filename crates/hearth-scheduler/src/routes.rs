@@ -32,6 +32,8 @@ const REPORT_CHARGE_FACTOR: u32 = 5;
 /// Reports wait only for the charge beyond this, so a few in a row are not delayed.
 const REPORT_BURST: Duration = Duration::from_secs(4);
 
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub(crate) fn create_router(node: Arc<Node>) -> Router {
     let metrics = node.metrics.clone();
     let monitoring = create_monitoring_router(metrics.create_registry(), move || {
@@ -152,12 +154,28 @@ async fn get_node_status(State(node): State<Arc<Node>>) -> Json<NodeStatus> {
     Json(node.call(|driver| driver.get_node_status()).await)
 }
 
+/// Waits until the state holds every entry that was committed before the call, so that a node that
+/// is cut off from the log gives no stale answer.
+async fn catch_up_with_log(node: &Node) -> Result<(), HttpError> {
+    let wait_for_entries = async {
+        let log_size = node.log.fetch_size().await.ok()?;
+        node.applied_size
+            .subscribe()
+            .wait_for(|size| *size >= log_size)
+            .await
+            .ok()
+            .map(drop)
+    };
+    (tokio::time::timeout(CATCH_UP_TIMEOUT, wait_for_entries).await.ok().flatten()).ok_or_else(|| HttpError::unavailable(format!("the status is not known: this node did not catch up with the log within {CATCH_UP_TIMEOUT:?}")))
+}
+
 async fn get_release_status(
     State(node): State<Arc<Node>>,
     Extension(charged_until): Extension<Arc<Mutex<Instant>>>,
     Path(channel): Path<ChannelName>,
     Query(query): Query<ReleaseQuery>,
 ) -> Result<Json<ReleaseStatus>, HttpError> {
+    catch_up_with_log(&node).await?;
     let mut charged_until = charged_until.lock_owned().await;
     let charge = charged_until.saturating_duration_since(Instant::now());
     tokio::time::sleep(charge.saturating_sub(REPORT_BURST)).await;

@@ -3,14 +3,12 @@
 //! An operator's weight is its capacity, capped. A higher cap uses more of the large operators'
 //! machines, but gives the heaviest possible colluders more of the draw and raises the threshold.
 
-use hearth_core::{DrawPolicy, MAX_WEIGHT};
+use hearth_core::{DrawPolicy, Format, MAX_WEIGHT};
 
 use crate::DrawRule;
 
 /// The weight of one unit of capacity: one slot of speed 1 that is always online.
 pub const WEIGHT_PER_CAPACITY: f64 = 100.0;
-/// A lower threshold saves builds and latency, so the tool gives up this share of throughput for it.
-const THROUGHPUT_TOLERANCE: f64 = 0.1;
 
 /// The weights that one cap gives.
 #[derive(Debug, Clone, PartialEq, serde::Serialize)]
@@ -21,8 +19,22 @@ pub struct WeightPlan {
     pub weights: Vec<u32>,
     /// The threshold that the policy's risk limit requires with these weights.
     pub threshold: u32,
-    /// Capped capacity divided by the threshold: accepted actions per unit of build time.
+    /// Accepted actions per unit of build time.
     pub throughput: f64,
+}
+
+/// Returns the rate of actions that each get `vote_count` votes. An operator votes once, so the `n`
+/// largest leave `vote_count - n` votes of every action to the others.
+fn compute_throughput(weights: &[u32], vote_count: usize) -> f64 {
+    let mut weights = weights.to_vec();
+    weights.sort_unstable();
+    let mut remaining_weight: f64 = weights.iter().copied().map(f64::from).sum();
+    let mut min_rate = remaining_weight;
+    for remaining_vote_count in (1..=vote_count).rev() {
+        min_rate = min_rate.min(remaining_weight / remaining_vote_count as f64);
+        remaining_weight -= weights.pop().map_or(0.0, f64::from);
+    }
+    min_rate / WEIGHT_PER_CAPACITY
 }
 
 /// Lists, for each threshold in increasing order, the plan with the highest cap that allows it.
@@ -33,19 +45,20 @@ pub fn list_weight_plans(capacities: &[f64], policy: &DrawPolicy) -> Vec<WeightP
     let policy = DrawPolicy {
         threshold: None,
         ..*policy
-    };
+    }
+    .to_single_draw(Format::V2);
     let uncapped: Vec<_> = (capacities.iter())
         .map(|capacity| ((capacity * WEIGHT_PER_CAPACITY).round() as u32).clamp(1, MAX_WEIGHT))
         .collect();
     let create_plan = |weight_cap: u32| {
         let weights: Vec<_> = (uncapped.iter().map(|&weight| weight.min(weight_cap))).collect();
-        let threshold = DrawRule::new(weights.clone(), &policy).threshold();
-        let total_weight: f64 = weights.iter().copied().map(f64::from).sum();
+        let rule = DrawRule::new(weights.clone(), &policy);
+        let vote_count = rule.count_threshold().min(rule.threshold() as usize);
         WeightPlan {
             cap: f64::from(weight_cap) / WEIGHT_PER_CAPACITY,
+            threshold: rule.threshold(),
+            throughput: compute_throughput(&weights, vote_count),
             weights,
-            threshold,
-            throughput: total_weight / WEIGHT_PER_CAPACITY / f64::from(threshold),
         }
     };
     let max_cap = uncapped.iter().copied().max().unwrap_or(1);
@@ -70,14 +83,16 @@ pub fn list_weight_plans(capacities: &[f64], policy: &DrawPolicy) -> Vec<WeightP
     plans
 }
 
-/// Returns the plan with the lowest threshold among those within 10% of the best throughput.
+/// Returns the plan with the most throughput for its threshold. Records, evidence and latency grow
+/// with the threshold, so a higher one must raise the throughput by at least the same factor.
 pub fn choose_weights(capacities: &[f64], policy: &DrawPolicy) -> WeightPlan {
     let mut plans = list_weight_plans(capacities, policy);
-    let best_throughput = plans.iter().map(|plan| plan.throughput).fold(0.0, f64::max);
-    let least_throughput = (1.0 - THROUGHPUT_TOLERANCE) * best_throughput;
+    let compute_score = |plan: &WeightPlan| plan.throughput / f64::from(plan.threshold);
+    let best_score = plans.iter().map(compute_score).fold(0.0, f64::max);
     plans.swap_remove(
-        (plans.iter())
-            .take_while(|plan| plan.throughput < least_throughput)
+        plans
+            .iter()
+            .take_while(|plan| compute_score(plan) < best_score)
             .count(),
     )
 }
@@ -89,7 +104,7 @@ mod tests {
     #[test]
     fn equal_capacities_are_not_capped() {
         let plan = choose_weights(&[16.0; 400], &DrawPolicy::DEFAULT);
-        assert_eq!((plan.cap, plan.threshold), (16.0, 8));
+        assert_eq!((plan.cap, plan.threshold), (16.0, 9));
         assert_eq!(plan.weights, [1600; 400]);
     }
 
@@ -112,8 +127,57 @@ mod tests {
             let weight_cap = *plan.weights.iter().max().unwrap();
             let raised = (plans[plans.len() - 1].weights.iter())
                 .map(|&uncapped| uncapped.min(weight_cap + 1));
-            let rule = DrawRule::new(raised.collect(), &DrawPolicy::DEFAULT);
+            let rule = DrawRule::new(
+                raised.collect(),
+                &DrawPolicy::DEFAULT.to_single_draw(Format::V2),
+            );
             assert!(rule.threshold() > plan.threshold);
+        }
+    }
+
+    #[test]
+    fn an_operator_adds_at_most_one_vote_to_each_action() {
+        assert_eq!(compute_throughput(&[100; 6], 3), 2.0);
+        assert_eq!(compute_throughput(&[100, 100, 100, 100, 1_000_000], 3), 2.0);
+        assert_eq!(compute_throughput(&[100, 100], 3), 0.0);
+    }
+
+    #[test]
+    fn fewer_large_operators_than_colluders_never_raise_the_threshold() {
+        for operator_count in [5, 30, 100, 400] {
+            let equal = choose_weights(&vec![4.0; operator_count], &DrawPolicy::DEFAULT);
+            for large_count in [1, 2, operator_count / 20] {
+                for factor in [30.0, 1_000.0, 100_000.0] {
+                    let mut capacities = vec![4.0; operator_count];
+                    capacities[..large_count].fill(4.0 * factor);
+                    let plan = choose_weights(&capacities, &DrawPolicy::DEFAULT);
+                    assert_eq!(
+                        plan.threshold, equal.threshold,
+                        "{large_count} of {operator_count}, factor {factor}"
+                    );
+                    assert!(plan.throughput >= equal.throughput);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_power_law_fleet_gets_a_higher_threshold_only_for_a_matching_gain() {
+        for exponent in [0.5, 1.0, 1.5, 2.0, 3.0] {
+            let capacities =
+                Vec::from_iter((1..=400).map(|rank| (400.0 / f64::from(rank)).powf(exponent)));
+            let plan = choose_weights(&capacities, &DrawPolicy::DEFAULT);
+            let lowest = list_weight_plans(&capacities, &DrawPolicy::DEFAULT).remove(0);
+            let cost_factor = f64::from(plan.threshold) / f64::from(lowest.threshold);
+            assert!(
+                plan.throughput >= cost_factor * lowest.throughput,
+                "exponent {exponent}: {plan:?}"
+            );
+            assert!(
+                exponent > 2.0 || plan.threshold <= 12,
+                "exponent {exponent}: threshold {}",
+                plan.threshold
+            );
         }
     }
 
