@@ -255,6 +255,8 @@ mod tests {
                 platform: Platform::get_host(),
                 profiles: Vec::new(),
                 slot_count: 1,
+                capacity: Default::default(),
+                is_accepting_runs: true,
                 active_runs: Vec::new(),
                 finished_runs: Vec::new(),
             };

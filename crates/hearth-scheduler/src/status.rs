@@ -13,7 +13,8 @@ impl Driver {
         channel: &ChannelName,
         query: &ReleaseQuery,
     ) -> Result<Result<ReleaseStatus, UnknownName>, StoreError> {
-        let (state, platform) = (&self.state, Platform::get_host());
+        let state = &self.state;
+        let platform = query.platform.clone().unwrap_or_else(Platform::get_host);
         let mut result = hearth_api::report_release(|| state, channel, query, &platform)?;
         let (Ok(status), Some(planner), Some(logged)) = (
             &mut result,
