@@ -105,6 +105,15 @@ fn parallel_processes_get_distinct_repeatable_streams() {
 }
 
 #[test]
+fn random_device_is_endless_and_fills_every_read() {
+    let script = "cat /dev/urandom | head -c 70000000 | cksum
+        dd bs=3000000 count=2 status=none < /dev/random | cksum; echo seed > /dev/urandom";
+    let log = read_repeatable_log(&Fixture::new(SandboxProfile::default()), script);
+    let lengths: Vec<_> = log.split_whitespace().skip(1).step_by(2).collect();
+    assert_eq!(lengths, ["70000000", "6000000"]);
+}
+
+#[test]
 fn large_directories_are_sorted_and_survive_removal_during_a_read() {
     run_sealed(
         "mkdir d; cd d; seq -f 'a-long-file-name-%g' 3000 | xargs touch

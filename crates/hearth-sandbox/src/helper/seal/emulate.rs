@@ -72,6 +72,7 @@ pub(super) enum Completion {
     RestoreArguments,
     Wait(Wait),
     ReplaceTimestamps,
+    ConnectRandomStream,
 }
 
 impl<'a, 'b> Call<'a, 'b> {
@@ -115,7 +116,13 @@ impl<'a, 'b> Call<'a, 'b> {
         if matches!(self.number, libc::SYS_open | libc::SYS_openat) {
             return self.open_file();
         }
-        match self.decide_disposition()? {
+        let disposition = self.decide_disposition()?;
+        self.resume_with(disposition)
+    }
+
+    pub(super) fn resume_with(mut self, disposition: Disposition) -> io::Result<()> {
+        let tracee = self.tracee;
+        match disposition {
             Disposition::Run => tracee.resume(0),
             Disposition::Return(value) => {
                 (self.registers.orig_rax, self.registers.rax) = (u64::MAX, value as u64);
@@ -143,6 +150,9 @@ impl<'a, 'b> Call<'a, 'b> {
         };
         match completion {
             Completion::Wait(wait) => self.finish_wait(wait, result as i64),
+            Completion::ConnectRandomStream if result as i64 >= 0 => {
+                self.connect_random_stream(result as i32)?
+            }
             Completion::ReplaceTimestamps if result as i64 >= 0 => self.replace_timestamps(result),
             _ => {}
         }
@@ -171,6 +181,13 @@ impl<'a, 'b> Call<'a, 'b> {
             ..
         } = &mut self.registers;
         *[rdi, rsi, rdx, r10, r8][index] = value;
+    }
+
+    pub(super) fn replace_call(&mut self, number: c_long, arguments: &[u64]) {
+        self.registers.orig_rax = number as u64;
+        for (index, value) in arguments.iter().enumerate() {
+            self.set_argument(index, *value);
+        }
     }
 
     /// Makes argument `index` point to a copy of `words` on the thread's stack.

@@ -14,6 +14,7 @@ mod process;
 mod processor;
 mod programs;
 mod random;
+mod random_device;
 mod scheduling;
 mod stub;
 mod substitute;
@@ -26,6 +27,7 @@ use std::cell::RefCell;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use hearth_core::{SandboxProfile, SealParameters};
 use rustix::fs::Stat;
@@ -63,6 +65,8 @@ struct Shared<'a> {
     is_disk_full: bool,
     directories: DirectorySnapshots,
     call_sites: CallSiteCache,
+    /// Each open stream of a random device holds a clone.
+    random_stream_token: Arc<()>,
     /// Wait statuses that a handler took while it waited for its own task.
     deferred_statuses: VecDeque<(Tracee, i32)>,
 }
@@ -99,6 +103,7 @@ impl<'a> Supervisor<'a> {
             is_disk_full: false,
             directories: DirectorySnapshots::default(),
             call_sites: CallSiteCache::default(),
+            random_stream_token: Arc::default(),
             deferred_statuses: VecDeque::new(),
         };
         Ok(Self {

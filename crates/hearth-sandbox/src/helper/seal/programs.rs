@@ -17,8 +17,6 @@ pub(super) struct Program {
     pub path: Vec<u8>,
     pub entry_address: u64,
     pub is_shell: bool,
-    /// The program may read far more than a seed from `/dev/urandom`.
-    pub reads_bulk_randomness: bool,
     /// The environment announces a job server, as those of `make -j` and Cargo do.
     pub is_parallel_job: bool,
     is_go: OnceCell<bool>,
@@ -30,7 +28,6 @@ impl Program {
         Self {
             entry_address,
             is_shell: SHELLS.iter().any(|shell| shell.as_bytes() == name),
-            reads_bulk_randomness: matches!(name, b"dd" | b"head"),
             is_parallel_job: environment.iter().copied().any(announces_parallel_jobs),
             is_go: OnceCell::new(),
             path,

@@ -8,9 +8,6 @@ use rustix::fs::{AtFlags, Mode, OFlags};
 use super::emulate::{Call, Completion};
 use super::tracee;
 
-/// The length of `/dev/urandom` for each open.
-const RANDOM_FILE_BYTES: usize = 256 << 10;
-const BULK_RANDOM_FILE_BYTES: usize = 64 << 20;
 const SUBSTITUTE_NAME: &str = "substitute";
 
 impl Call<'_, '_> {
@@ -18,7 +15,18 @@ impl Call<'_, '_> {
     pub(super) fn open_file(mut self) -> io::Result<()> {
         let path_index = usize::from(self.number == libc::SYS_openat);
         let path = self.tracee.read_string(self.get_arguments()[path_index]);
-        let Some(content) = path.and_then(|path| self.create_content(&path)) else {
+        let path = path.unwrap_or_default();
+        let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
+        let flags = self.get_arguments()[path_index + 1] as i32;
+        let content = match name {
+            _ if path.starts_with(b"/proc/") => self.create_procfs_content(name),
+            b"random" | b"urandom" => {
+                let disposition = self.open_random_device(flags);
+                return self.resume_with(disposition);
+            }
+            _ => None,
+        };
+        let Some(content) = content else {
             return self.tracee.resume(0);
         };
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::CLOEXEC;
@@ -54,26 +62,16 @@ impl Call<'_, '_> {
         result
     }
 
-    fn create_content(&mut self, path: &[u8]) -> Option<Vec<u8>> {
-        let name = path.rsplit(|byte| *byte == b'/').next()?;
-        Some(match (path.starts_with(b"/proc/"), name) {
-            (false, b"random" | b"urandom") => {
-                let is_bulk = self.task.process.borrow().program.reads_bulk_randomness;
-                let length = if is_bulk {
-                    BULK_RANDOM_FILE_BYTES
-                } else {
-                    RANDOM_FILE_BYTES
-                };
-                self.task.random.read_bytes(length)
-            }
-            (true, b"uuid") => format_uuid(&self.task.random.read_bytes(16)).into_bytes(),
+    fn create_procfs_content(&mut self, name: &[u8]) -> Option<Vec<u8>> {
+        Some(match name {
+            b"uuid" => format_uuid(&self.task.random.read_bytes(16)).into_bytes(),
             // The real files name the host's paths, devices, users and limits.
-            (true, b"mountinfo") => {
+            b"mountinfo" => {
                 b"1 1 0:1 / / ro - tmpfs tmpfs ro\n2 1 0:2 / /proc ro - proc proc ro\n".to_vec()
             }
-            (true, b"mounts") => b"tmpfs / tmpfs ro 0 0\nproc /proc proc ro 0 0\n".to_vec(),
-            (true, b"cgroup") => b"0::/\n".to_vec(),
-            (true, b"gid_map" | b"limits" | b"mountstats" | b"uid_map") => Vec::new(),
+            b"mounts" => b"tmpfs / tmpfs ro 0 0\nproc /proc proc ro 0 0\n".to_vec(),
+            b"cgroup" => b"0::/\n".to_vec(),
+            b"gid_map" | b"limits" | b"mountstats" | b"uid_map" => Vec::new(),
             _ => return None,
         })
     }

@@ -1,0 +1,74 @@
+//! Serves `/dev/random` and `/dev/urandom`: each open yields an endless stream of its own.
+//!
+//! The open becomes a call to `socket`. The supervisor connects that socket to a thread that writes
+//! the stream until the build closes it.
+
+use std::io::{self, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketType};
+
+use super::emulate::{Call, Completion, Disposition};
+use crate::error::{Context, check_errno};
+
+/// Each open stream takes a thread and a socket buffer. One more fails with ENFILE.
+const MAX_STREAM_COUNT: usize = 2048;
+const CHUNK_BYTES: usize = 32 << 10;
+
+impl Call<'_, '_> {
+    pub(super) fn open_random_device(&mut self, flags: i32) -> Disposition {
+        if Arc::strong_count(&self.shared.random_stream_token) > MAX_STREAM_COUNT {
+            return Disposition::Return(-i64::from(libc::ENFILE));
+        }
+        let socket_type = libc::SOCK_STREAM | flags & libc::O_CLOEXEC;
+        self.replace_call(
+            libc::SYS_socket,
+            &[libc::AF_UNIX as u64, socket_type as u64, 0],
+        );
+        Disposition::RunUntilExit(Completion::ConnectRandomStream)
+    }
+
+    pub(super) fn connect_random_stream(&mut self, descriptor: i32) -> io::Result<()> {
+        let process_id = self.task.process.borrow().id;
+        // Another thread may have closed the descriptor.
+        let Ok(socket) = self.tracee.duplicate_descriptor(process_id, descriptor) else {
+            return Ok(());
+        };
+        let mut writer = connect_socket(&socket).context("connect a random stream")?;
+        let seed = self.task.random.read_bytes(32);
+        let mut stream = blake3::Hasher::new().update(&seed).finalize_xof();
+        let token = Arc::clone(&self.shared.random_stream_token);
+        std::thread::Builder::new().spawn(move || {
+            let (_token, mut chunk) = (token, [0; CHUNK_BYTES]);
+            loop {
+                stream.fill(&mut chunk);
+                if writer.write_all(&chunk).is_err() {
+                    return;
+                }
+            }
+        })?;
+        Ok(())
+    }
+}
+
+fn connect_socket(socket: &OwnedFd) -> io::Result<UnixStream> {
+    let listener = net::socket(AddressFamily::UNIX, SocketType::STREAM, None)?;
+    net::bind(&listener, &SocketAddrUnix::new_unnamed())?;
+    net::listen(&listener, 1)?;
+    net::connect(socket, &net::getsockname(&listener)?)?;
+    // With this low-water mark, every read waits for its full length, as one of the device does.
+    let low_water_mark = i32::MAX;
+    // SAFETY: the option's value is one integer, which the kernel only reads.
+    check_errno(unsafe {
+        libc::setsockopt(
+            std::os::fd::AsRawFd::as_raw_fd(socket),
+            libc::SOL_SOCKET,
+            libc::SO_RCVLOWAT,
+            (&raw const low_water_mark).cast(),
+            size_of_val(&low_water_mark) as u32,
+        )
+    })?;
+    Ok(net::accept(&listener)?.into())
+}
