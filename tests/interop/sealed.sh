@@ -36,11 +36,13 @@ install -d -o 12345 "$other_home"
     setpriv --reuid 12345 --regid 12345 --groups 5,6
 ) | diff "$work_directory/expected" -
 
+HEARTH=$HEARTH HEARTH_HOME=$work_directory/root examples/compare-speeds.sh "$collection" probe-polling
+
 status=0
 "$HEARTH" --home "$work_directory/root" build "$collection" --check --isolated --quiet --json \
   >"$work_directory/isolated.json" || status=$?
 differing=$(jq -r '[.[] | select(.difference) | .name] | sort | join(" ")' "$work_directory/isolated.json")
-expected="probe-c-dynamic probe-c-static probe-go probe-python probe-rust probe-shell"
+expected="probe-c-dynamic probe-c-static probe-go probe-polling probe-python probe-rust probe-shell"
 if [ "$status $differing" != "3 $expected" ]; then
   report_failure "isolated: expected status 3 and differences in $expected; got $status and $differing"
 fi
