@@ -23,7 +23,9 @@ with 8 threads, on one ext4 disk, two runs at a load average of 16 on 32 shared 
   readable from memory at once, so the leader replicates while it syncs.
 - **A keyed hash instead of signatures between peers.** Signing and verifying a request and its
   response would add about 140 µs to each call (23 and 47 µs per operation). A static X25519 secret
-  from the charter keys needs no handshake and no further key.
+  from the charter keys needs no handshake and no further key. The construction was first our own, and is now
+  libsodium's `crypto_box`, from `dryoc`. A Noise handshake for each request would cost several X25519 operations, and mutual
+  TLS would need a second listener.
 - **No leader leases for reads.** They would trust clocks, and the fault tests pause processes.
   Concurrent reads share one confirmation round instead.
 - **One request in flight per follower,** at first. A write could wait one extra round trip, which

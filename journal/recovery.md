@@ -49,8 +49,19 @@ build, 8 threads, 145 s in all on a loaded machine.
 | 3 | 3 | 2 | 11,813,069 | safe |
 | 5 | 2 | 1 | 9,272,263 | safe |
 
-Not modelled: membership changes, operator overrides, a crash in the middle of a copy, and a
+Not modelled: membership changes, accepted data loss, a crash in the middle of a copy, and a
 rollback to any state but the first.
+
+## Resuming without one replica
+
+After a majority outage, four intact replicas of five waited for the fifth. `declare-lost` had to be run on each of them, and
+applied to one recovery.
+
+| Option | Result in the model |
+|---|---|
+| Four of five resume unaided | Loses an entry: it was on the absent replica and on two that were restored from backups, which are a minority. The same trace works whenever two replicas are recovering, and with only one the leader rule already applies. So no further case can resume unaided |
+| The declaration as it was | Loses an entry if the declared replica is a paused leader: it still counts the acknowledgement of a replica that has lost its disk since. Found after 16.9 million states |
+| Probes carry the declaration, each peer saves it before it answers, and refuses the declared replica until its ballot is another's | Chosen. Safe in 13.8 and 3.5 million states, with the declared replica as the first and as the second candidate |
 
 ## Torn or corrupt
 

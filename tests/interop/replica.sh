@@ -42,9 +42,7 @@ lost=$devnet/nodes/log-4
 rm -rf "$lost/data" "$lost/node.key"
 for index in 0 1 2 3; do start_replica "$index"; done
 wait_until check_status '.[:4] | all(.status.waiting_for | contains("replica 5"))'
-for index in 0 1 2 3; do
-  "$HEARTH" replica declare-lost 5 --data-directory "$devnet/nodes/log-$index/data"
-done
+"$HEARTH" replica declare-lost 5 --data-directory "$devnet/nodes/log-2/data"
 wait_until check_status 'any(.status.role == "leader")'
 
 keys=$("$HEARTH" key generate --replica "$lost/node.key")

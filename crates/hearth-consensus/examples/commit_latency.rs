@@ -1,5 +1,6 @@
 //! Prints the commit latency, throughput and failover time of five replicas in one process.
 
+#[allow(dead_code)]
 #[path = "../tests/support/mod.rs"]
 mod support;
 

@@ -1,27 +1,40 @@
-//! Message authentication between two replicas.
+//! Authenticated encryption between two replicas: libsodium's `crypto_box` under their charter keys.
 //!
-//! Their Ed25519 keys give a static X25519 secret, as in libsodium's key conversion, and messages
-//! carry a keyed BLAKE3 tag, so a request costs no signature. A request's tag is in its header and
-//! is checked before the body is read. A response's tag covers the request's nonce, so it is
-//! fresh. Requests can be replayed, which every handler tolerates. Confidentiality is TLS's job.
+//! A request's credential is in its header, and is checked before the body is read. The body and the
+//! response are bound to that credential, so a response is fresh. Requests can be replayed, which
+//! every handler tolerates.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use hearth_core::{NetworkId, PublicKey, SecretKey, hash_in_domain};
-use sha2::{Digest, Sha512};
+use dryoc::classic::crypto_box::{
+    Mac, Nonce, crypto_box_beforenm, crypto_box_detached_afternm_inplace,
+    crypto_box_open_detached_afternm_inplace,
+};
+use dryoc::classic::crypto_sign_ed25519::{
+    crypto_sign_ed25519_pk_to_curve25519, crypto_sign_ed25519_sk_to_curve25519,
+};
+use hearth_core::{NetworkId, PublicKey, SecretKey};
 
-const SCHEME: &str = "Hearth-Peer-1 ";
+const SCHEME: &str = "Hearth-Peer-2 ";
 
 #[derive(Clone, Copy)]
-pub(crate) struct PairKey([u8; 32]);
+pub(crate) struct PairKey {
+    network: NetworkId,
+    key: [u8; 32],
+}
 
 /// The content of a request's `Authorization` header.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Credential {
     pub sender_id: u64,
-    nonce: u128,
-    body_hash: [u8; 32],
-    tag: [u8; 32],
+    sealed: Vec<u8>,
+}
+
+/// What a sealed message is, so that none can stand in for another.
+#[derive(BorshSerialize)]
+pub(crate) enum Purpose<'a> {
+    Credential { sender_id: u64 },
+    Request(&'a Credential),
+    Response(&'a Credential),
 }
 
 impl Credential {
@@ -32,69 +45,55 @@ impl Credential {
     pub(crate) fn from_header(header: &str) -> Option<Self> {
         borsh::from_slice(&hex::decode(header.strip_prefix(SCHEME)?).ok()?).ok()
     }
-
-    pub(crate) fn covers_body(&self, body: &[u8]) -> bool {
-        blake3::hash(body) == self.body_hash
-    }
 }
 
 impl PairKey {
-    /// Returns `None` if `peer` is not a curve point of large order.
+    /// Returns `None` if `peer` is not a curve point of prime order.
     pub(crate) fn derive(network: &NetworkId, own: &SecretKey, peer: &PublicKey) -> Option<Self> {
-        let point = CompressedEdwardsY(peer.0)
-            .decompress()
-            .filter(|point| !point.is_small_order())?;
-        let scalar = *Sha512::digest(own.expose_seed()).first_chunk()?;
-        let secret = point.to_montgomery().mul_clamped(scalar).0;
-        let mut keys = [own.public_key().0, peer.0];
-        keys.sort_unstable();
-        Some(Self(hash_in_domain("peer-key", &(network, keys, secret))))
+        let (mut secret_key, mut public_key) = ([0; 32], [0; 32]);
+        let key_pair = [&own.expose_seed()[..], &own.public_key().0].concat();
+        crypto_sign_ed25519_sk_to_curve25519(&mut secret_key, key_pair.first_chunk()?);
+        crypto_sign_ed25519_pk_to_curve25519(&mut public_key, &peer.0).ok()?;
+        Some(Self {
+            network: *network,
+            key: crypto_box_beforenm(&public_key, &secret_key).ok()?,
+        })
     }
 
-    /// A `blake3::Hash` compares in constant time.
-    fn compute_tag(&self, fields: &impl BorshSerialize, body: &[u8]) -> blake3::Hash {
-        blake3::Hasher::new_keyed(&self.0)
-            .update(&hearth_io::wire::encode(fields))
-            .update(body)
-            .finalize()
+    pub(crate) fn seal(&self, purpose: Purpose<'_>, mut message: Vec<u8>) -> Vec<u8> {
+        message.extend(hearth_io::wire::encode(&(self.network, purpose)));
+        let (mut mac, nonce): (Mac, Nonce) = (Mac::default(), rand::random());
+        crypto_box_detached_afternm_inplace(&mut message, &mut mac, &nonce, &self.key);
+        message.extend(mac.iter().chain(&nonce));
+        message
     }
 
-    fn compute_request_tag(&self, credential: &Credential) -> blake3::Hash {
-        self.compute_tag(
-            &("request", credential.sender_id, credential.nonce),
-            &credential.body_hash,
-        )
+    pub(crate) fn open(&self, purpose: Purpose<'_>, sealed: &[u8]) -> Option<Vec<u8>> {
+        let (sealed, nonce) = sealed.split_last_chunk()?;
+        let (ciphertext, mac) = sealed.split_last_chunk()?;
+        let mut message = ciphertext.to_vec();
+        crypto_box_open_detached_afternm_inplace(&mut message, mac, nonce, &self.key).ok()?;
+        let suffix = hearth_io::wire::encode(&(self.network, purpose));
+        message.truncate(message.strip_suffix(&suffix[..])?.len());
+        Some(message)
     }
 
-    pub(crate) fn create_credential(&self, sender_id: u64, body: &[u8]) -> Credential {
-        let mut credential = Credential {
+    pub(crate) fn create_credential(&self, sender_id: u64) -> Credential {
+        Credential {
             sender_id,
-            nonce: rand::random(),
-            body_hash: blake3::hash(body).into(),
-            tag: [0; 32],
-        };
-        credential.tag = self.compute_request_tag(&credential).into();
-        credential
+            sealed: self.seal(Purpose::Credential { sender_id }, Vec::new()),
+        }
     }
 
-    pub(crate) fn is_authentic(&self, credential: &Credential) -> bool {
-        self.compute_request_tag(credential) == credential.tag
-    }
-
-    pub(crate) fn append_response_tag(&self, request: &Credential, response: &mut Vec<u8>) {
-        response.extend(
-            self.compute_tag(&("response", request.tag), response)
-                .as_bytes(),
-        );
-    }
-
-    pub(crate) fn strip_response_tag<'a>(
+    pub(crate) fn is_authentic(
         &self,
-        request: &Credential,
-        response: &'a [u8],
-    ) -> Option<&'a [u8]> {
-        let (body, tag) = response.split_last_chunk::<32>()?;
-        (self.compute_tag(&("response", request.tag), body) == *tag).then_some(body)
+        &Credential {
+            sender_id,
+            ref sealed,
+        }: &Credential,
+    ) -> bool {
+        self.open(Purpose::Credential { sender_id }, sealed)
+            .is_some()
     }
 }
 
@@ -114,12 +113,9 @@ mod tests {
 
     #[test]
     fn only_the_pair_on_the_same_network_accepts_a_request() {
-        let header = derive_key(0, 1, 2)
-            .create_credential(1, b"body")
-            .to_header();
+        let header = derive_key(0, 1, 2).create_credential(1).to_header();
         let mut credential = Credential::from_header(&header).unwrap();
         assert!(derive_key(0, 2, 1).is_authentic(&credential));
-        assert!(credential.covers_body(b"body") && !credential.covers_body(b"bodY"));
         assert!(!derive_key(0, 3, 1).is_authentic(&credential));
         assert!(!derive_key(1, 2, 1).is_authentic(&credential));
         credential.sender_id = 2;
@@ -132,18 +128,15 @@ mod tests {
     #[test]
     fn response_is_bound_to_one_request() {
         let key = derive_key(0, 1, 2);
-        let (first, second) = (
-            key.create_credential(1, b"body"),
-            key.create_credential(1, b"body"),
-        );
-        let mut response = b"answer".to_vec();
-        key.append_response_tag(&first, &mut response);
+        let (first, second) = (key.create_credential(1), key.create_credential(1));
+        let mut response = key.seal(Purpose::Response(&first), b"answer".to_vec());
         assert_eq!(
-            key.strip_response_tag(&first, &response),
-            Some(&b"answer"[..])
+            key.open(Purpose::Response(&first), &response).unwrap(),
+            b"answer"
         );
-        assert_eq!(key.strip_response_tag(&second, &response), None);
+        assert_eq!(key.open(Purpose::Response(&second), &response), None);
+        assert_eq!(key.open(Purpose::Request(&first), &response), None);
         response[0] ^= 1;
-        assert_eq!(key.strip_response_tag(&first, &response), None);
+        assert_eq!(key.open(Purpose::Response(&first), &response), None);
     }
 }

@@ -4,10 +4,12 @@
 //! A replica goes through [`Consensus::open`], [`Consensus::recover`] and [`Consensus::run`], and
 //! serves [`Consensus::create_router`] throughout. The log is never purged, so there are no snapshots.
 
+mod absence;
 mod apply;
 mod authentication;
 mod commit_file;
 mod frame;
+mod handover;
 mod membership;
 mod messages;
 mod network;

@@ -32,13 +32,19 @@ impl Consensus {
     }
 
     /// A replica that missed a membership change would otherwise refuse a new member as its leader.
+    /// The probes also notice the return of a replica that is declared lost.
     pub(crate) async fn discover_members(&self, raft: &Raft) -> Infallible {
         let get_last_contact = || raft.metrics().borrow_watched().last_leader_contact;
         loop {
             let last_contact = get_last_contact();
             tokio::time::sleep(DISCOVERY_INTERVAL).await;
-            if self.get_status().role != Role::Leader && get_last_contact() == last_contact {
-                self.probe_peers().await;
+            let has_no_leader =
+                self.get_status().role != Role::Leader && get_last_contact() == last_contact;
+            let absent_ids = self.list_absent_ids().await;
+            if (has_no_leader || !absent_ids.is_disjoint(&self.0.transport.list_peer_ids()))
+                && let Err(error) = self.probe_peers().await
+            {
+                tracing::warn!(%error, "cannot save the replicas that are declared lost");
             }
         }
     }

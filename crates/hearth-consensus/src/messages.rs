@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 
+use crate::absence::Absences;
 use crate::recovery_rule::Report;
 use crate::types::{Entry, Position, Positions, RaftTypes, Vote};
 
@@ -26,14 +27,19 @@ pub(crate) enum Request {
     },
     /// Answered by the index that a linearizable read must wait for.
     ReadIndex,
-    /// Answered by [`ProbeResponse`].
-    Probe { incarnation: u64 },
+    /// Answered by [`ProbeResponse`], once the receiver has saved `absences`.
+    Probe {
+        incarnation: u64,
+        absences: Absences,
+    },
     /// Answered by a prefix of the entries in `start..end`.
     ReadEntries { start: u64, end: u64 },
     /// Answered by the application's bytes.
     Application(Bytes),
     /// An `Append` that may overtake the request with its `previous` entry, and waits for it.
     PipelinedAppend(AppendRequest),
+    /// Answered by the number of recent samples in which the replica was stalled.
+    CountStalls,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -147,4 +153,5 @@ pub(crate) struct ProbeResponse {
     pub report: Report,
     pub positions: Positions,
     pub applied_index: u64,
+    pub absences: Absences,
 }

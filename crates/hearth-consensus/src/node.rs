@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
@@ -15,6 +16,7 @@ use openraft::{ServerState, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
+use crate::absence::Absences;
 use crate::apply::{Applier, Progress, SharedStateMachine};
 use crate::messages::Request;
 use crate::network::Network;
@@ -76,6 +78,10 @@ pub(crate) struct Shared {
     pub transport: Arc<Transport>,
     pub incarnation: u64,
     pub fence: tokio::sync::Mutex<FenceState>,
+    /// Held for reading while a peer's append or vote request is handled.
+    pub absences: Arc<tokio::sync::RwLock<Absences>>,
+    /// One bit for each recent sample, the newest lowest.
+    pub stall_samples: AtomicU32,
     pub progress: watch::Sender<Progress>,
     /// Present from the end of recovery until shutdown.
     raft: Mutex<Option<Raft>>,
@@ -137,6 +143,8 @@ impl Consensus {
                 .get_voter_ids(),
         };
         Ok(Self(Arc::new(Shared {
+            absences: Arc::new(Absences::read(&config.directory)?.into()),
+            stall_samples: 0.into(),
             transport: Arc::new(Transport::new(config, store.clone(), progress.subscribe())?),
             store,
             incarnation: rand::random(),
@@ -232,6 +240,7 @@ impl Consensus {
             never = self.monitor_contact(&last_contact) => match never {},
             never = self.maintain_membership(&raft) => match never {},
             never = self.discover_members(&raft) => match never {},
+            never = self.monitor_stalls(&raft) => match never {},
             never = self.campaign_after_start(&raft) => match never {},
             never = self.save_committed_periodically() => match never {},
         };

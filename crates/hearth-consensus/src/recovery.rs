@@ -1,6 +1,6 @@
 //! Carries out the [recovery rule](crate::recovery_rule) before openraft starts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use hearth_io::fs::{ignore_not_found, sync_directory, write_durable};
 
 use crate::Consensus;
+use crate::absence::Absences;
 use crate::commit_file::read_committed;
 use crate::messages::{ProbeResponse, Request};
 use crate::recovery_rule::{
@@ -80,10 +81,13 @@ pub(crate) struct Round {
     positions: BTreeMap<u64, Positions>,
     applied_indexes: BTreeMap<u64, u64>,
     errors: BTreeMap<u64, String>,
+    /// The replicas that each of `reports` refuses.
+    absent_ids: BTreeSet<u64>,
 }
 
 impl Round {
     fn insert(&mut self, id: u64, response: ProbeResponse) {
+        self.absent_ids = &self.absent_ids & &response.absences.list_absent_ids();
         self.reports.insert(id, response.report);
         self.positions.insert(id, response.positions);
         self.applied_indexes.insert(id, response.applied_index);
@@ -100,8 +104,9 @@ impl Round {
                     )
                 };
                 format!(
-                    "a leader with a recovered majority, or an answer from {}; if a replica is gone for good, run `hearth replica declare-lost`",
-                    ids.iter().map(describe).collect::<Vec<_>>().join(", ")
+                    "a leader with a recovered majority, or an answer from {}; to continue without, run `hearth replica declare-lost {} --data-directory DIR` on one waiting replica",
+                    ids.iter().map(describe).collect::<Vec<_>>().join(", "),
+                    ids.iter().map(u64::to_string).collect::<Vec<_>>().join(" ")
                 )
             }
             Wait::MajorityLost(ids) => format!(
@@ -128,8 +133,16 @@ impl Consensus {
         let mut previous_incarnations = BTreeMap::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
-            let recovery_override = read_recovery_override(&config.directory)?;
-            let round = self.probe_peers().await;
+            let mut recovery_override = read_recovery_override(&config.directory)?;
+            if !recovery_override.lost_replica_ids.is_empty() {
+                let ids = std::mem::take(&mut recovery_override.lost_replica_ids);
+                self.merge_absences(&Absences::from_ids(&ids)).await?;
+                write_recovery_override(&config.directory, &recovery_override)?;
+            }
+            let round = self.probe_peers().await?;
+            recovery_override
+                .lost_replica_ids
+                .clone_from(&round.absent_ids);
             let decision = match plan_from_leader(config.id, &round.reports) {
                 Some(plan) => Ok(plan),
                 None => plan_from_all(
@@ -192,7 +205,7 @@ impl Consensus {
         saved_index.max(common_index.min(round.applied_indexes[&source_id]))
     }
 
-    pub(crate) fn describe_replica(&self) -> ProbeResponse {
+    pub(crate) fn describe_replica(&self, absences: Absences) -> ProbeResponse {
         // Read first: once this is true, the store holds the recovered vote.
         let is_running = self.get_raft().is_ok();
         // Read before the positions, which then hold this entry.
@@ -216,14 +229,18 @@ impl Consensus {
             report,
             positions: state.positions.clone(),
             applied_index,
+            absences,
         }
     }
 
-    /// Asks every known peer, and stops early once the first rule applies.
-    pub(crate) async fn probe_peers(&self) -> Round {
+    /// Asks every known peer, and exchanges absences with it. A recovering replica stops early once
+    /// the first rule applies.
+    pub(crate) async fn probe_peers(&self) -> std::io::Result<Round> {
+        let mut absences = self.0.absences.read().await.clone();
         let transport = &self.0.transport;
         let request = &Request::Probe {
             incarnation: self.0.incarnation,
+            absences: absences.clone(),
         };
         let probe = |id| async move {
             (
@@ -235,9 +252,13 @@ impl Consensus {
         };
         let mut probes: FuturesUnordered<_> =
             transport.list_peer_ids().into_iter().map(probe).collect();
-        let mut round = Round::default();
-        round.insert(transport.config.id, self.describe_replica());
-        while plan_from_leader(transport.config.id, &round.reports).is_none()
+        let mut round = Round {
+            absent_ids: absences.list_absent_ids(),
+            ..Round::default()
+        };
+        round.insert(transport.config.id, self.describe_replica(absences.clone()));
+        while (self.get_raft().is_ok()
+            || plan_from_leader(transport.config.id, &round.reports).is_none())
             && let Some((id, result)) = probes.next().await
         {
             match result {
@@ -246,6 +267,8 @@ impl Consensus {
                         response.report.last,
                         &response.report.membership,
                     );
+                    absences.record_report(id, &response.report);
+                    self.merge_absences(&response.absences).await?;
                     round.insert(id, response);
                 }
                 Err(error) => drop(
@@ -255,7 +278,8 @@ impl Consensus {
                 ),
             }
         }
-        round
+        self.merge_absences(&absences).await?;
+        Ok(round)
     }
 
     /// Makes the local log equal to `source`, unless it is at least as advanced already. Returns

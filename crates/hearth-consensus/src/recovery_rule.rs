@@ -42,11 +42,12 @@ pub struct Report {
     pub membership: Membership,
 }
 
-/// An operator's statements, which apply to one recovery.
+/// An operator's statements.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RecoveryOverride {
-    /// Replicas that are stopped and will never run again. Each counts as a lost disk.
+    /// Replicas whose appends and vote requests every reporting replica refuses. Each counts as a
+    /// lost disk.
     pub lost_replica_ids: BTreeSet<u64>,
     /// Continues although the lost disks could have held the only copies of acknowledged entries.
     pub accept_data_loss: bool,

@@ -19,7 +19,8 @@ use hearth_io::{Borsh, HttpError};
 use openraft::raft::{self, VoteRequest};
 
 use crate::Consensus;
-use crate::authentication::Credential;
+use crate::absence::Absences;
+use crate::authentication::{Credential, Purpose};
 use crate::messages::{
     AppendRequest, AppendResponse, Fence, ProbeResponse, Request, VoteDecision, VoteResponse,
 };
@@ -88,17 +89,14 @@ impl Consensus {
             let body = axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES)
                 .await
                 .map_err(HttpError::bad_request)?;
-            if !credential.covers_body(&body) {
-                return Err(HttpError::forbidden(
-                    "the credential does not cover the request body",
-                ));
-            }
+            let body = (key.open(Purpose::Request(&credential), &body)).ok_or_else(|| {
+                HttpError::forbidden("the credential does not cover the request body")
+            })?;
             let request = borsh::from_slice(&body).map_err(HttpError::bad_request)?;
-            let mut response = consensus
+            let response = consensus
                 .handle_request(sender_id, request, handler)
                 .await?;
-            key.append_response_tag(&credential, &mut response);
-            Ok(response)
+            Ok::<_, HttpError>(key.seal(Purpose::Response(&credential), response))
         };
         let consensus = self.clone();
         let list_members = move || async move {
@@ -130,21 +128,37 @@ impl Consensus {
     where
         F: Future<Output = Result<Bytes, HttpError>>,
     {
+        if let Request::PipelinedAppend(request) = &request {
+            // Without the wait, the leader would take the conflict for a reverted log.
+            let previous = request.previous.unwrap_or_default();
+            tokio::time::timeout(REORDER_TIMEOUT, self.0.store.wait_for_entry(previous))
+                .await
+                .map_err(|_| {
+                    HttpError::unavailable(format!(
+                        "entry {} did not arrive within {REORDER_TIMEOUT:?}",
+                        previous.index
+                    ))
+                })?;
+        }
+        let mut absences = None;
+        if let Request::Append(_)
+        | Request::PipelinedAppend(_)
+        | Request::PreVote { .. }
+        | Request::Vote { .. } = request
+            && absences
+                .insert(self.0.absences.read().await)
+                .list_absent_ids()
+                .contains(&sender_id)
+        {
+            return Err(HttpError::unavailable(format!(
+                "replica {sender_id} is declared lost, and must first follow another leader"
+            )));
+        }
         Ok(match request {
-            Request::Append(request) => self.append_entries(request).await?,
-            Request::PipelinedAppend(request) => {
-                // Without the wait, the leader would take the conflict for a reverted log.
-                let previous = request.previous.unwrap_or_default();
-                tokio::time::timeout(REORDER_TIMEOUT, self.0.store.wait_for_entry(previous))
-                    .await
-                    .map_err(|_| {
-                        HttpError::unavailable(format!(
-                            "entry {} did not arrive within {REORDER_TIMEOUT:?}",
-                            previous.index
-                        ))
-                    })?;
+            Request::Append(request) | Request::PipelinedAppend(request) => {
                 self.append_entries(request).await?
             }
+            Request::CountStalls => encode(&self.count_stalls()),
             Request::PreVote { vote, last } => {
                 let result = self
                     .get_raft_for_peer()?
@@ -174,8 +188,15 @@ impl Consensus {
                     .await
                     .map_err(HttpError::unavailable)?,
             ),
-            Request::Probe { incarnation } => {
-                encode(&self.answer_probe(sender_id, incarnation).await)
+            Request::Probe {
+                incarnation,
+                absences,
+            } => {
+                let absences = self
+                    .merge_absences(&absences)
+                    .await
+                    .map_err(HttpError::unavailable)?;
+                encode(&self.answer_probe(sender_id, incarnation, absences).await)
             }
             Request::ReadEntries { start, end } => encode(
                 &self
@@ -197,11 +218,16 @@ impl Consensus {
         )))
     }
 
-    async fn answer_probe(&self, sender_id: u64, incarnation: u64) -> ProbeResponse {
+    async fn answer_probe(
+        &self,
+        sender_id: u64,
+        incarnation: u64,
+        absences: Absences,
+    ) -> ProbeResponse {
         let mut state = self.0.fence.lock().await;
         if state.incarnations.insert(sender_id, incarnation) != Some(incarnation) {
             state.fence = rand::random();
         }
-        self.describe_replica()
+        self.describe_replica(absences)
     }
 }

@@ -183,6 +183,12 @@ impl Store {
         self.state.lock()
     }
 
+    /// Returns the number of durable entries, and of appended ones.
+    pub(crate) fn get_write_progress(&self) -> (u64, u64) {
+        let state = self.state.lock();
+        (state.durable_count, state.positions.last.index + 1)
+    }
+
     pub(crate) async fn wait_for_failure(&self) -> anyhow::Error {
         let error = anyhow::anyhow!("the log's storage failed: {}", self.failure.wait().await);
         hearth_io::hint::add_hint(

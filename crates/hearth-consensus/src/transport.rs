@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::apply::Progress;
-use crate::authentication::PairKey;
+use crate::authentication::{PairKey, Purpose};
 use crate::messages::Request;
 use crate::store::Store;
 use crate::types::{Member, Membership, Position};
@@ -153,8 +153,11 @@ impl Transport {
         timeout: Duration,
     ) -> Result<T, PeerError> {
         let (url, key) = self.find_peer(id).ok_or(PeerError::UnknownReplica(id))?;
-        let body = hearth_io::wire::encode(request);
-        let credential = key.create_credential(self.config.id, &body);
+        let credential = key.create_credential(self.config.id);
+        let body = key.seal(
+            Purpose::Request(&credential),
+            hearth_io::wire::encode(request),
+        );
         let request = self
             .client
             .post(url + PEER_PATH)
@@ -163,8 +166,8 @@ impl Transport {
             hearth_io::wire::fetch_bytes(request.body(body).timeout(timeout), MAX_BODY_BYTES)
                 .await?;
         let body = key
-            .strip_response_tag(&credential, &response)
+            .open(Purpose::Response(&credential), &response)
             .ok_or(PeerError::Unauthenticated(id))?;
-        Ok(borsh::from_slice(body).map_err(RequestError::Malformed)?)
+        Ok(borsh::from_slice(&body).map_err(RequestError::Malformed)?)
     }
 }

@@ -232,8 +232,8 @@ async fn lost_replica_is_declared_and_replaced() {
     };
     for id in 0..2 {
         group.start_replica(id);
-        write_recovery_override(&group.get_directory(id), &recovery_override).unwrap();
     }
+    write_recovery_override(&group.get_directory(0), &recovery_override).unwrap();
     group.start_replica(3);
     group.commit([MEMBERS_PREFIX, &[0, 1, 3]].concat()).await;
     let expected_ids = BTreeSet::from([0, 1, 3]);
@@ -363,4 +363,51 @@ async fn a_long_log_is_replayed_in_small_batches() {
     for id in 0..3 {
         check_replay(&group, id).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_declaration_survives_restarts_and_ends_when_the_replica_returns() {
+    let mut group = Group::start(5);
+    group.commit("a").await;
+    group.assert_commands(&["a"]).await;
+    let restart_four = async |group: &mut Group| {
+        for id in Vec::from_iter(group.replicas.keys().copied()) {
+            group.stop_replica(id).await.unwrap();
+        }
+        (0..4).for_each(|id| group.start_replica(id));
+    };
+    restart_four(&mut group).await;
+    wait_for_reason(&group, 1, "`hearth replica declare-lost 4 ").await;
+    let recovery_override = RecoveryOverride {
+        lost_replica_ids: [4].into(),
+        ..RecoveryOverride::default()
+    };
+    write_recovery_override(&group.get_directory(1), &recovery_override).unwrap();
+    group.assert_commands(&["a"]).await;
+    restart_four(&mut group).await;
+    group.commit("b").await;
+    group.start_replica(4);
+    group.assert_commands(&["a", "b"]).await;
+    for replica in group.replicas.values().take(4) {
+        wait_until("the declaration ends", async || {
+            replica.consensus.list_absent_ids().await.is_empty()
+        })
+        .await;
+    }
+    restart_four(&mut group).await;
+    wait_for_reason(&group, 1, "an answer from replica 4").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_leader_hands_over() {
+    let group = Group::start(3);
+    group.assert_commands(&[]).await;
+    let leader_id = group.wait_for_leader().await;
+    group.replicas[&leader_id].is_slow.store(true, Relaxed);
+    wait_until("another replica leads", async || {
+        group.commit("a").await;
+        group.wait_for_leader().await != leader_id
+    })
+    .await;
+    group.assert_commands(&["a"]).await;
 }

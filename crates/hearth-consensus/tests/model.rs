@@ -71,6 +71,8 @@ struct State {
     recoveries: BTreeMap<usize, Recovery>,
     campaigns: Vec<Campaign>,
     lost_disks: Bits,
+    /// The replicas that have saved the declaration.
+    refusing: Bits,
     committed_terms: Bits,
     has_recovered_by_leader: bool,
     has_recovered_by_all: bool,
@@ -112,6 +114,23 @@ enum Variant {
     Correct,
     TrustOwnDisk,
     WithoutFences,
+    /// [`ABSENT_ID`] is declared lost and counts as a lost disk, but keeps running.
+    Declared,
+    /// As `Declared`, but its peers keep accepting its requests.
+    DeclaredWithoutRefusal,
+    /// As `Declared`, but by the replicas themselves, so it does not count as a lost disk.
+    Unaided,
+}
+
+const ABSENT_ID: usize = 0;
+
+impl Variant {
+    fn has_absent_replica(self) -> bool {
+        matches!(
+            self,
+            Self::Declared | Self::DeclaredWithoutRefusal | Self::Unaided
+        )
+    }
 }
 
 struct Group {
@@ -153,6 +172,15 @@ impl Group {
     }
 
     fn apply_raft_action(&self, state: &mut State, action: Action) -> Option<()> {
+        // A declaration can end as soon as the absent replica's campaign has.
+        if let Action::Vote { term, id } | Action::Append { term, id } = action
+            && self.variant != Variant::DeclaredWithoutRefusal
+            && contains(state.refusing, id)
+            && self.candidate_ids[usize::from(term) - 1] == ABSENT_ID
+            && self.is_active(state, term)
+        {
+            return None;
+        }
         let accept_term = |replica: &mut Replica, term: u8| {
             (replica.phase != Phase::Recovering && replica.term <= term).then(|| {
                 if replica.term < term {
@@ -218,6 +246,7 @@ impl Group {
                 if let Some(disk_state) = loss {
                     (replica.disk_state, replica.term, replica.log) = (disk_state, 0, 0);
                     state.lost_disks |= 1 << id;
+                    state.refusing &= !(1 << id);
                 }
                 (restart_count < self.max_restart_count && !self.is_majority(state.lost_disks))
                     .then_some(())?;
@@ -234,6 +263,9 @@ impl Group {
                 .then_some(())?;
                 let is_first_probe = !contains(recovery.probed, peer_id);
                 recovery.probed |= 1 << peer_id;
+                if self.variant.has_absent_replica() {
+                    state.refusing |= 1 << id | 1 << peer_id;
+                }
                 if is_first_probe {
                     self.replace_fence(state, peer_id);
                 }
@@ -241,7 +273,9 @@ impl Group {
             Action::RepeatRound { id } => {
                 let recovery = state.recoveries.get_mut(&id)?;
                 let answers = std::mem::take(&mut recovery.answers);
-                (answers.len() == self.replica_count - 1).then_some(())?;
+                (answers.len() + usize::from(self.variant.has_absent_replica())
+                    >= self.replica_count - 1)
+                    .then_some(())?;
                 recovery.previous_incarnations = answers
                     .iter()
                     .map(|(id, replica)| (*id as u64, replica.incarnation.into()))
@@ -291,7 +325,15 @@ impl Group {
                 own_id,
                 &reports,
                 &previous_incarnations,
-                &RecoveryOverride::default(),
+                &RecoveryOverride {
+                    lost_replica_ids: (self
+                        .variant
+                        .has_absent_replica()
+                        .then_some(ABSENT_ID as u64)
+                        .into_iter())
+                    .collect(),
+                    accept_data_loss: false,
+                },
             )
             .ok()?
         };
@@ -338,7 +380,11 @@ impl Model for Group {
             replicas: vec![replica; self.replica_count],
             recoveries: BTreeMap::new(),
             campaigns: Vec::new(),
-            lost_disks: 0,
+            lost_disks: Bits::from(matches!(
+                self.variant,
+                Variant::Declared | Variant::DeclaredWithoutRefusal
+            )) << ABSENT_ID,
+            refusing: 0,
             committed_terms: 0,
             has_recovered_by_leader: false,
             has_recovered_by_all: false,
@@ -395,7 +441,7 @@ impl Model for Group {
 }
 
 fn check_group(group: Group) {
-    let is_correct = group.variant == Variant::Correct;
+    let is_correct = matches!(group.variant, Variant::Correct | Variant::Declared);
     let thread_count = std::thread::available_parallelism()
         .map_or(1, usize::from)
         .min(8);
@@ -474,4 +520,65 @@ fn five_replicas_are_unsafe_without_fences() {
         variant: Variant::WithoutFences,
         ..FIVE_REPLICAS
     });
+}
+
+#[test]
+#[ignore = "needs a release build"]
+fn a_replica_that_is_declared_lost_can_safely_keep_running() {
+    for candidate_ids in [&[ABSENT_ID, 1], &[1, ABSENT_ID]] {
+        check_group(Group {
+            candidate_ids,
+            variant: Variant::Declared,
+            ..FIVE_REPLICAS
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs a release build"]
+fn a_declaration_is_unsafe_unless_the_peers_refuse_the_replica() {
+    check_group(Group {
+        variant: Variant::DeclaredWithoutRefusal,
+        ..FIVE_REPLICAS
+    });
+}
+
+#[test]
+fn resuming_unaided_without_one_replica_is_unsafe() {
+    check_group(Group {
+        variant: Variant::Unaided,
+        ..THREE_REPLICAS
+    });
+}
+
+#[test]
+fn resuming_unaided_with_four_of_five_replicas_is_unsafe() {
+    let group = Group {
+        max_restart_count: 2,
+        variant: Variant::Unaided,
+        ..FIVE_REPLICAS
+    };
+    let elect = |term, [first, second]: [usize; 2]| {
+        [
+            Action::Campaign,
+            Action::Vote { term, id: first },
+            Action::Vote { term, id: second },
+            Action::Elect { term },
+        ]
+    };
+    let mut actions = elect(1, [1, 2]).to_vec();
+    for id in [1, 2] {
+        let loss = Some(DiskState::Intact);
+        actions.extend([Action::Append { term: 1, id }, Action::Restart { id, loss }]);
+    }
+    for last in [Action::RepeatRound { id: 1 }, Action::Recover { id: 1 }] {
+        actions.extend([2, 3, 4].map(|peer_id| Action::Probe { id: 1, peer_id }));
+        actions.push(last);
+    }
+    actions.extend(elect(2, [3, 4]));
+    let apply = |state, action| group.next_state(&state, action).unwrap();
+    let state = actions
+        .into_iter()
+        .fold(group.init_states().remove(0), apply);
+    assert!(!is_safe(&group, &state));
 }

@@ -136,7 +136,7 @@ pub(crate) fn convert_log_error(error: LogError) -> anyhow::Error {
     let (status, hint) = match error {
         LogError::Unavailable { .. } => (
             ExitStatus::Unavailable,
-            "check that a majority of the log's replicas is running; a retry is safe",
+            "`hearth replica status` shows what the replicas wait for. After most of them were down, start all of them or run `hearth replica declare-lost`. A retry is safe",
         ),
         LogError::Rejected(Rejection::RateLimited) => {
             (ExitStatus::Unavailable, "retry in a minute")

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -22,6 +22,7 @@ pub(crate) const MEMBERS_PREFIX: &[u8] = b"members:";
 struct Recorder {
     commands: Arc<Mutex<Vec<Bytes>>>,
     max_batch_length: Arc<AtomicUsize>,
+    is_slow: Arc<AtomicBool>,
     all_members: Vec<Member>,
     member_ids: Vec<u8>,
 }
@@ -33,6 +34,9 @@ impl StateMachine for Recorder {
 
     fn apply(&mut self, commands: &[Command]) -> anyhow::Result<Vec<Bytes>> {
         self.max_batch_length.fetch_max(commands.len(), Relaxed);
+        if self.is_slow.load(Relaxed) {
+            std::thread::sleep(Duration::from_millis(450));
+        }
         for command in commands {
             if let Some(ids) = command.bytes.strip_prefix(MEMBERS_PREFIX) {
                 self.member_ids = ids.to_vec();
@@ -57,6 +61,8 @@ pub(crate) struct Replica {
     pub consensus: Consensus,
     pub commands: Arc<Mutex<Vec<Bytes>>>,
     pub max_batch_length: Arc<AtomicUsize>,
+    /// Makes applying take as long as on a disk with 20 operations a second.
+    pub is_slow: Arc<AtomicBool>,
     pub task: JoinHandle<anyhow::Result<()>>,
     shutdown: CancellationToken,
 }
@@ -141,7 +147,9 @@ impl Group {
             CancellationToken::new(),
         );
         let max_batch_length = Arc::<AtomicUsize>::default();
+        let is_slow = Arc::<AtomicBool>::default();
         let recorder = Recorder {
+            is_slow: is_slow.clone(),
             max_batch_length: max_batch_length.clone(),
             commands: commands.clone(),
             all_members: self.members.clone(),
@@ -164,6 +172,7 @@ impl Group {
                 consensus,
                 commands,
                 max_batch_length,
+                is_slow,
                 task,
                 shutdown,
             },

@@ -45,12 +45,13 @@ enum Command {
         #[command(flatten)]
         network: NetworkArguments,
     },
-    /// Let a waiting replica recover without replicas that are permanently lost.
+    /// Let the log resume without replicas that do not answer after an outage.
     ///
-    /// Run it on each replica that waits. It applies to that replica's current or next recovery
-    /// only. Declaring a replica that is still running can lose acknowledged records.
+    /// Run it once, on any replica that waits. It lasts across restarts, and ends when the declared
+    /// replica returns. The declared replicas and those that were restored from a backup must
+    /// together be a minority.
     DeclareLost {
-        /// The replicas that are stopped and whose disks will never return.
+        /// The replicas that do not answer.
         #[arg(value_name = "ID", required_unless_present = "accept_data_loss")]
         ids: Vec<u64>,
         /// The data directory of the replica that waits.
@@ -134,8 +135,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             let directory = hearth_log::Layout::new(&data_directory).raft_directory;
             hearth_consensus::write_recovery_override(&directory, &recovery_override)
                 .with_exit_status(ExitStatus::InvalidInput)?;
-            let text = "Saved for this replica's current or next recovery. Check `hearth replica \
-                        status`.";
+            let text =
+                "Saved. This replica passes it on to the others. Check `hearth replica status`.";
             context.print_report(&recovery_override, |_| text.to_owned())
         }
     }
