@@ -1,11 +1,12 @@
 //! The planner and the dispatchers on generated workloads, in virtual time. The simulator reports a
-//! violation for a forged acceptance, an action without a verdict, an output on no mirror, an action
-//! that a subscriber never built and a provisional output that is not the reference operator's.
+//! violation for a forged acceptance, an action without a verdict, an output on no mirror and an action
+//! that a subscriber never built.
 
 use hearth_bench::generate::{GenerateOptions, NodeFault, Shape, generate_workload};
 use hearth_bench::simulate::{SimulateOptions, SimulationReport, simulate_workload};
 use hearth_bench::workload::{
-    Behaviour, Event, EventKind, FaultKind, FaultRole, NondeterminismKind, Phase, Workload,
+    Behaviour, Event, EventKind, FaultKind, FaultRole, NondeterminismCause, NondeterminismKind,
+    Phase, Workload,
 };
 
 fn simulate_with(workload: &Workload, options: &SimulateOptions) -> SimulationReport {
@@ -52,6 +53,8 @@ fn create_plain_workload(shape: Shape, operator_count: usize, slot_count: u32) -
     .unwrap();
     for package in &mut workload.packages {
         (package.cpu_ms, package.nondeterminism_kind) = (1_000.0, NondeterminismKind::None);
+        package.embedded_deps = Some(Vec::new());
+        package.nondeterminism_cause = NondeterminismCause::Irreducible;
     }
     for operator in &mut workload.fleet.operators {
         operator.behaviour = Behaviour::Honest;
@@ -127,7 +130,7 @@ fn the_same_seed_gives_the_same_figures() {
 }
 
 #[test]
-fn dependents_of_a_nondeterministic_core_library_are_built_against_the_reference_output() {
+fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
     for operator_count in [3, 4, 8, 100, 400] {
         let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
         let core = &mut workload.packages[0];

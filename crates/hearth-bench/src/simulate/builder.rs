@@ -1,13 +1,19 @@
 //! The model of a builder: the poll protocol of the real one, and its operator's script.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 
 use hearth_api::scheduler::{
-    ActiveRun, Assignment, FinishedRun, LeaseId, POLL_WAIT_MS, Poll, PollResponse, RunResult,
+    ActiveRun, Assignment, Build, FinishedRun, LeaseId, POLL_WAIT_MS, Poll, PollResponse, RunPhase,
+    RunResult, Task,
 };
-use hearth_core::{ActionId, BlobId, BlobRef, KeyIndex, OperatorId, Outcome, Platform, Record};
-use hearth_scheduler::Millis;
-use hearth_scheduler::protocol::NodeIndex;
+use hearth_core::{
+    ActionId, BlobId, BlobRef, KeyIndex, NondeterminismCause, OperatorId, Outcome, Outputs,
+    Platform, Recipe, Record, Resources,
+};
+use hearth_planner::Millis;
+use hearth_planner::protocol::{JobId, NodeIndex};
+use rand::RngExt;
 
 use super::transfer::{Fetch, InputCache};
 use super::world::{Event, World};
@@ -23,12 +29,11 @@ const FINISHED_LEASE_COUNT: usize = 16;
 pub(super) struct Run {
     pub lease: LeaseId,
     action: ActionId,
-    started_at: Millis,
+    task: Arc<Task>,
     script: RunScript,
-    output_bytes: u64,
     pub fetch: Fetch,
-    /// The duration after the inputs have arrived.
-    pub build_ms: Millis,
+    /// When every input is fetched or built.
+    build_starts_at: Millis,
 }
 
 #[derive(Debug)]
@@ -46,6 +51,8 @@ pub(super) struct Builder {
     unreported_runs: Vec<(u64, FinishedRun)>,
     finished_leases: VecDeque<LeaseId>,
     pub cache: InputCache,
+    /// When the machine's copy of each local input is ready.
+    local_copies: HashMap<ActionId, Millis>,
     /// Indexed by direction.
     pub links: [Link; 2],
 }
@@ -74,7 +81,8 @@ impl Builder {
             runs: Vec::new(),
             unreported_runs: Vec::new(),
             finished_leases: VecDeque::new(),
-            cache: InputCache::new(),
+            cache: InputCache::default(),
+            local_copies: HashMap::new(),
             links: [Link::new(Some(link_mbit_s)); 2],
         }
     }
@@ -84,11 +92,12 @@ impl Builder {
     }
 
     pub(super) fn clear_cache(&mut self) {
-        self.cache = InputCache::new();
+        self.cache = InputCache::default();
     }
 
-    fn end_run(&mut self, index: usize, result: RunResult) {
-        let Run { lease, action, .. } = self.runs.swap_remove(index);
+    /// `run` is already removed from the active ones.
+    fn report_run(&mut self, now: Millis, run: &Run, result: RunResult) {
+        let Run { lease, action, .. } = *run;
         self.cache
             .retain_downloads(self.runs.iter().map(|run| &run.fetch));
         self.finished_leases.truncate(FINISHED_LEASE_COUNT);
@@ -98,22 +107,51 @@ impl Builder {
             FinishedRun {
                 lease,
                 action,
+                level: run.task.build.level,
+                build_ms: now.saturating_sub(run.build_starts_at),
                 result,
             },
         ));
     }
 }
 
-/// Returns an id that is unique to the action and the variant.
-pub(super) fn compute_output(action: &ActionId, variant: OutputVariant, size: u64) -> BlobRef {
-    let mut id = action.0;
-    for (byte, nonce_byte) in id.iter_mut().zip(variant.to_nonce().to_le_bytes()) {
+/// Returns an id that is unique to the action, the index of the output and the variant.
+pub(super) fn compute_blob_id(
+    action: &ActionId,
+    output_index: u64,
+    variant: OutputVariant,
+) -> BlobId {
+    let (mut id, nonce) = (action.0, variant.to_nonce() ^ (output_index << 32));
+    for (byte, nonce_byte) in id.iter_mut().zip(nonce.to_le_bytes()) {
         *byte ^= nonce_byte;
     }
-    BlobRef {
-        id: BlobId(id),
-        size,
-    }
+    BlobId(id)
+}
+
+/// The output `out` has `output_bytes`, and is canonical unless `is_out_affected`.
+pub(super) fn compute_outputs(
+    action: &ActionId,
+    recipe: &Recipe,
+    variant: OutputVariant,
+    is_out_affected: bool,
+    output_bytes: u64,
+) -> Outputs {
+    let outputs = (0..).zip(recipe.list_output_names()).map(|(index, name)| {
+        let variant = if name.is_default() && !is_out_affected {
+            OutputVariant::Canonical
+        } else {
+            variant
+        };
+        let size = if name.is_default() { output_bytes } else { 1 };
+        (
+            name.clone(),
+            BlobRef {
+                id: compute_blob_id(action, index, variant),
+                size,
+            },
+        )
+    });
+    outputs.collect()
 }
 
 pub(super) fn truncate_id(id: &BlobId) -> u64 {
@@ -148,13 +186,21 @@ impl World<'_> {
         let describe_run = |run: &Run| ActiveRun {
             lease: run.lease,
             action: run.action,
-            elapsed_ms: now - run.started_at,
+            level: run.task.build.level,
+            phase: if now < run.build_starts_at {
+                RunPhase::Fetching
+            } else {
+                RunPhase::Building
+            },
+            build_ms: now.saturating_sub(run.build_starts_at),
         };
         let poll = Box::new(Poll {
             sequence: builder.sequence,
             platform: Platform::clone(&self.platform),
             profiles: Vec::new(),
             slot_count: builder.slot_count,
+            capacity: Resources::default(),
+            is_accepting_runs: true,
             active_runs: builder.runs.iter().map(describe_run).collect(),
             finished_runs: builder
                 .unreported_runs
@@ -198,7 +244,8 @@ impl World<'_> {
         let mut needs_poll = sequence == builder.sequence;
         for lease in response.cancelled_leases {
             if let Some(index) = builder.runs.iter().position(|run| run.lease == lease) {
-                builder.end_run(index, RunResult::Cancelled);
+                let run = builder.runs.swap_remove(index);
+                builder.report_run(self.now, &run, RunResult::Cancelled);
                 needs_poll = true;
             }
         }
@@ -217,48 +264,116 @@ impl World<'_> {
         {
             return;
         }
-        let package_name = strip_rename_suffix(assignment.recipe.name.as_str());
-        let (action, package) = (assignment.compute_action_id(), &self.packages[package_name]);
+        let (task, operator) = (assignment.task.clone(), builder.operator);
+        let package_name = strip_rename_suffix(task.build.recipe.name.as_str());
+        let (action, package) = (task.build.compute_action_id(), &self.packages[package_name]);
         let script = choose_run_script(
             &builder.behaviour,
             package,
             &action.0,
+            task.build.level,
             self.has_collusion_started,
             &mut self.rng,
         );
-        let mut work_ms = match self.options.exact_durations {
-            true => package.cpu_ms,
-            false => sample_work_ms(package, self.is_setup, &mut self.rng),
-        };
-        if self.is_setup {
-            work_ms *= self.options.setup_time_factor;
-        }
         let mut run = Run {
             lease,
             action,
-            started_at: self.now,
+            task: task.clone(),
             script,
-            output_bytes: package.output_bytes,
             fetch: Fetch::default(),
-            build_ms: (work_ms / builder.speed).round() as Millis,
+            build_starts_at: self.now,
         };
         let finish = Event::Finish { key, lease };
         match script {
             RunScript::Stall => {}
             RunScript::Forge if !self.options.slow_forgers => self.push_event(0, finish),
             RunScript::ReportFailure => self.push_event(0, finish),
-            _ => run.fetch = self.start_fetch(key, assignment),
+            _ => {
+                (run.fetch, run.build_starts_at) = (self.start_fetch(key, assignment), Millis::MAX)
+            }
         }
         self.builders[key.0 as usize].runs.push(run);
-        if self.observer.count_run(
-            self.now,
-            self.builders[key.0 as usize].operator,
+        let job = JobId {
             action,
-            package_name,
-        ) == 1
+            level: task.build.level,
+        };
+        if self
+            .observer
+            .count_run(self.now, operator, job, package_name)
+            == 1
         {
-            self.publish_unassigned(action, package_name);
+            self.publish_unassigned(job, &task.build.recipe);
         }
+    }
+
+    fn sample_build_ms(&mut self, key: KeyIndex, build: &Build) -> Millis {
+        let package = &self.packages[strip_rename_suffix(build.recipe.name.as_str())];
+        let work_ms = match self.options.exact_durations {
+            true => package.cpu_ms,
+            false => sample_work_ms(package, self.is_setup, &mut self.rng),
+        };
+        let factor = if self.is_setup {
+            self.options.setup_time_factor
+        } else {
+            1.0
+        };
+        (factor * work_ms / self.builders[key.0 as usize].speed).round() as Millis
+    }
+
+    /// Builds the local inputs that the machine lacks, and then the action.
+    pub(super) fn start_build(&mut self, key: KeyIndex, lease: LeaseId) {
+        let runs = &self.builders[key.0 as usize].runs;
+        let Some(index) = runs.iter().position(|run| run.lease == lease) else {
+            return;
+        };
+        let (task, mut starts_at) = (runs[index].task.clone(), self.now);
+        for local in &task.local_builds {
+            let build_ms = self.sample_build_ms(key, &local.build);
+            let local_copies = &mut self.builders[key.0 as usize].local_copies;
+            let ready_at = local_copies
+                .entry(local.build.compute_action_id())
+                .or_insert_with(|| {
+                    self.observer.details.local_build_count += u64::from(!self.is_setup);
+                    starts_at + build_ms
+                });
+            starts_at = starts_at.max(*ready_at);
+        }
+        self.builders[key.0 as usize].runs[index].build_starts_at = starts_at;
+        let build_ms = self.sample_build_ms(key, &task.build);
+        self.push_event(
+            starts_at - self.now + build_ms,
+            Event::Finish { key, lease },
+        );
+    }
+
+    /// Returns the outputs of a run whose script chose `variant`.
+    fn compute_run_outputs(&mut self, run: &Run, mut variant: OutputVariant) -> Outputs {
+        let recipe = &run.task.build.recipe;
+        let package = &self.packages[strip_rename_suffix(recipe.name.as_str())];
+        let is_honest = matches!(run.script, RunScript::Build(_) | RunScript::Withhold(_));
+        let has_differing_input = run.task.local_builds.iter().any(|local| {
+            (recipe.dependencies.keys()).any(|input| {
+                input.package == local.build.recipe.name
+                    && local
+                        .bound_outputs
+                        .get(&input.output)
+                        .is_some_and(|content| content.is_local())
+                    && package.embeds(strip_rename_suffix(input.package.as_str()))
+            })
+        });
+        if has_differing_input && variant != OutputVariant::Forged {
+            variant = OutputVariant::Unique(self.rng.random());
+        }
+        let is_out_affected = has_differing_input
+            || !is_honest
+            || package.nondeterminism_cause != NondeterminismCause::Documentation;
+        compute_outputs(
+            &run.action,
+            recipe,
+            variant,
+            is_out_affected,
+            package.output_bytes,
+        )
     }
 
     pub(super) fn finish_run(&mut self, key: KeyIndex, lease: LeaseId) {
@@ -266,24 +381,12 @@ impl World<'_> {
         let Some(index) = builder.runs.iter().position(|run| run.lease == lease) else {
             return;
         };
-        let Run {
-            action,
-            script,
-            output_bytes,
-            ..
-        } = builder.runs[index];
-        let missing_input = builder.runs[index]
-            .fetch
-            .pending_inputs
-            .last()
-            .map(|blob| blob.id);
-        self.observer
-            .missing_inputs
-            .extend(missing_input.map(|blob| (action, blob)));
-        let succeed = |variant| Outcome::Success {
-            output: compute_output(&action, variant, output_bytes),
+        let run = builder.runs.swap_remove(index);
+        let missing_input = run.fetch.pending_inputs.last().map(|blob| blob.id);
+        let mut succeed = |variant| Outcome::Success {
+            outputs: self.compute_run_outputs(&run, variant),
         };
-        let outcomes = match script {
+        let outcomes = match run.script {
             RunScript::Forge => vec![succeed(OutputVariant::Forged)],
             RunScript::ReportFailure => vec![Outcome::Failure {
                 log: BlobRef::from_nar(b"failure"),
@@ -291,20 +394,19 @@ impl World<'_> {
             _ if missing_input.is_some() => Vec::new(),
             RunScript::Build(variant) | RunScript::Withhold(variant) => vec![succeed(variant)],
             RunScript::Equivocate(first, second) => vec![succeed(first), succeed(second)],
-            RunScript::Stall => return,
+            RunScript::Stall => Vec::new(),
         };
-        let result = (outcomes
-            .first()
-            .map(|outcome| RunResult::Completed(*outcome)))
-        .or(missing_input.map(RunResult::InputUnavailable));
-        builder.end_run(index, result.unwrap_or(RunResult::Cancelled));
-        for outcome in &outcomes {
-            builder.cache.insert_blob(outcome.get_blob());
+        let result = (outcomes.first().cloned().map(RunResult::Completed))
+            .or(missing_input.map(RunResult::InputUnavailable));
+        let builder = &mut self.builders[key.0 as usize];
+        builder.report_run(self.now, &run, result.unwrap_or(RunResult::Cancelled));
+        for blob in outcomes.iter().flat_map(Outcome::list_blobs) {
+            builder.cache.insert_blob(blob);
         }
         let outage_ms = builder.disconnected_until.saturating_sub(self.now);
         for outcome in outcomes {
-            let record = Record { action, outcome };
-            if matches!(script, RunScript::Withhold(_)) {
+            let record = Record::new(run.action, run.task.build.level, outcome);
+            if matches!(run.script, RunScript::Withhold(_)) {
                 let delay_ms = outage_ms + 2 * self.options.network_latency_ms;
                 self.append(delay_ms, Event::AppendRecord(key, Box::new(record)));
             } else {

@@ -1,107 +1,82 @@
-//! The model of the log: it admits entries by the real rules, with no signatures or replicas.
-
-use std::sync::Arc;
+//! The model of the log: the real state machine, with no signatures or replicas.
 
 use anyhow::Result;
-use hearth_core::{
-    ActionId, BlobRef, ChannelName, Entry, Evidence, KeyIndex, LoggedRecord, Object, ObjectBatch,
-    OperatorId, Outcome, Recipe, Record, Release, Standing, build_trie,
-};
-use hearth_ledger::Ledger;
-use hearth_ledger::fixture::{NO_SIGNATURE, wrap_unsigned};
+use hearth_core::{KeyIndex, Record, Schedule};
+use hearth_planner::Millis;
+use hearth_state::Event as LogEvent;
 
-/// Returns the entries that publish `recipes` as the next release of `channel`.
-pub(super) fn create_release_entries(
-    ledger: &Ledger,
-    channel: &str,
-    recipes: &[Arc<Recipe>],
-    supersedes_previous: bool,
-    reference_operator: Option<OperatorId>,
-) -> Result<[Entry; 2]> {
-    let channel: ChannelName = channel.parse()?;
-    let (root, nodes) = build_trie(
-        recipes
-            .iter()
-            .map(|recipe| (&recipe.name, recipe.compute_id())),
-    )?;
-    let nodes = nodes.into_iter().map(|(_, node)| Object::Node(node));
-    let objects = recipes
-        .iter()
-        .cloned()
-        .map(Object::Recipe)
-        .chain(nodes)
-        .collect();
-    let previous = ledger
-        .find_release(&channel, None)
-        .map(|index| &ledger.get_releases()[index]);
-    let release = Release {
-        channel: channel.clone(),
-        sequence: previous.map_or(0, |previous| previous.release.sequence) + 1,
-        expires_at: u64::MAX,
-        root,
-        supersedes_previous,
-        reference_operator,
-        message: String::new(),
-    };
-    Ok([
-        Entry::Objects(wrap_unsigned(ObjectBatch { channel, objects })),
-        Entry::Release(wrap_unsigned(release)),
-    ])
-}
+use super::world::{Event, World};
 
-/// Returns `None` for a record that the log already has, or whose action is not scheduled.
-pub(super) fn admit_record(
-    ledger: &Ledger,
-    key_index: KeyIndex,
-    record: Record,
-) -> Option<LoggedRecord> {
-    let operator = ledger.get_keys()[key_index.0 as usize].operator;
-    let action = ledger.find_action(&record.action)?;
-    let mut earlier = action
-        .list_records()
-        .filter(|each| each.operator == operator);
-    if earlier.clone().any(|each| each.outcome == record.outcome) {
-        return None;
+/// How long the log has no leader after it loses one.
+const LOG_ELECTION_MS: Millis = 1_500;
+
+impl World<'_> {
+    /// Sends an append to the log after `delay_ms`.
+    pub(super) fn append(&mut self, delay_ms: Millis, event: Event) {
+        let wait_ms = delay_ms.max(self.log_available_at.saturating_sub(self.now));
+        self.push_event(wait_ms + self.options.log_latency_ms, event);
     }
-    let standing = match record.outcome {
-        Outcome::Success { .. }
-            if earlier
-                .clone()
-                .all(|each| each.standing != Standing::Vouches) =>
-        {
-            Standing::Vouches
-        }
-        Outcome::Failure { .. } if earlier.next().is_none() => Standing::FirstFailure,
-        _ => Standing::Repeated,
-    };
-    Some(LoggedRecord {
-        record,
-        schedule_index: ledger.get_draw(action).schedule_index,
-        key_index,
-        signature: NO_SIGNATURE,
-        operator,
-        standing,
-    })
-}
 
-/// Returns the entry that binds `output`, if its vouchers pass and nothing is bound yet.
-pub(super) fn derive_evidence(ledger: &Ledger, id: ActionId, output: BlobRef) -> Option<Entry> {
-    let action = ledger
-        .find_action(&id)
-        .filter(|action| action.binding.is_none())?;
-    let vouchers = action
-        .list_votes()
-        .filter(|vote| vote.output == Some(output));
-    ledger
-        .create_judge(action)?
-        .check_vouchers(vouchers.map(|vote| vote.operator))?;
-    let draw = ledger.get_draw(action);
-    let (seed, roster_sequence) = (draw.seed?, draw.roster_sequence);
-    Some(Entry::Evidence(Evidence {
-        action: id,
-        output,
-        seed,
-        roster_sequence,
-        witnesses: Vec::new(),
-    }))
+    pub(super) fn fail_log_leader(&mut self) {
+        self.log_available_at = self.now + LOG_ELECTION_MS;
+    }
+
+    pub(super) fn append_schedule(&mut self, schedule: Schedule) -> Result<()> {
+        let schedule_index = self.log.state.get_size();
+        let events = self.log.append_schedule(schedule)?;
+        if events
+            .iter()
+            .any(|event| matches!(event, LogEvent::Scheduled(_)))
+        {
+            self.append(
+                2 * self.options.network_latency_ms,
+                Event::AppendSeed { schedule_index },
+            );
+        }
+        self.deliver_log_events(&events)
+    }
+
+    /// Appends nothing if the operator has recorded the same outcome.
+    pub(super) fn append_record(&mut self, key: KeyIndex, record: Record) -> Result<()> {
+        let operator = self.builders[key.0 as usize].operator;
+        let is_new = self
+            .log
+            .state
+            .get_action(&record.action)?
+            .is_some_and(|action| {
+                (action.records.iter()).all(|other| {
+                    (other.operator, other.level, action.get_outcome(other))
+                        != (operator, record.level, &record.outcome)
+                })
+            });
+        let events = if is_new {
+            self.log.append_record(key, record)?
+        } else {
+            Vec::new()
+        };
+        self.deliver_log_events(&events)
+    }
+
+    pub(super) fn deliver_log_events(&mut self, events: &[LogEvent]) -> Result<()> {
+        self.log.entries.clear();
+        for event in events {
+            self.measure(|world| match &mut world.planner {
+                Some((_, planner)) => planner.handle_event(world.now, &world.log.state, event),
+                None => Ok(()),
+            })?;
+            if let LogEvent::Bound(id) = event
+                && let Some(action) = self.log.state.get_action(id)?
+            {
+                self.mirrors.require_blobs(
+                    action
+                        .bound_outputs
+                        .values()
+                        .filter_map(|content| content.get_blob()),
+                );
+            }
+            self.observer
+                .observe_event(self.now, &self.log.state, &self.mirrors, event)?;
+        }
+        Ok(())
+    }
 }

@@ -1,10 +1,11 @@
-//! `hearth-bench simulate`: the product's planner, dispatchers, ledger and judge in virtual time.
+//! `hearth-bench simulate`: the product's planner, dispatchers, state and judge in virtual time.
 //!
 //! The log, the mirrors, the network and the builders are models with fixed latencies, and only
 //! links limit throughput. The same workload and options give the same rollout figures.
 
 mod builder;
 mod log;
+mod mirrors;
 mod observer;
 mod schedulers;
 mod script;
@@ -15,7 +16,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use hearth_scheduler::Policy;
+use hearth_planner::Limits;
 use serde::Serialize;
 
 use crate::bound::compute_lower_bound;
@@ -62,7 +63,8 @@ pub struct SimulateOptions {
     /// Forgers take as long as an honest build, instead of answering at once.
     #[arg(long)]
     pub slow_forgers: bool,
-    /// A field of the scheduler's policy in TOML, such as `dispute_budget=8`. May be repeated.
+    /// A key of the scheduler's `[policy]` table, such as `dispute_budget=8`, or `speculation=false`.
+    /// May be repeated.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
     /// Print progress and fleet utilization at this interval of virtual time.
@@ -102,6 +104,28 @@ impl SimulateCommand {
     }
 }
 
+/// What `--set` selects.
+#[derive(Debug, Clone, Copy)]
+struct Settings {
+    limits: Limits,
+    has_speculation: bool,
+}
+
+fn parse_settings(lines: &[String]) -> Result<Settings> {
+    let mut table: toml::Table = lines.join("\n").parse()?;
+    let has_speculation = table
+        .remove("speculation")
+        .map_or(Ok(true), toml::Value::try_into)?;
+    let known_keys = toml::Table::try_from(Limits::default())?;
+    for key in table.keys() {
+        ensure!(known_keys.contains_key(key), "unknown key {key:?}");
+    }
+    Ok(Settings {
+        limits: table.try_into()?,
+        has_speculation,
+    })
+}
+
 pub fn simulate_workload(
     workload: &Workload,
     options: &SimulateOptions,
@@ -110,7 +134,7 @@ pub fn simulate_workload(
         options.bandwidth > 0.0 && options.setup_time_factor >= 0.0,
         "--bandwidth must be positive and --setup-time-factor must not be negative"
     );
-    let policy: Policy = toml::from_str(&options.settings.join("\n")).context("invalid --set")?;
+    let settings = parse_settings(&options.settings).context("invalid --set")?;
     let mut ground_truth = GroundTruth::new(workload)?;
     if options.exact_durations {
         for revision in &mut ground_truth.revisions {
@@ -119,9 +143,9 @@ pub fn simulate_workload(
     }
     let roster = FleetRoster::new(&workload.fleet, options.policy);
     let lower_bound = compute_lower_bound(workload, &ground_truth, &roster);
-    let mut world = world::World::new(workload, &ground_truth, &roster, options, policy)?;
+    let mut world = world::World::new(workload, &ground_truth, &roster, options, settings)?;
     script::run_phases(&mut world, lower_bound.p100.bound_ms)?;
-    let (measurements, details) = world.finish();
+    let (measurements, details) = world.finish()?;
     let rollout = RolloutReport::new(
         workload,
         &ground_truth,

@@ -1,24 +1,26 @@
 //! Measures the rollout from the log alone, and checks it against the workload's ground truth.
 
-use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use hearth_core::{ActionId, BlobId, OperatorId};
-use hearth_ledger::{Change, Ledger, PackageStatus, Resolution};
-use hearth_scheduler::Millis;
-use hearth_scheduler::protocol::{Class, Order};
-use hearth_verify::Verdict;
+use hearth_core::{ActionId, BlobId, ChannelName, DerivationId, Level, OperatorId, OutputName};
+use hearth_planner::Millis;
+use hearth_planner::protocol::{Class, JobId, Order};
+use hearth_state::{ActionStatus, Event, MemoryStore, PackageStatus, Phase};
 use serde::Serialize;
 
-use super::builder::{compute_output, truncate_id};
+use super::builder::compute_blob_id;
+use super::mirrors::Mirrors;
 use crate::behaviour::OutputVariant;
 use crate::ground_truth::GroundTruth;
+use crate::installability::OutputBinding;
 use crate::report::select_quantile;
 use crate::rollout::RolloutMeasurements;
 use crate::roster::PolicyName;
 use crate::workload::Workload;
+
+type State = hearth_state::State<MemoryStore>;
 
 /// About the time to acceptance of an empty build on an idle network.
 const SLOWDOWN_OVERHEAD_MS: f64 = 25.0;
@@ -26,7 +28,7 @@ const SLOWDOWN_OVERHEAD_MS: f64 = 25.0;
 /// Figures that only the simulator reports. All cover the timed interval unless they say otherwise.
 #[derive(Debug, Default, Serialize)]
 pub struct Details {
-    /// Real time in the ledger, the planner and the dispatchers. It varies between runs.
+    /// Real time in the planner and the dispatchers. It varies between runs.
     pub scheduler_cpu_us_per_run: f64,
     pub fetched_input_bytes: u64,
     pub background_accept_p50_ms: Option<f64>,
@@ -42,7 +44,9 @@ pub struct Details {
     /// Indexed by operator.
     #[serde(skip)]
     pub operator_run_counts: Vec<u64>,
-    /// The most runs of one action, in any phase.
+    /// Copies of local inputs that machines built after setup.
+    pub local_build_count: u64,
+    /// The most runs at one level of an action, in any phase.
     pub max_action_run_count: u32,
     /// The time from the change until the scheduler had nothing left to run.
     pub settled_ms: Option<Millis>,
@@ -50,7 +54,7 @@ pub struct Details {
 
 #[derive(Debug, Default)]
 struct RunCount {
-    operators: Vec<OperatorId>,
+    runs: Vec<(OperatorId, Level)>,
     timed: u32,
     /// The timed runs of class [`Class::Idle`].
     timed_idle: u32,
@@ -59,9 +63,10 @@ struct RunCount {
 
 /// The final revision.
 struct Target {
-    resolution: Resolution,
-    /// For each package of the graph, its index in the workload and whether it is scored.
-    packages: Vec<(usize, bool)>,
+    /// For each derivation, its package's index in the workload and whether it is scored.
+    packages: BTreeMap<DerivationId, (usize, bool)>,
+    /// The accepted packages whose output is not stored yet.
+    unstored_outputs: HashMap<BlobId, DerivationId>,
     pending_scored_count: usize,
 }
 
@@ -75,13 +80,11 @@ pub(super) struct Observer {
     target: Option<Target>,
     run_counts: HashMap<ActionId, RunCount>,
     /// The runs whose latest ticket has class [`Class::Idle`].
-    idle_tickets: HashSet<(ActionId, OperatorId)>,
+    idle_tickets: HashSet<(JobId, OperatorId)>,
     /// Submission times and `cpu_ms`, by name until the first run starts and by action from then on.
     pub submitted_jobs: HashMap<String, (Millis, f64)>,
     started_jobs: HashMap<ActionId, (Millis, f64)>,
     slowdowns: Vec<f64>,
-    /// The input that a run of each action last found on no mirror. It may have been uploaded since.
-    pub missing_inputs: HashMap<ActionId, BlobId>,
     scheduler_time: Duration,
 }
 
@@ -92,6 +95,7 @@ impl Observer {
             policy,
             measurements: RolloutMeasurements {
                 installable_ms,
+                bindings: vec![OutputBinding::Unbound; workload.packages.len()],
                 ..RolloutMeasurements::default()
             },
             details: Details {
@@ -106,7 +110,7 @@ impl Observer {
             submitted_jobs: HashMap::new(),
             started_jobs: HashMap::new(),
             slowdowns: Vec::new(),
-            missing_inputs: HashMap::new(),
+
             scheduler_time: Duration::ZERO,
         }
     }
@@ -116,26 +120,27 @@ impl Observer {
     }
 
     pub(super) fn observe_order(&mut self, order: &Order) {
-        if let Order::Enqueue { task, tickets } = order {
+        if let Order::Enqueue { job, tickets, .. } = order {
             for ticket in tickets {
                 match ticket.class {
-                    Class::Idle => self.idle_tickets.insert((task.action, ticket.operator)),
-                    _ => self.idle_tickets.remove(&(task.action, ticket.operator)),
+                    Class::Idle => self.idle_tickets.insert((*job, ticket.operator)),
+                    _ => self.idle_tickets.remove(&(*job, ticket.operator)),
                 };
             }
         }
     }
 
-    /// Returns the number of runs of the action so far.
+    /// Returns the number of runs of the job so far.
     pub(super) fn count_run(
         &mut self,
         now: Millis,
         operator: OperatorId,
-        action: ActionId,
+        job: JobId,
         package_name: &str,
     ) -> u32 {
+        let JobId { action, level } = job;
         let count = self.run_counts.entry(action).or_default();
-        if count.operators.is_empty()
+        if count.runs.is_empty()
             && let Some((submitted_at, cpu_ms)) = self.submitted_jobs.remove(package_name)
         {
             count.is_background = true;
@@ -144,15 +149,15 @@ impl Observer {
                 .push((now - submitted_at) as f64);
             self.started_jobs.insert(action, (submitted_at, cpu_ms));
         }
-        let is_repeated = count.operators.contains(&operator);
-        count.operators.push(operator);
-        let total = count.operators.len() as u32;
+        let is_repeated = count.runs.contains(&(operator, level));
+        count.runs.push((operator, level));
+        let total = count.runs.iter().filter(|run| run.1 == level).count() as u32;
         self.details.max_action_run_count = self.details.max_action_run_count.max(total);
         if self.is_timing {
             self.details.repeated_run_count += u64::from(is_repeated);
             self.details.operator_run_counts[operator.0 as usize] += 1;
             count.timed += 1;
-            count.timed_idle += u32::from(self.idle_tickets.contains(&(action, operator)));
+            count.timed_idle += u32::from(self.idle_tickets.contains(&(job, operator)));
             self.measurements.run_count += 1;
         }
         total
@@ -165,50 +170,36 @@ impl Observer {
         }
     }
 
-    /// Follows the latest release of `ledger`, which is the final revision.
+    /// Follows the latest release of `channel`, which is the final revision.
     pub(super) fn set_target(
         &mut self,
         now: Millis,
         workload: &Workload,
         ground_truth: &GroundTruth,
-        ledger: &Ledger,
+        state: &State,
+        channel: &ChannelName,
+        mirrors: &Mirrors,
     ) -> Result<()> {
-        let Some(logged) = ledger.get_releases().last() else {
-            return Ok(());
-        };
-        let graph = Arc::new(ledger.build_graph(&logged.release)?);
-        let packages = graph.get_packages().iter().map(|package| {
+        let graph = state.load_graph(&state.get_channels()[channel].release.body)??;
+        let ids = graph.compute_derivation_ids();
+        let packages = ids.iter().zip(graph.get_packages()).map(|(id, package)| {
             let index = workload.find_package(package.recipe.name.as_str())?;
-            Ok((index, ground_truth.is_scored[index]))
+            Ok((*id, (index, ground_truth.is_scored[index])))
         });
         self.target = Some(Target {
             packages: packages.collect::<Result<_>>()?,
-            resolution: Resolution::new(graph.clone(), ledger),
+            unstored_outputs: HashMap::new(),
             pending_scored_count: ground_truth.list_scored().count(),
         });
-        self.note_installable(now, graph.list_indexes());
-        Ok(())
+        ids.into_iter()
+            .try_for_each(|id| self.observe_derivation(now, state, mirrors, id))
     }
 
-    fn note_installable(&mut self, now: Millis, candidates: impl Iterator<Item = u32>) {
-        let Some(target) = &mut self.target else {
-            return;
-        };
-        for package in candidates.filter(|&package| target.resolution.is_installable(package)) {
-            let (index, is_scored) = target.packages[package as usize];
-            if self.measurements.installable_ms[index].is_none() {
-                self.measurements.installable_ms[index] =
-                    Some(now.saturating_sub(self.change_started_at) as f64);
-                target.pending_scored_count -= usize::from(is_scored);
-            }
-        }
-        self.is_timing &= target.pending_scored_count > 0;
-    }
-
-    pub(super) fn is_in_target(&self, action: &ActionId) -> bool {
+    pub(super) fn list_target_derivations(&self) -> Vec<DerivationId> {
         self.target
-            .as_ref()
-            .is_some_and(|target| target.resolution.find_package(action).is_some())
+            .iter()
+            .flat_map(|target| target.packages.keys().copied())
+            .collect()
     }
 
     /// Returns `None` until the final revision is submitted.
@@ -218,51 +209,95 @@ impl Observer {
             .map(|target| target.pending_scored_count)
     }
 
-    pub(super) fn observe_change(
+    fn observe_derivation(
         &mut self,
         now: Millis,
-        ledger: &Ledger,
-        change: &Change,
+        state: &State,
+        mirrors: &Mirrors,
+        id: DerivationId,
     ) -> Result<()> {
-        let (Change::Bound(index) | Change::Provisional(index)) = change else {
-            return Ok(());
-        };
-        let action = &ledger.get_actions()[*index as usize];
-        if let Some(binding) = action.binding {
-            if binding.output
-                == compute_output(&action.id, OutputVariant::Forged, binding.output.size)
+        if let Some(target) = self
+            .target
+            .as_mut()
+            .filter(|target| target.packages.contains_key(&id))
+            && let Some(output) = state
+                .get_derivation(&id)?
+                .outputs
+                .get(OutputName::get_default())
+        {
+            match output
+                .content
+                .get_blob()
+                .filter(|blob| !mirrors.has_blob(&blob.id))
             {
-                self.measurements.forged_accepted_count += 1;
-                if self.policy == PolicyName::Default {
-                    self.measurements
-                        .violations
-                        .add(format!("P1: a forged output of {} is accepted", action.id));
-                }
-            }
-            if self.is_timing {
-                self.measurements.accepted_count += 1;
-                let run_count = self
-                    .run_counts
-                    .get(&action.id)
-                    .map_or(0, |count| count.timed);
-                self.measurements.accepted_action_run_count += u64::from(run_count);
-            }
-            if let Some((submitted_at, cpu_ms)) = self.started_jobs.remove(&action.id) {
-                let accept_ms = (now - submitted_at) as f64;
-                self.measurements.background_accept_ms.push(accept_ms);
-                self.slowdowns
-                    .push(accept_ms / (cpu_ms + SLOWDOWN_OVERHEAD_MS));
+                Some(blob) => drop(target.unstored_outputs.insert(blob.id, id)),
+                None => self.note_installable(now, id),
             }
         }
-        if let Some(target) = &mut self.target {
-            let package = target.resolution.find_package(&action.id);
-            let transitions = target.resolution.update_actions([action.id], ledger);
-            self.note_installable(
-                now,
-                package
-                    .into_iter()
-                    .chain(transitions.iter().map(|each| each.package)),
-            );
+        Ok(())
+    }
+
+    pub(super) fn observe_stored_blob(&mut self, now: Millis, blob: &BlobId) {
+        if let Some(id) = self
+            .target
+            .as_mut()
+            .and_then(|target| target.unstored_outputs.remove(blob))
+        {
+            self.note_installable(now, id);
+        }
+    }
+
+    fn note_installable(&mut self, now: Millis, id: DerivationId) {
+        let Some(target) = &mut self.target else {
+            return;
+        };
+        let (index, is_scored) = target.packages[&id];
+        if self.measurements.installable_ms[index].is_none() {
+            self.measurements.installable_ms[index] =
+                Some(now.saturating_sub(self.change_started_at) as f64);
+            target.pending_scored_count -= usize::from(is_scored);
+        }
+        self.is_timing &= target.pending_scored_count > 0;
+    }
+
+    pub(super) fn observe_event(
+        &mut self,
+        now: Millis,
+        state: &State,
+        mirrors: &Mirrors,
+        event: &Event,
+    ) -> Result<()> {
+        let id = match *event {
+            Event::DerivationChanged(id) => {
+                return self.observe_derivation(now, state, mirrors, id);
+            }
+            Event::StatusChanged(id, ActionStatus::Bound) => id,
+            _ => return Ok(()),
+        };
+        let action = state.get_action(&id)?;
+        let Some(output) =
+            action.and_then(|action| action.bound_outputs[OutputName::get_default()].get_blob())
+        else {
+            return Ok(());
+        };
+        if output.id == compute_blob_id(&id, 0, OutputVariant::Forged) {
+            self.measurements.forged_accepted_count += 1;
+            if self.policy == PolicyName::Default {
+                self.measurements
+                    .violations
+                    .add(format!("P1: a forged output of {id} is accepted"));
+            }
+        }
+        if self.is_timing {
+            self.measurements.accepted_count += 1;
+            let run_count = self.run_counts.get(&id).map_or(0, |count| count.timed);
+            self.measurements.accepted_action_run_count += u64::from(run_count);
+        }
+        if let Some((submitted_at, cpu_ms)) = self.started_jobs.remove(&id) {
+            let accept_ms = (now - submitted_at) as f64;
+            self.measurements.background_accept_ms.push(accept_ms);
+            self.slowdowns
+                .push(accept_ms / (cpu_ms + SLOWDOWN_OVERHEAD_MS));
         }
         Ok(())
     }
@@ -271,82 +306,65 @@ impl Observer {
         mut self,
         workload: &Workload,
         ground_truth: &GroundTruth,
-        ledger: &Ledger,
-        mirrored_blobs: &HashSet<u64>,
-    ) -> (RolloutMeasurements, Details) {
+        state: &State,
+        mirrors: &Mirrors,
+    ) -> Result<(RolloutMeasurements, Details)> {
         let violations = &mut self.measurements.violations;
-        if let Some(Target {
-            resolution,
-            packages,
-            ..
-        }) = &self.target
-        {
-            let statuses = resolution.list_statuses(ledger);
-            for (package, (&(index, is_scored), status)) in (0..).zip(packages.iter().zip(statuses))
+        for (id, &(index, is_scored)) in self.target.iter().flat_map(|target| &target.packages) {
+            let (name, derivation) = (&workload.packages[index].name, state.get_derivation(id)?);
+            self.measurements.bindings[index] = OutputBinding::from_derivation(&derivation);
+            let mut contents = derivation.outputs.values().map(|output| output.content);
+            let is_disputed = derivation.status.is_blocker()
+                || contents.clone().any(|content| content.is_local());
+            self.measurements.disputed_count +=
+                u64::from(is_disputed && ground_truth.is_invalidated[index]);
+            if derivation.phase == Phase::Open {
+                violations.add(format!("P4: package {name} has no verdict"));
+            } else if is_scored
+                && !ground_truth.is_blocked[index]
+                && derivation.status != PackageStatus::Installable
             {
-                let name = &workload.packages[index].name;
-                let action = resolution
-                    .get_action(package)
-                    .and_then(|id| ledger.find_action(&id));
-                let binding = action.and_then(|action| action.binding);
-                if binding.is_none() && !status.is_blocker() {
-                    violations.add(format!("P4: package {name} has no verdict"));
-                } else if is_scored && status != PackageStatus::Installable {
-                    violations.add(format!("P4: scored package {name} is {status:?}"));
-                } else if binding.is_some_and(|binding| {
-                    !mirrored_blobs.contains(&truncate_id(&binding.output.id))
-                }) {
-                    violations.add(format!("P4: no mirror holds the output of package {name}"));
-                }
-                if let Some(action) = action {
-                    let get_vote =
-                        |operator| action.list_votes().find(|vote| vote.operator == operator);
-                    if ledger
-                        .get_subscriptions()
-                        .keys()
-                        .any(|&operator| get_vote(operator).is_none())
-                    {
-                        violations.add(format!("a subscriber never built package {name}"));
-                    }
-                    let reference_vote = ledger
-                        .get_subscriptions()
-                        .keys()
-                        .next()
-                        .and_then(|&operator| get_vote(operator));
-                    if action
-                        .get_provisional()
-                        .zip(reference_vote)
-                        .is_some_and(|(provisional, vote)| vote.output != Some(provisional.output))
-                    {
-                        violations.add(format!("the provisional output of package {name} is not the reference operator's"));
-                    }
-                }
-                self.measurements.disputed_count +=
-                    u64::from(status.is_blocker() && ground_truth.is_invalidated[index]);
+                violations.add(format!(
+                    "P4: scored package {name} is {:?}",
+                    derivation.status
+                ));
+            } else if contents.any(|content| {
+                content
+                    .get_blob()
+                    .is_some_and(|blob| !mirrors.has_blob(&blob.id))
+            }) {
+                violations.add(format!("P4: no mirror holds an output of package {name}"));
             }
-            let is_abandoned = |(id, count): &(_, &RunCount)| {
-                !count.is_background && resolution.find_package(id).is_none()
+            let Some(action) = derivation.action else {
+                continue;
             };
-            let abandoned_counts = self
-                .run_counts
-                .iter()
-                .map(|(id, count)| (*id, count))
-                .filter(is_abandoned);
-            for (_, count) in abandoned_counts {
-                self.details.abandoned_run_count += u64::from(count.timed);
-                self.details.idle_abandoned_run_count += u64::from(count.timed_idle);
+            self.run_counts.remove(&action);
+            let votes = state
+                .get_action(&action)?
+                .map_or_else(Vec::new, |action| action.list_votes());
+            for operator in state.get_registry().get_subscriptions().keys() {
+                let has_built = |level| {
+                    votes
+                        .iter()
+                        .any(|vote| (vote.operator, vote.level) == (*operator, level))
+                };
+                if !votes.iter().all(|vote| has_built(vote.level)) {
+                    violations.add(format!(
+                        "a subscriber never built a level of package {name}"
+                    ));
+                }
             }
         }
-        for action in ledger
-            .get_actions()
-            .iter()
-            .filter(|action| action.binding.is_none())
+        for count in self
+            .run_counts
+            .values()
+            .filter(|count| !count.is_background)
         {
-            let is_unbuildable = (self.missing_inputs.get(&action.id))
-                .is_some_and(|blob| !mirrored_blobs.contains(&truncate_id(blob)));
-            if ledger.judge_action(action) == Verdict::Pending && !is_unbuildable {
-                violations.add(format!("P4: scheduled action {} has no verdict", action.id));
-            }
+            self.details.abandoned_run_count += u64::from(count.timed);
+            self.details.idle_abandoned_run_count += u64::from(count.timed_idle);
+        }
+        for action in state.list_open_actions() {
+            violations.add(format!("P4: scheduled action {action} has no verdict"));
         }
         let pending_job_count = self.submitted_jobs.len() + self.started_jobs.len();
         if pending_job_count > 0 {
@@ -363,6 +381,6 @@ impl Observer {
         let run_count = self.measurements.run_count.max(1);
         self.details.scheduler_cpu_us_per_run =
             self.scheduler_time.as_secs_f64() * 1e6 / run_count as f64;
-        (self.measurements, self.details)
+        Ok((self.measurements, self.details))
     }
 }

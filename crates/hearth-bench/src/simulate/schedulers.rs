@@ -2,10 +2,11 @@
 
 use std::time::Instant;
 
+use anyhow::Result;
 use hearth_api::scheduler::{Poll, PollResponse};
 use hearth_core::KeyIndex;
-use hearth_scheduler::protocol::{NodeIndex, Order, Report};
-use hearth_scheduler::{Dispatcher, Effect, Millis, Planner};
+use hearth_planner::protocol::{NodeIndex, Order, Report};
+use hearth_planner::{Dispatcher, Effects, Millis, Planner};
 use rand::RngExt;
 
 use super::builder::POLL_TIMEOUT_MS;
@@ -18,6 +19,8 @@ const PARTITION_DETECTION_MS: Millis = 2_800;
 /// How long a builder waits before it tries the next node.
 const RECONNECT_DELAY_MS: Millis = 50;
 const SITE_OUTAGE_MS: Millis = 45_000;
+/// How often the real scheduler asks the mirrors for lost outputs.
+const LOST_OUTPUT_INTERVAL_MS: Millis = 1_000;
 
 #[derive(Debug)]
 pub(super) struct Node {
@@ -114,37 +117,42 @@ impl World<'_> {
         });
     }
 
-    pub(super) fn deliver_reports(&mut self, node: NodeIndex, session: u32, reports: Vec<Report>) {
+    pub(super) fn deliver_reports(
+        &mut self,
+        node: NodeIndex,
+        session: u32,
+        reports: Vec<Report>,
+    ) -> Result<()> {
         self.measure(|world| {
             if let Some((_, planner)) = &mut world.planner
                 && world.nodes[usize::from(node)].session == session
             {
                 for report in reports {
-                    planner.handle_report(world.now, &world.ledger, node, report);
+                    planner.handle_report(world.now, &world.log.state, node, report)?;
                 }
             }
-        });
+            Ok(())
+        })
     }
 
-    pub(super) fn tick_schedulers(&mut self) {
+    pub(super) fn tick_schedulers(&mut self) -> Result<()> {
         self.measure(|world| {
             for node in world.nodes.iter_mut().filter(|node| node.fault.is_none()) {
                 node.dispatcher.handle_tick(world.now);
             }
             if let Some((_, planner)) = &mut world.planner {
-                planner.handle_tick(world.now, &world.ledger);
-                world
-                    .lost_outputs
-                    .retain(|(_, blob)| !world.mirrored_blobs.contains(blob));
-                for (action, _) in &world.lost_outputs {
-                    planner.restore_output(world.now, &world.ledger, *action);
+                planner.handle_tick(world.now, &world.log.state)?;
+                if world.now % LOST_OUTPUT_INTERVAL_MS == 0 {
+                    planner
+                        .set_lost_outputs(&world.log.state, &world.mirrors.list_lost_outputs())?;
                 }
             }
-        });
+            Ok(())
+        })
     }
 
     /// Turns what the state machines have produced into events.
-    pub(super) fn flush_schedulers(&mut self) {
+    pub(super) fn flush_schedulers(&mut self) -> Result<()> {
         let planner_node = self.planner.as_ref().map(|(node, _)| *node);
         let get_delay = |node| {
             if Some(node) == planner_node {
@@ -154,26 +162,19 @@ impl World<'_> {
             }
         };
         let effects = self.measure(|world| match &mut world.planner {
-            Some((_, planner)) => planner.flush(world.now, &world.ledger),
-            None => Vec::new(),
-        });
+            Some((_, planner)) => planner.flush(world.now, &world.log.state),
+            None => Ok(Effects::default()),
+        })?;
         let mut orders = vec![Vec::new(); self.nodes.len()];
-        for effect in effects {
-            match effect {
-                Effect::Order(node, order) => {
-                    self.observer.observe_order(&order);
-                    orders[usize::from(node)].push(order)
-                }
-                Effect::Schedule(schedule) => {
-                    self.append(0, Event::AppendSchedule(Box::new(schedule)))
-                }
-                Effect::Provisional(candidates) => {
-                    self.append(
-                        self.options.log_latency_ms,
-                        Event::AppendProvisional(candidates),
-                    );
-                }
-            }
+        for (node, order) in effects.orders {
+            self.observer.observe_order(&order);
+            orders[usize::from(node)].push(order);
+        }
+        if effects.schedule.count_items() > 0 {
+            self.append(0, Event::AppendSchedule(Box::new(effects.schedule)));
+        }
+        for (blob, replication) in effects.blob_queries {
+            self.query_blob(blob, replication);
         }
         for (node, orders) in (0..).zip(orders) {
             let session = self.nodes[usize::from(node)].session;
@@ -216,6 +217,7 @@ impl World<'_> {
                 );
             }
         }
+        Ok(())
     }
 
     /// Takes the planner's node down. After `duration_ms` it returns with empty state from a
@@ -261,30 +263,32 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn recover_node(&mut self, node: NodeIndex) {
+    pub(super) fn recover_node(&mut self, node: NodeIndex) -> Result<()> {
         self.nodes[usize::from(node)].fault = None;
         self.attach_node(node);
-        self.elect_planner();
+        self.elect_planner()
     }
 
     /// Starts a planner on the first working node, unless there is one.
-    pub(super) fn elect_planner(&mut self) {
+    pub(super) fn elect_planner(&mut self) -> Result<()> {
         let nodes = (0..)
             .zip(&self.nodes)
             .filter(|(_, node)| node.fault.is_none());
         let nodes: Vec<NodeIndex> = nodes.map(|(index, _)| index).collect();
         if let Some(&first) = nodes.first().filter(|_| self.planner.is_none()) {
-            self.planner = Some((
-                first,
-                Planner::new(
-                    self.now,
-                    &self.ledger,
-                    self.policy.clone(),
-                    self.estimates.clone(),
-                ),
-            ));
+            let mut planner = Planner::new(
+                self.now,
+                &self.log.state,
+                self.settings.limits,
+                self.estimates.clone(),
+            )?;
+            if !self.settings.has_speculation {
+                planner.disable_speculation();
+            }
+            self.planner = Some((first, planner));
             nodes.into_iter().for_each(|node| self.attach_node(node));
         }
+        Ok(())
     }
 
     fn attach_node(&mut self, index: NodeIndex) {

@@ -4,11 +4,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use hearth_core::{Entry, KeyIndex, Recipe, Subscription};
-use hearth_ledger::fixture::wrap_unsigned;
-use hearth_scheduler::Millis;
+use hearth_core::{Entry, KeyIndex, Subscription};
+use hearth_planner::Millis;
+use hearth_state::fixture::wrap_unsigned;
 
-use super::log::create_release_entries;
 use super::world::{Event, World};
 use crate::recipes::{apply_revision, create_base_recipes, create_recipe};
 use crate::workload::{EventKind, FaultRole, Package, Phase};
@@ -25,7 +24,7 @@ const MIN_PHASE_TIMEOUT_MS: Millis = 3_600_000;
 
 struct Script<'w, 'a> {
     world: &'w mut World<'a>,
-    base_recipes: Vec<Arc<Recipe>>,
+    base_recipes: Vec<Arc<hearth_core::Package>>,
     /// The machines that each machine name or operator name stands for.
     machines: HashMap<(bool, &'a str), Vec<KeyIndex>>,
     phase_timeout_ms: Millis,
@@ -55,7 +54,10 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
             sequence: 1,
             channels: channels.clone(),
         };
-        world.apply_entry(&Entry::Subscription(wrap_unsigned(subscription)))?;
+        let events = world
+            .log
+            .append(Entry::Subscription(wrap_unsigned(subscription)))?;
+        world.deliver_log_events(&events)?;
     }
     world.advance_to(START_UP_MS)?;
     let mut script = Script {
@@ -82,7 +84,7 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
     script.run_phase(Phase::Rebuild, |world, _| {
         world.observer.count_pending_scored() == Some(0)
     })?;
-    script.world.lose_outputs();
+    script.world.lose_outputs()?;
     // The remaining churn is not played, so every machine returns.
     (0..script.world.builders.len() as u32)
         .for_each(|index| script.world.set_online(KeyIndex(index), true));
@@ -98,7 +100,7 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
     let known_count = world
         .planner
         .as_ref()
-        .map(|(_, planner)| planner.get_status(&world.ledger).online_machine_count);
+        .map(|(_, planner)| planner.count_work(&world.log.state).machine_count);
     if let Some(known_count) = known_count.filter(|count| *count != world.builders.len() as u64) {
         world.observer.measurements.violations.add(format!(
             "the planner knows {known_count} of {} machines",
@@ -109,9 +111,9 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
 }
 
 fn is_settled(world: &World) -> bool {
-    world.lost_outputs.is_empty()
+    world.mirrors.has_every_output()
         && (world.planner.as_ref())
-            .is_some_and(|(_, planner)| planner.get_status(&world.ledger).open_action_count == 0)
+            .is_some_and(|(_, planner)| planner.count_work(&world.log.state).open_action_count == 0)
 }
 
 impl Script<'_, '_> {
@@ -148,15 +150,9 @@ impl Script<'_, '_> {
                 let index = ground_truth.find_revision(name)?;
                 let revision = &ground_truth.revisions[index];
                 let recipes = apply_revision(&self.base_recipes, revision)?;
-                for entry in create_release_entries(
-                    &world.ledger,
-                    &revision.channel,
-                    &recipes,
-                    true,
-                    world.subscribers.first().copied(),
-                )? {
-                    world.apply_entry(&entry)?;
-                }
+                let channel = revision.channel.parse()?;
+                let events = world.log.append_release(&channel, &recipes, true)?;
+                world.deliver_log_events(&events)?;
                 if index == ground_truth.final_revision
                     && world.observer.count_pending_scored().is_none()
                 {
@@ -164,7 +160,9 @@ impl Script<'_, '_> {
                         world.now,
                         world.workload,
                         ground_truth,
-                        &world.ledger,
+                        &world.log.state,
+                        &channel,
+                        &world.mirrors,
                     )?;
                 }
             }
@@ -180,12 +178,11 @@ impl Script<'_, '_> {
                     .observer
                     .submitted_jobs
                     .insert(name.clone(), (world.now, *cpu_ms));
-                let recipes = [Arc::new(create_recipe(name, *output_bytes)?)];
-                for entry in
-                    create_release_entries(&world.ledger, submitter, &recipes, false, None)?
-                {
-                    world.apply_entry(&entry)?;
-                }
+                let recipes = [Arc::new(create_recipe(name, *output_bytes)?.into())];
+                let events = world
+                    .log
+                    .append_release(&submitter.parse()?, &recipes, false)?;
+                world.deliver_log_events(&events)?;
             }
             EventKind::MachineOffline { machine } => self.set_online(false, machine, false)?,
             EventKind::MachineOnline { machine } => self.set_online(false, machine, true)?,
@@ -231,7 +228,7 @@ impl Script<'_, '_> {
         let status = world
             .planner
             .as_ref()
-            .map(|(_, planner)| planner.get_status(&world.ledger))
+            .map(|(_, planner)| planner.count_work(&world.log.state))
             .unwrap_or_default();
         let run_count: usize = world
             .builders
@@ -244,7 +241,7 @@ impl Script<'_, '_> {
             world.observer.count_pending_scored().unwrap_or(0),
             status.open_action_count,
             status.queued_run_count,
-            status.online_slot_count,
+            status.slot_count,
             world.observer.measurements.run_count,
         );
     }

@@ -1,11 +1,11 @@
-//! The model of a builder's input cache, downloads and uploads.
+//! The model of a builder's input cache and downloads.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
 
+use foldhash::HashMap;
 use hearth_api::scheduler::{Assignment, LeaseId};
-use hearth_core::{BlobRef, KeyIndex, Record};
-use hearth_scheduler::Millis;
-use lru::LruCache;
+use hearth_core::{BlobRef, KeyIndex};
+use hearth_planner::Millis;
 
 use super::builder::truncate_id;
 use super::world::{Event, World};
@@ -13,35 +13,45 @@ use crate::link::{Direction, Link};
 
 /// Every mirror holds every blob, so the mirrors act as one with the sum of their links.
 const MIRROR_COUNT: f64 = 3.0;
-const CHUNK_BYTES: u64 = 16 << 10;
+pub(super) const CHUNK_BYTES: u64 = 16 << 10;
 /// The real builder requests this many inputs of a run at once.
 const FETCH_CONCURRENCY: usize = 8;
 /// How long a fetch looks for a blob that no mirror has.
 const FETCH_FAILURE_MS: Millis = 1_000;
 const FETCH_RETRY_DELAY_MS: Millis = 50;
-/// The real builder uploads a blob of up to this size even if the mirror has it.
-const MAX_UNPROBED_BYTES: u64 = 16 << 10;
 
 /// Blobs are keyed by [`truncate_id`].
-#[derive(Debug)]
+/// It evicts the least recently used. A lookup writes only a use
+/// count, because relinking a list for each blob of each closure would dominate the simulation.
+#[derive(Debug, Default)]
 pub(super) struct InputCache {
-    sizes: LruCache<u64, u64>,
+    /// The size of each blob, and `use_count` at its last use.
+    blobs: HashMap<u64, (u64, u64)>,
+    use_count: u64,
+    /// Blobs by their last use at some earlier time, the oldest last.
+    eviction_order: Vec<Reverse<(u64, u64)>>,
     total_bytes: u64,
     /// The bytes received of each incomplete blob. The runs of one machine share a download.
     partial_downloads: HashMap<u64, u64>,
 }
 
 impl InputCache {
-    pub(super) fn new() -> Self {
-        Self {
-            sizes: LruCache::unbounded(),
-            total_bytes: 0,
-            partial_downloads: HashMap::new(),
-        }
+    /// Returns whether the cache has `blob`.
+    fn use_blob(&mut self, blob: &BlobRef) -> bool {
+        self.use_count += 1;
+        self.blobs
+            .get_mut(&truncate_id(&blob.id))
+            .map(|entry| entry.1 = self.use_count)
+            .is_some()
     }
 
     pub(super) fn insert_blob(&mut self, blob: BlobRef) {
-        if self.sizes.put(truncate_id(&blob.id), blob.size).is_none() {
+        self.use_count += 1;
+        if self
+            .blobs
+            .insert(truncate_id(&blob.id), (blob.size, self.use_count))
+            .is_none()
+        {
             self.total_bytes += blob.size;
         }
     }
@@ -70,10 +80,16 @@ impl InputCache {
     }
 
     fn evict_blobs(&mut self, max_bytes: u64) {
-        while self.total_bytes > max_bytes
-            && let Some((_, size)) = self.sizes.pop_lru()
-        {
-            self.total_bytes -= size;
+        while self.total_bytes > max_bytes {
+            let Some(Reverse((last_use, id))) = self.eviction_order.pop() else {
+                self.eviction_order
+                    .extend(self.blobs.iter().map(|(id, blob)| Reverse((blob.1, *id))));
+                self.eviction_order.sort_unstable();
+                continue;
+            };
+            if self.blobs[&id].1 == last_use {
+                self.total_bytes -= self.blobs.remove(&id).map_or(0, |blob| blob.0);
+            }
         }
     }
 }
@@ -85,13 +101,6 @@ pub(super) struct Fetch {
     pub pending_inputs: Vec<BlobRef>,
     closure_bytes: u64,
     retry_ms: Millis,
-}
-
-#[derive(Debug)]
-pub(super) struct Upload {
-    key: KeyIndex,
-    record: Record,
-    remaining_bytes: u64,
 }
 
 impl World<'_> {
@@ -111,7 +120,12 @@ impl World<'_> {
 
     /// Returns the time until the machine's link and the mirrors' have transmitted `byte_count`
     /// bytes. The links carry the fraction of a millisecond over to the next chunk.
-    fn reserve_chunk(&mut self, key: KeyIndex, direction: Direction, byte_count: u64) -> Millis {
+    pub(super) fn reserve_chunk(
+        &mut self,
+        key: KeyIndex,
+        direction: Direction,
+        byte_count: u64,
+    ) -> Millis {
         let links = [
             &mut self.builders[key.0 as usize].links,
             &mut self.mirror_links,
@@ -125,9 +139,9 @@ impl World<'_> {
     /// the transmission of `assignment` itself and the round trips of the requests.
     pub(super) fn start_fetch(&mut self, key: KeyIndex, assignment: &Assignment) -> Fetch {
         let builder = &mut self.builders[key.0 as usize];
-        let inputs = assignment.closure.iter().map(|node| node.output);
-        let pending_inputs: Vec<_> = (inputs.clone())
-            .filter(|blob| builder.cache.sizes.get(&truncate_id(&blob.id)).is_none())
+
+        let pending_inputs: Vec<_> = (assignment.task.list_input_blobs())
+            .filter(|blob| !builder.cache.use_blob(blob))
             .collect();
         let assignment_bytes = borsh::object_length(assignment).expect("it fits in memory");
         let assignment_ms = builder.links[Direction::Download as usize]
@@ -140,7 +154,11 @@ impl World<'_> {
         );
         Fetch {
             pending_inputs,
-            closure_bytes: inputs.map(|blob| blob.size).sum(),
+            closure_bytes: assignment
+                .task
+                .list_input_blobs()
+                .map(|blob| blob.size)
+                .sum(),
             retry_ms: 0,
         }
     }
@@ -157,12 +175,12 @@ impl World<'_> {
             let (fetch, cache, mut byte_count) = (&mut run.fetch, &mut builder.cache, 0);
             while let Some(&blob) = fetch.pending_inputs.last() {
                 let id = truncate_id(&blob.id);
-                if cache.sizes.contains(&id) {
+                if cache.blobs.contains_key(&id) {
                     fetch.pending_inputs.pop();
                     fetch.retry_ms = 0;
                 } else if byte_count < CHUNK_BYTES
                     && outage_ms == 0
-                    && self.mirrored_blobs.contains(&id)
+                    && self.mirrors.has_blob(&blob.id)
                 {
                     byte_count += cache.receive_bytes(blob, CHUNK_BYTES - byte_count);
                 } else {
@@ -174,8 +192,7 @@ impl World<'_> {
                 self.reserve_chunk(key, Direction::Download, byte_count)
             } else if fetch.pending_inputs.is_empty() {
                 cache.evict_blobs(self.workload.compute_cache_bytes().max(fetch.closure_bytes));
-                let build_ms = run.build_ms;
-                return self.push_event(build_ms, Event::Finish { key, lease });
+                return self.start_build(key, lease);
             } else if fetch.retry_ms < FETCH_FAILURE_MS {
                 fetch.retry_ms += FETCH_RETRY_DELAY_MS;
                 FETCH_RETRY_DELAY_MS.max(outage_ms)
@@ -184,41 +201,5 @@ impl World<'_> {
             };
         }
         self.push_event(delay_ms, Event::Fetch { key, lease });
-    }
-
-    /// Uploads the blob that `record` names, and then appends `record`.
-    pub(super) fn start_upload(&mut self, key: KeyIndex, record: Record) {
-        let blob = record.outcome.get_blob();
-        let is_skipped =
-            blob.size > MAX_UNPROBED_BYTES && self.mirrored_blobs.contains(&truncate_id(&blob.id));
-        let remaining_bytes = if is_skipped { 0 } else { blob.size };
-        self.continue_upload(Box::new(Upload {
-            key,
-            record,
-            remaining_bytes,
-        }));
-    }
-
-    pub(super) fn continue_upload(&mut self, mut upload: Box<Upload>) {
-        let builder = &self.builders[upload.key.0 as usize];
-        if !builder.is_online {
-            return;
-        }
-        let mut delay_ms = builder.disconnected_until.saturating_sub(self.now);
-        while delay_ms == 0 && upload.remaining_bytes > 0 {
-            let byte_count = upload.remaining_bytes.min(CHUNK_BYTES);
-            upload.remaining_bytes -= byte_count;
-            delay_ms = self.reserve_chunk(upload.key, Direction::Upload, byte_count);
-        }
-        if delay_ms > 0 {
-            return self.push_event(delay_ms, Event::Upload(upload));
-        }
-        let Upload { key, record, .. } = *upload;
-        self.mirrored_blobs
-            .insert(truncate_id(&record.outcome.get_blob().id));
-        self.append(
-            2 * self.options.network_latency_ms,
-            Event::AppendRecord(key, Box::new(record)),
-        );
     }
 }

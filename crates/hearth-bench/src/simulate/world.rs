@@ -1,38 +1,34 @@
 //! The simulated network and its event loop.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use hearth_api::scheduler::{LeaseId, Poll, PollResponse};
 use hearth_core::{
-    ActionId, Entry, KeyIndex, OperatorId, Outcome, Platform, Provisional, Record, Schedule, Seed,
-    SeedEntry, Standing,
+    BlobRef, KeyIndex, OperatorId, Outcome, Platform, Recipe, Record, Schedule, Seed,
 };
-use hearth_ledger::Ledger;
-use hearth_ledger::fixture::{create_ledger, wrap_unsigned};
-use hearth_scheduler::protocol::{NodeIndex, Order, Report};
-use hearth_scheduler::{Estimates, Millis, Planner, Policy, TICK_INTERVAL_MS};
+use hearth_planner::protocol::{JobId, NodeIndex, Order, Report};
+use hearth_planner::{Estimates, Millis, Planner, Replication, TICK_INTERVAL_MS};
+use hearth_state::fixture::UnsignedLog;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::SimulateOptions;
-use super::builder::{Builder, compute_output, truncate_id};
-use super::log::{admit_record, derive_evidence};
+use super::builder::{Builder, compute_outputs};
+use super::mirrors::{Mirrors, Upload};
 use super::observer::{Details, Observer};
 use super::schedulers::Node;
-use super::transfer::Upload;
+use super::{Settings, SimulateOptions};
+
 use crate::behaviour::{OutputVariant, is_forgery_target};
 use crate::ground_truth::GroundTruth;
 use crate::link::Link;
 use crate::rollout::RolloutMeasurements;
 use crate::roster::FleetRoster;
-use crate::workload::{Behaviour, Package, Workload};
+use crate::workload::{Behaviour, Package, Workload, strip_rename_suffix};
 
 /// The most colluders that publish an unassigned record for one action: the first in its draw.
 /// It bounds the simulator's memory, and binds only above 400 operators.
 const MAX_UNASSIGNED_RECORD_COUNT: usize = 40;
-/// How long the log has no leader after it loses one.
-const LOG_ELECTION_MS: Millis = 1_500;
 
 #[derive(Debug)]
 pub(super) enum Event {
@@ -81,7 +77,7 @@ pub(super) enum Event {
         schedule_index: u64,
     },
     AppendRecord(KeyIndex, Box<Record>),
-    AppendProvisional(Vec<Provisional>),
+    ConfirmBlob(Box<BlobRef>, Replication),
     DisconnectSite,
     Elect,
     Recover(NodeIndex),
@@ -91,20 +87,19 @@ pub(super) struct World<'a> {
     pub workload: &'a Workload,
     pub ground_truth: &'a GroundTruth,
     pub options: &'a SimulateOptions,
-    pub policy: Policy,
+    pub settings: Settings,
     pub platform: Platform,
     pub now: Millis,
     events: BTreeMap<Millis, Vec<Event>>,
     pub rng: Xoshiro256PlusPlus,
     /// The log, which every node sees at the same time.
-    pub ledger: Ledger,
+    pub log: UnsignedLog,
     /// The log has no leader before this time.
-    log_available_at: Millis,
-    pub mirrored_blobs: HashSet<u64>,
+    pub log_available_at: Millis,
+    pub mirrors: Mirrors,
     /// Indexed by direction.
     pub mirror_links: [Link; 2],
-    /// Accepted actions whose output no mirror holds.
-    pub lost_outputs: Vec<(ActionId, u64)>,
+
     pub subscribers: Vec<OperatorId>,
     /// The workload's packages and its background jobs.
     pub packages: HashMap<String, Package>,
@@ -129,7 +124,7 @@ impl<'a> World<'a> {
         ground_truth: &'a GroundTruth,
         roster: &FleetRoster,
         options: &'a SimulateOptions,
-        policy: Policy,
+        settings: Settings,
     ) -> Result<Self> {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(options.seed);
         let (mut builders, mut operator_keys) = (Vec::new(), Vec::new());
@@ -150,19 +145,19 @@ impl<'a> World<'a> {
             workload,
             ground_truth,
             options,
-            policy,
+            settings,
             platform: Platform::get_host(),
             now: 0,
             events: BTreeMap::new(),
-            ledger: create_ledger(
+            log: UnsignedLog::new(
                 &roster.weights,
                 builders.iter().map(|builder| builder.operator),
                 options.policy.to_draw_policy(),
             )?,
             log_available_at: 0,
-            mirrored_blobs: HashSet::new(),
+            mirrors: Mirrors::default(),
             mirror_links: [Link::new(None); 2],
-            lost_outputs: Vec::new(),
+
             subscribers: ((0..).map(OperatorId).zip(&workload.fleet.operators))
                 .filter(|(_, operator)| operator.behaviour == Behaviour::Honest)
                 .map(|(id, _)| id)
@@ -197,7 +192,8 @@ impl<'a> World<'a> {
             estimates: Estimates::default(),
             observer: Observer::new(workload, options.policy),
         };
-        world.elect_planner();
+        world.log.reference_operator = world.subscribers.first().copied();
+        world.elect_planner()?;
         world.push_event(0, Event::Tick);
         (0..world.builders.len() as u32).for_each(|index| world.set_online(KeyIndex(index), true));
         Ok(world)
@@ -214,19 +210,9 @@ impl<'a> World<'a> {
         self.push_event(self.options.network_latency_ms, event);
     }
 
-    /// Sends an append to the log after `delay_ms`.
-    pub(super) fn append(&mut self, delay_ms: Millis, event: Event) {
-        let wait_ms = delay_ms.max(self.log_available_at.saturating_sub(self.now));
-        self.push_event(wait_ms + self.options.log_latency_ms, event);
-    }
-
-    pub(super) fn fail_log_leader(&mut self) {
-        self.log_available_at = self.now + LOG_ELECTION_MS;
-    }
-
     /// Handles every event up to and including `time`.
     pub(super) fn advance_to(&mut self, time: Millis) -> Result<()> {
-        self.flush_schedulers();
+        self.flush_schedulers()?;
         while let Some(entry) = self
             .events
             .first_entry()
@@ -237,7 +223,7 @@ impl<'a> World<'a> {
             events
                 .into_iter()
                 .try_for_each(|event| self.handle_event(event))?;
-            self.flush_schedulers();
+            self.flush_schedulers()?;
         }
         self.now = self.now.max(time);
         Ok(())
@@ -246,7 +232,7 @@ impl<'a> World<'a> {
     fn handle_event(&mut self, event: Event) -> Result<()> {
         match event {
             Event::Tick => {
-                self.tick_schedulers();
+                self.tick_schedulers()?;
                 self.push_event(TICK_INTERVAL_MS, Event::Tick);
             }
             Event::Poll { node, key, poll } => self.handle_poll(node, key, &poll),
@@ -274,83 +260,33 @@ impl<'a> World<'a> {
                 node,
                 session,
                 reports,
-            } => self.deliver_reports(node, session, reports),
+            } => self.deliver_reports(node, session, reports)?,
             Event::DisconnectSite => self.disconnect_site(),
-            Event::Elect => self.elect_planner(),
-            Event::Recover(node) => self.recover_node(node),
-            Event::AppendSchedule(schedule) => {
-                let (schedule_index, roster_sequence) =
-                    (self.ledger.get_size(), self.ledger.get_roster().sequence);
-                self.apply_entry(&Entry::Schedule {
-                    schedule: wrap_unsigned(*schedule),
-                    roster_sequence,
-                })?;
-                self.append(
-                    2 * self.options.network_latency_ms,
-                    Event::AppendSeed { schedule_index },
-                );
-            }
+            Event::Elect => self.elect_planner()?,
+            Event::Recover(node) => self.recover_node(node)?,
+            Event::AppendSchedule(schedule) => self.append_schedule(*schedule)?,
             Event::AppendSeed { schedule_index } => {
-                let seed = Seed(self.rng.random());
-                self.apply_entry(&Entry::Seed(SeedEntry {
-                    schedule_index,
-                    shares: Vec::new(),
-                    seed,
-                }))?;
+                let events = self
+                    .log
+                    .append_seed(schedule_index, Seed(self.rng.random()))?;
+                self.deliver_log_events(&events)?;
             }
             Event::AppendRecord(key, record) => self.append_record(key, *record)?,
-            Event::AppendProvisional(candidates) => {
-                let is_admissible = |candidate: &Provisional| {
-                    let action = self.ledger.find_action(&candidate.action);
-                    action
-                        .is_some_and(|action| action.binding.or(action.get_provisional()).is_none())
-                        && self
-                            .mirrored_blobs
-                            .contains(&truncate_id(&candidate.output.id))
-                };
-                if let Some(provisional) = candidates.into_iter().find(is_admissible) {
-                    self.apply_entry(&Entry::Provisional(wrap_unsigned(provisional)))?;
+            Event::ConfirmBlob(blob, replication) => {
+                if let Some((_, planner)) = &mut self.planner {
+                    planner.confirm_blob(*blob, replication);
                 }
             }
         }
         Ok(())
     }
 
-    fn append_record(&mut self, key: KeyIndex, record: Record) -> Result<()> {
-        let Some(logged) = admit_record(&self.ledger, key, record) else {
-            return Ok(());
-        };
-        let standing = logged.standing;
-        self.apply_entry(&Entry::Record(logged))?;
-        if let (Standing::Vouches, Outcome::Success { output }) = (standing, record.outcome)
-            && let Some(evidence) = derive_evidence(&self.ledger, record.action, output)
-        {
-            self.apply_entry(&evidence)?;
-            if !self.mirrored_blobs.contains(&truncate_id(&output.id)) {
-                self.lost_outputs
-                    .push((record.action, truncate_id(&output.id)));
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn apply_entry(&mut self, entry: &Entry) -> Result<()> {
-        let change = self.measure(|world| {
-            let change = world.ledger.apply_entry(entry)?;
-            if let Some((_, planner)) = &mut world.planner {
-                planner.handle_change(world.now, &world.ledger, &change);
-            }
-            anyhow::Ok(change)
-        })?;
-        self.observer
-            .observe_change(self.now, &self.ledger, &change)
-    }
-
-    /// Submits the colluders' unassigned records for an action, as soon as its first run starts.
-    pub(super) fn publish_unassigned(&mut self, id: ActionId, package_name: &str) -> Option<()> {
-        let package = &self.packages[package_name];
-        let action = self.ledger.find_action(&id)?;
-        let rule = self.ledger.get_rule(action);
+    /// Submits the colluders' unassigned records for a job, as soon as its first run starts.
+    pub(super) fn publish_unassigned(&mut self, job: JobId, recipe: &Recipe) -> Option<()> {
+        let (id, package) = (
+            job.action,
+            &self.packages[strip_rename_suffix(recipe.name.as_str())],
+        );
         let is_forger = |operator: &OperatorId| {
             let behaviour = &self.workload.fleet.operators[operator.0 as usize].behaviour;
             matches!(
@@ -362,18 +298,25 @@ impl<'a> World<'a> {
             ) && is_forgery_target(behaviour, package, &id.0, self.has_collusion_started)
         };
         is_forger(&self.first_colluder?).then_some(())?;
-        let order = rule.draw(&self.ledger.get_draw(action).seed?, &id);
-        let output = compute_output(&id, OutputVariant::Forged, package.output_bytes);
-        for operator in order
-            .filter(is_forger)
-            .take(MAX_UNASSIGNED_RECORD_COUNT)
-            .collect::<Vec<_>>()
-        {
-            self.mirrored_blobs.insert(truncate_id(&output.id));
-            let record = Record {
-                action: id,
-                outcome: Outcome::Success { output },
-            };
+        let state = &self.log.state;
+        let draw = state.get_draw(&id, &state.get_action(&id).ok()??)?;
+        let outputs = compute_outputs(
+            &id,
+            recipe,
+            OutputVariant::Forged,
+            true,
+            package.output_bytes,
+        );
+        let forgers = draw.rule.draw(&draw.seed, &id).filter(is_forger);
+        for operator in Vec::from_iter(forgers.take(MAX_UNASSIGNED_RECORD_COUNT)) {
+            outputs.values().for_each(|blob| self.store_blob(*blob));
+            let record = Record::new(
+                id,
+                job.level,
+                Outcome::Success {
+                    outputs: outputs.clone(),
+                },
+            );
             self.append(
                 0,
                 Event::AppendRecord(self.operator_keys[operator.0 as usize], Box::new(record)),
@@ -382,29 +325,28 @@ impl<'a> World<'a> {
         Some(())
     }
 
-    pub(super) fn lose_outputs(&mut self) {
-        for action in self.ledger.get_actions() {
-            if let Some(binding) = action.binding
-                && self.rng.random::<f64>() < self.options.lost_output_share
-                && self.observer.is_in_target(&action.id)
-            {
-                self.mirrored_blobs.remove(&truncate_id(&binding.output.id));
-                self.lost_outputs
-                    .push((action.id, truncate_id(&binding.output.id)));
+    pub(super) fn lose_outputs(&mut self) -> Result<()> {
+        for id in self.observer.list_target_derivations() {
+            for output in self.log.state.get_derivation(&id)?.outputs.values() {
+                if let Some(blob) = output.content.get_blob()
+                    && self.rng.random::<f64>() < self.options.lost_output_share
+                {
+                    self.mirrors.lose_output(blob.id);
+                }
             }
         }
-        self.builders
-            .iter_mut()
-            .filter(|_| self.options.lost_output_share > 0.0)
-            .for_each(Builder::clear_cache);
+        if self.options.lost_output_share > 0.0 {
+            self.builders.iter_mut().for_each(Builder::clear_cache);
+        }
+        Ok(())
     }
 
-    pub(super) fn finish(self) -> (RolloutMeasurements, Details) {
+    pub(super) fn finish(self) -> Result<(RolloutMeasurements, Details)> {
         self.observer.finish(
             self.workload,
             self.ground_truth,
-            &self.ledger,
-            &self.mirrored_blobs,
+            &self.log.state,
+            &self.mirrors,
         )
     }
 }
