@@ -1,17 +1,24 @@
 //! The files and byte ranges in which two unpacked blobs differ.
 
+mod archive;
+
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fmt;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 
+use self::archive::{MAX_EXPANDED_BYTES, find_section, read_members};
+
 /// Further files are counted but not listed.
 const MAX_LISTED_FILES: usize = 200;
+const MAX_LISTED_MEMBERS: usize = 20;
+/// Compression counts as one level.
+const MAX_ARCHIVE_DEPTH: u32 = 6;
 /// Further ranges of a file are counted but not listed.
 const MAX_LISTED_RANGES: usize = 8;
 /// Differing bytes that are closer than this belong to one range.
@@ -38,6 +45,8 @@ pub struct FileDifference {
     pub differing_byte_count: u64,
     pub range_count: u64,
     pub ranges: Vec<ByteRange>,
+    /// Empty unless both files are archives.
+    pub members: TreeDifference,
 }
 
 /// What an archive records about a path, apart from its content.
@@ -46,14 +55,26 @@ pub struct FileDifference {
 pub enum Node {
     Absent,
     Directory,
-    Symlink { target: String },
-    File { size: u64, executable: bool },
+    Symlink {
+        target: String,
+    },
+    File {
+        size: u64,
+        executable: bool,
+    },
+    /// A member of a tar, zip or ar file, or the content of a compressed file.
+    Member {
+        size: u64,
+        attributes: String,
+    },
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct ByteRange {
     pub offset: u64,
     pub length: u64,
+    /// The ELF section of the left file in which the range starts.
+    pub section: Option<String>,
     /// The start of the range in each file, with a few bytes of context.
     pub left_excerpt: String,
     pub right_excerpt: String,
@@ -78,16 +99,31 @@ pub fn diff_trees(left: &Path, right: &Path) -> io::Result<TreeDifference> {
         } else {
             escape_path(&path)
         };
-        let mut file = FileDifference {
-            path,
-            left,
-            right,
-            differing_byte_count: 0,
-            range_count: 0,
-            ranges: Vec::new(),
-        };
-        if let (Node::File { .. }, Node::File { .. }) = (&file.left, &file.right) {
-            file.compare_contents(&left_path, &right_path)?;
+        let mut file = FileDifference::new(path, left, right);
+        if let (
+            &Node::File {
+                size: left_size, ..
+            },
+            &Node::File {
+                size: right_size, ..
+            },
+        ) = (&file.left, &file.right)
+        {
+            file.compare_contents(
+                fs_err::File::open(&left_path)?,
+                fs_err::File::open(&right_path)?,
+            )?;
+            if file.range_count > 0
+                && difference.files.len() < MAX_LISTED_FILES
+                && left_size.max(right_size) <= MAX_EXPANDED_BYTES / 2
+            {
+                let mut remaining_bytes = MAX_EXPANDED_BYTES;
+                file.compare_structure(
+                    [&fs_err::read(left_path)?, &fs_err::read(right_path)?],
+                    0,
+                    &mut remaining_bytes,
+                )?;
+            }
         }
         if file.left != file.right || file.range_count > 0 {
             difference.file_count += 1;
@@ -129,18 +165,66 @@ fn escape_path(path: &Path) -> String {
     path.as_os_str().as_bytes().escape_ascii().to_string()
 }
 
-fn read_chunk(file: &mut fs_err::File, length: u64) -> io::Result<Vec<u8>> {
+fn read_chunk(file: &mut impl Read, length: u64) -> io::Result<Vec<u8>> {
     let mut chunk = Vec::with_capacity(length as usize);
     file.take(length).read_to_end(&mut chunk)?;
     Ok(chunk)
 }
 
 impl FileDifference {
-    fn compare_contents(&mut self, left_path: &Path, right_path: &Path) -> io::Result<()> {
-        let (mut left, mut right) = (
-            fs_err::File::open(left_path)?,
-            fs_err::File::open(right_path)?,
-        );
+    fn new(path: String, left: Node, right: Node) -> Self {
+        Self {
+            path,
+            left,
+            right,
+            differing_byte_count: 0,
+            range_count: 0,
+            ranges: Vec::new(),
+            members: TreeDifference::default(),
+        }
+    }
+
+    /// Names the section of each range, and compares the members if both files are archives.
+    fn compare_structure(
+        &mut self,
+        [left, right]: [&[u8]; 2],
+        depth: u32,
+        remaining_bytes: &mut u64,
+    ) -> io::Result<()> {
+        for range in &mut self.ranges {
+            range.section = find_section(left, range.offset);
+        }
+        let mut expand =
+            |bytes| (depth < MAX_ARCHIVE_DEPTH).then(|| read_members(bytes, remaining_bytes))?;
+        let Some((left, right)) = expand(left).zip(expand(right)) else {
+            return Ok(());
+        };
+        for name in BTreeSet::from_iter(left.keys().chain(right.keys())) {
+            let members = [left.get(name), right.get(name)];
+            let contents = members.map(|member| member.map_or(&[][..], |each| &each.contents));
+            let [left_node, right_node] = members.map(|member| {
+                member.map_or(Node::Absent, |each| Node::Member {
+                    size: each.contents.len() as u64,
+                    attributes: each.attributes.clone(),
+                })
+            });
+            if left_node == right_node && contents[0] == contents[1] {
+                continue;
+            }
+            self.members.file_count += 1;
+            if self.members.files.len() < MAX_LISTED_MEMBERS {
+                let mut member = Self::new(name.clone(), left_node, right_node);
+                if members.iter().all(Option::is_some) && contents[0] != contents[1] {
+                    member.compare_contents(Cursor::new(contents[0]), Cursor::new(contents[1]))?;
+                    member.compare_structure(contents, depth + 1, remaining_bytes)?;
+                }
+                self.members.files.push(member);
+            }
+        }
+        Ok(())
+    }
+
+    fn compare_contents<R: Read + Seek>(&mut self, mut left: R, mut right: R) -> io::Result<()> {
         let mut last_offset = None;
         for chunk_offset in (0..).step_by(CHUNK_BYTES as usize) {
             let (left_chunk, right_chunk) = (
@@ -196,6 +280,12 @@ impl fmt::Display for Node {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Absent => write!(formatter, "absent"),
+            Self::Member { size, attributes } if attributes.is_empty() => {
+                write!(formatter, "member of {size} bytes")
+            }
+            Self::Member { size, attributes } => {
+                write!(formatter, "member of {size} bytes, {attributes}")
+            }
             Self::Directory => write!(formatter, "directory"),
             Self::Symlink { target } => write!(formatter, "symlink to {target}"),
             Self::File {
@@ -218,10 +308,21 @@ impl fmt::Display for TreeDifference {
             if file.left != file.right {
                 writeln!(formatter, "  - {}\n  + {}", file.left, file.right)?;
             }
+            if file.members.file_count > 0 {
+                (file.members.to_string().lines())
+                    .try_for_each(|line| writeln!(formatter, "  {line}"))?;
+                continue;
+            }
             for range in &file.ranges {
+                let section = String::from_iter(
+                    range
+                        .section
+                        .iter()
+                        .map(|name| format!(", in section {name}")),
+                );
                 writeln!(
                     formatter,
-                    "  bytes {} to {}",
+                    "  bytes {} to {}{section}",
                     range.offset,
                     range.offset + range.length - 1
                 )?;
