@@ -77,6 +77,9 @@ pub struct LostOutput {
 /// `GET <path>/<channel>/<sequence>` with an [`AvailabilityQuery`]: a [`ReleaseAvailability`].
 pub const AVAILABILITY_PATH: &str = "/v1/availability";
 pub const MAX_UNAVAILABLE_NAME_COUNT: usize = 1_000;
+/// `GET <path>/<channel>/<sequence>` with [`AvailabilityQuery::min_size`]:
+/// [`crate::status::ReleaseDisputes`] as JSON.
+pub const DISPUTES_PATH: &str = "/v1/disputes";
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct AvailabilityQuery {

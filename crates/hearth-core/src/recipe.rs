@@ -11,6 +11,10 @@ use crate::{
     SandboxProfile, SourceName, TriePath, hash_in_domain, v1,
 };
 
+/// The log records no build times, so the expected time is a guess from the size of the sources.
+const SOURCE_BYTES_PER_SECOND: u64 = 64 << 10;
+const MIN_COMMAND_SECONDS: u64 = 5;
+
 /// Every field is part of the action id.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
 pub struct Recipe {
@@ -194,6 +198,17 @@ impl Recipe {
             Job::Import(source) => vec![*source],
             Job::Synthetic(_) => Vec::new(),
         }
+    }
+
+    pub fn estimate_build_seconds(&self) -> u64 {
+        if let Job::Synthetic(job) = &self.job {
+            return job.cpu_ms.div_ceil(1000);
+        }
+        let sources = self.list_sources().into_iter();
+        MIN_COMMAND_SECONDS
+            + sources
+                .map(|blob| blob.size / SOURCE_BYTES_PER_SECOND)
+                .sum::<u64>()
     }
 
     /// Returns a message that names the first invalid output. A file belongs to the output with

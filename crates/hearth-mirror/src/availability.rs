@@ -15,6 +15,7 @@ use hearth_core::{BlobId, ChannelName, DependencyKind, DerivationId};
 use hearth_io::{Borsh, HttpError};
 use hearth_state::{Derivation, LoggedRelease, PackageStatus};
 use rayon::prelude::*;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use crate::Mirror;
@@ -33,27 +34,7 @@ pub(crate) async fn get_availability(
     Path((channel, sequence)): Path<(ChannelName, u64)>,
     Query(query): Query<AvailabilityQuery>,
 ) -> Result<Borsh<ReleaseAvailability>, HttpError> {
-    let mut log_sizes = mirror.log_size.subscribe();
-    if timeout(
-        WAIT_TIMEOUT,
-        log_sizes.wait_for(|size| *size >= query.min_size),
-    )
-    .await
-    .is_err()
-    {
-        let message = format!(
-            "the mirror has applied {} of {} log entries",
-            *mirror.log_size.borrow(),
-            query.min_size
-        );
-        return Err(HttpError::unavailable(message));
-    }
-    let permit = timeout(
-        WAIT_TIMEOUT,
-        mirror.availability_permits.clone().acquire_owned(),
-    )
-    .await;
-    let permit = permit.map_err(|_| HttpError::unavailable("too many availability requests"))?;
+    let permit = mirror.admit_release_query(query.min_size).await?;
     let check_locally = move |mirror: &Mirror| {
         let find_release = |sequence| {
             mirror
@@ -91,8 +72,35 @@ pub(crate) async fn get_availability(
 }
 
 impl Mirror {
+    /// Waits until `min_size` log entries are applied, and then for a permit.
+    pub(crate) async fn admit_release_query(
+        &self,
+        min_size: u64,
+    ) -> Result<OwnedSemaphorePermit, HttpError> {
+        let mut log_sizes = self.log_size.subscribe();
+        if timeout(WAIT_TIMEOUT, log_sizes.wait_for(|size| *size >= min_size))
+            .await
+            .is_err()
+        {
+            let message = format!(
+                "the mirror has applied {} of {} log entries",
+                *self.log_size.borrow(),
+                min_size
+            );
+            return Err(HttpError::unavailable(message));
+        }
+        let permit = timeout(
+            WAIT_TIMEOUT,
+            self.availability_permits.clone().acquire_owned(),
+        )
+        .await;
+        permit
+            .map_err(|_| HttpError::unavailable("too many requests about whole releases"))?
+            .map_err(HttpError::unavailable)
+    }
+
     /// Returns the derivations of `release`, or of the build graph of the package of `query`.
-    fn load_derivations(
+    pub(crate) fn load_derivations(
         &self,
         logged: &LoggedRelease,
         query: &AvailabilityQuery,

@@ -6,6 +6,7 @@ pub mod cache;
 
 mod availability;
 mod config;
+mod disputes;
 mod eviction;
 mod follower;
 mod fsck;

@@ -9,9 +9,9 @@ use axum::Router;
 use axum::extract::{Query, State};
 use axum::routing::{get, post};
 use hearth_api::mirror::{
-    AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, HAS_BLOBS_PATH, LOST_OUTPUTS_PATH, LostOutput,
-    MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage,
-    MissingBlobsQuery, SYNC_BLOBS_PATH, SyncRequest,
+    AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, DISPUTES_PATH, HAS_BLOBS_PATH,
+    LOST_OUTPUTS_PATH, LostOutput, MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT,
+    MISSING_BLOBS_PATH, MissingBlobsPage, MissingBlobsQuery, SYNC_BLOBS_PATH, SyncRequest,
 };
 use hearth_blob::MAX_BLOB_BYTES;
 use hearth_core::{BlobId, Signed};
@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Mirror;
 use crate::availability::get_availability;
+use crate::disputes::get_disputes;
 
 const SYNC_WAIT: Duration = Duration::from_millis(200);
 
@@ -29,6 +30,10 @@ pub(crate) fn create_router() -> Router<Arc<Mirror>> {
         .route(
             &format!("{AVAILABILITY_PATH}/{{channel}}/{{sequence}}"),
             get(get_availability),
+        )
+        .route(
+            &format!("{DISPUTES_PATH}/{{channel}}/{{sequence}}"),
+            get(get_disputes),
         )
         .route(HAS_BLOBS_PATH, post(check_blobs))
         .route(SYNC_BLOBS_PATH, post(sync_blobs))

@@ -127,10 +127,7 @@ impl Inspection {
         let package = self.get_package();
         if let Status::Blocked { .. } = package.status {
             let error = anyhow!("{} is {}", self.name, package.status);
-            let hint = format!(
-                "{} shows the cause; a policy with a waiver resolves the dependents of a dispute",
-                self.format_command("why", &self.name)
-            );
+            let hint = format!("{} shows the cause", self.format_command("why", &self.name));
             return Err(ExitStatus::Refused.wrap_with_hint(error, hint));
         }
         Ok(package)

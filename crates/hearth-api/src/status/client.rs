@@ -12,10 +12,10 @@ use rand::seq::SliceRandom;
 
 use super::{
     LoggedStatus, MAX_LISTED_PACKAGE_COUNT, MAX_STATUS_BYTES, PackageStatus, RELEASES_PATH,
-    ReleaseQuery, ReleaseStatus, StatusRequest, StatusResponse,
+    ReleaseDisputes, ReleaseQuery, ReleaseStatus, StatusRequest, StatusResponse,
 };
 use crate::log::RELEASE_STATUS_PATH;
-use crate::mirror::{AVAILABILITY_PATH, AvailabilityQuery, ReleaseAvailability};
+use crate::mirror::{AVAILABILITY_PATH, AvailabilityQuery, DISPUTES_PATH, ReleaseAvailability};
 use crate::{LogClient, LogError, UrlOverrides};
 
 /// It covers a leader election.
@@ -85,6 +85,13 @@ impl StatusClient {
             borsh::from_slice(body).ok()
         })
         .await
+    }
+
+    /// Returns `None` if no mirror has read the log as far as `logged`.
+    pub async fn fetch_disputes(&self, logged: &LoggedStatus) -> Option<ReleaseDisputes> {
+        let decode = |body: &[u8]| serde_json::from_slice(body).ok();
+        self.ask_mirrors(DISPUTES_PATH, logged, &ReleaseQuery::default(), decode)
+            .await
     }
 
     async fn ask_mirrors<T>(

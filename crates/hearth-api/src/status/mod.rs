@@ -4,7 +4,9 @@ mod client;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use client::StatusClient;
-use hearth_core::{ActionId, BlobRef, ChannelName, OperatorName, PackageName, Platform, Signable};
+use hearth_core::{
+    ActionId, BlobRef, ChannelName, OperatorName, OutputName, PackageName, Platform, Signable,
+};
 pub use hearth_state::{PackageStatus, Progress};
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +102,49 @@ pub struct PackageReport {
 pub struct OutputReport {
     pub blob: BlobRef,
     pub operators: Vec<OperatorName>,
+}
+
+/// The packages of a release with a dispute that blocks nothing, the most costly first.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReleaseDisputes {
+    /// It may exceed the length of `disputes`.
+    pub dispute_count: u32,
+    pub disputes: Vec<Dispute>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Dispute {
+    #[serde(flatten)]
+    pub package: PackageReport,
+    /// `None` for a package that blocks its dependents.
+    #[serde(flatten)]
+    pub cost: Option<DisputeCost>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DisputeCost {
+    pub stage: DisputeStage,
+    pub local_outputs: Vec<OutputName>,
+    /// An estimate for one build.
+    pub local_build_seconds: u64,
+    /// The number of packages whose install runs that build, and their total demand.
+    pub affected_count: u32,
+    pub demand: u64,
+    /// Whether a round at `Serial` was started and bound nothing.
+    pub is_serial_wasted: bool,
+}
+
+/// What settled a dispute.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DisputeStage {
+    /// An output was bound at `Serial`, and `out` is not local.
+    Serial,
+    /// Only other outputs than `out` differ.
+    Output,
+    /// The round at `Serial` has not ended.
+    Escalating,
+    LocalBuild,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

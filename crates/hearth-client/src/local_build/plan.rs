@@ -8,9 +8,6 @@ use hearth_core::{ActionId, Content, Job, OutputName, PackageName, Resources};
 use hearth_executor::GraphTasks;
 use hearth_verify::{ClosurePackage, VerifiedGraph};
 
-/// The log records no build times, so the expected time is a guess from the size of the sources.
-const SOURCE_BYTES_PER_SECOND: u64 = 64 << 10;
-const MIN_COMMAND_SECONDS: u64 = 5;
 /// The processors that a command keeps busy on average, unless its metadata asks for more.
 const COMMAND_CPU_COUNT: u32 = 2;
 
@@ -41,15 +38,7 @@ impl PlannedBuild {
     }
 
     pub(super) fn estimate_seconds(&self) -> u64 {
-        let recipe = &self.task.build.recipe;
-        if let Job::Synthetic(job) = &recipe.job {
-            return job.cpu_ms.div_ceil(1000);
-        }
-        let seconds = recipe
-            .list_sources()
-            .into_iter()
-            .map(|blob| blob.size / SOURCE_BYTES_PER_SECOND);
-        MIN_COMMAND_SECONDS + seconds.sum::<u64>()
+        self.task.build.recipe.estimate_build_seconds()
     }
 }
 

@@ -1,7 +1,8 @@
 use anyhow::anyhow;
 use hearth_blob::TreeDifference;
 use hearth_core::{OutputName, OutputRef, PackageName};
-use hearth_inspect::{ResultGroup, diff_outputs, group_outputs};
+use hearth_fetch::FetchError;
+use hearth_inspect::{ArtifactError, ResultGroup, diff_outputs, group_outputs};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -48,28 +49,46 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         let differing_output = (package.outputs.iter())
             .find(|output| inspection.name.output.is_default() && list_groups(output).len() > 1);
         let output = differing_output.unwrap_or(inspection.get_output());
-        let groups = list_groups(output);
-        let left = select_output(&groups, arguments.left.as_deref(), &inspection)?;
-        let right = match &arguments.right {
-            Some(selector) => Some(select_output(&groups, Some(selector), &inspection)?),
-            None => groups.iter().find(|group| group.blob != left.blob).cloned(),
-        };
-        let mut report = Report {
-            package: name.clone(),
-            output_name: output.name.clone(),
-            left,
-            right,
-            difference: None,
-        };
-        if let Some(right) = &report.right {
-            let fetcher = inspection.create_fetcher();
+        let mut groups = list_groups(output);
+        let (left_selector, right_selector) =
+            (arguments.left.as_deref(), arguments.right.as_deref());
+        let fetcher = inspection.create_fetcher();
+        loop {
+            let left = select_output(&groups, left_selector, &inspection)?;
+            let right = match right_selector {
+                Some(_) => Some(select_output(&groups, right_selector, &inspection)?),
+                None => groups.iter().find(|group| group.blob != left.blob).cloned(),
+            };
+            let mut report = Report {
+                package: name.clone(),
+                output_name: output.name.clone(),
+                left,
+                right,
+                difference: None,
+            };
+            let Some(right) = &report.right else {
+                inspection.require_all_votes(&format!("whether {name} has a second output"))?;
+                return Ok(report);
+            };
             let result =
                 diff_outputs(&fetcher, report.left.blob, right.blob, arguments.max_size).await;
+            // Mirrors promise to keep only two variants of a dispute, so the others are tried too.
+            if let Err(ArtifactError::Fetch(error @ FetchError::Unavailable { .. })) = &result {
+                let blob = Some(error.get_blob());
+                let selector = if blob == report.left.blob {
+                    left_selector
+                } else {
+                    right_selector
+                };
+                let group_count = groups.len();
+                groups.retain(|group| group.blob != blob);
+                if selector.is_none() && (2..group_count).contains(&groups.len()) {
+                    continue;
+                }
+            }
             report.difference = Some(result.map_err(convert_artifact_error)?);
-        } else {
-            inspection.require_all_votes(&format!("whether {name} has a second output"))?;
+            return Ok(report);
         }
-        Ok(report)
     })?;
     context.print_report(&report, format_report)
 }

@@ -1,17 +1,23 @@
 use std::cmp::Reverse;
+use std::fmt::Write;
+use std::time::Duration;
 
-use hearth_api::status::{MAX_LISTED_PACKAGE_COUNT, PackageReport};
-use hearth_core::ChannelName;
+use anyhow::anyhow;
+use hearth_api::status::{Dispute, DisputeCost, DisputeStage, ReleaseDisputes, ReleaseStatus};
+use hearth_core::{ChannelName, OutputName};
+use indicatif::HumanDuration;
 use serde::Serialize;
 
 use crate::context::Context;
+use crate::exit::ExitStatus;
 use crate::format::{format_count, format_release_options, format_table};
 use crate::network::NetworkArguments;
 use crate::release_status::{StatusArguments, WaitArguments, fetch_status, format_package_status};
 
-/// List the disputed, inconclusive and failed packages of a release, those that block the most first.
+/// List the packages of a release that fail or do not reproduce, the most costly first.
 ///
-/// The list comes from a scheduler and is advisory: `why` verifies one package.
+/// Those that block others come first. The rest are ranked by the time of their local build,
+/// multiplied by the demand of the packages that need it. `why` verifies one package.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -27,38 +33,65 @@ struct Report {
     /// It may exceed the length of `disputes`.
     dispute_count: u32,
     blocked_count: u32,
-    disputes: Vec<PackageReport>,
+    needs_local_build_count: u32,
+    disputes: Vec<Dispute>,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let Arguments { release, network } = arguments;
     let options = format_release_options(release.channel.as_ref(), release.release);
-    let (network, wait) = (network.connect(context)?, WaitArguments::default());
-    let mut status = context.block_on(async {
+    let network = network.connect(context)?;
+    let (status, ranking) = context.block_on(async {
         let (client, channel, query) = release.select_release(network, context).await?;
-        Ok(fetch_status(&client, &channel, &query, &wait, context)
-            .await?
-            .status)
+        let logged = fetch_status(
+            &client,
+            &channel,
+            &query,
+            &WaitArguments::default(),
+            context,
+        )
+        .await?;
+        let ranking = client.fetch_disputes(&logged).await;
+        Ok((logged.status, ranking))
     })?;
+    let is_complete = ranking.is_some();
+    let report = create_report(status, ranking.unwrap_or_default());
+    if is_complete || !report.disputes.is_empty() {
+        context.print_report(&report, |report| format_report(report, &options))?;
+    }
+    if !is_complete {
+        let error =
+            anyhow!("it is not known which packages do not reproduce: no mirror is current");
+        return Err(ExitStatus::Unavailable.wrap_with_hint(error, "check that a mirror is running"));
+    }
+    Ok(())
+}
+
+fn create_report(mut status: ReleaseStatus, ranking: ReleaseDisputes) -> Report {
     status.building.retain(|package| package.is_unbuildable);
-    let unbuildable_count = status.building.len() as u32;
-    status.blockers.append(&mut status.building);
-    status
-        .blockers
-        .sort_by_key(|package| (Reverse(package.dependent_count), package.name.clone()));
     let progress = status.progress;
-    let report = Report {
+    let counts = [
+        progress.disputed_count,
+        progress.inconclusive_count,
+        progress.failed_count,
+        status.building.len() as u32,
+        ranking.dispute_count,
+    ];
+    status.blockers.append(&mut status.building);
+    (status.blockers)
+        .sort_by_key(|package| (Reverse(package.dependent_count), package.name.clone()));
+    let blockers = status.blockers.into_iter().map(|package| Dispute {
+        package,
+        cost: None,
+    });
+    Report {
         channel: status.channel,
         release_sequence: status.sequence,
-        dispute_count: progress
-            .disputed_count
-            .saturating_add(progress.inconclusive_count)
-            .saturating_add(progress.failed_count)
-            .saturating_add(unbuildable_count),
+        dispute_count: counts.into_iter().fold(0, u32::saturating_add),
         blocked_count: progress.blocked_count,
-        disputes: status.blockers,
-    };
-    context.print_report(&report, |report| format_report(report, &options))
+        needs_local_build_count: progress.needs_local_build_count,
+        disputes: blockers.chain(ranking.disputes).collect(),
+    }
 }
 
 fn format_report(report: &Report, options: &str) -> String {
@@ -66,29 +99,99 @@ fn format_report(report: &Report, options: &str) -> String {
     if report.disputes.is_empty() {
         return format!("No package of {release} is disputed, inconclusive or failed");
     }
-    let header = ["PACKAGE", "STATUS", "BLOCKS", "OUTPUTS"].map(str::to_owned);
-    let format_row = |package: &PackageReport| {
-        let status = format_package_status(package);
-        [
-            package.name.to_string(),
-            status,
-            package.dependent_count.to_string(),
-            package.outputs.len().to_string(),
+    let blocker_count = report.disputes.partition_point(|each| each.cost.is_none());
+    let (blockers, others) = report.disputes.split_at(blocker_count);
+    let mut text = String::new();
+    if !blockers.is_empty() {
+        let header = ["PACKAGE", "STATUS", "BLOCKS", "OUTPUTS", ""].map(str::to_owned);
+        text += &format_table(
+            [header]
+                .into_iter()
+                .chain(blockers.iter().map(format_blocker)),
+        );
+        let blocked = format_count(report.blocked_count as usize, "other package");
+        let _ = writeln!(text, "They block {blocked} of {release}.");
+    }
+    if !others.is_empty() {
+        let header = [
+            "PACKAGE",
+            "SETTLED BY",
+            "LOCAL OUTPUTS",
+            "BUILD TIME",
+            "NEEDED BY",
+            "DEMAND",
         ]
-    };
-    let mut text = format_table(
-        [header]
-            .into_iter()
-            .chain(report.disputes.iter().map(format_row)),
-    );
-    if report.dispute_count as usize > MAX_LISTED_PACKAGE_COUNT {
-        text += &format!(
-            "(the first {MAX_LISTED_PACKAGE_COUNT} of {})\n",
+        .map(str::to_owned);
+        text += &format_table(
+            [header]
+                .into_iter()
+                .chain(others.iter().filter_map(format_cost)),
+        );
+        let packages = format_count(report.needs_local_build_count as usize, "package");
+        let _ = writeln!(
+            text,
+            "A local build is needed to install {packages} of {release}."
+        );
+        let is_wasted =
+            |each: &&Dispute| each.cost.as_ref().is_some_and(|cost| cost.is_serial_wasted);
+        let names = Vec::from_iter(
+            others
+                .iter()
+                .filter(is_wasted)
+                .map(|each| each.package.name.as_str()),
+        );
+        if !names.is_empty() {
+            let _ = writeln!(
+                text,
+                "The serial round settled nothing for {}: the recipe line `skip_serial = true` saves it.",
+                names.join(", ")
+            );
+        }
+    }
+    if report.dispute_count as usize > report.disputes.len() {
+        let _ = writeln!(
+            text,
+            "These are the first {} of {}.",
+            report.disputes.len(),
             report.dispute_count
         );
     }
-    let blocked = format_count(report.blocked_count as usize, "other package");
     text + &format!(
-        "They block {blocked} of {release}. `hearth diff PACKAGE{options}` shows the bytes that differ."
+        "`hearth diff PACKAGE{options}` shows the bytes that differ, and `hearth logs PACKAGE{options}` the build log."
     )
+}
+
+fn format_blocker(Dispute { package, .. }: &Dispute) -> [String; 5] {
+    [
+        package.name.to_string(),
+        format_package_status(package),
+        package.dependent_count.to_string(),
+        package.outputs.len().to_string(),
+        package.detail.clone().unwrap_or_default(),
+    ]
+}
+
+fn format_cost(dispute: &Dispute) -> Option<[String; 6]> {
+    let cost @ DisputeCost { local_outputs, .. } = dispute.cost.as_ref()?;
+    let stage = match cost.stage {
+        DisputeStage::Escalating => "not yet",
+        DisputeStage::Output => "agreement on out",
+        DisputeStage::Serial => "serial round",
+        DisputeStage::LocalBuild => "local build",
+    };
+    let mut row = [
+        dispute.package.name.to_string(),
+        stage.to_owned(),
+        Vec::from_iter(local_outputs.iter().map(OutputName::as_str)).join(", "),
+        format!(
+            "about {}",
+            HumanDuration(Duration::from_secs(cost.local_build_seconds))
+        ),
+        cost.affected_count.to_string(),
+        cost.demand.to_string(),
+    ];
+    if local_outputs.is_empty() {
+        row[2..].fill("-".to_owned());
+    }
+    Some(row)
 }

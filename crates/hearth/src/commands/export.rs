@@ -1,6 +1,8 @@
-use anyhow::Context as _;
+use anyhow::anyhow;
 use hearth_inspect::export_provenance;
+use hearth_verify::Status;
 
+use crate::client::{ProfileArguments, convert_client_error};
 use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::inspection::PackageArguments;
@@ -8,11 +10,13 @@ use crate::inspection::PackageArguments;
 /// Print an in-toto statement with SLSA provenance for a package.
 ///
 /// The package must be installable under the policy. The statement is unsigned, and carries each
-/// witness's signature.
+/// witness's signature. For an output that is built locally, it describes the profile's copy.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     package: PackageArguments,
+    #[command(flatten)]
+    profile: ProfileArguments,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
@@ -24,7 +28,27 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     }
     let network = inspection.client.get_genesis().compute_network_id();
     let name = &inspection.name;
-    let statement = export_provenance(&inspection.graph, &network, name, None)
-        .context("the package has no output")?;
+    let mut local_blob = None;
+    if inspection.get_output().status == Status::BuiltLocally {
+        let generation = arguments
+            .profile
+            .open_profile(context)?
+            .read_current()
+            .map_err(convert_client_error)?;
+        let installed = (inspection.get_output().closure_id)
+            .and_then(|id| generation.manifest.packages.get(&id));
+        let Some(installed) = installed.filter(|package| package.is_built_locally) else {
+            let hint = format!(
+                "run {} first",
+                inspection.format_command("install --build-locally", name)
+            );
+            let error =
+                anyhow!("{name} does not reproduce, and the profile has no local build of it");
+            return Err(ExitStatus::Refused.wrap_with_hint(error, hint));
+        };
+        local_blob = installed.output;
+    }
+    let statement = export_provenance(&inspection.graph, &network, name, local_blob)
+        .ok_or_else(|| ExitStatus::Refused.wrap_error(anyhow!("{name} has no files")))?;
     context.print_json(&statement)
 }

@@ -41,6 +41,12 @@ struct Report {
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let inspection = context.block_on(arguments.package.inspect_package(context))?;
     let (graph, package) = (&inspection.graph, inspection.get_package());
+    if !graph.has_all_votes && package.action.is_some() {
+        context.print_warning(format_args!(
+            "the log did not confirm the votes in the evidence of {}, so there may be more",
+            graph.cosigned_at
+        ));
+    }
     let refusal = graph
         .find_refusal()
         .filter(|refusal| refusal.package != package.recipe.name);

@@ -133,3 +133,38 @@ fn inspection_answers_from_the_network_of_the_trust_file() {
     assert_eq!(report["version"], "2");
     assert_eq!(network.run_json("why data")["version"], "1");
 }
+
+#[test]
+fn status_comes_from_the_log_and_installable_from_a_mirror() {
+    let mut network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    let fetch_status =
+        |network: &TestNetwork| network.run_json("status lua")["package"]["status"].take();
+    stop_role(&mut network, Role::Scheduler);
+    assert_eq!(fetch_status(&network), "installable");
+    stop_role(&mut network, Role::Mirror);
+    assert_eq!(fetch_status(&network), "accepted");
+    assert_transcript!(network.record(&["status", "-q status --wait --timeout 1", "disputes"]));
+}
+
+#[test]
+fn waiting_continues_while_a_later_release_still_builds_the_packages() {
+    let mut network = TestNetwork::start();
+    stop_role(&mut network, Role::Scheduler);
+    let mut recipes = String::new();
+    for name in ["first", "second"] {
+        recipes += &format_recipe(name, "1", &[], "");
+        network.write_file("recipes/all.toml", &recipes);
+        network.run("publish recipes --channel stable");
+    }
+    let output = network
+        .create_command("status --release 1 --wait --timeout 1")
+        .output();
+    assert_eq!(output.unwrap().status.code(), Some(4));
+    network.restart_after(|_| {});
+    assert!(
+        network
+            .run("status --release 1 --wait --timeout 120")
+            .contains("1 of 1 packages installable")
+    );
+}

@@ -1,10 +1,16 @@
 //! `why`, `diff`, `disputes`, `logs`, `audit` and `export`.
 
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
 use hearth_api::mirror::{MAX_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog, compute_run_log_id};
 use hearth_blob::Tree;
-use hearth_core::{ActionId, BlobRef, Outcome, Record, SecretKey, Signed, Submission};
+use hearth_core::{
+    ActionId, BlobRef, DerivationId, Level, Outcome, Record, Schedule, SecretKey, Signed,
+    Submission, resolve_action,
+};
 use hearth_devnet::Role;
-use hearth_fetch::{Content, Uploader};
+use hearth_fetch::{Content, UploadAuthorization, Uploader};
 use hearth_io::key_file::read_key_file;
 
 use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_recipes};
@@ -33,6 +39,31 @@ fn get_action(network: &TestNetwork, package: &str) -> ActionId {
         .unwrap()
 }
 
+/// Returns the mirror's file of each variant of `output`. An upload may follow its record.
+fn wait_for_variants(network: &TestNetwork, output: &str) -> Vec<PathBuf> {
+    let (report, deadline) = (
+        network.run_json(&format!("why {output}")),
+        Instant::now() + Duration::from_secs(60),
+    );
+    let wait_for_file = |group: &serde_json::Value| {
+        let id = group["blob"]["id"].as_str().unwrap();
+        let path = network
+            .get_data_directory(Role::Mirror)
+            .join(format!("blobs/{}/{id}", &id[..2]));
+        while !path.exists() {
+            assert!(Instant::now() < deadline, "variant {id} was not uploaded");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        path
+    };
+    report["outputs"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(wait_for_file)
+        .collect()
+}
+
 /// Uploads `nar` and appends a record of it, as builder `index`.
 fn append_record(
     network: &TestNetwork,
@@ -42,15 +73,10 @@ fn append_record(
     create_outcome: fn(BlobRef) -> Outcome,
 ) {
     let genesis = &network.devnet.genesis;
-    let body = Record {
-        action,
-        outcome: create_outcome(BlobRef::from_nar(&nar)),
-    };
-    let record = Signed::new(
-        &genesis.compute_network_id(),
-        &read_builder_key(network, index),
-        body,
-    );
+    let (blob, key) = (BlobRef::from_nar(&nar), read_builder_key(network, index));
+    let body = Record::new(action, Level::Base, create_outcome(blob));
+    let authorization = UploadAuthorization::sign(&genesis.compute_network_id(), &key, blob);
+    let record = Signed::new(&genesis.compute_network_id(), &key, body);
     let uploader = Uploader::new(
         hearth_io::build_client(&Default::default()).unwrap(),
         genesis,
@@ -58,7 +84,7 @@ fn append_record(
     );
     network.runtime.block_on(async {
         uploader
-            .upload_output(&record, Content::Nar(nar.into()))
+            .upload_to_mirror(&authorization, Content::Nar(nar.into()), None)
             .await
             .unwrap();
         network
@@ -72,36 +98,78 @@ fn append_record(
 
 #[test]
 fn dispute_is_ranked_explained_and_compared() {
-    let network = TestNetwork::start();
+    let network = TestNetwork::start_with_operators(4);
     let unique = "nondeterminism_probability = 1.0\nnondeterminism_kind = \"unique\"";
+    let format_cause = |cause| format!("{unique}\nnondeterminism_cause = \"{cause}\"");
     network.publish(&[
         format_recipe("libc", "1\n  action   forged", &[], ""),
         format_recipe("stamp", "1", &["libc"], unique),
-        format_recipe("manual", "1", &[], unique),
-        format_recipe("clock", "1", &["stamp"], ""),
+        format_recipe("noise", "1", &[], unique),
+        format_recipe("race", "1", &[], &format_cause("scheduling")),
+        format_recipe("manual", "1", &[], &format_cause("documentation")),
+        format_recipe("reader", "1", &["manual:doc"], ""),
+        format_recipe("clock", "1", &["stamp"], "embedded_dependencies = []"),
         format_recipe("desktop", "1", &["clock"], ""),
     ]);
+    wait_for_variants(&network, "stamp");
+    wait_for_variants(&network, "manual:doc");
+    let disputes = network.run_json("disputes");
+    let summarize = |each: &serde_json::Value| {
+        format!(
+            "{} {} {}",
+            each["name"], each["stage"], each["affected_count"]
+        )
+        .replace('"', "")
+    };
+    assert_eq!(
+        Vec::from_iter(
+            disputes["disputes"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .map(summarize)
+        ),
+        [
+            "stamp local_build 3",
+            "noise local_build 1",
+            "reader local_build 1",
+            "manual output 1",
+            "race serial 0"
+        ]
+    );
     assert_transcript!(normalize_transcript(&network.record(&[
         "disputes",
         "disputes --release 9",
-        "why libc",
-        "why desktop",
         "why absent",
-        "diff stamp",
         "diff stamp operator-2 operator-0",
+        "diff manual operator-2 operator-0",
         "diff stamp nobody",
         "diff stamp --max-size 10",
-        "diff libc",
-        "diff clock --channel stable --release 1 --policy three",
-        "export desktop",
+        "export stamp",
     ])));
-
-    let report = network.run_json("why desktop");
+    for (line, expected) in [
+        ("why libc", "1\\n  action   forged"),
+        ("why stamp", "stamp is built locally"),
+        ("why race", "serial, after a proved dispute"),
+        ("why manual", "doc is built locally"),
+        (
+            "why desktop",
+            "`hearth install --build-locally desktop` builds stamp on this machine",
+        ),
+        ("diff libc", "libc has one output"),
+    ] {
+        let text = network.run(line);
+        assert!(text.contains(expected), "{text}");
+    }
+    network.run("install --build-locally stamp");
+    let statement = network.run_json("export stamp");
     assert_eq!(
-        report["blocking_path"],
-        serde_json::json!(["desktop", "clock", "stamp"])
+        statement["subject"][0]["annotations"]["status"],
+        "built_locally"
     );
-    let output = &report["blocker"]["outputs"][2]["blob"];
+
+    let report = network.run_json("why stamp");
+    let output = &report["outputs"][2]["blob"];
     let prefix = output["id"].as_str().unwrap()[..8].to_uppercase();
     let difference = network.run_json(&format!("diff stamp {prefix}"));
     assert_eq!(
@@ -110,6 +178,62 @@ fn dispute_is_ranked_explained_and_compared() {
             &difference["difference"]["file_count"]
         ),
         (output, &1.into())
+    );
+}
+
+#[test]
+fn inconclusive_dependency_is_named_as_the_blocker() {
+    let mut network = TestNetwork::start();
+    let unique = "nondeterminism_probability = 1.0\nnondeterminism_kind = \"unique\"";
+    network.publish(&[
+        format_recipe("libc", "1", &[], ""),
+        format_recipe("stamp", "1", &["libc"], unique),
+        format_recipe("clock", "1", &["stamp"], ""),
+        format_recipe("desktop", "1", &["clock"], ""),
+    ]);
+    let variant_paths = wait_for_variants(&network, "stamp");
+    assert_transcript!(normalize_transcript(&network.record(&[
+        "disputes",
+        "why libc",
+        "why desktop",
+        "diff stamp",
+        "diff clock --channel stable --release 1 --policy three",
+        "export desktop",
+    ])));
+    assert_eq!(
+        network.run_json("why desktop")["blocking_path"],
+        serde_json::json!(["desktop", "clock", "stamp"])
+    );
+
+    network.stop_nodes();
+    std::fs::remove_file(&variant_paths[0]).unwrap();
+    let line = format!(
+        "diff stamp --no-mirrors --source {}",
+        network.get_data_directory(Role::Mirror).display()
+    );
+    assert_eq!(
+        network.run_json(&line)["left"]["operators"][0],
+        "operator-1"
+    );
+}
+
+#[test]
+fn package_that_no_machine_can_build_is_listed() {
+    let network = TestNetwork::start();
+    network.write_file(
+        "recipes/all.toml",
+        format_recipe("huge", "1", &[], "[package.resources]\ncpu_count = 60000"),
+    );
+    network.run("publish recipes --channel stable");
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !network.run("disputes").contains("unbuildable") {
+        assert!(Instant::now() < deadline, "{}", network.run("status"));
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    let text = network.record(&["logs huge"]);
+    assert!(
+        text.contains("no build of huge has finished") && text.contains("status: 3"),
+        "{text}"
     );
 }
 
@@ -124,7 +248,9 @@ fn audit_reports_what_a_mirror_omits() {
 
     let nar = Tree::from_contents("forged").to_nar();
     append_record(&network, 1, get_action(&network, "libc"), nar, |output| {
-        Outcome::Success { output }
+        Outcome::Success {
+            outputs: output.into(),
+        }
     });
     let key = read_builder_key(&network, 0).public_key();
     network.run(&format!(
@@ -179,9 +305,10 @@ async fn schedule_only_package(network: &TestNetwork) {
     .await
     .unwrap();
     let package = &collection.get_graph().get_packages()[0];
-    let schedule = hearth_core::Schedule {
-        platform: package.recipe.platform.clone(),
-        digests: vec![hearth_core::ActionDigest::new(&package.recipe_id, &[])],
+    let (action, _) = resolve_action(package.recipe_id, &package.recipe, |_| None).unwrap();
+    let schedule = Schedule {
+        actions: vec![(DerivationId::new(&package.recipe_id, &[]), action)],
+        ..Schedule::default()
     };
     let key = read_key_file(&devnet.nodes[devnet.list_indexes(Role::Scheduler)[0]].get_key_path())
         .unwrap();

@@ -1,0 +1,196 @@
+//! Ranks the disputes of a release by the local builds that they cause.
+
+use std::cmp::Reverse;
+use std::io;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use hearth_api::mirror::AvailabilityQuery;
+use hearth_api::report_package;
+use hearth_api::status::{
+    Dispute, DisputeCost, DisputeStage, MAX_LISTED_PACKAGE_COUNT, ReleaseDisputes,
+};
+use hearth_core::{
+    ChannelName, DependencyKind, Level, Object, ObjectId, ObjectSource, OutputName, list_packages,
+};
+use hearth_io::HttpError;
+use hearth_state::{Action, ActionStatus, Derivation, LoggedRelease, PackageGraph, PackageIndex};
+
+use crate::Mirror;
+
+pub(crate) async fn get_disputes(
+    State(mirror): State<Arc<Mirror>>,
+    Path((channel, sequence)): Path<(ChannelName, u64)>,
+    Query(query): Query<AvailabilityQuery>,
+) -> Result<Json<ReleaseDisputes>, HttpError> {
+    let permit = mirror.admit_release_query(query.min_size).await?;
+    let rank = move |mirror: &Mirror| {
+        let _permit = permit;
+        let logged = mirror
+            .state
+            .read(|state| state.get_release(&channel, Some(sequence)))?;
+        logged
+            .map(|logged| mirror.rank_disputes(&logged))
+            .transpose()
+    };
+    (mirror.run_blocking(rank).await)
+        .map_err(HttpError::unavailable)?
+        .map(Json)
+        .ok_or_else(|| HttpError::not_found(format!("the mirror has not seen release {sequence}")))
+}
+
+/// Locks the state for each object, so that reading a whole release does not stop the follower.
+struct Objects<'a>(&'a Mirror);
+
+impl ObjectSource for Objects<'_> {
+    fn get_object(&self, id: &ObjectId) -> Option<Object> {
+        Some(self.0.state.read(|state| state.get_object(id)).ok()??.1)
+    }
+}
+
+impl Mirror {
+    fn rank_disputes(&self, logged: &LoggedRelease) -> io::Result<ReleaseDisputes> {
+        if logged.error.is_some() {
+            return Ok(ReleaseDisputes::default());
+        }
+        let packages =
+            list_packages(&Objects(self), logged.release.root).map_err(io::Error::other)?;
+        let graph = PackageGraph::new(packages).map_err(io::Error::other)?;
+        let rows = self.load_derivations(logged, &AvailabilityQuery::default())?;
+        let derivations: Vec<_> = (graph.compute_derivation_ids().iter())
+            .map(|id| {
+                rows.get(id)
+                    .map(Arc::as_ref)
+                    .ok_or_else(|| io::Error::other(format!("derivation {id} is missing")))
+            })
+            .collect::<Result<_, _>>()?;
+        let mut disputes = Vec::new();
+        for (index, derivation) in (0..).zip(&derivations) {
+            let action = derivation
+                .action
+                .map(|id| self.state.read(|state| state.get_action(&id)));
+            let cost = action
+                .transpose()?
+                .flatten()
+                .and_then(|action| describe_dispute(&graph, index, &action));
+            disputes.extend(cost.map(|cost| (index, cost)));
+        }
+        for batch in disputes.chunks_mut(u64::BITS as usize) {
+            count_affected_installs(&graph, &derivations, batch);
+        }
+        disputes.sort_by_key(|(index, cost)| {
+            let total_seconds = cost.demand.saturating_mul(cost.local_build_seconds);
+            (
+                Reverse((total_seconds, cost.demand, cost.stage)),
+                &graph.get_package(*index).recipe.name,
+            )
+        });
+        let dispute_count = disputes.len() as u32;
+        disputes.truncate(MAX_LISTED_PACKAGE_COUNT);
+        let dependent_counts =
+            graph.count_dependents(&Vec::from_iter(disputes.iter().map(|(index, _)| *index)));
+        let create_dispute = |((index, cost), dependent_count): ((PackageIndex, _), _)| {
+            let package = self.state.read(|state| {
+                report_package(state, derivations[index as usize], dependent_count)
+            })?;
+            Ok(Dispute {
+                package,
+                cost: Some(cost),
+            })
+        };
+        let disputes = disputes
+            .into_iter()
+            .zip(dependent_counts)
+            .map(create_dispute);
+        Ok(ReleaseDisputes {
+            dispute_count,
+            disputes: disputes.collect::<io::Result<_>>()?,
+        })
+    }
+}
+
+/// Returns `None` for an action without a dispute. The counts are left at 0.
+fn describe_dispute(
+    graph: &PackageGraph,
+    index: PackageIndex,
+    action: &Action,
+) -> Option<DisputeCost> {
+    let recipe = &graph.get_package(index).recipe;
+    let outputs = action.bound_outputs.iter();
+    let local_outputs = Vec::from_iter(
+        outputs
+            .filter(|(_, content)| content.is_local())
+            .map(|(name, _)| name.clone()),
+    );
+    let has_serial_binding = action
+        .bindings
+        .iter()
+        .any(|(_, level)| *level == Level::Serial);
+    let stage = if action.status == ActionStatus::Building(Level::Serial) {
+        DisputeStage::Escalating
+    } else if local_outputs.iter().any(OutputName::is_default) {
+        DisputeStage::LocalBuild
+    } else if has_serial_binding {
+        DisputeStage::Serial
+    } else if !local_outputs.is_empty() {
+        DisputeStage::Output
+    } else {
+        return None;
+    };
+    Some(DisputeCost {
+        stage,
+        affected_count: 0,
+        demand: 0,
+        local_build_seconds: if local_outputs.is_empty() {
+            0
+        } else {
+            recipe.estimate_build_seconds()
+        },
+        is_serial_wasted: stage != DisputeStage::Escalating
+            && !has_serial_binding
+            && !recipe.skips_serial,
+        local_outputs,
+    })
+}
+
+/// Counts the packages whose install runs the build of each of at most 64 `disputes`, in one pass.
+fn count_affected_installs(
+    graph: &PackageGraph,
+    derivations: &[&Derivation],
+    disputes: &mut [(PackageIndex, DisputeCost)],
+) {
+    let is_local = |index: PackageIndex, output: &OutputName| {
+        (derivations[index as usize].outputs.get(output))
+            .is_some_and(|each| each.content.is_local())
+    };
+    // For each package, the disputes that a bound output needs, and those that a local one needs.
+    let mut masks = vec![[0u64; 2]; derivations.len()];
+    for (bit, (index, _)) in disputes.iter().enumerate() {
+        masks[*index as usize][1] = 1 << bit;
+    }
+    for (index, package) in (0..).zip(graph.get_packages()) {
+        let [mut bound_mask, mut local_mask] = masks[index as usize];
+        for ((input, kind), &dependency) in package
+            .recipe
+            .dependencies
+            .iter()
+            .zip(graph.get_dependencies(index))
+        {
+            let mask = masks[dependency as usize][usize::from(is_local(dependency, &input.output))];
+            local_mask |= mask;
+            if *kind == DependencyKind::Runtime {
+                bound_mask |= mask;
+            }
+        }
+        masks[index as usize] = [bound_mask, local_mask];
+        let mut mask =
+            masks[index as usize][usize::from(is_local(index, OutputName::get_default()))];
+        while mask != 0 {
+            let (_, cost) = &mut disputes[mask.trailing_zeros() as usize];
+            cost.affected_count += 1;
+            cost.demand = cost.demand.saturating_add(package.package.metadata.demand);
+            mask &= mask - 1;
+        }
+    }
+}
