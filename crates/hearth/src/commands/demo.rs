@@ -81,9 +81,15 @@ impl Demo<'_> {
         self.run_hearth("install hello", None).await?;
         self.run_hearth("run hello", None).await?;
 
-        self.print_step("Operators disagree on a dependency of `clock`, so the client refuses it");
+        self.print_step(
+            "A dependency of `clock` never reproduces, so the client trusts no builder's copy",
+        );
         self.run_hearth("install clock", Some(ExitStatus::Refused))
-            .await
+            .await?;
+        self.print_step("With the developer's consent, the client builds that one package itself");
+        self.run_hearth("install clock --build-locally", None)
+            .await?;
+        self.run_hearth("why clock", None).await
     }
 
     fn print_step(&self, description: &str) {
