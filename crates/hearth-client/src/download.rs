@@ -5,13 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::{BlobId, BlobRef, Charter};
-use hearth_fetch::{Destination, Fetcher, Source, SourceReport, SourceRole, run_blocking};
+use hearth_fetch::{
+    Destination, FetchOptions, Fetcher, Source, SourceReport, SourceRole, run_blocking,
+};
 use hearth_io::SourceLocation;
 use hearth_verify::ClosurePackage;
 
 use crate::store::StoreWriter;
 use crate::{Client, ClientError, Reporter, Store};
 
+/// How long an install waits for an output that no source holds and a mirror is restoring. It covers
+/// the rebuild of a typical package.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(120);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// From this size on, the disk writes while the download runs.
 const MIN_WRITEBACK_BYTES: u64 = 64 << 20;
@@ -64,7 +69,11 @@ fn add_new_sources(sources: &mut Vec<Source>, candidates: impl IntoIterator<Item
 
 impl<'a> Downloader<'a> {
     pub(crate) fn new(client: &'a Client, writer: Arc<StoreWriter>) -> Self {
-        let fetcher = Fetcher::new(client.http.clone(), Vec::new());
+        let options = FetchOptions {
+            pending_window: RESTORE_TIMEOUT,
+            ..FetchOptions::default()
+        };
+        let fetcher = Fetcher::with_options(client.http.clone(), Vec::new(), options);
         Self {
             client,
             writer,

@@ -26,14 +26,16 @@ pub struct LeafPage {
 
 impl EvidenceService {
     /// Returns the leaves from byte `offset` of the leaf file, which is 0 or an earlier page's
-    /// `next_offset`. After a second without any, the page is empty.
-    pub async fn read_leaves(&self, offset: u64) -> Result<LeafPage, ReadError> {
-        let (mut heads, had_caught_up) =
-            (self.0.head.subscribe(), self.0.has_caught_up.load(Relaxed));
+    /// `next_offset`. After a second without any, the page is empty. Unless `was_current`, a current
+    /// page is returned at once.
+    pub async fn read_leaves(&self, offset: u64, was_current: bool) -> Result<LeafPage, ReadError> {
+        let mut heads = self.0.head.subscribe();
         let has_news = |head: &Option<Arc<Head>>| {
-            head.as_ref()
-                .is_some_and(|head| head.leaf_file_size > offset)
-                || self.0.has_caught_up.load(Relaxed) != had_caught_up
+            let accepts_empty_page = !was_current && self.0.has_caught_up.load(Relaxed);
+            head.as_ref().is_some_and(|head| {
+                head.leaf_file_size > offset
+                    || (accepts_empty_page && head.leaf_file_size == offset)
+            })
         };
         // The head is read afterward, so the timeout needs no handling.
         let _ = timeout(POLL_WAIT, heads.wait_for(has_news)).await;

@@ -314,13 +314,16 @@ async fn a_mirror_repairs_damage_that_no_request_meets() {
         while !std::fs::read(&leaf_path).is_ok_and(|bytes| bytes == expected_bytes) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        while !service.read_leaves(0).await.unwrap().is_current {}
+        while !service.read_leaves(0, false).await.unwrap().is_current {}
     };
     for _ in 0..2 {
         tokio::time::timeout(Duration::from_secs(60), wait_for_repair())
             .await
             .unwrap();
-        assert_eq!(service.read_leaves(0).await.unwrap().leaves, log.leaves);
+        assert_eq!(
+            service.read_leaves(0, true).await.unwrap().leaves,
+            log.leaves
+        );
         std::fs::remove_dir_all(directory.path().join("evidence")).unwrap();
     }
 }

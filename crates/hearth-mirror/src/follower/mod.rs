@@ -139,7 +139,7 @@ impl Mirror {
         let (start, table_position) = self.run_blocking(Self::load_positions).await?;
         let page = self
             .evidence
-            .read_leaves(start.offset)
+            .read_leaves(start.offset, self.has_caught_up.load(Relaxed))
             .await
             .map_err(io::Error::other)?;
         self.run_blocking(move |mirror| {
