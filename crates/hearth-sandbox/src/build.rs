@@ -153,7 +153,11 @@ fn run_watched(
     request: &Request,
     cgroup: Option<&BuildCgroup>,
 ) -> Result<(Report, Vec<u8>), HostError> {
-    let watch = HostWatch::start(build.scratch_directory, cgroup)?;
+    let watch = HostWatch::start(
+        build.scratch_directory,
+        cgroup,
+        build.profile.get_seal_parameters().is_some(),
+    )?;
     let (stop_sender, stop_receiver) = std::sync::mpsc::channel();
     let cancel = &build.cancel.child_token();
     let (result, watch_result) = std::thread::scope(|scope| {

@@ -180,6 +180,9 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
         seal::pin_processor()?;
     }
     filter::install_filter(&filter, 0)?;
+    if request.is_root_writable {
+        ignore_identity_changes()?;
+    }
     // SAFETY: both arrays hold NUL-terminated strings that are never freed, and end with null.
     unsafe { libc::execve(arguments[0], arguments.as_ptr(), environment.as_ptr()) };
 
@@ -200,6 +203,30 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
     }
     eprintln!("hearth: cannot execute /bin/sh from the root dependency: {error}");
     exit_process(127)
+}
+
+/// Package managers assign files to other users and switch to them. The sandbox has one user, and an
+/// archive records no owner, so these calls succeed without effect.
+fn ignore_identity_changes() -> io::Result<()> {
+    let mut program = vec![filter::load_word(filter::NUMBER)];
+    for call in [
+        libc::SYS_chown,
+        libc::SYS_fchown,
+        libc::SYS_fchownat,
+        libc::SYS_lchown,
+        libc::SYS_setgid,
+        libc::SYS_setgroups,
+        libc::SYS_setregid,
+        libc::SYS_setresgid,
+        libc::SYS_setresuid,
+        libc::SYS_setreuid,
+        libc::SYS_setuid,
+    ] {
+        program.push(filter::jump_if(libc::BPF_JEQ, call as u32, 0, 1));
+        program.push(filter::return_action(filter::fail_with(0)));
+    }
+    program.push(filter::return_action(filter::ALLOW));
+    filter::install_filter(&program, 0).map(drop)
 }
 
 /// Ignored and blocked signals survive `execve`, so they would depend on how the caller started.

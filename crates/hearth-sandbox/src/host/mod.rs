@@ -10,6 +10,8 @@ pub(crate) use watch::HostWatch;
 
 /// An upper estimate of how fast builds consume disk space or memory. It sets the sampling rates.
 pub(crate) const MAX_BYTES_PER_MILLISECOND: u64 = 4 << 20;
+/// A file system can refuse a write while it still reports a little free space.
+const MIN_FREE_BYTES: u64 = 1 << 20;
 
 /// Adds up the numbers on the `name: number` or `name number` lines whose name is in `fields`.
 pub(crate) fn sum_fields(text: &str, fields: &[&str]) -> u64 {
@@ -52,6 +54,10 @@ pub(crate) struct FreeSpace {
 }
 
 impl FreeSpace {
+    pub(crate) fn is_exhausted(self) -> bool {
+        self.bytes < MIN_FREE_BYTES || self.inode_count == 0
+    }
+
     pub(crate) fn measure(path: &std::path::Path) -> std::io::Result<Self> {
         let status = rustix::fs::statvfs(path)?;
         Ok(Self {

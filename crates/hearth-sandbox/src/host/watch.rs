@@ -13,11 +13,11 @@ use std::time::{Duration, Instant};
 use rustix::process::{self, getrlimit, getuid};
 
 use super::cgroup::list_ancestors;
-use super::{BuildCgroup, FreeSpace, MAX_BYTES_PER_MILLISECOND, read_text, sum_fields};
+use super::{
+    BuildCgroup, FreeSpace, MAX_BYTES_PER_MILLISECOND, MIN_FREE_BYTES, read_text, sum_fields,
+};
 use crate::{HostError, Resource};
 
-/// A file system can refuse a write while it still reports a little free space.
-const MIN_FREE_BYTES: u64 = 1 << 20;
 const MAX_INODES_PER_MILLISECOND: u64 = 256;
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 /// Another program can reserve a whole disk in one call, so even a large one is sampled this often.
@@ -26,8 +26,9 @@ const COUNTER_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct HostWatch<'a> {
     scratch_directory: &'a Path,
-    /// Until this time, the free space of the last sample cannot have been used up.
-    disk_deadline: Instant,
+    /// Until this time, the free space of the last sample cannot have been used up. It is `None` for
+    /// a sealed build, whose supervisor sees each failed write.
+    disk_deadline: Option<Instant>,
     counters: Vec<RefusalCounter>,
     tasks: TaskSample,
 }
@@ -45,6 +46,7 @@ impl<'a> HostWatch<'a> {
     pub(crate) fn start(
         scratch_directory: &'a Path,
         cgroup: Option<&BuildCgroup>,
+        is_sealed: bool,
     ) -> Result<Self, HostError> {
         if read_text("/proc/sys/vm/overcommit_memory").trim() == "2" {
             return Err(HostError::Unsupported(
@@ -74,7 +76,7 @@ impl<'a> HostWatch<'a> {
             scratch_directory,
             counters,
             tasks: TaskSample::measure()?,
-            disk_deadline: measure_disk_deadline(scratch_directory)?,
+            disk_deadline: Some(measure_disk_deadline(scratch_directory)?).filter(|_| !is_sealed),
         })
     }
 
@@ -82,14 +84,17 @@ impl<'a> HostWatch<'a> {
     pub(crate) fn watch_until(mut self, stop: &Receiver<()>) -> Result<(), HostError> {
         let mut counters_checked_at = Instant::now();
         loop {
-            let slack = self.disk_deadline.saturating_duration_since(Instant::now());
+            let slack = self.disk_deadline.map_or(Duration::MAX, |deadline| {
+                deadline.saturating_duration_since(Instant::now())
+            });
             let interval = (slack / 16).clamp(MIN_INTERVAL, MAX_DISK_INTERVAL);
             let is_stopped = stop.recv_timeout(interval) != Err(RecvTimeoutError::Timeout);
             let disk_deadline = measure_disk_deadline(self.scratch_directory)?;
-            if Instant::now() > self.disk_deadline.min(disk_deadline) {
+            if let Some(previous) = &mut self.disk_deadline
+                && Instant::now() > std::mem::replace(previous, disk_deadline).min(disk_deadline)
+            {
                 return Err(HostError::Exhausted(Resource::Disk));
             }
-            self.disk_deadline = disk_deadline;
             if is_stopped || counters_checked_at.elapsed() >= COUNTER_INTERVAL {
                 self.check_counters()?;
                 counters_checked_at = Instant::now();
@@ -114,9 +119,12 @@ impl<'a> HostWatch<'a> {
     }
 }
 
-fn measure_disk_deadline(directory: &Path) -> io::Result<Instant> {
+fn measure_disk_deadline(directory: &Path) -> Result<Instant, HostError> {
     let sampled_at = Instant::now();
     let free = FreeSpace::measure(directory)?;
+    if free.is_exhausted() {
+        return Err(HostError::Exhausted(Resource::Disk));
+    }
     let milliseconds = (free.bytes.saturating_sub(MIN_FREE_BYTES) / MAX_BYTES_PER_MILLISECOND)
         .min(free.inode_count / MAX_INODES_PER_MILLISECOND);
     Ok(sampled_at + Duration::from_millis(milliseconds))

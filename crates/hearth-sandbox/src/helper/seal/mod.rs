@@ -49,6 +49,7 @@ use self::writes::WriteHistory;
 use super::init::create_exit_report;
 use super::mounts::SupervisorMounts;
 use crate::error::Context;
+use crate::host::FreeSpace;
 use crate::protocol::{Report, Request};
 use crate::{Limits, Resource};
 
@@ -182,6 +183,12 @@ impl<'a> Supervisor<'a> {
             _ if signal == libc::SIGSEGV
                 && self.shared.is_serial
                 && processor::emulate_instruction(tracee, task)? => {}
+            // A write through a mapping has no result. The signal's cause still holds at this stop.
+            _ if signal == libc::SIGBUS
+                && FreeSpace::measure("/build".as_ref())?.is_exhausted() =>
+            {
+                self.shared.is_disk_full = true;
+            }
             _ => return tracee.resume(signal),
         }
         tracee.resume(0)
