@@ -18,7 +18,7 @@ pub enum SourceRole {
     General,
     /// A mirror of the charter. It ranks as `General` for the blobs placed on it.
     Mirror { charter_url: String },
-    /// Asked only after the others: a log replica, which holds sources and provisional outputs.
+    /// Asked only after the others: a log replica, which holds sources.
     Fallback,
 }
 

@@ -36,6 +36,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How far a stream may fall behind the minimum rate, besides the resume timeout.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_BYTES_PER_SECOND: f64 = 1024.0;
+/// Until the uploaders have sent this much, their shares are assumed to be equal.
+const MIN_SHARE_SAMPLE_BYTES: u64 = 8 << 20;
 /// A server that asks for this many copies of the file is discarding them.
 const MAX_COPY_COUNT: u64 = 3;
 
@@ -45,7 +47,7 @@ pub(super) enum SendError {
     Request(#[from] RequestError),
     #[error("the server made too little progress")]
     Slow,
-    #[error("it assigned bytes {range:?} of a file of {stored_size} bytes")]
+    #[error("the server assigned bytes {range:?} of a file of {stored_size} bytes")]
     InvalidRange { range: Range<u64>, stored_size: u64 },
 }
 
@@ -84,12 +86,22 @@ struct Progress {
     last_response_at: Option<Instant>,
     /// The most that the server has reported to hold.
     verified_bytes: u64,
+    /// What it held before this uploader's first byte.
+    initial_verified_bytes: u64,
     sent_bytes: u64,
     /// This upload's part of [`Server::queued_bytes`].
     queued_bytes: u64,
 }
 
 impl Progress {
+    /// Returns the fraction of the remaining bytes that this uploader will send.
+    fn estimate_share(&self, uploader_count: u32) -> f64 {
+        match self.verified_bytes - self.initial_verified_bytes {
+            ..MIN_SHARE_SAMPLE_BYTES => 1.0 / f64::from(uploader_count.max(1)),
+            total_bytes => (self.sent_bytes as f64 / total_bytes as f64).min(1.0),
+        }
+    }
+
     fn get_resume_timeout(&self) -> Duration {
         Duration::from_secs_f64(self.verified_bytes as f64 / RESUME_BYTES_PER_SECOND)
             .min(MAX_RESUME_TIMEOUT)
@@ -263,22 +275,25 @@ impl<'a> Sender<'a> {
                 remaining_bytes,
                 uploader_count,
             }) => {
-                let remaining_bytes = remaining_bytes.min(stored_size);
-                self.set_queued_bytes(remaining_bytes / u64::from(uploader_count.max(1)));
-                let mut progress = self.progress.lock();
-                progress.last_response_at = Some(Instant::now());
-                progress.verified_bytes =
-                    progress.verified_bytes.max(stored_size - remaining_bytes);
-                progress.sent_bytes += chunk_size;
+                self.record_response(chunk_size, remaining_bytes.min(stored_size), uploader_count);
                 Ok(Some(assigned_range))
             }
             Err(error) => self.check_resumable(error.into()).map(|()| Some(0..0)),
         }
     }
 
-    fn set_queued_bytes(&self, queued_bytes: u64) {
-        let previous_bytes =
-            std::mem::replace(&mut self.progress.lock().queued_bytes, queued_bytes);
+    fn record_response(&self, chunk_size: u64, remaining_bytes: u64, uploader_count: u32) {
+        let mut progress = self.progress.lock();
+        let verified_bytes = self.upload.encoded.encoding.stored_size - remaining_bytes;
+        progress.last_response_at = Some(Instant::now());
+        progress.verified_bytes = progress.verified_bytes.max(verified_bytes);
+        if progress.sent_bytes == 0 {
+            progress.initial_verified_bytes = progress.verified_bytes;
+        }
+        progress.sent_bytes += chunk_size;
+        let queued_bytes =
+            (remaining_bytes as f64 * progress.estimate_share(uploader_count)) as u64;
+        let previous_bytes = std::mem::replace(&mut progress.queued_bytes, queued_bytes);
         (self.server.queued_bytes).fetch_add(queued_bytes.wrapping_sub(previous_bytes), Relaxed);
     }
 
