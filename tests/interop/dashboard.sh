@@ -64,7 +64,7 @@ import = { path = "sources/shell" }
 [[package]]
 name = "broken"
 description = "$markup"
-command = { root = "shell", script = "echo '$markup'; exit 1" }
+command = { root = "shell", script = "echo '$markup'; echo 'in \\u001b[31mred\\u001b[0m'; exit 1" }
 TOML
 sed -i 's/"1.0"/"2.0"/' network/collection/core.toml
 "$HEARTH" publish network/collection --channel stable --message "$markup" --wait --timeout 120 >/dev/null
@@ -73,20 +73,35 @@ wait_until has_text / '<b>1</b>failed'
 
 load_page overview /
 expect_text overview "$escaped"
-expect_text overview '<b>1</b>disputed'
+expect_text overview '<b>2</b>built_locally'
+expect_text overview 'The rebuild finished'
+load_page search '/search?name=Regular+library'
+expect_text search '>regex</a>'
+load_page history /channels/stable/releases
+expect_text history "$escaped"
+load_page comparison "$(find_link history /releases/)"
+expect_text comparison 'core</a></td><td>recipe</td><td>1.0</td><td>2.0</td>'
+load_page missing /channels/stable/packages/absent
+expect_text missing '<h1>Not Found</h1>'
 load_page packages '/channels/stable?name=BRO&status=failed'
 expect_text packages "$escaped"
 load_page failed "$(find_link packages /packages/)"
 load_page log "$(find_link failed /logs/)"
 expect_text log "$escaped"
+expect_text log 'in red'
+expect_text log 'Build log of broken'
 load_page disputes /channels/stable/disputes
-load_page disputed "$(find_link disputes /packages/)"
+load_page disputed "$(find_link disputes /packages/time)"
 expect_text disputed '<h1>timestamped</h1>'
 load_page diff "$(find_link disputed /diff/)"
 expect_text diff data
+expect_text diff /operators/operator-
 load_page operators /operators
 expect_text operators operator-4
+load_page operator "$(find_link disputed /operators/)"
+expect_text operator 'The latest: '
 load_page accepted /channels/stable/packages/core
+expect_text accepted 'hearth install core'
 action_path=$(find_link accepted /actions/)
 load_page action "$action_path"
 expect_text action 'badge accepted'
@@ -101,3 +116,19 @@ kill "$(jq '[.nodes[] | select(.role == "mirror")][0].pid' network/devnet.json)"
 wait_until has_text /cluster unhealthy
 load_page cluster /cluster
 expect_text cluster leader
+
+# Without builders, the pages say what a release waits for.
+jq '.nodes[] | select(.role == "builder").pid' network/devnet.json | xargs kill
+sed -i 's/"2.0"/"3.0"/' network/collection/core.toml
+"$HEARTH" publish network/collection --channel stable >/dev/null
+wait_until has_text / 'Only 0 of 5 operators are online'
+wait_until has_text / 'Waiting for'
+load_page stalled /
+load_page waiting /channels/stable/packages/hello
+expect_text waiting '<dt>Waiting for</dt>'
+
+# Without the log, no page claims to be current.
+jq '.nodes[] | select(.role == "log").pid' network/devnet.json | xargs kill
+wait_until has_text / 'The current status is not known'
+load_page unknown /channels/stable/packages/hello
+expect_text unknown 'http-equiv="refresh"'

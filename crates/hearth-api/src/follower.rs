@@ -111,3 +111,23 @@ pub fn open_state(path: &Path, genesis: &Charter) -> Result<State<DiskStore>, St
         result => result,
     }
 }
+
+impl LogClient {
+    /// Returns whether, within `timeout`, a follower's `applied_size` covers every entry that was
+    /// committed before the call.
+    pub async fn wait_until_applied(
+        &self,
+        mut applied_size: tokio::sync::watch::Receiver<u64>,
+        timeout: Duration,
+    ) -> bool {
+        let wait = async {
+            let log_size = self.fetch_size().await.ok()?;
+            applied_size
+                .wait_for(|size| *size >= log_size)
+                .await
+                .ok()
+                .map(drop)
+        };
+        tokio::time::timeout(timeout, wait).await == Ok(Some(()))
+    }
+}

@@ -25,12 +25,13 @@ pub(crate) struct NodeHealth {
     pub(crate) url: String,
     /// What a healthy node reports, or why the node is not healthy.
     pub(crate) detail: Result<String, String>,
+    /// Only the planner reports it.
+    pub(crate) online_operator_count: Option<u64>,
 }
 
-pub(crate) async fn poll_nodes(dashboard: &Dashboard) {
+pub(crate) async fn poll_nodes(dashboard: &Dashboard) -> std::convert::Infallible {
     loop {
-        let charter =
-            hearth_core::Charter::clone(dashboard.model.read().state.get_registry().get_charter());
+        let charter = std::sync::Arc::unwrap_or_clone(dashboard.get_charter());
         let nodes = (charter
             .replicas
             .into_iter()
@@ -50,20 +51,28 @@ pub(crate) async fn poll_nodes(dashboard: &Dashboard) {
                 .map(|url| (Role::Mirror, url)),
         );
         let checks = nodes.map(|(role, url)| async move {
-            let detail = describe_node(&dashboard.http, role, &url).await;
+            let result = describe_node(&dashboard.http, role, &url).await;
             NodeHealth {
                 role,
                 url,
-                detail: detail.map_err(|error| error.root_cause().to_string()),
+                online_operator_count: result.as_ref().ok().and_then(|(_, count)| *count),
+                detail: result
+                    .map(|(detail, _)| detail)
+                    .map_err(|error| error.root_cause().to_string()),
             }
         });
-        let nodes = join_all(checks).await;
+        let nodes = join_all(Vec::from_iter(checks)).await;
         *dashboard.nodes.write() = nodes;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
-async fn describe_node(http: &reqwest::Client, role: Role, url: &str) -> anyhow::Result<String> {
+/// Also returns the number of online operators, if the node is the planner.
+async fn describe_node(
+    http: &reqwest::Client,
+    role: Role,
+    url: &str,
+) -> anyhow::Result<(String, Option<u64>)> {
     let fetch_path = |path| {
         fetch_bytes(
             http.get(format!("{url}{path}")).timeout(POLL_INTERVAL),
@@ -74,20 +83,26 @@ async fn describe_node(http: &reqwest::Client, role: Role, url: &str) -> anyhow:
     Ok(match role {
         Role::Log => {
             let status: ReplicaStatus = serde_json::from_slice(&fetch_path(STATUS_PATH).await?)?;
-            format!("{}, {} entries", status.role, status.log_size)
+            (
+                format!("{}, {} entries", status.role, status.log_size),
+                None,
+            )
         }
         Role::Scheduler => {
             match serde_json::from_slice::<NodeStatus>(&fetch_path(NODE_STATUS_PATH).await?)? {
-                status if status.is_planner => format!(
-                    "planner; {} operators and {} machines online; {} runs in progress, {} queued",
-                    status.online_operator_count,
-                    status.online_machine_count,
-                    status.running_run_count,
-                    status.queued_run_count
+                status if status.is_planner => (
+                    format!(
+                        "planner; {} operators and {} machines online; {} runs in progress, {} queued",
+                        status.online_operator_count,
+                        status.online_machine_count,
+                        status.running_run_count,
+                        status.queued_run_count
+                    ),
+                    Some(status.online_operator_count),
                 ),
-                _ => "dispatcher and standby planner".to_owned(),
+                _ => ("dispatcher and standby planner".to_owned(), None),
             }
         }
-        Role::Mirror => String::new(),
+        Role::Mirror => (String::new(), None),
     })
 }

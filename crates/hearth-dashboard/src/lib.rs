@@ -3,10 +3,15 @@
 //! It trusts the replicas and checks no signature, so it informs people and never decides an
 //! install. Pages have no script, and every text from the network is escaped.
 
+mod activity;
+mod catalog;
 mod cluster;
 mod follower;
-mod model;
 mod pages;
+mod reports;
 mod server;
+mod timeline;
 
 pub use server::serve_dashboard;
+
+type LogState = hearth_state::State<hearth_store::DiskStore>;

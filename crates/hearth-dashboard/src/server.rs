@@ -1,27 +1,42 @@
 //! The dashboard's shared state and its listener.
 
+use std::collections::HashMap;
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
+use hearth_api::status::StatusClient;
 use hearth_api::{LogClient, open_state};
-use hearth_core::Charter;
+use hearth_core::{ChannelName, Charter, Release};
 use hearth_fetch::{Fetcher, Source};
 use hearth_io::{
-    CancellationToken, ClientOptions, HttpError, Listener, Registry, build_client,
-    create_monitoring_router,
+    CancellationToken, ClientOptions, Listener, Registry, build_client, create_monitoring_router,
 };
-use parking_lot::{RwLock, RwLockReadGuard};
-use tokio::sync::Semaphore;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Semaphore, watch};
+use tokio::task::{JoinSet, block_in_place};
 
-use crate::cluster::{NodeHealth, poll_nodes};
+use crate::LogState;
+use crate::catalog::Catalog;
+use crate::cluster::{NodeHealth, Role, poll_nodes};
 use crate::follower::follow_log;
-use crate::model::Model;
+use crate::reports::ReportCache;
+use crate::timeline::{Timeline, sample_progress};
 
 /// Diffs and logs that are downloaded at once. Further requests are refused.
 const MAX_DOWNLOAD_COUNT: usize = 4;
+/// The catalog of 60,000 packages takes about 30 MB.
+const MAX_CATALOG_COUNT: usize = 4;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Dashboard {
-    pub(crate) model: RwLock<Model>,
+    genesis: Charter,
+    pub(crate) state: RwLock<LogState>,
+    pub(crate) applied_size: watch::Sender<u64>,
+    catalogs: quick_cache::sync::Cache<ChannelName, Arc<Mutex<Catalog>>>,
+    pub(crate) timelines: Mutex<HashMap<ChannelName, Timeline>>,
+    pub(crate) reports: Mutex<HashMap<ChannelName, Arc<ReportCache>>>,
     pub(crate) nodes: RwLock<Vec<NodeHealth>>,
     pub(crate) http: reqwest::Client,
     pub(crate) log: LogClient,
@@ -30,49 +45,91 @@ pub(crate) struct Dashboard {
 }
 
 impl Dashboard {
-    /// Fails while the model is behind what the log had committed at start-up.
-    pub(crate) fn read_model(&self) -> Result<RwLockReadGuard<'_, Model>, HttpError> {
-        let model = self.model.read();
-        match model.updated_at {
-            Some(_) => Ok(model),
-            None => Err(HttpError::unavailable(format!(
-                "reading the log: {} entries so far",
-                model.state.get_size()
-            ))),
-        }
+    /// Runs `read`, which may wait for the lock and the disk.
+    pub(crate) fn read_state<T>(&self, read: impl FnOnce(&LogState) -> T) -> T {
+        block_in_place(|| read(&self.state.read()))
+    }
+
+    /// Passes the packages of `release` to `read`.
+    pub(crate) fn read_catalog<T>(
+        &self,
+        state: &LogState,
+        release: &Release,
+        read: impl FnOnce(&Catalog) -> T,
+    ) -> anyhow::Result<T> {
+        let Ok(catalog) = (self.catalogs)
+            .get_or_insert_with(&release.channel, || Ok::<_, Infallible>(Arc::default()));
+        let mut catalog = catalog.lock();
+        catalog.update(state, release.root)?;
+        Ok(read(&catalog))
+    }
+
+    pub(crate) fn get_charter(&self) -> Arc<Charter> {
+        self.read_state(|state| state.get_registry().get_charter().clone())
+    }
+
+    pub(crate) fn get_origin(&self) -> &str {
+        &self.genesis.origin
+    }
+
+    pub(crate) fn list_channels(&self) -> Vec<ChannelName> {
+        self.read_state(|state| state.get_channels().keys().cloned().collect())
+    }
+
+    pub(crate) fn create_status_client(&self) -> StatusClient {
+        StatusClient::new(self.http.clone(), &self.genesis, &self.get_charter())
+    }
+
+    /// Returns whether the state holds every entry that was committed before the call.
+    pub(crate) async fn catch_up_with_log(&self) -> bool {
+        self.log
+            .wait_until_applied(self.applied_size.subscribe(), CATCH_UP_TIMEOUT)
+            .await
     }
 }
 
-/// Serves the dashboard of the network of `genesis` until `shutdown`. Needs a multi-threaded runtime.
+/// Serves the dashboard of the network of `genesis` until `shutdown`, and keeps the log's state in
+/// the file at `state_path`. Needs a multi-threaded runtime.
 pub async fn serve_dashboard(
     genesis: &Charter,
     state_path: &Path,
     listener: Listener,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
-    let http = build_client(&ClientOptions::default())?;
+    let (http, state) = (
+        build_client(&ClientOptions::default())?,
+        open_state(state_path, genesis)?,
+    );
+    let sources = Source::list_nodes(state.get_registry().get_charter(), str::to_owned);
     let dashboard = Arc::new(Dashboard {
-        model: RwLock::new(Model::new(open_state(state_path, genesis)?)),
+        genesis: genesis.clone(),
+        applied_size: watch::Sender::new(state.get_size()),
+        state: RwLock::new(state),
+        catalogs: quick_cache::sync::Cache::new(MAX_CATALOG_COUNT),
+        timelines: Mutex::default(),
+        reports: Mutex::default(),
         nodes: RwLock::default(),
         log: LogClient::new(http.clone(), genesis, Default::default()),
-        fetcher: Fetcher::new(http.clone(), Source::list_nodes(genesis, str::to_owned)),
+        fetcher: Fetcher::new(http.clone(), sources),
         downloads: Semaphore::new(MAX_DOWNLOAD_COUNT),
         http,
     });
-    let monitored = dashboard.clone();
+    let [monitored, followed, sampled, polled] = [(); 4].map(|()| dashboard.clone());
     let check_health = move || {
-        monitored
-            .read_model()
-            .map(drop)
-            .map_err(|error| error.message)
+        let is_reachable = |node: &NodeHealth| node.role == Role::Log && node.detail.is_ok();
+        (monitored.nodes.read().iter().any(is_reachable))
+            .then_some(())
+            .ok_or_else(|| "no log replica answers".to_owned())
     };
-    let router = crate::pages::create_router(dashboard.clone())
+    let router = crate::pages::create_router(dashboard)
         .merge(create_monitoring_router(Registry::default(), check_health));
-    // Its own task, so that the follower's blocking work does not delay new connections.
-    let server = tokio::spawn(listener.serve(router, shutdown));
+    // Separate tasks, so that the blocking work of one delays no other.
+    let mut tasks = JoinSet::new();
+    tasks.spawn(async move { follow_log(&followed).await });
+    tasks.spawn(async move { sample_progress(&sampled).await });
+    tasks.spawn(async move { match poll_nodes(&polled).await {} });
     tokio::select! {
-        result = server => Ok(result?),
-        result = follow_log(&dashboard) => result,
-        () = poll_nodes(&dashboard) => Ok(()),
+        () = listener.serve(router, shutdown) => Ok(()),
+        Some(result) = tasks.join_next() => Ok(result??),
     }
 }

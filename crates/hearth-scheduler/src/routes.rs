@@ -157,16 +157,7 @@ async fn get_node_status(State(node): State<Arc<Node>>) -> Json<NodeStatus> {
 /// Waits until the state holds every entry that was committed before the call, so that a node that
 /// is cut off from the log gives no stale answer.
 async fn catch_up_with_log(node: &Node) -> Result<(), HttpError> {
-    let wait_for_entries = async {
-        let log_size = node.log.fetch_size().await.ok()?;
-        node.applied_size
-            .subscribe()
-            .wait_for(|size| *size >= log_size)
-            .await
-            .ok()
-            .map(drop)
-    };
-    (tokio::time::timeout(CATCH_UP_TIMEOUT, wait_for_entries).await.ok().flatten()).ok_or_else(|| HttpError::unavailable(format!("the status is not known: this node did not catch up with the log within {CATCH_UP_TIMEOUT:?}")))
+    (node.log.wait_until_applied(node.applied_size.subscribe(), CATCH_UP_TIMEOUT).await).then_some(()).ok_or_else(|| HttpError::unavailable(format!("the status is not known: this node did not catch up with the log within {CATCH_UP_TIMEOUT:?}")))
 }
 
 async fn get_release_status(

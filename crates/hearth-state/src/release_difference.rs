@@ -5,9 +5,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use hearth_core::{
-    DerivationId, ObjectId, Package, Release, TrieLink, TriePath, list_added_packages,
-};
+use hearth_core::{DerivationId, ObjectId, Package, Release, TrieLink, TriePath};
 use hearth_store::{Key, Store, StoreError};
 
 use crate::edges::Edges;
@@ -60,7 +58,7 @@ impl AffectedPackage {
     }
 }
 
-type Packages = Vec<(ObjectId, Arc<Package>)>;
+pub(crate) type Packages = Vec<(ObjectId, Arc<Package>)>;
 
 impl<S: Store> State<S> {
     /// Compares `release` with the latest valid release of `channel`.
@@ -135,7 +133,7 @@ impl<S: Store> State<S> {
         release: &Release,
     ) -> Result<(Packages, Packages), DifferenceError> {
         let list_added = |parent, root| -> Result<_, DifferenceError> {
-            let packages = self.read_trie(|objects| list_added_packages(objects, parent, root))?;
+            let packages = self.list_added_packages(parent, root)?;
             Ok(packages.map_err(GraphError::from)?)
         };
         let (parent_format, parent_root) = channel.valid_trie;

@@ -5,13 +5,14 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    ChannelName, DerivationId, ObjectId, PackageName, Platform, Release, TriePath, find_package,
-    list_packages,
+    ChannelName, DerivationId, ObjectId, PackageName, Platform, Release, TrieError, TrieLink,
+    TriePath, find_package, list_added_packages, list_packages,
 };
 use hearth_store::{Key, Store, StoreError};
 
 use crate::derivation::Evaluations;
 use crate::edges::Edges;
+use crate::release_difference::Packages;
 use crate::tables::{LocalBuildsKey, MemberKey, RemovedKey};
 use crate::{Derivation, GraphError, LoggedRelease, PackageGraph, Phase, Progress, State};
 
@@ -139,6 +140,15 @@ impl<S: Store> State<S> {
             TriePath::new(channel.valid_trie.0, name, platform),
         )
         .read_row(&self.store)
+    }
+
+    /// Reads the packages under `root` that the trie `parent` lacks.
+    pub fn list_added_packages(
+        &self,
+        parent: TrieLink,
+        root: TrieLink,
+    ) -> Result<Result<Packages, TrieError>, StoreError> {
+        self.read_trie(|objects| list_added_packages(objects, parent, root))
     }
 
     /// Reads every package of `release`.

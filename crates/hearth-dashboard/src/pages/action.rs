@@ -4,19 +4,30 @@ use std::collections::HashMap;
 
 use axum::extract::{Path, Query};
 use hearth_core::{ActionId, Content, Level, Outcome, Outputs, VoteStatus};
-use hearth_io::HttpError;
 use hearth_state::{Action, ActionStatus, RecordSummary};
 use maud::{Markup, html};
 
-use super::{
-    PageQuery, PageResult, Refresh, State, render_badge, render_package_link, render_page,
-    render_table,
-};
-use crate::model::LogState;
+use super::frame::{Page, PageError, PageResult};
+use super::package::find_derivation;
+use super::widgets::{render_badge, render_operator_link, render_recipe_link, render_table};
+use super::{PageQuery, State};
+use crate::LogState;
 
-pub(super) fn find_action(state: &LogState, id: &ActionId) -> Result<Action, HttpError> {
-    (state.get_action(id).map_err(HttpError::unavailable)?)
-        .ok_or_else(|| HttpError::not_found(format!("action {id} is not scheduled")))
+pub(super) fn find_action(state: &LogState, id: &ActionId) -> PageResult<Action> {
+    (state.get_action(id)?)
+        .ok_or_else(|| PageError::not_found(format!("action {id} is not scheduled")))
+}
+
+/// Returns the name of the action's package. The log knows only the id of a version 1 action.
+pub(super) fn format_subject(
+    state: &LogState,
+    id: &ActionId,
+    action: &Action,
+) -> PageResult<String> {
+    Ok(match action.origin {
+        Some(origin) => state.get_package(&origin.package)?.recipe.name.to_string(),
+        None => format!("action {id:.16}"),
+    })
 }
 
 pub(super) async fn show_action(
@@ -24,29 +35,22 @@ pub(super) async fn show_action(
     Path(id): Path<ActionId>,
     Query(query): Query<PageQuery>,
 ) -> PageResult {
-    let model = dashboard.read_model()?;
-    let action = find_action(&model.state, &id)?;
-    let package = action
-        .origin
-        .map(|origin| model.state.get_package(&origin.package));
-    let recipe = package
-        .transpose()
-        .map_err(HttpError::unavailable)?
-        .map(|package| package.recipe.clone());
-    let body = html! {
-        @for (channel, view) in model.list_views() {
-            @if let Some(package) = recipe.as_ref().and_then(|recipe| view.graph.find_package(&recipe.name, &recipe.platform)) {
-                p { "Builds " (render_package_link(channel, view, package)) " in " (channel) "." }
+    dashboard.read_state(|state| {
+        let action = find_action(state, &id)?;
+        let body = html! {
+            p { (render_badge(get_verdict_name(&action))) }
+            @if let Some(origin) = action.origin {
+                @let recipe = &state.get_package(&origin.package)?.recipe;
+                @for channel in state.get_channels().keys() {
+                    @if find_derivation(state, channel, &recipe.name, &recipe.platform).is_ok_and(|(_, derivation)| derivation.action == Some(id)) {
+                        p { "Builds " (render_recipe_link(channel, recipe)) " in " (channel) "." }
+                    }
+                }
             }
-        }
-        (render_action(&model.state, &id, &action, query.page))
-    };
-    Ok(render_page(
-        &model,
-        &format!("Action {id:.16}"),
-        Refresh::Never,
-        body,
-    ))
+            (render_action(state, &id, &action, query.page)?)
+        };
+        Ok(Page::new(format!("A build of {}", format_subject(state, &id, &action)?), body))
+    })
 }
 
 fn get_verdict_name(action: &Action) -> &'static str {
@@ -65,7 +69,7 @@ pub(super) fn render_action(
     id: &ActionId,
     action: &Action,
     page: usize,
-) -> Markup {
+) -> PageResult<Markup> {
     let draw = state.get_draw(id, action);
     let ranks: HashMap<_, _> = draw
         .iter()
@@ -82,9 +86,9 @@ pub(super) fn render_action(
     let reference = (action.outcomes.iter().filter_map(Outcome::get_outputs))
         .find(|run| run.matches(&action.bound_outputs));
     let render_record = |record: &RecordSummary| {
-        html! {
+        Ok(html! {
             td { @if let Some(rank) = ranks.get(&record.operator) { (rank) } }
-            td { @if let Some(operator) = state.get_registry().get_roster().get_operator(record.operator) { (operator.name) } }
+            td { (render_operator_link(state, record.operator)) }
             td { @if record.level == Level::Serial { "serial: " } (render_outcome(id, action.get_outcome(record), reference)) }
             td {
                 @match record.vote_status {
@@ -94,12 +98,11 @@ pub(super) fn render_action(
                 }
             }
             td { (record.leaf_index) }
-        }
+        })
     };
-    html! {
+    Ok(html! {
         dl {
-            dt { "Id" } dd { a href={ "/actions/" (id) } { code { (id) } } }
-            dt { "Verdict" } dd { (render_badge(get_verdict_name(action))) }
+            dt { "Action" } dd { a href={ "/actions/" (id) } { code { (id) } } }
             @for (name, content) in &action.bound_outputs {
                 dt { "Output " (name) }
                 dd {
@@ -119,8 +122,8 @@ pub(super) fn render_action(
             }
         }
         h3 { "Records" }
-        (render_table(&["Draw rank", "Operator", "Outcome", "Counts", "Log index"], &records, page, "", render_record))
-    }
+        (render_table(&["Draw rank", "Operator", "Outcome", "Counts", "Log index"], &records, page, "", render_record)?)
+    })
 }
 
 /// Links a failure to its log, and each output that differs from that of `reference` to their difference.

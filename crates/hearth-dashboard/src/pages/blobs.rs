@@ -1,70 +1,87 @@
 //! Pages that download blobs: the difference between two outputs, and a failure's log.
 
+use std::collections::BTreeSet;
+
+use anyhow::Context;
 use axum::extract::Path;
 use hearth_core::{ActionId, BlobId, BlobRef};
 use hearth_inspect::{ArtifactError, diff_outputs, fetch_log};
-use hearth_io::HttpError;
-use maud::html;
+use maud::{Markup, html};
 
-use super::action::find_action;
-use super::{PageResult, Refresh, State, render_page, render_text};
+use super::State;
+use super::action::{find_action, format_subject};
+use super::frame::{Page, PageError, PageResult};
+use super::widgets::{render_operator_link, render_text};
 use crate::server::Dashboard;
 
 const MAX_OUTPUT_BYTES: u64 = 256 << 20;
 
-/// Returns the blob that a record of `action` names, so a visitor cannot make the server download
-/// anything else.
-fn find_blob(dashboard: &Dashboard, action: &ActionId, id: BlobId) -> Result<BlobRef, HttpError> {
-    let model = dashboard.read_model()?;
-    (find_action(&model.state, action)?.outcomes.iter())
-        .flat_map(hearth_core::Outcome::list_blobs)
-        .find(|blob| blob.id == id)
-        .ok_or_else(|| {
-            HttpError::not_found(format!("no record of action {action} names blob {id}"))
-        })
+/// Returns a blob that a record of `action` names, so a visitor cannot make the server download
+/// anything else, and a line that names the blob and its operators.
+fn find_blob(
+    dashboard: &Dashboard,
+    action: &ActionId,
+    id: BlobId,
+) -> PageResult<(BlobRef, Markup)> {
+    dashboard.read_state(|state| {
+        let row = find_action(state, action)?;
+        let (blobs, operators): (Vec<_>, BTreeSet<_>) = (row.records.iter())
+            .flat_map(|record| row.get_outcome(record).list_blobs().into_iter().map(|blob| (blob, record.operator)))
+            .filter(|(blob, _)| blob.id == id)
+            .unzip();
+        let blob = (blobs.first()).ok_or_else(|| PageError::not_found(format!("no record of action {action} names blob {id}")))?;
+        Ok((*blob, html! { code { (format!("{id:.16}")) } " by " @for operator in operators { (render_operator_link(state, operator)) " " } }))
+    })
 }
 
 /// Renders the text that `download` gives, unless too many downloads are in progress.
 async fn render_download(
     dashboard: &Dashboard,
-    title: &str,
-    action: &ActionId,
+    kind: &str,
+    id: &ActionId,
+    sources: Markup,
     download: impl Future<Output = Result<impl ToString, ArtifactError>>,
 ) -> PageResult {
-    let _permit = (dashboard.downloads.try_acquire())
-        .map_err(|_| HttpError::unavailable("too many downloads are in progress; retry"))?;
-    let text = download.await.map_err(HttpError::unavailable)?.to_string();
+    let subject =
+        dashboard.read_state(|state| format_subject(state, id, &find_action(state, id)?))?;
+    let _permit =
+        (dashboard.downloads.try_acquire()).context("too many downloads are in progress")?;
+    let text = download.await?.to_string().replace("\r\n", "\n");
     let body = html! {
-        p { "Action " a href={ "/actions/" (action) } { code { (action) } } }
-        pre { (render_text(&text)) }
+        dl.links { dt { "Action" } dd { a href={ "/actions/" (id) } { code { (format!("{id:.16}")) } } } (sources) }
+        pre { (render_text(&anstream::adapter::strip_str(&text).to_string())) }
     };
-    Ok(render_page(
-        &*dashboard.read_model()?,
-        title,
-        Refresh::Never,
-        body,
-    ))
+    Ok(Page::new(format!("{kind} of {subject}"), body))
 }
 
 pub(super) async fn show_diff(
     dashboard: State,
     Path((action, left, right)): Path<(ActionId, BlobId, BlobId)>,
 ) -> PageResult {
-    let title = format!("Outputs {left:.16} and {right:.16}");
-    let [left, right] = [left, right].map(|id| find_blob(&dashboard, &action, id));
+    let (left, left_line) = find_blob(&dashboard, &action, left)?;
+    let (right, right_line) = find_blob(&dashboard, &action, right)?;
+    let sources = html! { dt { "Lines with -" } dd { (left_line) } dt { "Lines with +" } dd { (right_line) } };
     let download = diff_outputs(
         &dashboard.fetcher,
-        Some(left?),
-        Some(right?),
+        Some(left),
+        Some(right),
         MAX_OUTPUT_BYTES,
     );
-    render_download(&dashboard, &title, &action, download).await
+    render_download(&dashboard, "Two outputs", &action, sources, download).await
 }
 
 pub(super) async fn show_log(
     dashboard: State,
     Path((action, log)): Path<(ActionId, BlobId)>,
 ) -> PageResult {
-    let download = fetch_log(&dashboard.fetcher, find_blob(&dashboard, &action, log)?);
-    render_download(&dashboard, &format!("Log {log:.16}"), &action, download).await
+    let (log, line) = find_blob(&dashboard, &action, log)?;
+    let download = fetch_log(&dashboard.fetcher, log);
+    render_download(
+        &dashboard,
+        "Build log",
+        &action,
+        html! { dt { "Log" } dd { (line) } },
+        download,
+    )
+    .await
 }
