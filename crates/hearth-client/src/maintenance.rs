@@ -115,6 +115,7 @@ pub fn collect_garbage(
     let (mut report, mut live) = (GcReport::default(), LiveSet::default());
     let mut old_generations = Vec::new();
     for profile in Profile::list_profiles(directories)? {
+        profile.clear_if_orphaned(&writer)?;
         let numbers = profile.list_generation_numbers()?;
         let mut generation = profile.read_current()?;
         let mut kept_numbers = vec![generation.number];

@@ -23,6 +23,8 @@ const MANIFEST_FILE_NAME: &str = "manifest.json";
 const CURRENT_LINK_NAME: &str = "current";
 /// An empty file that marks a profile as exported.
 const EXPORTED_FILE_NAME: &str = "exported";
+/// A symlink to the project file, in the profile of a project.
+const PROJECT_LINK_NAME: &str = "project";
 const PROFILES_DIRECTORY_NAME: &str = "profiles";
 /// Holds a generation while it is written or deleted.
 const TEMPORARY_NAME: &str = ".temporary";
@@ -119,6 +121,20 @@ impl Profile {
 
     pub(crate) fn get_yanks_path(&self) -> PathBuf {
         self.directory.join("yanks.json")
+    }
+
+    pub(crate) fn link_project(&self, project_file: &Path) -> io::Result<()> {
+        replace_symlink(&self.directory.join(PROJECT_LINK_NAME), project_file)
+    }
+
+    /// Leaves the profile without a current generation if its project file has been deleted.
+    pub(crate) fn clear_if_orphaned(&self, _: &StoreWriter) -> io::Result<()> {
+        let link = self.directory.join(PROJECT_LINK_NAME);
+        if link.is_symlink() && matches!(link.try_exists(), Ok(false)) {
+            ignore_not_found(fs_err::remove_file(self.get_current_path()))?;
+            sync_directory(&self.directory)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn is_exported(&self) -> bool {

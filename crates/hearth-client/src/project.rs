@@ -74,12 +74,16 @@ impl Project {
             .expect("the name has only letters, digits and `-`")
     }
 
+    pub(crate) fn get_file_path(&self) -> PathBuf {
+        self.directory.join(PROJECT_FILE_NAME)
+    }
+
     pub(crate) fn get_lock_path(&self) -> PathBuf {
         self.directory.join(LOCK_FILE_NAME)
     }
 
     pub(crate) fn read_file(&self) -> Result<ProjectFile, Diagnostic> {
-        let path = self.directory.join(PROJECT_FILE_NAME);
+        let path = self.get_file_path();
         let file: ProjectFile = load_toml(&path)?;
         match file.packages.is_empty() {
             true => Err(Diagnostic::new(&path, "`packages` is empty")),

@@ -106,7 +106,12 @@ impl Client {
                 return Err(ClientError::LockMismatch(name.clone()));
             }
         }
-        let report = transaction.commit().await?;
+        let mut report = transaction.commit().await?;
+        report
+            .packages
+            .iter_mut()
+            .for_each(|change| change.is_pinned = release_sequence.is_some());
+        profile.profile.link_project(&project.get_file_path())?;
         let lock = LockFile {
             version: LOCK_FILE_VERSION,
             network,

@@ -171,7 +171,10 @@ impl<'a> Transaction<'a> {
     async fn stage_query(&mut self, query: &Query) -> Result<(), ClientError> {
         let (client, current) = (self.client, &self.profile.current);
         let unchanged = client.confirm_installed(query, current, self.get_unchanged_recency());
-        if let Some((head, closure)) = unchanged.await? {
+        // A sync does not start from the current generation.
+        if self.operation != Operation::Sync
+            && let Some((head, closure)) = unchanged.await?
+        {
             self.record_release(&head, query.roots.clone(), closure);
             return Ok(());
         }

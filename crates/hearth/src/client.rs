@@ -98,6 +98,7 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
                 format_release_options(options.channel.as_ref(), options.release_sequence);
             let package = format!("{}{release_options}", refusal.package);
             let hint = match refusal.status {
+                Status::NoSuchOutput => format!("`hearth info {package}` lists its outputs"),
                 Status::Pending => format!("`hearth status {package} --wait` waits for its builds"),
                 _ => format!("`hearth why {package}` shows what each operator reported"),
             };

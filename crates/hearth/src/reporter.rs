@@ -55,8 +55,12 @@ impl Reporter for ProgressReporter {
         }
         // Replacing the bar erases it.
         *self.bar.lock() = ProgressBar::new(self.is_quiet);
-        let format_seconds =
-            |seconds| format!("roughly {}", HumanDuration(Duration::from_secs(seconds)));
+        let format_seconds = |seconds: u64| {
+            format!(
+                "roughly {}",
+                HumanDuration(Duration::from_secs(seconds.max(1)))
+            )
+        };
         let rows = plan.builds.iter().map(|build| {
             let purpose = if build.is_installed {
                 ""

@@ -1,4 +1,4 @@
-use hearth_client::{Store, Yank};
+use hearth_client::{Client, ClientError, Store, Yank};
 use hearth_core::{
     ChannelName, DependencyKind, OperatorName, OutputName, OutputRef, PackageName, Platform,
 };
@@ -73,8 +73,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         ..Query::new(channel, [arguments.package.clone()])
     };
     let graph = context.block_on(async {
-        client
-            .fetch_graph(query)
+        fetch_all_outputs(&client, query)
             .await
             .map_err(convert_client_error)
     })?;
@@ -84,6 +83,28 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         .expect("a graph has its roots");
     let report = describe_package(&graph, package, &Store::new(&client.get_directories().data));
     context.print_report(&report, format_report)
+}
+
+/// The log confirms a refusal only for a requested output, so the other refused ones are requested too.
+async fn fetch_all_outputs(
+    client: &Client,
+    mut query: Query,
+) -> Result<VerifiedGraph, ClientError> {
+    let graph = client.fetch_graph(query.clone()).await?;
+    for package in graph.list_roots() {
+        let refused = package
+            .outputs
+            .iter()
+            .filter(|output| !output.status.is_usable());
+        query.roots.extend(refused.map(|output| OutputRef {
+            package: package.recipe.name.clone(),
+            output: output.name.clone(),
+        }));
+    }
+    match query.roots == graph.roots {
+        true => Ok(graph),
+        false => client.fetch_graph(query).await,
+    }
 }
 
 fn describe_package<'a>(
@@ -117,7 +138,7 @@ fn describe_package<'a>(
         build_dependencies: build_dependencies.map(|(name, _)| name).collect(),
         outputs: package.outputs.iter().map(create_row).collect(),
         closure: graph
-            .to_closure()
+            .to_closure_of([&recipe.name.clone().into()])
             .ok()
             .map(|closure| summarize_closure(&closure, store)),
     }

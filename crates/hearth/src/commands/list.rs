@@ -112,6 +112,7 @@ fn list_packages<'a>(manifest: &'a Manifest, yanks: &[Yank], store: &Store) -> V
             !row.output_name.is_default(),
             row.output_name,
             row.root.is_none(),
+            row.version,
         )
     });
     rows

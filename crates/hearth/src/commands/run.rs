@@ -103,7 +103,7 @@ fn resolve_program(
     let mut closure = view.packages[..view.primary_count].iter();
     match closure.find(|package| has_program(store.get_path(package.compute_tree_id()).join("bin")))
     {
-        Some(package) => get_program_path(&package.name, &program),
+        Some(package) => get_program_path(package.name, &program),
         None if has_program(profile.get_bin_path()) => profile.get_bin_path().join(program),
         None => program.into(),
     }

@@ -214,7 +214,7 @@ fn generation_without_launchers_is_completed_and_its_trees_become_read_only() {
     // This is what version 0.1 left.
     run_script(
         &network,
-        "chmod 755 $(find home/data/store -type d); sed -i 's/,\"is_pinned\":false//' $bin/../manifest.json; rm -rf $bin",
+        "chmod 755 $(find home/data/store -type d); sed -i 's/,\"is_pinned\":false//; s/,\"output_name\":\"out\"//g; s/\"version\":2/\"version\":1/' $bin/../manifest.json; rm -rf $bin",
     );
     assert_eq!(run_script(&network, "eval \"$(hearth env)\"; first"), "old");
     assert_eq!(run_script(&network, list_writable), "");

@@ -72,10 +72,9 @@ impl Workspace {
         let mut text = format!("$ hearth {line}\n");
         // Progress lines appear only if a command is slow.
         let stderr = String::from_utf8_lossy(&output.stderr);
-        for line in stderr
-            .lines()
-            .filter(|line| !line.ends_with("fetched and verified"))
-        {
+        for line in stderr.lines().filter(|line| {
+            !line.ends_with("fetched and verified") && !line.contains("locally; building")
+        }) {
             writeln!(text, "! {line}").unwrap();
         }
         text += &String::from_utf8_lossy(&output.stdout);

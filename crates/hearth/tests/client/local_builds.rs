@@ -134,3 +134,26 @@ fn outputs_of_a_package_share_one_directory_and_move_together() {
     network.run("remove tool");
     assert_eq!(network.run("list --all"), "");
 }
+
+#[test]
+fn waiver_replaces_a_local_build_unless_another_one_needs_it() {
+    let network = TestNetwork::start_with_operators(OPERATOR_COUNT);
+    publish_library(&network, "1");
+    let root_key = network.devnet.operators[0].root_key.public_key();
+    network.write_file(
+        "waiver.toml",
+        format!("[[waivers]]\nroot_key = '{root_key}'\npackages = ['library']\n"),
+    );
+    for (name, expected_status) in [("dynamic", "waived"), ("static", "built_locally")] {
+        network.run(&format!(
+            "install {name} --profile {name} --policy waiver.toml --build-locally"
+        ));
+        let rows = network.run_json(&format!("list --all --profile {name}"));
+        let library = rows
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|row| row["name"] == "library");
+        assert_eq!(library.unwrap()["status"], expected_status);
+    }
+}

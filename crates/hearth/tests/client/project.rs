@@ -17,7 +17,12 @@ fn lock_file_fixes_the_release_on_another_client_and_offline() {
 
     network.run("--home other init --trust-file network/trust.toml");
     network.write_file("hearth.lock", lock.replace("release = 1", "release = 2"));
-    transcript += &network.record(&["-q --home other sync", "-q sync --update"]);
+    transcript += &network.record(&[
+        "-q --home other sync",
+        "-q sync --update",
+        "-q sync --update",
+        "list --project",
+    ]);
     assert_transcript!(
         transcript + &lock.replace(hearth_core::Platform::get_host().as_str(), "PLATFORM")
     );
@@ -38,4 +43,8 @@ fn lock_file_fixes_the_release_on_another_client_and_offline() {
             .record(&["sync --policy four.toml"])
             .contains("exit status: 4")
     );
+
+    std::fs::remove_file(network.get_path("hearth.toml")).unwrap();
+    network.run("gc");
+    assert_eq!(network.run_json("fsck")["tree_count"], 0);
 }
