@@ -41,7 +41,7 @@ pub use install::{InstallOptions, Reporter};
 pub use links::quote_shell_word;
 pub use local_build::{LocalBuildPlan, LocalBuildSummary};
 pub use maintenance::{GcReport, collect_garbage, remove_packages, roll_back_profile, set_pinned};
-pub use manifest::{InstalledPackage, InstalledRoot, Manifest};
+pub use manifest::{InstalledPackage, InstalledRoot, LocalRun, Manifest};
 pub use profile::{Generation, Profile, ProfileName};
 pub use project::Project;
 pub use report::{InstallReport, PackageChange, ReleaseReport, SkippedPackages, get_unix_seconds};

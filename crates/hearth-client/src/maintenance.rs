@@ -184,13 +184,11 @@ impl LiveSet {
     fn add_manifest(&mut self, manifest: &Manifest) {
         self.tree_ids
             .extend(manifest.list_trees().map(|(id, _)| id));
-        for package in manifest
-            .packages
-            .values()
-            .filter(|package| package.is_built_locally)
-        {
-            self.local_actions.insert(package.action);
-            self.local_actions.extend(&package.local_inputs);
+        for package in manifest.packages.values() {
+            if let Some(run) = &package.local_run {
+                self.local_actions.insert(package.action);
+                self.local_actions.extend(&run.inputs);
+            }
         }
     }
 }

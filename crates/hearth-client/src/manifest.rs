@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hearth_core::{
     ActionId, BlobRef, ChannelName, ClosureId, Format, OperatorName, OutputName, OutputRef,
-    PackageName,
+    Outputs, PackageName,
 };
 use hearth_verify::{ClosurePackage, Status, VerifiedGraph};
 use serde::{Deserialize, Serialize};
@@ -48,11 +48,17 @@ pub struct InstalledPackage {
     pub output: Option<BlobRef>,
     pub runtime_dependencies: Vec<ClosureId>,
     pub waived_by: Option<OperatorName>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_built_locally: bool,
-    /// The other local builds that went into a local build.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub local_inputs: BTreeSet<ActionId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub local_run: Option<LocalRun>,
+}
+
+/// A build on this machine.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocalRun {
+    /// The other local builds that went into it.
+    pub inputs: BTreeSet<ActionId>,
+    /// All that it produced, installed or not.
+    pub outputs: Outputs,
 }
 
 fn get_default_output() -> OutputName {
@@ -68,7 +74,7 @@ impl InstalledPackage {
     }
 
     pub fn get_tree_id(&self) -> Option<TreeId> {
-        self.output.map(|blob| match self.is_built_locally {
+        self.output.map(|blob| match self.local_run.is_some() {
             true => TreeId::Local(blob.id),
             false => TreeId::Fetched(blob.id),
         })
@@ -137,7 +143,7 @@ impl Manifest {
                     action: package.action,
                     output: package.output,
                     output_name: package.output_name.clone(),
-                    is_built_locally: package.is_built_locally,
+                    is_built_locally: package.local_run.is_some(),
                     closure_id: id,
                     runtime_dependencies: dependencies
                         .map(|id| self.packages[id].to_output_ref())
@@ -158,7 +164,7 @@ impl Manifest {
         graph: &VerifiedGraph,
         roots: &BTreeSet<OutputRef>,
         closure: &[ClosurePackage],
-        local_inputs: &BTreeMap<ActionId, BTreeSet<ActionId>>,
+        local_runs: &BTreeMap<ActionId, LocalRun>,
         policy_id: &str,
     ) {
         let closure_ids: HashMap<_, ClosureId> = closure
@@ -178,12 +184,10 @@ impl Manifest {
                     .map(|name| closure_ids[&(&name.package, &name.output)])
                     .collect(),
                 waived_by: package.waived_by.clone(),
-                is_built_locally: package.is_built_locally,
-                local_inputs: local_inputs
+                local_run: local_runs
                     .get(&package.action)
                     .filter(|_| package.is_built_locally)
-                    .cloned()
-                    .unwrap_or_default(),
+                    .cloned(),
             };
             self.packages.insert(package.closure_id, installed);
         }

@@ -96,6 +96,7 @@ impl ReleaseReport {
 
     fn compute_excess_risk(graph: &VerifiedGraph, policy: &Policy) -> Option<f64> {
         let policy = policy.draw.filter(|policy| policy.threshold.is_some())?;
+        let policy = policy.to_single_draw(graph.release.format);
         let platform = &graph
             .packages
             .last()
@@ -128,7 +129,7 @@ pub(crate) fn describe_change(
         is_changed: old.roots.get(name).map(|root| root.closure_id)
             != Some(new.roots[name].closure_id),
         is_pinned: new.roots[name].is_pinned,
-        is_built_locally: package.is_built_locally,
+        is_built_locally: package.local_run.is_some(),
         output: package.output,
     })
 }

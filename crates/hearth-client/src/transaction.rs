@@ -314,7 +314,7 @@ impl<'a> Transaction<'a> {
             graph,
             &roots,
             &closure,
-            &self.local_builder.local_inputs,
+            &self.local_builder.local_runs,
             &self.client.compute_policy_id(),
         );
         let waived_names = BTreeSet::from_iter(

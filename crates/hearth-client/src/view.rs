@@ -40,9 +40,17 @@ impl ViewPackage<'_> {
 
     /// Returns whether `output` is a further output of the same build.
     fn is_sibling(&self, output: &InstalledPackage) -> bool {
-        self.outputs
-            .iter()
-            .all(|each| each.output_name != output.output_name && each.action == output.action)
+        // Two runs of one action may differ.
+        let has_produced = |local: &InstalledPackage, other: &InstalledPackage| {
+            (local.local_run.as_ref())
+                .is_none_or(|run| run.outputs.get(&other.output_name) == other.output.as_ref())
+        };
+        self.outputs.iter().all(|each| {
+            each.output_name != output.output_name
+                && each.action == output.action
+                && has_produced(each, output)
+                && has_produced(output, each)
+        })
     }
 }
 
@@ -177,5 +185,47 @@ impl Manifest {
                 .into_iter()
                 .map(|(id, package)| (id, package.name)),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{ActionId, BlobRef};
+
+    use super::*;
+    use crate::LocalRun;
+
+    fn create_output(name: &str, action_byte: u8, content: &str) -> InstalledPackage {
+        InstalledPackage {
+            name: "tool".parse().unwrap(),
+            output_name: name.parse().unwrap(),
+            version: "1".into(),
+            action: ActionId([action_byte; 32]),
+            output: Some(BlobRef::from_nar(content.as_bytes())),
+            runtime_dependencies: Vec::new(),
+            waived_by: None,
+            local_run: None,
+        }
+    }
+
+    #[test]
+    fn only_outputs_of_one_run_share_a_directory() {
+        let (mut local, library) = (
+            create_output("out", 1, "local"),
+            create_output("lib", 1, "reproduced"),
+        );
+        let outputs =
+            [&local, &library].map(|each| (each.output_name.clone(), each.output.unwrap()));
+        local.local_run = Some(LocalRun {
+            inputs: BTreeSet::new(),
+            outputs: outputs.into_iter().collect(),
+        });
+        let package = ViewPackage {
+            name: &local.name,
+            outputs: vec![&local],
+        };
+        assert!(package.is_sibling(&library));
+        assert!(!package.is_sibling(&create_output("lib", 1, "another run")));
+        assert!(!package.is_sibling(&create_output("lib", 2, "reproduced")));
     }
 }

@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use self::plan::{PlannedBuild, estimate_total_seconds, plan_builds};
 use crate::store::StoreWriter;
-use crate::{Client, ClientError, Reporter, Store, TreeId};
+use crate::{Client, ClientError, LocalRun, Reporter, Store, TreeId};
 
 /// What an install would build on this machine.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -49,8 +49,7 @@ pub(crate) struct LocalBuilder<'a> {
     has_consent: bool,
     /// The builds that the user has confirmed, so that a retry does not ask again.
     confirmed_actions: BTreeSet<ActionId>,
-    /// The local builds that each planned build needs.
-    pub(crate) local_inputs: BTreeMap<ActionId, BTreeSet<ActionId>>,
+    pub(crate) local_runs: BTreeMap<ActionId, LocalRun>,
 }
 
 /// The part of a plan that no earlier install has done.
@@ -75,7 +74,7 @@ impl<'a> LocalBuilder<'a> {
             reporter,
             has_consent,
             confirmed_actions: BTreeSet::new(),
-            local_inputs: BTreeMap::new(),
+            local_runs: BTreeMap::new(),
         }
     }
 
@@ -89,11 +88,6 @@ impl<'a> LocalBuilder<'a> {
             return Ok(());
         }
         let builds = plan_builds(graph, closure);
-        self.local_inputs.extend(
-            builds
-                .iter()
-                .map(|build| (build.action, build.local_inputs.clone())),
-        );
         let convert_failure = |failure| describe_failure(&builds, failure);
         let store = Store::new(&self.client.directories.data);
         let local_store = store.open_local_builds()?;
@@ -160,16 +154,19 @@ impl<'a> LocalBuilder<'a> {
         let (writer, planned, mut packages) =
             (self.writer.clone(), builds.clone(), closure.clone());
         let install_builds = run_blocking(move || {
+            let mut runs = Vec::new();
             for build in planned
-                .into_iter()
+                .iter()
                 .filter(|build| !build.installed_outputs.is_empty())
             {
-                install_outputs(&local_store, &writer, &build, &mut packages)
-                    .map_err(|error| (build, error))?;
+                let run = install_outputs(&local_store, &writer, build, &mut packages);
+                runs.push((build.action, run.map_err(|error| (build.clone(), error))?));
             }
-            Ok(packages)
+            Ok((packages, runs))
         });
-        *closure = install_builds.await.map_err(convert_failure)?;
+        let (packages, runs) = install_builds.await.map_err(convert_failure)?;
+        *closure = packages;
+        self.local_runs.extend(runs);
         Ok(())
     }
 
@@ -237,7 +234,7 @@ fn install_outputs(
     writer: &StoreWriter,
     build: &PlannedBuild,
     closure: &mut [ClosurePackage],
-) -> anyhow::Result<()> {
+) -> anyhow::Result<LocalRun> {
     let copy = (local_store.find_copy(&build.task, &build.installed_outputs)?)
         .context("its result was modified")?;
     if !copy.outputs.matches(&build.installed_outputs) {
@@ -255,7 +252,10 @@ fn install_outputs(
             })?;
         }
     }
-    Ok(())
+    Ok(LocalRun {
+        inputs: build.local_inputs.clone(),
+        outputs: copy.outputs,
+    })
 }
 
 /// Attributes a failure to an installed package that needs the build.

@@ -37,7 +37,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             .map_err(convert_client_error)?;
         let installed = (inspection.get_output().closure_id)
             .and_then(|id| generation.manifest.packages.get(&id));
-        let Some(installed) = installed.filter(|package| package.is_built_locally) else {
+        let Some(installed) = installed.filter(|package| package.local_run.is_some()) else {
             let hint = format!(
                 "run {} first",
                 inspection.format_command("install --build-locally", name)

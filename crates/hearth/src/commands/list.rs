@@ -90,7 +90,7 @@ fn list_packages<'a>(manifest: &'a Manifest, yanks: &[Yank], store: &Store) -> V
             name: &package.name,
             version: &package.version,
             output_name: &package.output_name,
-            status: match (package.is_built_locally, is_waived) {
+            status: match (package.local_run.is_some(), is_waived) {
                 (true, _) => "built_locally",
                 (_, true) => "waived",
                 _ => "accepted",

@@ -1,5 +1,7 @@
 //! Named outputs, and installs of outputs that do not reproduce.
 
+use std::time::{Duration, Instant};
+
 use serde_json::Value;
 
 use crate::harness::{TestNetwork, assert_transcript, format_recipe};
@@ -101,6 +103,12 @@ fn outputs_of_a_package_share_one_directory_and_move_together() {
             "{UNIQUE}\nnondeterminism_cause = 'documentation'\n[package.outputs]\ndoc = ['manual']\ndebug = ['symbols']"
         );
         network.publish(&[format_recipe("tool", version, &[], &fields)]);
+        // `publish --wait` returns once `out` is installable, which may be before `doc` is settled.
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !network.run("info tool").contains("built locally") {
+            assert!(Instant::now() < deadline, "tool:doc is not bound as local");
+            std::thread::sleep(Duration::from_millis(100));
+        }
     };
     let directory = network.get_path("home/data/profiles/default/current/pkg/tool");
     let count_files = || std::fs::read_dir(&directory).unwrap().count();

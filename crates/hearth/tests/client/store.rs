@@ -102,6 +102,8 @@ fn staged_trees_are_reused_only_if_their_hash_matches() {
     let ids = store.list_ids().unwrap();
     let get_staging_path =
         |index: usize| network.get_path(&format!("home/data/staging/{}", ids[index]));
+    let writable = std::os::unix::fs::PermissionsExt::from_mode(0o755);
+    std::fs::set_permissions(store.get_path(ids[0]), writable).unwrap();
     std::fs::rename(store.get_path(ids[0]), get_staging_path(0)).unwrap();
     hearth_io::remove_tree(&store.get_path(ids[1])).unwrap();
     std::fs::write(get_staging_path(1), "truncated by a power loss").unwrap();
