@@ -55,10 +55,13 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         .map(|(_, derivation, count)| report_package(&*lock_state(), derivation, count))
         .collect::<Result<_, _>>()
     };
+    // Inside the struct expression the guard would live until its end. A second read lock on the same
+    // thread deadlocks once a writer waits.
+    let is_superseded = lock_state().is_superseded(&logged.release);
     Ok(Ok(ReleaseStatus {
         channel: channel.clone(),
         sequence: logged.release.sequence,
-        is_superseded: lock_state().is_superseded(&logged.release),
+        is_superseded,
         error: logged.error,
         progress: view.progress,
         package,
@@ -134,4 +137,37 @@ fn group_votes(
     let mut groups = Vec::from_iter(groups);
     groups.sort_by_key(|group| Reverse(group.operators.len()));
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::sync::Arc;
+
+    use hearth_core::{DrawPolicy, Job, Recipe, SyntheticJob};
+    use hearth_state::fixture::UnsignedLog;
+
+    use super::*;
+
+    #[test]
+    fn report_release_holds_one_lock_at_a_time() {
+        let mut log = UnsignedLog::new(&[1; 3], [], DrawPolicy::DEFAULT).unwrap();
+        let (channel, name): (ChannelName, PackageName) =
+            ("stable".parse().unwrap(), "library".parse().unwrap());
+        let recipe = Recipe::new(name.clone(), "1", Job::Synthetic(SyntheticJob::default()));
+        log.append_release(&channel, &[Arc::new(recipe.into())], true)
+            .unwrap();
+        let state = RefCell::new(log.state);
+        let query = ReleaseQuery {
+            package: Some(name),
+            ..ReleaseQuery::default()
+        };
+        let status = report_release(
+            || state.borrow_mut(),
+            &channel,
+            &query,
+            &Platform::get_host(),
+        );
+        assert_eq!(status.unwrap().unwrap().building.len(), 1);
+    }
 }
