@@ -15,6 +15,9 @@ cd "$1"
 open_private_apt
 essential=('?essential' mawk)
 "$examples/make-toolchain.sh" sources/bootstrap "${essential[@]}"
+for name in group passwd; do
+  cp "sources/bootstrap/usr/share/base-passwd/$name.master" "sources/bootstrap/etc/$name"
+done
 
 # Downloads the files that the apt command "$@" would install, and prints their names in order.
 download_packages() {

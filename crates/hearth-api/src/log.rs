@@ -26,6 +26,11 @@ pub const AMENDMENTS_PATH: &str = "/v1/amendments";
 /// `POST`: `Vec<ObjectId>` to one `bool` each, which is true if the log holds the object. A lagging
 /// replica may answer false.
 pub const HAS_OBJECTS_PATH: &str = "/v1/has-objects";
+/// `POST`: `Vec<TrieLink>` to `Vec<Object>`: the object of each link, and the trie nodes up to
+/// [`SUBTREE_DEPTH`] levels below it.
+pub const SUBTREES_PATH: &str = "/v1/subtrees";
+pub const SUBTREE_DEPTH: u32 = 5;
+pub const MAX_SUBTREE_QUERY_LENGTH: usize = 128;
 /// `GET <path>/<action id>` with [`ReadQuery`]: an [`ActionHistory`], or its JSON form with the
 /// verdict for `Accept: application/json`.
 pub const ACTIONS_PATH: &str = "/v1/actions";

@@ -10,7 +10,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use hearth_core::{
     ActionId, Amendment, Charter, CharterError, DecodeError, Entry, KeyIndex, LoggedRecord,
-    MultiSigned, ObjectId, PublicKey, Roster, RosterError, Submission,
+    MultiSigned, Object, ObjectId, PublicKey, Roster, RosterError, Submission, TrieLink,
 };
 use hearth_io::RequestError;
 use hearth_io::wire::encode;
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH,
     ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState, MAX_RECORD_QUERY_LENGTH, RECORDS_PATH,
-    REVOKED_KEYS_PATH, Receipt, Rejection, SIZE_PATH, STATE_PATH,
+    REVOKED_KEYS_PATH, Receipt, Rejection, SIZE_PATH, STATE_PATH, SUBTREES_PATH,
 };
 use crate::replica_set::ReplicaSet;
 
@@ -285,6 +285,11 @@ impl LogClient {
             })?;
         self.update_replicas(&charter);
         Ok((charter, roster, state))
+    }
+
+    /// The caller must check the objects against their ids.
+    pub async fn fetch_subtrees(&self, links: &[TrieLink]) -> Result<Vec<Object>, LogError> {
+        decode_body(&self.post_query(SUBTREES_PATH, &links).await?)
     }
 
     /// Returns whether the log holds each of `ids`.

@@ -102,6 +102,7 @@ impl FetchedRun {
                 plan: &self.plan,
                 trees: &trees,
                 cache: &self.machine.derived,
+                failure_directory: None,
                 options: Options {
                     limits: &self.machine.limits,
                     cancel: &self.cancel,

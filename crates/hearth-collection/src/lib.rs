@@ -4,6 +4,7 @@
 //! `docs/recipes.md` specifies the file format.
 
 mod collection;
+mod difference;
 mod load;
 mod objects;
 mod publish;
@@ -11,6 +12,7 @@ mod recipe_file;
 mod source;
 
 pub use collection::{Collection, CollectionError};
+pub use difference::Difference;
 pub use load::load_collection;
 pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 pub use source::Source;

@@ -45,6 +45,8 @@ pub struct Execution<'a> {
     pub trees: &'a HashMap<BlobRef, PathBuf>,
     pub cache: &'a DerivedCache,
     pub options: Options<'a>,
+    /// If set, the scratch directory of a failed script replaces this one.
+    pub failure_directory: Option<&'a Path>,
 }
 
 /// The inputs of a job, or the log of a root script that failed.
@@ -338,6 +340,13 @@ impl Execution<'_> {
                 }
             }
         };
+        if let Some(directory) = self.failure_directory
+            && build.scratch_directory.exists()
+        {
+            hearth_io::remove_tree(directory)?;
+            fs_err::create_dir_all(directory)?;
+            fs_err::rename(build.scratch_directory, directory)?;
+        }
         log.extend(format!("hearth: {reason}\n").bytes());
         Ok(Err(log))
     }

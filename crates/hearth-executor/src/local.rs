@@ -3,6 +3,7 @@
 //! ```text
 //! trees/<blob id>       an unpacked input or output
 //! derived/              local inputs and composed roots
+//! failed/<package>/     the files of a failed build, on request
 //! results/<action id>   the outputs of an earlier build
 //! scratch/<random>/     the temporary files of one process, which holds a lock on the directory
 //! ```
@@ -17,10 +18,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Context as _;
 use hearth_api::scheduler::Task;
 use hearth_blob::{Tree, hash_path, unpack_nar};
-use hearth_core::{ActionId, BlobRef, Job, Level, OutputName, Outputs};
+use hearth_core::{ActionId, BlobRef, Job, Level, OutputName, Outputs, PackageName};
 use hearth_fetch::{Content, Destination, Fetcher};
 use hearth_io::remove_tree;
 use hearth_sandbox::normalize_tree;
+use parking_lot::Mutex;
 
 use crate::derived::DerivedKey;
 use crate::execution::copy_tree;
@@ -46,7 +48,9 @@ pub struct LocalStore {
     scratch_directory: PathBuf,
     derived: DerivedCache,
     _scratch_lock: File,
-    verified_trees: HashSet<BlobRef>,
+    verified_trees: Mutex<HashSet<BlobRef>>,
+    /// Keeps parallel builds from each copying the same toolchain.
+    copy_lock: Mutex<()>,
 }
 
 impl LocalStore {
@@ -86,7 +90,8 @@ impl LocalStore {
             directory,
             scratch_directory,
             _scratch_lock: scratch_lock,
-            verified_trees: HashSet::new(),
+            verified_trees: Mutex::default(),
+            copy_lock: Mutex::default(),
         })
     }
 
@@ -94,8 +99,13 @@ impl LocalStore {
         self.directory.join("trees").join(blob.id.to_string())
     }
 
+    /// Returns where the files of the last failed build of `name` may be kept.
+    pub fn get_failure_directory(&self, name: &PackageName) -> PathBuf {
+        self.directory.join("failed").join(name.as_str())
+    }
+
     /// Returns the tree of an output. That of an empty output is an empty directory.
-    pub fn get_output_tree(&mut self, blob: Option<BlobRef>) -> anyhow::Result<(BlobRef, PathBuf)> {
+    pub fn get_output_tree(&self, blob: Option<BlobRef>) -> anyhow::Result<(BlobRef, PathBuf)> {
         let empty_nar = Tree::Directory(Default::default()).to_nar();
         let empty_blob = BlobRef::from_nar(&empty_nar);
         if blob.is_none() {
@@ -106,9 +116,9 @@ impl LocalStore {
     }
 
     /// Returns whether the store has an intact tree of `blob`. It removes a damaged one.
-    fn verify_tree(&mut self, blob: BlobRef) -> io::Result<bool> {
+    fn verify_tree(&self, blob: BlobRef) -> io::Result<bool> {
         let path = self.get_tree_path(blob);
-        if !self.verified_trees.contains(&blob) {
+        if !self.verified_trees.lock().contains(&blob) {
             if path.symlink_metadata().is_err() {
                 return Ok(false);
             }
@@ -116,13 +126,13 @@ impl LocalStore {
                 return remove_tree(&path).map(|()| false);
             }
             normalize_tree(&path)?;
-            self.verified_trees.insert(blob);
+            self.verified_trees.lock().insert(blob);
         }
         Ok(true)
     }
 
     /// Moves the tree at `path`, whose archive is `blob`, into the store.
-    fn insert_tree(&mut self, blob: BlobRef, path: &Path) -> io::Result<()> {
+    fn insert_tree(&self, blob: BlobRef, path: &Path) -> io::Result<()> {
         normalize_tree(path)?;
         // Another process may insert the same tree between the check and the rename.
         if !self.verify_tree(blob)?
@@ -131,12 +141,13 @@ impl LocalStore {
         {
             return Err(error);
         }
-        self.verified_trees.insert(blob);
+        self.verified_trees.lock().insert(blob);
         remove_tree(path)
     }
 
     /// Copies a source into the store, unless it is there.
-    pub fn insert_content(&mut self, blob: BlobRef, content: &Content) -> anyhow::Result<()> {
+    pub fn insert_content(&self, blob: BlobRef, content: &Content) -> anyhow::Result<()> {
+        let _lock = self.copy_lock.lock();
         if self.verify_tree(blob)? {
             return Ok(());
         }
@@ -159,11 +170,7 @@ impl LocalStore {
     }
 
     /// Downloads those of `blobs` that are not in the store.
-    pub async fn fetch_trees(
-        &mut self,
-        fetcher: &Fetcher,
-        blobs: &[BlobRef],
-    ) -> anyhow::Result<()> {
+    pub async fn fetch_trees(&self, fetcher: &Fetcher, blobs: &[BlobRef]) -> anyhow::Result<()> {
         let mut downloads = Vec::new();
         for &blob in blobs {
             if !self.verify_tree(blob)? {
@@ -181,7 +188,7 @@ impl LocalStore {
     }
 
     /// Returns the outputs of the last successful build of `action`, if their trees are intact.
-    pub fn find_outputs(&mut self, action: ActionId, level: Level) -> io::Result<Option<Outputs>> {
+    pub fn find_outputs(&self, action: ActionId, level: Level) -> io::Result<Option<Outputs>> {
         let bytes = fs_err::read(self.get_result_path(action, level)).unwrap_or_default();
         let Ok(outputs) = hearth_core::decode::<Outputs>(&bytes) else {
             return Ok(None);
@@ -242,13 +249,23 @@ impl LocalStore {
             plan,
             trees: &trees,
             cache: &self.derived,
+            failure_directory: None,
             options,
         })
     }
 
     /// Runs a plan whose blobs are in the store, and stores its outputs. It blocks.
-    pub fn run_plan(&mut self, plan: &Plan, options: Options<'_>) -> anyhow::Result<LocalOutcome> {
+    pub fn run_plan(
+        &self,
+        plan: &Plan,
+        options: Options<'_>,
+        failure_directory: Option<&Path>,
+    ) -> anyhow::Result<LocalOutcome> {
         let outcome = self.execute_plan(plan, options, |execution| {
+            let execution = Execution {
+                failure_directory,
+                ..execution
+            };
             execution.run_job(&execution.prepare_job()?)
         })?;
         Ok(match outcome {

@@ -39,7 +39,7 @@ impl Fixture {
                 .unwrap()
                 .success()
         );
-        let mut store = LocalStore::open(&directory.path().join("store")).unwrap();
+        let store = LocalStore::open(&directory.path().join("store")).unwrap();
         let blob = hearth_blob::hash_path(&root).unwrap();
         store
             .insert_content(blob, &hearth_fetch::Content::Path(root))
@@ -86,7 +86,9 @@ impl Fixture {
             cancel: &Default::default(),
             console: Console::Stream(&|bytes| log.lock().extend(bytes)),
         };
-        let outcome = self.store.run_plan(&self.store.create_plan(task)?, options);
+        let outcome = self
+            .store
+            .run_plan(&self.store.create_plan(task)?, options, None);
         self.log = String::from_utf8(log.into_inner()).unwrap();
         outcome
     }

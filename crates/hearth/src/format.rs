@@ -6,7 +6,7 @@ use hearth_io::hint::escape_control_characters;
 /// A longer cell overflows its column instead of padding every other row.
 const MAX_COLUMN_WIDTH: usize = 72;
 /// The number of operators that a line of text names.
-const MAX_SHOWN_OPERATOR_COUNT: usize = 6;
+const MAX_SHOWN_NAME_COUNT: usize = 6;
 
 /// Formats `1 package` or `2 packages`.
 pub(crate) fn format_count(count: usize, noun: &str) -> String {
@@ -35,14 +35,18 @@ pub(crate) fn format_table<const N: usize>(rows: impl IntoIterator<Item = [Strin
     rows.iter().map(format_row).collect()
 }
 
-/// Formats `a, b, c`, or `a, b and 7 more`.
 pub(crate) fn format_operators(operators: &[OperatorName]) -> String {
-    let names: Vec<_> = operators
+    format_names(operators)
+}
+
+/// Formats `a, b, c`, or `a, b and 7 more`.
+pub(crate) fn format_names(items: &[impl ToString]) -> String {
+    let names: Vec<_> = items
         .iter()
-        .take(MAX_SHOWN_OPERATOR_COUNT)
-        .map(OperatorName::as_str)
+        .take(MAX_SHOWN_NAME_COUNT)
+        .map(ToString::to_string)
         .collect();
-    match operators.len() - names.len() {
+    match items.len() - names.len() {
         0 => names.join(", "),
         hidden_count => format!("{} and {hidden_count} more", names.join(", ")),
     }

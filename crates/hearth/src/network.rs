@@ -60,6 +60,13 @@ impl NetworkArguments {
         override_policy(client.map_err(convert_client_error)?, policy)
     }
 
+    pub(crate) fn is_configured(&self, context: &Context) -> bool {
+        self.trust_file.is_some()
+            || context
+                .get_directories()
+                .is_ok_and(|directories| directories.get_trust_path().exists())
+    }
+
     /// Reads the trust file. It sends nothing yet.
     pub(crate) fn connect(&self, context: &Context) -> anyhow::Result<Network> {
         let path = match &self.trust_file {

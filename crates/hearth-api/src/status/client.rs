@@ -11,8 +11,9 @@ use hearth_io::wire::fetch_bytes;
 use rand::seq::SliceRandom;
 
 use super::{
-    LoggedStatus, MAX_LISTED_PACKAGE_COUNT, MAX_STATUS_BYTES, PackageStatus, RELEASES_PATH,
-    ReleaseDisputes, ReleaseQuery, ReleaseStatus, StatusRequest, StatusResponse,
+    LoggedStatus, MAX_LISTED_PACKAGE_COUNT, MAX_STATUS_BYTES, NODE_STATUS_PATH, NodeStatus,
+    PackageStatus, RELEASES_PATH, ReleaseDisputes, ReleaseQuery, ReleaseStatus, StatusRequest,
+    StatusResponse,
 };
 use crate::log::RELEASE_STATUS_PATH;
 use crate::mirror::{AVAILABILITY_PATH, AvailabilityQuery, DISPUTES_PATH, ReleaseAvailability};
@@ -124,6 +125,24 @@ impl StatusClient {
         let mut urls = Vec::from_iter(&self.charter.services.mirror_urls);
         urls.shuffle(&mut rand::rng());
         let responses: FuturesUnordered<_> = (0..).zip(urls).map(ask_mirror).collect();
+        responses.filter_map(std::future::ready).next().await
+    }
+
+    /// Returns the number of slots that are online, if the active planner answers and has any.
+    pub async fn fetch_slot_count(&self) -> Option<u64> {
+        let fetch_count = async |url: String| {
+            let body = fetch_bytes(
+                self.http.get(url).timeout(SCHEDULER_TIMEOUT),
+                MAX_STATUS_BYTES,
+            )
+            .await
+            .ok()?;
+            let status: NodeStatus = serde_json::from_slice(&body).ok()?;
+            Some(status.online_slot_count).filter(|count| *count > 0)
+        };
+        let responses: FuturesUnordered<_> = (self.charter.services.schedulers.iter())
+            .map(|scheduler| fetch_count([&scheduler.url, NODE_STATUS_PATH].concat()))
+            .collect();
         responses.filter_map(std::future::ready).next().await
     }
 

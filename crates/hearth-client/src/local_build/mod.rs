@@ -215,11 +215,7 @@ fn find_missing_work(
 }
 
 /// A build observes modes and link counts, so it gets copies of the store's read-only trees.
-fn copy_installed_inputs(
-    store: &Store,
-    mut local_store: LocalStore,
-    blobs: &[BlobRef],
-) -> LocalStore {
+fn copy_installed_inputs(store: &Store, local_store: LocalStore, blobs: &[BlobRef]) -> LocalStore {
     for blob in blobs.iter().filter(|blob| store.contains(blob.id)) {
         let content = hearth_fetch::Content::Path(store.get_path(blob.id));
         if let Err(error) = local_store.insert_content(*blob, &content) {

@@ -13,11 +13,12 @@ use axum::{Extension, Json, Router};
 use hearth_api::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH,
     EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES,
-    MAX_RECORD_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery,
-    ReplicaStatus, STATE_PATH, STATUS_PATH,
+    MAX_RECORD_QUERY_LENGTH, MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH,
+    REVOKED_KEYS_PATH, ReadQuery, ReplicaStatus, STATE_PATH, STATUS_PATH, SUBTREE_DEPTH,
+    SUBTREES_PATH,
 };
 use hearth_consensus::Role;
-use hearth_core::{ActionId, ObjectId};
+use hearth_core::{ActionId, Object, ObjectId, TrieLink};
 use hearth_io::{Borsh, HttpError};
 use hearth_tlog::{SignedCheckpoint, TileId, TileKind, split_bundle};
 use serde_json::json;
@@ -56,6 +57,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .merge(super::confirmations::create_router())
         .route(STATUS_PATH, get(get_status))
         .route(HAS_OBJECTS_PATH, post(check_objects))
+        .route(SUBTREES_PATH, post(list_subtrees))
         .route(&format!("{ACTIONS_PATH}/{{action}}"), get(get_action))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(node)
@@ -277,6 +279,36 @@ async fn check_objects(
         Ok(flags)
     };
     Ok(Borsh(node.run_read(check).await?).into_response())
+}
+
+async fn list_subtrees(
+    State(node): NodeState,
+    Borsh(links): Borsh<Vec<TrieLink>>,
+) -> Result<Response, NodeError> {
+    if links.len() > MAX_SUBTREE_QUERY_LENGTH {
+        let message = format!("a request names at most {MAX_SUBTREE_QUERY_LENGTH} subtrees");
+        return Err(HttpError::bad_request(message).into());
+    }
+    node.check_recovered()?;
+    node.wait_for_barrier().await?;
+    let read = move |node: &Node| {
+        let mut pending: Vec<_> = links.into_iter().map(|link| (link, 0)).collect();
+        let mut objects = Vec::new();
+        while let Some((link, depth)) = pending.pop() {
+            if let (TrieLink::Node(id), _) | (TrieLink::Package(id), 0) = (link, depth)
+                && let Some((_, object)) = node.machine.read().get_state().get_object(&id)?
+            {
+                if let Object::Node(parent) = &object
+                    && depth < SUBTREE_DEPTH
+                {
+                    pending.extend(parent.children.map(|child| (child, depth + 1)));
+                }
+                objects.push(object);
+            }
+        }
+        Ok(objects)
+    };
+    Ok(Borsh(node.run_read(read).await?).into_response())
 }
 
 async fn list_records(

@@ -1,17 +1,14 @@
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
-use anyhow::Context as _;
 use hearth_api::scheduler::Build;
 use hearth_blob::{TreeDifference, diff_trees};
 use hearth_collection::{Collection, load_collection};
 use hearth_core::{
-    ActionId, ActionSpec, BlobRef, ClosureId, ClosureNode, Job, Level, OutputName, OutputRef,
-    Outputs, Package, PackageName, Platform, SandboxProfile,
+    ActionId, BlobRef, Job, Level, OutputName, OutputRef, Outputs, PackageName, Platform,
+    SandboxProfile,
 };
-use hearth_executor::{LocalStore, Plan, create_task};
 use hearth_io::WithHint;
 use hearth_io::toml_file::find_closest_name;
 use hearth_sandbox::Console;
@@ -19,8 +16,8 @@ use serde::Serialize;
 
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
-use crate::format::{format_count, format_table};
-use crate::local_build::{SandboxArguments, check_platform, open_local_store};
+use crate::format::{format_count, format_names, format_table};
+use crate::local_build::{BuildError, GraphArguments, GraphBuild};
 
 const FAILURE_HINT: &str = "add --verbose for the whole log, or --shell to debug in the sandbox";
 const SHELL_SCRIPT: &str = r#"export PS1="[$out] \$PWD\$ "
@@ -28,8 +25,9 @@ if command -v bash > /dev/null; then exec bash --norc -i; else exec sh -i; fi"#;
 
 /// Build packages from a directory of recipes on this machine, exactly as a builder would.
 ///
-/// Dependencies are built first. Outputs are kept in the cache directory and reused while the
-/// recipe and its inputs stay the same. Nothing is published.
+/// A dependency is fetched if the network has accepted it, and is built first otherwise. Outputs are
+/// kept in the cache directory and reused while the recipe and its inputs stay the same. Nothing is
+/// published.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The directory whose *.toml files define the packages.
@@ -52,8 +50,11 @@ pub(crate) struct Arguments {
     /// Build the packages in the `serial` profile, as the network does after a dispute.
     #[arg(long, conflicts_with = "isolated")]
     serial: bool,
+    /// After a failure, still build the packages that do not depend on it.
+    #[arg(long, short)]
+    keep_going: bool,
     #[command(flatten)]
-    sandbox: SandboxArguments,
+    build: GraphArguments,
 }
 
 #[derive(Serialize)]
@@ -79,68 +80,34 @@ struct PackageResult {
     difference: Option<TreeDifference>,
 }
 
-struct LocalBuild<'a> {
-    arguments: &'a Arguments,
-    context: &'a Context,
-    collection: &'a Collection,
-    store: LocalStore,
-    /// The closure of each output of the dependencies that are built.
-    closure_ids: HashMap<OutputRef, ClosureId>,
-    closures: HashMap<ClosureId, Arc<ClosureNode>>,
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    context.block_on(build_packages(&arguments, context))
 }
 
-pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let cache = context.get_directories()?.cache;
+async fn build_packages(arguments: &Arguments, context: &Context) -> anyhow::Result<()> {
     let collection =
-        context.block_on(async { Ok(load_collection(&arguments.directory, &cache).await?) })?;
-    let graph = collection.get_graph();
-    let mut targets = find_targets(&collection, &arguments.packages)?;
-    targets.sort_unstable();
-    targets.dedup();
-    if arguments.shell && targets.len() != 1 {
-        return Err(
-            ExitStatus::InvalidInput.wrap_error(anyhow::anyhow!("--shell takes one package"))
-        );
-    }
-    let store = open_local_store(context)?;
-    let mut build = LocalBuild {
-        arguments: &arguments,
-        context,
-        collection: &collection,
-        store,
-        closure_ids: HashMap::new(),
-        closures: HashMap::new(),
-    };
-    let indexes = graph.list_build_graph(&targets);
-    let mut results = Vec::new();
-    for &index in &indexes {
-        let package = &graph.get_package(index).package;
-        check_platform(&package.recipe)?;
-        if targets.binary_search(&index).is_ok() {
-            let mut target = build.resolve_package(package);
-            if let (Job::Command(job), true) = (
-                &mut Arc::make_mut(&mut target.recipe).job,
-                arguments.isolated,
-            ) {
-                job.profile = SandboxProfile::ISOLATED;
-            }
-            if arguments.serial {
-                target.level = Level::Serial;
-            }
-            if arguments.shell {
-                return build.start_shell(target);
-            }
-            results.push(build.build_target(&target)?);
+        load_collection(&arguments.directory, &context.get_directories()?.cache).await?;
+    let targets = find_targets(&collection, &arguments.packages)?;
+    let graph = GraphBuild::new(&arguments.build, &collection, &targets, context)?;
+    if arguments.shell {
+        if targets.iter().any(|target| *target != targets[0]) {
+            return Err(
+                ExitStatus::InvalidInput.wrap_error(anyhow::anyhow!("--shell takes one package"))
+            );
         }
-        if graph
-            .get_dependents(index)
-            .iter()
-            .any(|dependent| indexes.binary_search(dependent).is_ok())
-        {
-            build.add_dependency(package)?;
-        }
+        let results = graph.run_graph(false, |build| {
+            Ok(start_shell(arguments, &graph, build, context)?)
+        });
+        return check_errors(&collection, results.errors, context);
     }
-    context.print_report(&results, |results| format_results(results))?;
+    let graph_results = graph.run_graph(arguments.keep_going, |build| {
+        build_target(arguments, &graph, build)
+    });
+    let results: Vec<_> = graph_results.targets.into_values().collect();
+    if arguments.keep_going || graph_results.errors.is_empty() {
+        context.print_report(&results, |results| format_results(results))?;
+    }
+    check_errors(&collection, graph_results.errors, context)?;
     match results
         .iter()
         .filter(|result| result.difference.is_some())
@@ -151,9 +118,39 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             "{} gave different outputs in two builds",
             format_count(count, "package")
         ))
-        .with_hint("docs/sandbox.md lists what the sandbox does not pin")
+        .with_hint("docs/sealing.md lists what the sandbox does not pin")
         .with_exit_status(ExitStatus::Refused),
     }
+}
+
+fn check_errors(
+    collection: &Collection,
+    errors: BTreeMap<u32, BuildError>,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let (mut failed_names, mut other_errors) = (Vec::new(), Vec::new());
+    for (index, error) in errors {
+        let name = &collection.get_graph().get_package(index).recipe.name;
+        match error {
+            BuildError::Failed => failed_names.push(name),
+            BuildError::Skipped => {}
+            BuildError::Other(error) => other_errors.push((name, error)),
+        }
+    }
+    let result = match failed_names.is_empty() {
+        true => other_errors.pop().map_or(Ok(()), |(name, error)| {
+            context.print_progress(format_args!("Cannot build {name}"));
+            Err(error)
+        }),
+        false => Err(ExitStatus::Refused.wrap_with_hint(
+            anyhow::anyhow!("the build of {} failed", format_names(&failed_names)),
+            FAILURE_HINT,
+        )),
+    };
+    for (name, error) in other_errors {
+        context.print_warning(format_args!("cannot build {name}: {error:#}"));
+    }
+    result
 }
 
 fn find_targets(collection: &Collection, names: &[PackageName]) -> anyhow::Result<Vec<u32>> {
@@ -193,141 +190,91 @@ fn find_targets(collection: &Collection, names: &[PackageName]) -> anyhow::Resul
     names.iter().map(find_target).collect()
 }
 
-impl LocalBuild<'_> {
-    /// The dependencies of `package` are built.
-    fn resolve_package(&self, package: &Package) -> Build {
-        Build {
-            recipe: package.recipe.clone(),
-            inputs: package
-                .recipe
-                .dependencies
-                .keys()
-                .map(|output| self.closure_ids[output])
-                .collect(),
-            level: Level::Base,
-            resources: package.metadata.resources,
-        }
+fn build_target(
+    arguments: &Arguments,
+    graph: &GraphBuild<'_>,
+    mut build: Build,
+) -> Result<PackageResult, BuildError> {
+    if arguments.isolated
+        && let Job::Command(job) = &mut Arc::make_mut(&mut build.recipe).job
+    {
+        job.profile = SandboxProfile::ISOLATED;
     }
+    if arguments.serial {
+        build.level = Level::Serial;
+    }
+    let (mut runs, mut build_seconds) = (Vec::new(), Vec::new());
+    if !arguments.check && !arguments.rebuild {
+        runs.extend(
+            graph
+                .store
+                .find_outputs(build.compute_action_id(), build.level)?,
+        );
+    }
+    while runs.len() < if arguments.check { 2 } else { 1 } {
+        let (outputs, seconds) = graph.run_build(&build, runs.is_empty())?;
+        runs.push(outputs);
+        build_seconds.push(seconds);
+    }
+    let (first, last) = (&runs[0], &runs[runs.len() - 1]);
+    let describe_output = |outputs: &Outputs, name: &OutputName| {
+        let (output, path) = graph.store.get_output_tree(outputs.get(name).copied())?;
+        anyhow::Ok(OutputResult { output, path })
+    };
+    let mut result = PackageResult {
+        name: build.recipe.name.clone(),
+        action: build.compute_action_id(),
+        default_output: describe_output(first, OutputName::get_default())?,
+        other_outputs: (first.keys().filter(|name| !name.is_default()))
+            .map(|name| Ok((name.clone(), describe_output(first, name)?)))
+            .collect::<anyhow::Result<_>>()?,
+        build_seconds,
+        differing_output: build
+            .recipe
+            .list_output_names()
+            .find(|name| first.get(*name) != last.get(*name))
+            .cloned(),
+        second_path: None,
+        difference: None,
+    };
+    if let Some(name) = &result.differing_output {
+        let second_path = describe_output(last, name)?.path;
+        result.difference = Some(diff_trees(
+            &describe_output(first, name)?.path,
+            &second_path,
+        )?);
+        result.second_path = Some(second_path);
+    }
+    Ok(result)
+}
 
-    /// Also copies the sources of `build` into the store.
-    fn create_plan(&mut self, build: &Build) -> anyhow::Result<Plan> {
-        for blob in build.recipe.list_sources() {
-            let source =
-                (self.collection.get_source(blob.id)).context("the collection lacks a source")?;
-            self.store.insert_content(blob, source.get_content())?;
-        }
-        let task = create_task(build.clone(), |id| self.closures.get(id).cloned(), |_| None);
-        self.store
-            .create_plan(&task.context("a dependency is not built")?)
+fn start_shell(
+    arguments: &Arguments,
+    graph: &GraphBuild<'_>,
+    mut build: Build,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let recipe = Arc::make_mut(&mut build.recipe);
+    let Job::Command(job) = &mut recipe.job else {
+        let error = anyhow::anyhow!("{} has no command, so it has no sandbox", recipe.name);
+        return Err(ExitStatus::InvalidInput.wrap_error(error));
+    };
+    let script = std::mem::replace(&mut job.script, SHELL_SCRIPT.into());
+    job.environment.insert("script".into(), script);
+    if let Ok(terminal) = std::env::var("TERM") {
+        job.environment.insert("TERM".into(), terminal);
     }
-
-    fn add_dependency(&mut self, package: &Package) -> anyhow::Result<()> {
-        let (build, recipe) = (self.resolve_package(package), &package.recipe);
-        let (runs, _) = self.run_builds(&build, 0)?;
-        let spec = ActionSpec {
-            recipe: recipe.compute_id(),
-            inputs: build.inputs,
-        };
-        for name in recipe.list_output_names() {
-            let node = spec.create_closure(recipe, name, runs[0].get_content(name));
-            let output = OutputRef {
-                package: recipe.name.clone(),
-                output: name.clone(),
-            };
-            self.closure_ids.insert(output, node.compute_id());
-            self.closures.insert(node.compute_id(), node.into());
-        }
-        Ok(())
-    }
-
-    /// Returns the outputs and the duration of `run_count` builds. With 0, a cached result will do.
-    fn run_builds(
-        &mut self,
-        build: &Build,
-        run_count: usize,
-    ) -> anyhow::Result<(Vec<Outputs>, Vec<f64>)> {
-        let action = build.compute_action_id();
-        let (mut runs, mut build_seconds) = (Vec::new(), Vec::new());
-        if run_count == 0 {
-            runs.extend(self.store.find_outputs(action, build.level)?);
-        }
-        while runs.len() < run_count.max(1) {
-            let suffix = if runs.is_empty() { "" } else { " again" };
-            self.context
-                .print_progress(format_args!("Building {}{suffix}", build.recipe.name));
-            let plan = self.create_plan(build)?;
-            let started = Instant::now();
-            runs.push(self.arguments.sandbox.run_plan(
-                &mut self.store,
-                &plan,
-                &build.recipe,
-                FAILURE_HINT,
-            )?);
-            build_seconds.push(started.elapsed().as_secs_f64());
-            self.store.record_outputs(action, build.level, &runs[0])?;
-        }
-        Ok((runs, build_seconds))
-    }
-
-    fn build_target(&mut self, build: &Build) -> anyhow::Result<PackageResult> {
-        let run_count = if self.arguments.check {
-            2
-        } else {
-            self.arguments.rebuild.into()
-        };
-        let (runs, build_seconds) = self.run_builds(build, run_count)?;
-        let (first, last) = (&runs[0], &runs[runs.len() - 1]);
-        let mut describe_output = |outputs: &Outputs, name: &OutputName| {
-            let (output, path) = self.store.get_output_tree(outputs.get(name).copied())?;
-            anyhow::Ok(OutputResult { output, path })
-        };
-        let mut result = PackageResult {
-            name: build.recipe.name.clone(),
-            action: build.compute_action_id(),
-            default_output: describe_output(first, OutputName::get_default())?,
-            other_outputs: (first.keys().filter(|name| !name.is_default()))
-                .map(|name| Ok((name.clone(), describe_output(first, name)?)))
-                .collect::<anyhow::Result<_>>()?,
-            build_seconds,
-            differing_output: build
-                .recipe
-                .list_output_names()
-                .find(|name| first.get(*name) != last.get(*name))
-                .cloned(),
-            second_path: None,
-            difference: None,
-        };
-        if let Some(name) = &result.differing_output {
-            let second_path = describe_output(last, name)?.path;
-            result.difference = Some(diff_trees(
-                &describe_output(first, name)?.path,
-                &second_path,
-            )?);
-            result.second_path = Some(second_path);
-        }
-        Ok(result)
-    }
-
-    fn start_shell(&mut self, mut build: Build) -> anyhow::Result<()> {
-        let recipe = Arc::make_mut(&mut build.recipe);
-        let Job::Command(job) = &mut recipe.job else {
-            let error = anyhow::anyhow!("{} has no command, so it has no sandbox", recipe.name);
-            return Err(ExitStatus::InvalidInput.wrap_error(error));
-        };
-        let script = std::mem::replace(&mut job.script, SHELL_SCRIPT.into());
-        job.environment.insert("script".into(), script);
-        if let Ok(terminal) = std::env::var("TERM") {
-            job.environment.insert("TERM".into(), terminal);
-        }
-        let plan = self.create_plan(&build)?;
-        self.context
-            .print_progress("Run the recipe with: sh -euc \"$script\"");
-        // The shell's exit code is that of the user's last command, so it is not an error.
-        self.arguments
-            .sandbox
-            .run_with_console(&mut self.store, &plan, Console::Interactive)
-            .map(drop)
-    }
+    let plan = graph.create_plan(&build)?;
+    context.print_progress("Run the recipe with: sh -euc \"$script\"");
+    // The shell's exit code is that of the user's last command, so it is not an error.
+    (arguments.build.sandbox)
+        .run_with_console(
+            &graph.store,
+            &plan,
+            Console::Interactive,
+            &Default::default(),
+        )
+        .map(drop)
 }
 
 fn format_results(results: &[PackageResult]) -> String {

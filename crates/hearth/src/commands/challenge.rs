@@ -117,7 +117,7 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
         .with_hint("challenge that dependency instead")
         .with_exit_status(ExitStatus::Refused)?;
 
-    let mut store = open_local_store(context)?;
+    let store = open_local_store(context)?;
     let mut comparisons = BTreeMap::new();
     for level in BTreeSet::from_iter(package.outputs.iter().map(get_level)) {
         task.build.level = level;
@@ -129,13 +129,13 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
             .with_exit_status(ExitStatus::Unavailable)?;
         context.print_progress(format_args!("Building {}", recipe.name));
         let outputs = tokio::task::block_in_place(|| {
-            (arguments.sandbox).run_plan(
-                &mut store,
-                &plan,
-                recipe,
-                "add --verbose for the whole log",
-            )
-        })?;
+            arguments
+                .sandbox
+                .run_plan(&store, &plan, &Default::default())
+        })?
+        .ok_or_else(|| anyhow!("the build of {} failed", recipe.name))
+        .with_hint("add --verbose for the whole log")
+        .with_exit_status(ExitStatus::Refused)?;
         for output in package
             .outputs
             .iter()
@@ -143,8 +143,7 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
         {
             let blob = outputs.get(&output.name).copied();
             if output.name.is_default() || blob.or(output.status.get_blob()).is_some() {
-                let comparison =
-                    compare_output(&inspection, &mut store, output, blob, context).await?;
+                let comparison = compare_output(&inspection, &store, output, blob, context).await?;
                 comparisons.insert(output.name.clone(), comparison);
             }
         }
@@ -161,7 +160,7 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
 
 async fn compare_output(
     inspection: &Inspection,
-    store: &mut LocalStore,
+    store: &LocalStore,
     output: &OutputReport,
     local_blob: Option<BlobRef>,
     context: &Context,

@@ -33,6 +33,7 @@ mod proposal;
 mod publish;
 mod remove;
 mod replica;
+mod review;
 mod rollback;
 mod roster;
 mod run;
@@ -98,6 +99,7 @@ define_commands! {
 
     // For maintainers.
     Build => build,
+    Review => review,
     Publish => publish,
     Promote => promote,
     Status => status,

@@ -185,3 +185,101 @@ fn challenge_confirms_a_sealed_build_and_not_a_nondeterministic_one() {
         "{text}"
     );
 }
+
+#[test]
+fn keep_going_builds_the_rest_and_keep_failed_keeps_the_files() {
+    let workspace = create_workspace(&[
+        format_command("broken", "", "echo cause > config.log; false", ""),
+        format_command("dependent", "build_dependencies = ['broken']", "", ""),
+        format_command("unrelated", "", "", ""),
+    ]);
+    let (_, text) = run_failing(&workspace, "build recipes --jobs 1");
+    assert!(!text.contains("unrelated"), "{text}");
+    let (exit_code, text) = run_failing(
+        &workspace,
+        "build recipes --jobs 2 --keep-going --keep-failed",
+    );
+    assert!(
+        exit_code == 3 && text.contains("unrelated  built") && !text.contains("dependent"),
+        "{text}"
+    );
+    let directory = text
+        .lines()
+        .find_map(|line| line.strip_prefix("Kept the build's files in "))
+        .unwrap();
+    assert_eq!(
+        std::fs::read(format!("{directory}/build/config.log")).unwrap(),
+        b"cause\n"
+    );
+}
+
+#[test]
+fn failure_cancels_a_parallel_build() {
+    let workspace = create_workspace(&[
+        format_command("endless", "", "while true; do true; done", ""),
+        format_command("failing", "", "echo cause; false", ""),
+    ]);
+    workspace.write_file("limits.toml", "timeout_seconds = 120");
+    let (exit_code, text) = run_failing(
+        &workspace,
+        "build recipes --jobs 2 --verbose --limits-file limits.toml",
+    );
+    assert!(
+        exit_code == 3 && text.contains("failing> cause") && !text.contains("timeout"),
+        "{text}"
+    );
+}
+
+#[test]
+fn review_fetches_accepted_dependencies_and_reports_only_new_failures() {
+    let mut network = TestNetwork::start();
+    write_root(&network);
+    let format_dependent = |name, dependency, script| {
+        format_command(
+            name,
+            &format!("build_dependencies = ['{dependency}']"),
+            script,
+            "",
+        )
+    };
+    let mut recipes = [
+        format_dependent("library", "tool", "head /pkg/tool/file > $out/old"),
+        format_command("obsolete", "", "", ""),
+        format_command("tool", "", "echo > $out/file", ""),
+        format_dependent("program", "library", "head /pkg/library/old"),
+        format_dependent("plugin", "program", ""),
+        format_dependent("broken", "library", "false"),
+        ROOT_RECIPE.into(),
+    ];
+    network.write_file("recipes/all.toml", recipes.concat());
+    run_failing(
+        &network,
+        "publish recipes --channel stable --wait --timeout 120",
+    );
+    network.wait_for_mirror();
+    assert!(
+        network
+            .run("review recipes --channel stable")
+            .contains("Nothing to rebuild")
+    );
+
+    recipes[0] = recipes[0].replace("/old", "/new");
+    recipes[1] = format_command("new", "", "", "");
+    recipes[2] = format_command("tool", "license = 'MIT'", "echo > $out/file", "");
+    network.write_file("recipes/all.toml", recipes.concat());
+    let (exit_code, text) = run_failing(&network, "review recipes --channel stable");
+    for expected in [
+        "Added (1): new\nChanged (1): library\nChanged in metadata only (1): tool\nRemoved (1): obsolete\nTo rebuild, at most (5)",
+        "Still failing (1): broken\nNewly failing (1): program\nSkipped after a failure (1): plugin\n",
+        "on the network: roughly",
+        "Using the network's build of tool",
+    ] {
+        assert!(text.contains(expected), "{text}");
+    }
+    assert!(exit_code == 3 && !text.contains("Building tool"), "{text}");
+    network.run("review recipes --channel stable --dependents 0");
+
+    network.stop_nodes();
+    let (exit_code, text) = run_failing(&network, "build recipes library --channel stable");
+    assert!(exit_code == 0 && text.contains("Building tool"), "{text}");
+}

@@ -1,13 +1,19 @@
-//! What `build` and `challenge` share: their options, and running one action with its log shown.
+//! What `build`, `review` and `challenge` share: running actions on this machine with their logs shown.
+
+mod accepted;
+mod graph;
 
 use std::io::Write;
+use std::path::Path;
 use std::sync::Mutex;
 
 use hearth_core::{Outputs, Platform, Recipe};
 use hearth_executor::{LocalOutcome, LocalStore, Options, Plan};
+use hearth_io::CancellationToken;
 use hearth_io::hint::escape_control_characters;
 use hearth_sandbox::{Console, Limits};
 
+pub(crate) use self::graph::{BuildError, GraphArguments, GraphBuild};
 use crate::context::{Context, print_on_stderr};
 use crate::exit::ExitStatus;
 
@@ -24,6 +30,15 @@ pub(crate) struct SandboxArguments {
     /// A TOML file with the keys of a builder's `limits` table, such as `memory_bytes`.
     #[arg(long, value_name = "FILE")]
     limits_file: Option<std::path::PathBuf>,
+}
+
+#[derive(Default)]
+pub(crate) struct RunOptions<'a> {
+    cancel: CancellationToken,
+    /// Where to keep the files of a failed build.
+    failure_directory: Option<&'a Path>,
+    /// Precedes each line of a streamed log.
+    line_prefix: String,
 }
 
 pub(crate) fn open_local_store(context: &Context) -> anyhow::Result<LocalStore> {
@@ -45,9 +60,10 @@ impl SandboxArguments {
     /// Without a limits file, the default limits are raised to what `plan` needs.
     pub(crate) fn run_with_console(
         &self,
-        store: &mut LocalStore,
+        store: &LocalStore,
         plan: &Plan,
         console: Console<'_>,
+        options: &RunOptions<'_>,
     ) -> anyhow::Result<LocalOutcome> {
         let (defaults, needs) = (Limits::default(), plan.get_needs());
         let limits = &match &self.limits_file {
@@ -62,20 +78,20 @@ impl SandboxArguments {
             plan,
             Options {
                 limits,
-                cancel: &Default::default(),
+                cancel: &options.cancel,
                 console,
             },
+            options.failure_directory,
         )
     }
 
-    /// Returns the outputs of `recipe`. If the build fails, prints its log and returns an error.
+    /// Returns the outputs of `plan`. If the build fails, prints its log and returns `None`.
     pub(crate) fn run_plan(
         &self,
-        store: &mut LocalStore,
+        store: &LocalStore,
         plan: &Plan,
-        recipe: &Recipe,
-        failure_hint: &str,
-    ) -> anyhow::Result<Outputs> {
+        options: &RunOptions<'_>,
+    ) -> anyhow::Result<Option<Outputs>> {
         let partial_line = Mutex::new(Vec::new());
         let print_lines = |bytes: &[u8]| {
             let mut pending = partial_line.lock().expect("only one thread reads the log");
@@ -89,6 +105,10 @@ impl SandboxArguments {
             let text = escape_control_characters(&String::from_utf8_lossy(
                 pending.drain(..length).as_slice(),
             ));
+            let text: String = text
+                .split_inclusive('\n')
+                .flat_map(|line| [&options.line_prefix, line])
+                .collect();
             let _ = std::io::stderr().write_all(text.as_bytes());
         };
         let console = if self.verbose {
@@ -96,18 +116,23 @@ impl SandboxArguments {
         } else {
             Console::Capture
         };
-        let outcome = self.run_with_console(store, plan, console);
+        let outcome = self.run_with_console(store, plan, console, options);
         print_lines(&[]);
         match outcome? {
-            LocalOutcome::Success(outputs) => Ok(outputs),
+            LocalOutcome::Success(outputs) => Ok(Some(outputs)),
             LocalOutcome::Failure { log } => {
                 let log = String::from_utf8_lossy(&log);
                 let lines: Vec<_> = log.lines().collect();
                 // The last line, with the exit code, is not part of the stream.
                 let line_count = if self.verbose { 1 } else { FAILURE_LOG_LINES };
                 print_on_stderr(&lines[lines.len().saturating_sub(line_count)..].join("\n"));
-                let error = anyhow::anyhow!("the build of {} failed", recipe.name);
-                Err(ExitStatus::Refused.wrap_with_hint(error, failure_hint))
+                if let Some(directory) = options.failure_directory {
+                    print_on_stderr(&format!(
+                        "Kept the build's files in {}",
+                        directory.display()
+                    ));
+                }
+                Ok(None)
             }
         }
     }
