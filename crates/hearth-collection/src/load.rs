@@ -12,7 +12,7 @@ use hearth_io::{Diagnostic, TomlFile};
 use hearth_state::GraphError;
 use rayon::prelude::*;
 
-use crate::recipe_file::{PackageTable, SourceTable, parse_packages};
+use crate::recipe_file::{PackageTable, RecipeFile, SourceTable};
 use crate::source::{DownloadCache, SourceError, SourceOrigin, check_publishable};
 use crate::{Collection, CollectionError, Source};
 
@@ -95,22 +95,41 @@ pub async fn load_collection(
 fn parse_directory(directory: &Path) -> Result<Vec<Definition>, Diagnostic> {
     let parse_file = |path: &PathBuf| {
         let file = Arc::new(TomlFile::read(path)?);
-        let tables = parse_packages(&file)?.into_iter();
-        Ok(tables
-            .map(|table| Definition {
-                file: file.clone(),
-                table,
-            })
-            .collect())
+        Ok((file.parse()?, file))
     };
     // Collecting every result first makes the reported error the same on each run.
-    let results: Vec<Result<Vec<_>, Diagnostic>> = list_recipe_files(directory)?
+    let results: Vec<Result<(RecipeFile, _), Diagnostic>> = list_recipe_files(directory)?
         .par_iter()
         .map(parse_file)
         .collect();
-    let mut definitions = Vec::with_capacity(results.len());
+    let (mut definitions, mut templates) = (Vec::with_capacity(results.len()), HashMap::new());
     for result in results {
-        definitions.extend(result?);
+        let (RecipeFile { package, template }, file) = result?;
+        definitions.extend(package.into_iter().map(|table| Definition {
+            file: file.clone(),
+            table,
+        }));
+        for (name, template) in template {
+            if templates.insert(name.get_ref().clone(), template).is_some() {
+                let message = format!(
+                    "an earlier file also defines the template {:?}",
+                    name.get_ref()
+                );
+                return Err(file
+                    .create_diagnostic(name.span(), message)
+                    .with_hint("rename or remove one"));
+            }
+        }
+    }
+    let find_defect = |Definition { file, table }: &mut Definition| {
+        let (span, message, hint) = table
+            .apply_template(&templates)
+            .and_then(|()| table.validate())
+            .err()?;
+        Some(file.create_diagnostic(span, message).with_hint(hint))
+    };
+    if let Some(diagnostic) = definitions.par_iter_mut().find_map_first(find_defect) {
+        return Err(diagnostic);
     }
     if definitions.is_empty() {
         return Err(

@@ -232,3 +232,59 @@ async fn source_cannot_publish_outside_or_hidden_files_or_a_private_key() {
         );
     }
 }
+
+const TEMPLATE: &str = r#"
+[template.copy]
+root = "base"
+runtime_dependencies = ["libc"]
+parameters = { flags = "-r", text = "" }
+environment = { CC = "cc", CFLAGS = "-O2" }
+script = "true"
+"#;
+
+async fn load_with_template(command: &str) -> Result<Collection, String> {
+    let recipe = format!("[[package]]\nname = 'tool'\n{command}");
+    let others = [
+        TEMPLATE,
+        &format_synthetic("base", ""),
+        &format_synthetic("libc", ""),
+    ]
+    .concat();
+    load_files(&[("a.toml", &recipe), ("b.toml", &others)]).await
+}
+
+#[tokio::test]
+async fn template_gives_the_recipe_that_spells_it_out() {
+    let short = "[package.command]\ntemplate = 'copy'\narguments.text = \"it's $x\"\nenvironment.CC = 'gcc'";
+    let long = r#"runtime_dependencies = ["libc"]
+        [package.command]
+        root = "base"
+        environment = { CC = "gcc", CFLAGS = "-O2" }
+        script = "flags='-r'\ntext='it'\\''s $x'\ntrue""#;
+    assert_eq!(
+        load_with_template(short).await.unwrap().get_root(),
+        load_with_template(long).await.unwrap().get_root()
+    );
+}
+
+#[tokio::test]
+async fn misused_template_is_an_error_at_its_line() {
+    let mut errors = Vec::new();
+    for command in [
+        "template = 'cpoy'",
+        "template = 'copy'\narguments.flag = ''",
+        "template = 'copy'\narguments.'a;b' = ''",
+        "template = 'copy'\nscript = ''",
+        "root = 'base'\nscript = ''\narguments.flags = ''",
+        "root = 'base'",
+        "template = 'rootless'\n[template.rootless]\nscript = ''",
+        "template = 'copy'\n[template.copy]\nscript = ''",
+    ] {
+        errors.push(
+            load_with_template(&format!("[package.command]\n{command}"))
+                .await
+                .unwrap_err(),
+        );
+    }
+    insta::assert_snapshot!(errors.join("\n\n"));
+}

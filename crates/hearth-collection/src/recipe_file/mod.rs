@@ -1,4 +1,6 @@
-//! The TOML form of recipes, and the checks that need only one file.
+//! The TOML form of recipes, and the checks that need only one package.
+
+mod template;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,19 +13,22 @@ use hearth_core::{
     OutputName, OutputRef, Package, PackageName, Platform, Recipe, Resources, SandboxProfile,
     SealParameters, SourceName, SyntheticJob,
 };
-use hearth_io::{Diagnostic, TomlFile};
+use hearth_io::TomlFile;
 use serde::Deserialize;
 use toml::Spanned;
 
+use self::template::{ParameterName, Template};
 use crate::source::{Sha256Digest, SourceOrigin};
 
 const DOC_PATHS: &[&str] = &["share/doc", "share/gtk-doc", "share/info", "share/man"];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct RecipeFile {
+pub(crate) struct RecipeFile {
     #[serde(default)]
-    package: Vec<PackageTable>,
+    pub(crate) package: Vec<PackageTable>,
+    #[serde(default)]
+    pub(crate) template: BTreeMap<Spanned<String>, Template>,
 }
 
 #[derive(Deserialize)]
@@ -75,10 +80,13 @@ struct ResourcesTable {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct CommandTable {
-    root: Spanned<PackageName>,
+    template: Option<Spanned<String>>,
+    #[serde(default)]
+    arguments: BTreeMap<ParameterName, Spanned<String>>,
+    root: Option<Spanned<PackageName>>,
     #[serde(default)]
     root_layers: Vec<RootLayerTable>,
-    script: Spanned<String>,
+    script: Option<Spanned<String>>,
     #[serde(default)]
     profile: ProfileName,
     seal: Option<Spanned<SealTable>>,
@@ -139,25 +147,15 @@ struct SyntheticTable {
     embedded_dependencies: Option<BTreeSet<PackageName>>,
 }
 
-/// Parses `file`, and checks each package by itself.
-pub(crate) fn parse_packages(file: &TomlFile) -> Result<Vec<PackageTable>, Diagnostic> {
-    let RecipeFile { package: packages } = file.parse()?;
-    for package in &packages {
-        package.validate().map_err(|(span, message, hint)| {
-            file.create_diagnostic(span, message).with_hint(hint)
-        })?;
-    }
-    Ok(packages)
-}
-
 /// A span, a message and a hint.
-type Defect = (Range<usize>, String, &'static str);
+pub(crate) type Defect = (Range<usize>, String, &'static str);
 
 impl PackageTable {
-    fn validate(&self) -> Result<(), Defect> {
+    /// Checks a table whose template is applied.
+    pub(crate) fn validate(&self) -> Result<(), Defect> {
         let name = self.name.get_ref();
         match (&self.command, &self.import, &self.synthetic) {
-            (Some(command), None, None) => command.validate()?,
+            (Some(command), None, None) => command.validate(&self.name)?,
             (None, Some(_), None) => {}
             (None, None, Some(synthetic)) => synthetic.validate()?,
             _ => {
@@ -211,9 +209,11 @@ impl PackageTable {
     pub(crate) fn list_dependencies(
         &self,
     ) -> impl Iterator<Item = (Spanned<OutputRef>, DependencyKind)> {
-        let root = (self.command.iter()).map(|command| {
-            Spanned::new(command.root.span(), command.root.get_ref().clone().into())
-        });
+        let root = self
+            .command
+            .iter()
+            .flat_map(|command| &command.root)
+            .map(|root| Spanned::new(root.span(), root.get_ref().clone().into()));
         let layers =
             (0..=u8::MAX).zip(self.command.iter().flat_map(|command| &command.root_layers));
         let lists = layers
@@ -278,14 +278,22 @@ impl PackageTable {
     pub(crate) fn to_package(&self, get_blob: impl Fn(&SourceTable) -> BlobRef) -> Package {
         let job = match (&self.command, &self.import, &self.synthetic) {
             (Some(command), _, _) => Job::Command(CommandJob {
-                script: command.script.get_ref().clone(),
+                script: command
+                    .script
+                    .clone()
+                    .expect("validation requires a script")
+                    .into_inner(),
                 environment: (command.environment.iter())
                     .map(|(name, value)| (name.clone(), value.get_ref().clone()))
                     .collect(),
                 sources: (command.sources.iter())
                     .map(|(name, source)| (name.clone(), get_blob(source)))
                     .collect(),
-                root: command.root.get_ref().clone(),
+                root: command
+                    .root
+                    .clone()
+                    .expect("validation requires a root")
+                    .into_inner(),
                 root_scripts: Vec::from_iter(
                     command
                         .root_layers
@@ -342,7 +350,19 @@ impl CommandTable {
         }
     }
 
-    fn validate(&self) -> Result<(), Defect> {
+    fn validate(&self, name: &Spanned<PackageName>) -> Result<(), Defect> {
+        for (key, is_present) in [
+            ("root", self.root.is_some()),
+            ("script", self.script.is_some()),
+        ] {
+            if !is_present {
+                return Err((
+                    name.span(),
+                    format!("the command of {name} has no `{key}`"),
+                    "add that key, or name a `template` that has it",
+                ));
+            }
+        }
         if let Some(seal) = &self.seal {
             if self.profile == ProfileName::Isolated {
                 let message = "`seal` has no effect in the `isolated` profile".to_owned();
@@ -362,7 +382,7 @@ impl CommandTable {
         let mut texts = self
             .environment
             .values()
-            .chain([&self.script])
+            .chain(&self.script)
             .chain(root_scripts);
         if let Some(text) = texts.find(|text| text.get_ref().contains('\0')) {
             let message = "a script or an environment value contains a NUL character".to_owned();

@@ -1,0 +1,127 @@
+//! Build logic that the recipes of a collection share. Loading copies it into each recipe, so the
+//! log and the builders know no templates.
+
+use std::collections::{BTreeMap, HashMap};
+
+use hearth_core::{OutputRef, PackageName};
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::{Defect, PackageTable};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Template {
+    root: Option<PackageName>,
+    script: String,
+    /// The shell variables that a package may set, with their defaults.
+    #[serde(default)]
+    parameters: BTreeMap<ParameterName, String>,
+    #[serde(default)]
+    environment: BTreeMap<String, String>,
+    #[serde(default)]
+    build_dependencies: Vec<OutputRef>,
+    #[serde(default)]
+    runtime_dependencies: Vec<OutputRef>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(try_from = "String")]
+pub(crate) struct ParameterName(String);
+
+impl TryFrom<String> for ParameterName {
+    type Error = String;
+
+    fn try_from(name: String) -> Result<Self, String> {
+        let is_valid = name.starts_with(|first: char| first.is_ascii_alphabetic())
+            && name
+                .bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+        match is_valid {
+            true => Ok(Self(name)),
+            false => Err(format!(
+                "invalid parameter name {name:?}: expected ASCII letters, digits or `_`, starting with a letter"
+            )),
+        }
+    }
+}
+
+impl PackageTable {
+    /// Fills in what the package's template supplies. That gets the span of the template's mention.
+    pub(crate) fn apply_template(
+        &mut self,
+        templates: &HashMap<String, Template>,
+    ) -> Result<(), Defect> {
+        let Some(command) = &mut self.command else {
+            return Ok(());
+        };
+        let Some(name) = &command.template else {
+            return command.arguments.values().next().map_or(Ok(()), |value| {
+                Err((
+                    value.span(),
+                    "`arguments` needs `template`".to_owned(),
+                    "pass values to a `script` in `environment`",
+                ))
+            });
+        };
+        let template = templates.get(name.get_ref()).ok_or_else(|| {
+            let message = format!("the collection has no template named {:?}", name.get_ref());
+            (
+                name.span(),
+                message,
+                "define it in a [template.NAME] table of any recipe file",
+            )
+        })?;
+        if let Some(script) = &command.script {
+            let message = "a command has either `script` or `template`".to_owned();
+            return Err((
+                script.span(),
+                message,
+                "pass further commands in the template's `arguments`",
+            ));
+        }
+        if let Some((unknown, value)) = command
+            .arguments
+            .iter()
+            .find(|(each, _)| !template.parameters.contains_key(each))
+        {
+            let known = Vec::from_iter(template.parameters.keys().map(|each| &each.0));
+            let message = format!(
+                "template {name} has no parameter {:?}, only {known:?}",
+                unknown.0
+            );
+            return Err((
+                value.span(),
+                message,
+                "correct the name, or add it to the template's `parameters`",
+            ));
+        }
+        let mut script = String::new();
+        for (parameter, default) in &template.parameters {
+            let value = command
+                .arguments
+                .get(parameter)
+                .map_or(default, Spanned::get_ref);
+            script += &format!("{}='{}'\n", parameter.0, value.replace('\'', r"'\''"));
+        }
+        command.script = Some(Spanned::new(name.span(), script + &template.script));
+        if command.root.is_none() {
+            command.root = template
+                .root
+                .clone()
+                .map(|root| Spanned::new(name.span(), root));
+        }
+        for (variable, value) in &template.environment {
+            command
+                .environment
+                .entry(variable.clone())
+                .or_insert_with(|| Spanned::new(name.span(), value.clone()));
+        }
+        let add_span = |output: &OutputRef| Spanned::new(name.span(), output.clone());
+        self.build_dependencies
+            .extend(template.build_dependencies.iter().map(add_span));
+        self.runtime_dependencies
+            .extend(template.runtime_dependencies.iter().map(add_span));
+        Ok(())
+    }
+}
