@@ -3,7 +3,10 @@
 use std::process::Command;
 
 use hearth_bench::generate::{GenerateOptions, Shape, generate_workload};
-use hearth_bench::workload::{Behaviour, Event, EventKind, FaultKind, FaultRole, Phase, Workload};
+use hearth_bench::workload::{
+    Behaviour, Event, EventKind, FaultKind, FaultRole, NondeterminismCause, NondeterminismKind,
+    Phase, Workload,
+};
 use serde_json::Value;
 
 /// Returns `deep` with 24 packages. With this seed one never agrees, so a profile must be refused.
@@ -83,6 +86,30 @@ fn a_rollout_is_no_faster_than_the_mirror_links_allow() {
         (2_000.0..1.5 * get_number("p100_ms")).contains(&transfer_ms),
         "{report:#}"
     );
+}
+
+#[test]
+fn only_irreducible_nondeterminism_needs_local_builds() {
+    use NondeterminismCause::{Documentation, Irreducible, Scheduling};
+    let mut workload = create_workload(10);
+    workload
+        .events
+        .retain(|event| !matches!(event.kind, EventKind::Install { .. }));
+    let last_index = workload.packages.len() - 1;
+    for (index, package) in workload.packages.iter_mut().enumerate() {
+        (package.nondeterminism_kind, package.nondeterminism_cause) = match index {
+            0 => (NondeterminismKind::Unique, Scheduling),
+            1 => (NondeterminismKind::Unique, Documentation),
+            _ if index == last_index => (NondeterminismKind::Unique, Irreducible),
+            _ => (NondeterminismKind::None, Irreducible),
+        };
+        package.nondeterminism_probability = 1.0;
+    }
+    let (status, report) = run_workload(&workload);
+    assert_eq!(status, Some(0), "{report:#}");
+    let count_packages = |field| (report[field].as_f64().unwrap() * 24.0).round();
+    assert_eq!(count_packages("installable_share"), 23.0);
+    assert_eq!(count_packages("installable_share_with_local_builds"), 24.0);
 }
 
 #[test]

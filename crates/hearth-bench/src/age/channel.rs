@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use hearth_api::log::Rejection;
-use hearth_api::status::{RELEASES_PATH, ReleaseStatus};
+use hearth_api::status::{ReleaseQuery, StatusClient};
 use hearth_api::{LogClient, LogError};
 use hearth_core::{
     NetworkId, Object, ObjectBatch, ObjectId, Package, Release, SecretKey, Signed, Submission,
@@ -19,9 +19,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest time for which a release's progress may stay the same.
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
-#[derive(Clone)]
 pub(super) struct Channel {
     log: LogClient,
+    status_client: StatusClient,
     network: NetworkId,
     key: SecretKey,
     pub(super) release: Release,
@@ -35,6 +35,7 @@ impl Channel {
     /// `release` is in the log, and holds `packages`.
     pub(super) fn new(
         devnet: &hearth_devnet::Devnet,
+        http: &reqwest::Client,
         release: Release,
         packages: &[Arc<Package>],
     ) -> Result<Self> {
@@ -44,6 +45,7 @@ impl Channel {
             .collect();
         Ok(Self {
             log: devnet.log.clone(),
+            status_client: StatusClient::new(http.clone(), &devnet.genesis, &devnet.genesis),
             network: devnet.network,
             key: devnet.publisher_key.clone(),
             release,
@@ -105,11 +107,22 @@ impl Channel {
         let Release {
             channel, sequence, ..
         } = &self.release;
-        let path = format!("{RELEASES_PATH}/{channel}?sequence={sequence}");
+        let query = ReleaseQuery {
+            sequence: Some(*sequence),
+            ..ReleaseQuery::default()
+        };
         let (mut progress, mut advanced_at) = (Progress::default(), Instant::now());
         loop {
-            let status: ReleaseStatus =
-                serde_json::from_slice(&self.log.get(&path, Duration::ZERO).await?)?;
+            let status = match self
+                .status_client
+                .fetch_logged_status(channel, &query)
+                .await
+            {
+                Err(LogError::Unavailable { .. }) if advanced_at.elapsed() < STALL_TIMEOUT => {
+                    continue;
+                }
+                result => result?.map_err(anyhow::Error::msg)?.status,
+            };
             ensure!(
                 status.error.is_none(),
                 "release {sequence} of {channel} is invalid: {:?}",

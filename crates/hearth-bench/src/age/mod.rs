@@ -132,7 +132,8 @@ impl AgeCommand {
             let publication = publisher
                 .publish_collection(&collection, &PublishOptions::new(name.clone()))
                 .await?;
-            let channel = Channel::new(&devnet, publication.release, &changes.base_packages)?;
+            let channel =
+                Channel::new(&devnet, &http, publication.release, &changes.base_packages)?;
             channel.wait_until_settled().await?;
             channels.push(channel);
         }

@@ -110,7 +110,12 @@ impl Load {
                 .install_packages(client, sources, name.into_iter().collect(), sequence)
                 .await
             {
-                Err(error) if matches!(error.downcast_ref(), Some(ClientError::Refused(_))) => {
+                Err(error)
+                    if matches!(
+                        error.downcast_ref(),
+                        Some(ClientError::Refused(_) | ClientError::NoConsent(_))
+                    ) =>
+                {
                     Ok(())
                 }
                 result => result,

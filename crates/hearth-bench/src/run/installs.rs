@@ -165,7 +165,9 @@ impl Installer {
             }
             Err(error) => {
                 match error {
-                    ClientError::Refused(_) => self.outcomes.lock().refused_count += 1,
+                    ClientError::Refused(_) | ClientError::NoConsent(_) => {
+                        self.outcomes.lock().refused_count += 1
+                    }
                     _ => self.outcomes.lock().failed_count += 1,
                 }
                 let error = anyhow::Error::from(error);
