@@ -2,7 +2,7 @@ use std::fmt::Write;
 use std::path::Path;
 
 use hearth_client::{Settings, load_policy};
-use hearth_core::{MAX_OPERATOR_COUNT, OperatorName, Platform, PublicKey};
+use hearth_core::{Format, MAX_OPERATOR_COUNT, OperatorName, Platform, PublicKey};
 use hearth_verify::{Detail, DrawRule, NamedRule, Policy, Query, VerifiedGraph};
 use serde::Serialize;
 
@@ -129,6 +129,7 @@ fn explain_policy(
     let operator_count = weights.iter().filter(|weight| **weight > 0).count();
     let mut warnings = Vec::new();
     let draw = policy.draw.map(|parameters| {
+        let parameters = parameters.to_single_draw(Format::V2);
         let rule = DrawRule::new(weights.clone(), &parameters);
         if rule.forgery_risk() > parameters.max_forgery_risk {
             warnings.push(format!(
@@ -142,8 +143,16 @@ fn explain_policy(
                 format_count(operator_count, "operator")
             ));
         }
-        let target =
-            graph.map(|graph| DrawRule::new(weights, &graph.charter.services.target_policy));
+        let target = graph.map(|graph| {
+            DrawRule::new(
+                weights,
+                &graph
+                    .charter
+                    .services
+                    .target_policy
+                    .to_single_draw(Format::V2),
+            )
+        });
         if let Some(target) = target.filter(|target| {
             target.threshold() < rule.threshold()
                 && target.count_threshold() > target.threshold() as usize

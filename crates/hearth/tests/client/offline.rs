@@ -49,10 +49,10 @@ fn hash_is_the_blake3_of_the_archive() {
 fn policy_explain_gives_the_threshold_and_the_risk() {
     let workspace = Workspace::new();
     let report = workspace.run_json("policy explain --policy default --operator-count 400");
-    assert_eq!(report["threshold"], 8);
+    assert_eq!(report["threshold"], 9);
     assert_eq!(
         format!("{:.1e}", report["forgery_risk"].as_f64().unwrap()),
-        "7.4e-8"
+        "8.1e-9"
     );
     workspace.write_file(
         "windows.toml",
