@@ -6,6 +6,7 @@ the log, and `logs` times /run-logs. `hearth-bench run` and `log` load uploads t
 """
 
 import json
+import platform
 import re
 import struct
 from typing import Any
@@ -27,10 +28,15 @@ def encode_ids(ids: list[str]) -> bytes:
     return struct.pack("<I", len(ids)) + bytes.fromhex("".join(ids))
 
 
+def encode_release_selector() -> bytes:
+    """Encodes the start of a request about the latest release, for this host's platform."""
+    return FORMAT_VERSION + encode_string(CHANNEL) + b"\0" + encode_string(f"{platform.machine()}-linux")
+
+
 def encode_bundle_request(package: str, detail: int) -> bytes:
     """Encodes the `BundleRequest` of a new client that accepts the network's target policy."""
     packages = struct.pack("<I", 1) + encode_string(package)
-    return FORMAT_VERSION + encode_string(CHANNEL) + b"\0" + packages + struct.pack("<QQBIBI", 0, 0, 0, 0, detail, 0)
+    return encode_release_selector() + packages + struct.pack("<QQBIBI", 0, 0, 0, 0, detail, 0)
 
 
 def time_gets(role: str, url: str, paths: list[str]) -> None:
@@ -65,7 +71,7 @@ def time_mirror(package: str, closure: list[dict[str, Any]]) -> None:
     time_request("mirror", "POST", url, "/v1/has-blobs", encode_ids([output["id"] for output in outputs]))
     time_request("mirror", "POST", url, "/v1/peers", struct.pack("<H", int(url.rsplit(":", 1)[1])))
     for text in ("", package):
-        body = FORMAT_VERSION + encode_string(CHANNEL) + b"\0" + encode_string(text)
+        body = encode_release_selector() + encode_string(text)
         time_request("mirror", "POST", url, "/v1/search", body)
     for detail, name in enumerate(("minimal", "roots", "graph")):
         time_request(f"mirror, {name}:", "POST", url, "/v1/bundle", encode_bundle_request(package, detail))

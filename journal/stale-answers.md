@@ -29,6 +29,16 @@ The replicas list votes and do not state a verdict, because the verdict depends 
 - A deposed leader could have had an old size cosigned with a new time, so it passes a read barrier first.
 - A checkpoint from the future is not current. Otherwise a client with a slow clock would take old evidence as new.
 
+## Release status
+
+`hearth status` asked the first scheduler that answered, so a cut-off one could report "building" after another had
+reported "installable". The log now holds each release's status, and one replica signs it with the client's nonce after a
+read barrier. A majority was rejected here: counts differ between replicas while a release builds, no install depends on
+them, and `--wait` polls up to five times a second.
+
+`--wait` first failed on every superseded, unfinished release. With 300 releases a day that is most of them, although the
+next release usually keeps building the same packages. It now fails only once one of its packages is no longer built.
+
 ## Result
 
 On loopback, with the same cut-off mirror, 0 of 20 clients stayed on the old release.

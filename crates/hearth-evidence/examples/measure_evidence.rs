@@ -153,7 +153,7 @@ fn main() {
     let log = generate_log(&recipes);
     println!("{} leaves", log.leaves.len());
     measure("write the files", 1, || log.write_mirror(directory.path()));
-    let service = measure("check the files", 1, || {
+    let service = measure("open the files", 1, || {
         EvidenceService::open(directory.path(), log.genesis.clone()).unwrap()
     });
 
