@@ -231,7 +231,8 @@ mod tests {
                 ],
             )
         });
-        let compressors: [fn(&[u8]) -> Vec<u8>; 3] = [
+        type Compressor = fn(&[u8]) -> Vec<u8>;
+        let compressors: [Compressor; 3] = [
             compress,
             |bytes| zstd::encode_all(bytes, 1).unwrap(),
             |bytes| liblzma::encode_all(bytes, 1).unwrap(),
