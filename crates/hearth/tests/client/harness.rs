@@ -230,6 +230,7 @@ macro_rules! assert_transcript {
             (r"[0-9a-f]{64}", "[ID]"),
             (r"\b[0-9a-f]{16}\b", "[ID]"),
             (r"[0-9-]{10}T[0-9:]{8}Z( \([^)]* ago\))?", "[TIME]"),
+            (r"for \w+-linux", "for [PLATFORM]"),
             (r"127\.0\.0\.1:[0-9]+", "[ADDRESS]"),
             (r"[0-9.]+ [kM]?B\b", "[SIZE]"),
             (r"[0-9]+ log entries, but this client has seen [0-9]+", "[N] log entries, but this client has seen [M]"),
