@@ -42,7 +42,7 @@ pub struct LogFollower {
 }
 
 impl LogFollower {
-    /// `charter` is the one in force after `next_index` entries.
+    /// `charter` is the one in force after `next_index` entries, or a later one.
     pub fn new(log: LogClient, charter: &Charter, next_index: u64) -> Self {
         log.update_replicas(charter);
         Self {
@@ -64,7 +64,9 @@ impl LogFollower {
         let entries = page.leaves.iter().map(|leaf| hearth_core::decode(leaf));
         let entries: Vec<Entry> = entries.collect::<Result<_, _>>()?;
         for entry in &entries {
-            if let Entry::Amendment(amendment) = entry {
+            if let Entry::Amendment(amendment) = entry
+                && amendment.body.previous == self.charter.compute_hash()
+            {
                 self.charter = self.charter.apply_change(amendment.body.change.clone())?;
                 self.log.update_replicas(&self.charter);
             }

@@ -1,7 +1,6 @@
 //! A client of the replicated log that finds the leader and retries across replicas.
 
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -26,7 +25,6 @@ use crate::replica_set::ReplicaSet;
 
 /// How long one call retries across replicas by default.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-const FOLLOW_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An append is expected to take as long as its body does at this rate.
 const UPLOAD_BYTES_PER_SECOND: f64 = 1e6;
 /// An append does not time out at this rate: 1 Mbit/s, shared by hedged requests to five replicas.
@@ -190,19 +188,6 @@ impl LogClient {
         let page = self.fetch_leaves(start, wait).await?;
         let entries = page.leaves.iter().map(|leaf| hearth_core::decode(leaf));
         Ok((entries.collect::<Result<_, _>>()?, page.log_size))
-    }
-
-    /// [`Self::fetch_entries`] for a follower of the log: failures are logged and retried forever.
-    pub async fn fetch_entries_with_retry(&self, start: u64, wait: Duration) -> (Vec<Entry>, u64) {
-        loop {
-            match self.fetch_entries(start, wait).await {
-                Ok(page) => return page,
-                Err(error) => {
-                    tracing::warn!(error = &error as &dyn Error, start, "cannot read the log");
-                }
-            }
-            tokio::time::sleep(FOLLOW_RETRY_DELAY).await;
-        }
     }
 
     /// Returns the text of a cosigned checkpoint, which the caller verifies. With `min_size`, one

@@ -171,7 +171,9 @@ mod tests {
             assert_eq!(borsh::to_vec(&profile).unwrap(), bytes);
             assert_eq!((profile.get_name(), profile.get_version()), (name, 1));
             for profile in [profile.to_serial(), profile] {
-                let message = profile.check_executable(SystemTime::now()).unwrap_err();
+                let message = profile
+                    .check_executable(SystemTime::UNIX_EPOCH)
+                    .unwrap_err();
                 assert!(message.contains("8aa4b1e"), "{message}");
                 let offers = SandboxProfile::list_executable();
                 assert!(!offers.iter().any(|offer| offer.supports(&profile)));

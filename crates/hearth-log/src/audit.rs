@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use hearth_api::{LogClient, LogError};
+use hearth_api::{LogClient, LogError, LogFollower};
 use hearth_core::{ActionId, Charter, Entry, OperatorId, OperatorName, Signed, Submission};
 use hearth_tlog::{SignedCheckpoint, prove_consistency};
 use hearth_verify::{Consistency, ForkProof};
@@ -20,7 +20,6 @@ use crate::{DiskLogStore, LogMachine, LogStore, Operation, StoreError, verify_op
 
 /// Pages that are fetched ahead of the replay.
 const PREFETCH_PAGE_COUNT: usize = 4;
-const PAGE_WAIT: Duration = Duration::from_secs(1);
 /// Consecutive empty pages after which the replicas count as withholding leaves.
 const MAX_EMPTY_PAGE_COUNT: u32 = 30;
 
@@ -253,7 +252,7 @@ pub async fn audit_log(
     mut visit: impl FnMut(Vec<Entry>, u64) + Send + 'static,
 ) -> Result<(LogAudit, SignedCheckpoint), AuditError> {
     let refuse = |cause: &dyn std::fmt::Display| AuditError::InvalidCheckpoint(cause.to_string());
-    log.fetch_heads(genesis).await?;
+    let (charter, ..) = log.fetch_heads(genesis).await?;
     let signed = SignedCheckpoint::parse(&log.fetch_checkpoint(None, Duration::ZERO).await?)
         .map_err(|error| refuse(&error))?;
     let size = signed.checkpoint.size;
@@ -277,9 +276,10 @@ pub async fn audit_log(
         Ok((audit, signed))
     });
     let fetch = async move {
+        let mut follower = LogFollower::new(log.clone(), &charter, 0);
         let (mut start, mut empty_page_count) = (0, 0);
         while start < size && !sender.is_closed() {
-            let mut leaves = log.fetch_leaves(start, PAGE_WAIT).await?.leaves;
+            let mut leaves = follower.try_fetch_page().await?.leaves;
             leaves.truncate((size - start) as usize);
             empty_page_count = if leaves.is_empty() {
                 empty_page_count + 1

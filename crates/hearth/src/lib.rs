@@ -3,6 +3,7 @@
 //! Commands write data to stdout through [`context::Context`], and progress, warnings and errors to
 //! stderr. They hold no logic that a library user would need.
 
+mod admin;
 mod client;
 mod commands;
 mod context;

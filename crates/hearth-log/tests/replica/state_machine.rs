@@ -30,7 +30,7 @@ impl<S: LogStore> Log<S> {
             machine: LogMachine::open(&network.genesis, store).unwrap(),
             network,
         };
-        for submission in log.network.create_setup(operator_count) {
+        for submission in log.network.create_setup_with_packages(operator_count, 11) {
             log.submit(|_| submission).unwrap();
         }
         log.submit(|network| network.create_schedule(0..10))

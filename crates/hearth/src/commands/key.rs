@@ -1,10 +1,10 @@
 use std::path::PathBuf;
 
-use hearth_admin::format_replica_keys;
 use hearth_core::SecretKey;
 use hearth_io::key_file::{read_key_file, write_key_file};
 use serde_json::json;
 
+use crate::admin::format_replica_keys;
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
 

@@ -1,10 +1,10 @@
 use std::path::{Path, PathBuf};
 
-use hearth_admin::{Founding, FoundingReport, NodeRequest, Proposal, find_charter_change};
 use hearth_core::{Charter, DrawPolicy, PublicKey};
 use hearth_io::load_toml;
 
 use super::proposal::save_proposal;
+use crate::admin::{Founding, FoundingReport, NodeRequest, Proposal, find_charter_change};
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::format::format_table;

@@ -2,7 +2,6 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::Context as _;
-use hearth_admin::{CONFIG_FILE_NAME, NodeDirectory};
 use hearth_core::{
     ChannelName, Delegation, OperatorId, PublicKey, Revocation, SecretKey, Signed, Submission,
     Subscription,
@@ -11,6 +10,7 @@ use hearth_io::WithHint;
 use hearth_io::key_file::read_key_file;
 use serde_json::json;
 
+use crate::admin::{CONFIG_FILE_NAME, NodeDirectory};
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::format::format_count;

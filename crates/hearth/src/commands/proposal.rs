@@ -1,10 +1,10 @@
 use std::path::{Path, PathBuf};
 
-use hearth_admin::Proposal;
 use hearth_core::Quorum;
 use hearth_io::Diagnostic;
 use hearth_io::key_file::read_key_file;
 
+use crate::admin::Proposal;
 use crate::context::Context;
 use crate::governance::NetworkState;
 use crate::network::NetworkArguments;

@@ -3,7 +3,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use hearth_admin::{Proposal, parse_replica};
 use hearth_api::log::{MAX_BODY_BYTES, ReplicaStatus, STATUS_PATH};
 use hearth_consensus::recovery_rule::RecoveryOverride;
 use hearth_core::{CharterChange, Replica};
@@ -11,6 +10,7 @@ use hearth_io::wire::fetch_bytes;
 use serde::Serialize;
 
 use super::proposal::save_proposal;
+use crate::admin::{Proposal, parse_replica};
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::format::format_table;

@@ -1,10 +1,10 @@
 use std::path::{Path, PathBuf};
 
-use hearth_admin::{Proposal, RosterFile};
 use hearth_core::{Operator, Roster};
 use serde_json::json;
 
 use super::proposal::save_proposal;
+use crate::admin::{Proposal, RosterFile};
 use crate::context::Context;
 use crate::format::format_table;
 use crate::governance::NetworkState;

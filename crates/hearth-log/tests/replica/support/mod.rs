@@ -112,7 +112,15 @@ impl Network {
 
     /// [`Self::create_registry`], and a first release whose package `i` resolves to action `i`.
     pub(crate) fn create_setup(&self, operator_count: u32) -> Vec<Submission> {
-        let recipes = (0..PACKAGE_COUNT).map(create_synthetic_recipe);
+        self.create_setup_with_packages(operator_count, PACKAGE_COUNT)
+    }
+
+    pub(crate) fn create_setup_with_packages(
+        &self,
+        operator_count: u32,
+        package_count: u32,
+    ) -> Vec<Submission> {
+        let recipes = (0..package_count).map(create_synthetic_recipe);
         let (root, nodes) = build_trie(
             recipes
                 .clone()

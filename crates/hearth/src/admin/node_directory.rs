@@ -10,18 +10,18 @@ use hearth_core::{Charter, SecretKey};
 use hearth_io::fs::write_durable;
 use hearth_io::key_file::{read_key_file, write_key_file};
 
-pub const CONFIG_FILE_NAME: &str = "config.toml";
+pub(crate) const CONFIG_FILE_NAME: &str = "config.toml";
 const KEY_FILE_NAME: &str = "node.key";
 pub(crate) const TRUST_FILE_NAME: &str = "trust.toml";
 
 #[derive(Debug)]
-pub struct NodeDirectory {
+pub(crate) struct NodeDirectory {
     pub path: PathBuf,
     pub config: toml::Table,
 }
 
 impl NodeDirectory {
-    pub fn new(path: PathBuf) -> Self {
+    pub(crate) fn new(path: PathBuf) -> Self {
         let config = toml::toml! {
             data_directory = "data"
             trust_file = TRUST_FILE_NAME
@@ -56,13 +56,13 @@ impl NodeDirectory {
     }
 
     /// Returns the node's key, and generates it if the directory has none.
-    pub fn ensure_key(&mut self) -> anyhow::Result<SecretKey> {
+    pub(crate) fn ensure_key(&mut self) -> anyhow::Result<SecretKey> {
         self.set_key_file();
         ensure_key_file(&self.path.join(KEY_FILE_NAME))
     }
 
     /// Writes the configuration and a copy of the trust file.
-    pub fn write(&self, genesis: &Charter) -> anyhow::Result<()> {
+    pub(crate) fn write(&self, genesis: &Charter) -> anyhow::Result<()> {
         write_durable(
             &self.path.join(TRUST_FILE_NAME),
             format_trust_file(genesis).as_bytes(),

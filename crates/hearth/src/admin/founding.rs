@@ -13,13 +13,13 @@ use hearth_core::{
 use hearth_io::hint::add_hint;
 use serde::Serialize;
 
-use crate::NodeDirectory;
-use crate::node_directory::{TRUST_FILE_NAME, ensure_key_file};
+use super::NodeDirectory;
+use super::node_directory::{TRUST_FILE_NAME, ensure_key_file};
 
 /// `NAME` or `NAME=KEY`: a node's URL or a channel's name, and the public key of its holder.
 /// Without the key, the founder generates one and hands it over.
 #[derive(Debug, Clone)]
-pub struct NodeRequest {
+pub(crate) struct NodeRequest {
     pub name: String,
     pub key: Option<String>,
 }
@@ -39,7 +39,7 @@ impl FromStr for NodeRequest {
 }
 
 #[derive(Debug, Clone)]
-pub struct Founding {
+pub(crate) struct Founding {
     pub origin: String,
     /// One key is generated if this is empty.
     pub curators: Vec<PublicKey>,
@@ -53,7 +53,7 @@ pub struct Founding {
 }
 
 #[derive(Debug, Serialize)]
-pub struct FoundingReport {
+pub(crate) struct FoundingReport {
     pub network: NetworkId,
     pub trust_file: PathBuf,
     /// Generated curator and publisher keys.
@@ -63,7 +63,7 @@ pub struct FoundingReport {
 }
 
 /// Returns the three public keys that a replica derives from `key`, joined by colons.
-pub fn format_replica_keys(key: &SecretKey) -> String {
+pub(crate) fn format_replica_keys(key: &SecretKey) -> String {
     let replica = hearth_log::describe_replica(0, String::new(), key);
     format!(
         "{}:{}:{}",
@@ -72,7 +72,7 @@ pub fn format_replica_keys(key: &SecretKey) -> String {
 }
 
 /// Inverts [`format_replica_keys`].
-pub fn parse_replica(id: u64, url: &str, keys: &str) -> anyhow::Result<Replica> {
+pub(crate) fn parse_replica(id: u64, url: &str, keys: &str) -> anyhow::Result<Replica> {
     let [key, cosigner_key, vrf_key] = keys.split(':').collect::<Vec<_>>()[..] else {
         let error = anyhow::anyhow!("replica {url} needs three keys joined by colons");
         return Err(add_hint(
@@ -92,7 +92,7 @@ pub fn parse_replica(id: u64, url: &str, keys: &str) -> anyhow::Result<Replica> 
 impl Founding {
     /// Writes everything under `directory`. The trust file comes last, and a repeated call after an
     /// error reuses the keys that it generated.
-    pub fn create_network(&self, directory: &Path) -> anyhow::Result<FoundingReport> {
+    pub(crate) fn create_network(&self, directory: &Path) -> anyhow::Result<FoundingReport> {
         let trust_file = directory.join(TRUST_FILE_NAME);
         if trust_file.exists() {
             let error = anyhow::anyhow!("{} already exists", trust_file.display());

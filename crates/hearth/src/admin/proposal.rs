@@ -23,14 +23,14 @@ enum Change {
 /// Stored as JSON. The signatures cover the canonical encoding, not the file's text.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Proposal {
+pub(crate) struct Proposal {
     version: u32,
     pub network: NetworkId,
     change: Change,
 }
 
 impl Proposal {
-    pub fn from_roster_update(network: NetworkId, update: RosterUpdate) -> Self {
+    pub(crate) fn from_roster_update(network: NetworkId, update: RosterUpdate) -> Self {
         let change = Change::Roster(MultiSigned::new(&network, [], update));
         Self {
             version: PROPOSAL_VERSION,
@@ -39,7 +39,7 @@ impl Proposal {
         }
     }
 
-    pub fn from_charter_change(
+    pub(crate) fn from_charter_change(
         network: NetworkId,
         charter: &Charter,
         change: CharterChange,
@@ -56,7 +56,7 @@ impl Proposal {
         }
     }
 
-    pub fn read(path: &Path) -> Result<Self, Diagnostic> {
+    pub(crate) fn read(path: &Path) -> Result<Self, Diagnostic> {
         let create_error = |message: String| {
             Diagnostic::new(path, message)
                 .with_hint("`hearth roster propose` and `hearth network propose` write proposals")
@@ -72,19 +72,19 @@ impl Proposal {
         Ok(proposal)
     }
 
-    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+    pub(crate) fn write(&self, path: &Path) -> anyhow::Result<()> {
         let text = serde_json::to_string_pretty(self)? + "\n";
         Ok(hearth_io::fs::write_durable(path, text.as_bytes())?)
     }
 
-    pub fn add_signature(&mut self, key: &SecretKey) {
+    pub(crate) fn add_signature(&mut self, key: &SecretKey) {
         match &mut self.change {
             Change::Roster(update) => update.add_signature(&self.network, key),
             Change::Amendment(amendment) => amendment.add_signature(&self.network, key),
         }
     }
 
-    pub fn list_signers(&self) -> Vec<PublicKey> {
+    pub(crate) fn list_signers(&self) -> Vec<PublicKey> {
         let signatures = match &self.change {
             Change::Roster(update) => &update.signatures,
             Change::Amendment(amendment) => &amendment.signatures,
@@ -93,7 +93,7 @@ impl Proposal {
     }
 
     /// Describes everything that a signature agrees to, for a signer with no connection.
-    pub fn describe_change(&self) -> anyhow::Result<String> {
+    pub(crate) fn describe_change(&self) -> anyhow::Result<String> {
         let mut text = format!("Network {}\n", self.network);
         match &self.change {
             Change::Roster(update) => {
@@ -115,7 +115,7 @@ impl Proposal {
         Ok(text)
     }
 
-    pub fn into_submission(self) -> Submission {
+    pub(crate) fn into_submission(self) -> Submission {
         match self.change {
             Change::Roster(update) => Submission::Roster(update),
             Change::Amendment(amendment) => Submission::Amendment(amendment),
@@ -124,7 +124,10 @@ impl Proposal {
 }
 
 /// Returns the one change that turns `current` into `edited`.
-pub fn find_charter_change(current: &Charter, edited: &Charter) -> anyhow::Result<CharterChange> {
+pub(crate) fn find_charter_change(
+    current: &Charter,
+    edited: &Charter,
+) -> anyhow::Result<CharterChange> {
     anyhow::ensure!(
         edited.origin == current.origin,
         "a network's origin cannot change"

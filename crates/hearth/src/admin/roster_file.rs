@@ -35,7 +35,7 @@ struct OperatorEntry {
 
 /// What the weight tool chose for one platform.
 #[derive(Debug, Serialize)]
-pub struct PlatformPlan {
+pub(crate) struct PlatformPlan {
     pub platform: Platform,
     pub operator_count: usize,
     /// Capacity above this adds no weight.
@@ -45,14 +45,14 @@ pub struct PlatformPlan {
 }
 
 #[derive(Debug)]
-pub struct RosterFile {
+pub(crate) struct RosterFile {
     file: TomlFile,
     entries: Vec<OperatorEntry>,
 }
 
 impl RosterFile {
     /// Reads `path` and checks everything that does not depend on the log.
-    pub fn read(path: &Path) -> Result<Self, Diagnostic> {
+    pub(crate) fn read(path: &Path) -> Result<Self, Diagnostic> {
         let file = TomlFile::read(path)?;
         let entries = file.parse::<Contents>()?.operator;
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
@@ -137,7 +137,7 @@ impl RosterFile {
     /// Returns the update from `roster` towards this file, the weight plans, and the number of
     /// changes that did not fit in one log entry. An entry matches an operator by name or by key,
     /// so either one can change.
-    pub fn create_update(
+    pub(crate) fn create_update(
         &self,
         roster: &Roster,
         policy: &DrawPolicy,
