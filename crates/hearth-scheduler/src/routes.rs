@@ -11,7 +11,8 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use hearth_api::scheduler::{POLL_PATH, Poll, PollResponse};
 use hearth_api::status::{
-    NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseQuery, ReleaseStatus,
+    LoggedStatus, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseQuery, ReleaseStatus,
+    StatusClient,
 };
 use hearth_core::{ChannelName, PublicKey, Signed};
 use hearth_io::{Borsh, HttpError, create_monitoring_router};
@@ -160,17 +161,26 @@ async fn catch_up_with_log(node: &Node) -> Result<(), HttpError> {
     (node.log.wait_until_applied(node.applied_size.subscribe(), CATCH_UP_TIMEOUT).await).then_some(()).ok_or_else(|| HttpError::unavailable(format!("the status is not known: this node did not catch up with the log within {CATCH_UP_TIMEOUT:?}")))
 }
 
+#[derive(serde::Deserialize)]
+struct MirrorQuery {
+    /// Reports every bound package as accepted, and none as installable.
+    #[serde(default)]
+    skip_mirrors: bool,
+}
+
 async fn get_release_status(
     State(node): State<Arc<Node>>,
     Extension(charged_until): Extension<Arc<Mutex<Instant>>>,
     Path(channel): Path<ChannelName>,
     Query(query): Query<ReleaseQuery>,
+    Query(MirrorQuery { skip_mirrors }): Query<MirrorQuery>,
 ) -> Result<Json<ReleaseStatus>, HttpError> {
     catch_up_with_log(&node).await?;
     let mut charged_until = charged_until.lock_owned().await;
     let charge = charged_until.saturating_duration_since(Instant::now());
     tokio::time::sleep(charge.saturating_sub(REPORT_BURST)).await;
     node.call(|driver| driver.require_ready()).await?;
+    let mirror_query = query.clone();
     let report = node.try_call(move |driver| {
         let started_at = Instant::now();
         let report = driver.report_release(&channel, &query);
@@ -178,7 +188,27 @@ async fn get_release_status(
             started_at.max(*charged_until) + started_at.elapsed() * REPORT_CHARGE_FACTOR;
         report
     });
-    report.await.map(Json).map_err(HttpError::not_found)
+    let status = report.await.map_err(HttpError::not_found)?;
+    let log_size = *node.applied_size.borrow();
+    let mut logged = LoggedStatus {
+        log_size,
+        is_abandoned: false,
+        status,
+    };
+    let mut availability = None;
+    if !skip_mirrors {
+        let http = node.http.clone();
+        let client = node.call(|driver| {
+            let registry = driver.state.get_registry();
+            StatusClient::new(http, registry.get_charter_at(0), registry.get_charter())
+        });
+        availability = client
+            .await
+            .fetch_availability(&logged, &mirror_query)
+            .await;
+    }
+    logged.status.apply_availability(availability.as_ref());
+    Ok(Json(logged.status))
 }
 
 #[cfg(test)]

@@ -159,7 +159,10 @@ impl StatusClient {
         for _ in schedulers {
             // The index advances first, so a call that is cancelled leaves a silent scheduler.
             let index = self.scheduler_index.fetch_add(1, Relaxed) % schedulers.len();
-            let url = format!("{}{RELEASES_PATH}/{channel}?{query}", schedulers[index].url);
+            let url = format!(
+                "{}{RELEASES_PATH}/{channel}?skip_mirrors=true&{query}",
+                schedulers[index].url
+            );
             if let Ok(body) = fetch_bytes(
                 self.http.get(url).timeout(SCHEDULER_TIMEOUT),
                 MAX_STATUS_BYTES,
