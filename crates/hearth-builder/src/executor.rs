@@ -13,7 +13,7 @@ use hearth_sandbox::{Console, Limits};
 
 use crate::input_cache::{CachedInput, InputCache};
 use crate::reservation::{Reservation, ResourcePool};
-use crate::{Content, Executor, Product, Run, RunError};
+use crate::{BuildResult, Content, Executor, Run, RunError};
 
 /// The most inputs that one run downloads at once.
 pub(crate) const FETCH_CONCURRENCY: usize = 8;
@@ -115,7 +115,7 @@ impl FetchedRun {
 }
 
 impl Executor for HostExecutor {
-    async fn execute(&self, run: &Run) -> Result<Product, RunError> {
+    async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
         let prepare = async {
             let fetched = self.fetch_run(run).await?;
             let job = fetched
@@ -134,7 +134,7 @@ impl Executor for HostExecutor {
                     if let Some(log) = log {
                         run.publisher.start_uploading_log(run.action, log);
                     }
-                    Product {
+                    BuildResult {
                         outcome: Outcome::Success {
                             outputs: trees.get_outputs(),
                         },
@@ -144,13 +144,13 @@ impl Executor for HostExecutor {
                     }
                 }
                 // The log holds every source, and mirrors copy it from there.
-                JobOutcome::Import(source) => Product {
+                JobOutcome::Import(source) => BuildResult {
                     outcome: Outcome::Success {
                         outputs: source.into(),
                     },
                     contents: Vec::new(),
                 },
-                JobOutcome::Failure { log } => Product::from_failure_log(log),
+                JobOutcome::Failure { log } => BuildResult::from_failure_log(log),
             },
         )
     }

@@ -18,5 +18,5 @@ pub use builder::{Builder, BuilderOptions};
 pub use hearth_fetch::Content;
 pub use input_cache::{CachedInput, InputCache};
 pub use node::{Config, run};
-pub use publisher::{Product, Publisher};
+pub use publisher::{BuildResult, Publisher};
 pub use run::{Executor, Run, RunError};

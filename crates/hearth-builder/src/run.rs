@@ -12,11 +12,11 @@ use hearth_sandbox::HostError;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
-use crate::{Builder, Product, Publisher};
+use crate::{BuildResult, Builder, Publisher};
 
-/// Turns an assignment into a product. The builder drops the future to cancel it.
+/// Turns an assignment into a build result. The builder drops the future to cancel it.
 pub trait Executor: Send + Sync + 'static {
-    fn execute(&self, run: &Run) -> impl Future<Output = Result<Product, RunError>> + Send;
+    fn execute(&self, run: &Run) -> impl Future<Output = Result<BuildResult, RunError>> + Send;
 }
 
 /// Why a run has no outcome. None of these is recorded in the log.
@@ -126,7 +126,7 @@ impl Run {
         &self.builder.fetcher
     }
 
-    /// Waits for a slot, executes the run, and starts to publish its product.
+    /// Waits for a slot, executes the run, and starts to publish its build result.
     pub(crate) async fn complete(self, executor: &impl Executor, slots: &Semaphore) -> RunResult {
         let (action, Build { recipe, level, .. }) = (self.action, &self.assignment.task.build);
         let execute = async {
@@ -154,12 +154,13 @@ impl Run {
             }
         };
         match result {
-            Ok(product) => {
-                let outcome = product.outcome.clone();
+            Ok(build_result) => {
+                let outcome = build_result.outcome.clone();
                 tracing::info!(%action, package = %recipe.name, ?outcome, "finished a run");
                 self.publisher
                     .clone()
-                    .start_publishing(action, *level, product);
+                    .start_publishing(action, *level, build_result)
+                    .await;
                 RunResult::Completed(outcome)
             }
             Err(error) => {
@@ -183,14 +184,14 @@ mod tests {
     struct MockExecutor(Option<[u64; 2]>);
 
     impl Executor for MockExecutor {
-        async fn execute(&self, run: &Run) -> Result<Product, RunError> {
+        async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
             let seconds = self.0;
             let [fetch_duration, build_duration] =
                 hearth_fetch::run_blocking(move || seconds.unwrap().map(Duration::from_secs)).await;
             run.run_fetch_phase(tokio::time::sleep(fetch_duration))
                 .await;
             tokio::time::sleep(build_duration).await;
-            Ok(Product::from_failure_log(Vec::new()))
+            Ok(BuildResult::from_failure_log(Vec::new()))
         }
     }
 

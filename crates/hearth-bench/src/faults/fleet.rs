@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hearth_api::UrlOverrides;
-use hearth_builder::{Executor, Product, Run, RunError};
+use hearth_builder::{BuildResult, Executor, Run, RunError};
 use hearth_core::{ActionId, BlobRef, Charter, OutputName, SecretKey};
 use hearth_devnet::DevnetOperator;
 use hearth_executor::synthetic::CANONICAL_VARIANT;
@@ -55,22 +55,22 @@ struct ScriptedExecutor {
 }
 
 impl Executor for ScriptedExecutor {
-    async fn execute(&self, run: &Run) -> Result<Product, RunError> {
+    async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
         let kind = self
             .truth
             .actions
             .get(&run.action)
             .map_or(PackageKind::Ordinary, |package| package.kind);
-        let create_product = |variant| {
+        let create_build_result = |variant| {
             let nar = create_nar(&run.assignment.task.build.recipe, &run.action, variant);
-            Product::from_nars([(OutputName::get_default().clone(), nar)])
+            BuildResult::from_nars([(OutputName::get_default().clone(), nar)])
         };
         let (script, is_misbehaving) = (
             SCRIPTS[self.operator],
             rand::random_bool(MISBEHAVIOR_PROBABILITY),
         );
         if script == Script::Collude {
-            return Ok(create_product(FORGED_VARIANT));
+            return Ok(create_build_result(FORGED_VARIANT));
         }
         let is_hanging = kind == PackageKind::Hanging && {
             let mut attempts = self.attempts.lock();
@@ -94,12 +94,14 @@ impl Executor for ScriptedExecutor {
             PackageKind::Nondeterministic => rand::random_range(FORGED_VARIANT + 1..u64::MAX),
             _ => CANONICAL_VARIANT,
         };
-        let mut product = create_product(variant);
-        self.held_blobs.lock().extend(product.outcome.list_blobs());
+        let mut build_result = create_build_result(variant);
+        self.held_blobs
+            .lock()
+            .extend(build_result.outcome.list_blobs());
         if script == Script::Withhold && is_misbehaving {
-            product.contents.clear();
+            build_result.contents.clear();
         }
-        Ok(product)
+        Ok(build_result)
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use hearth_api::scheduler::Build;
-use hearth_builder::{CachedInput, Executor, InputCache, Product, Run, RunError};
+use hearth_builder::{BuildResult, CachedInput, Executor, InputCache, Run, RunError};
 use hearth_core::{ActionId, BlobRef, ClosureId, Content, OutputName};
 use hearth_executor::synthetic::{SyntheticInput, compute_interface};
 use hearth_fetch::run_blocking;
@@ -148,7 +148,7 @@ impl ScriptedExecutor {
 }
 
 impl Executor for ScriptedExecutor {
-    async fn execute(&self, run: &Run) -> Result<Product, RunError> {
+    async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
         let (host, action, build) = (&self.host, run.action, &run.assignment.task.build);
         let package = self.get_package(build);
         let (is_setup_complete, has_collusion_started) = {
@@ -172,11 +172,13 @@ impl Executor for ScriptedExecutor {
                     OutputName::get_default().clone(),
                     create_forged_nar(&action),
                 )];
-                return Ok(Product::from_nars(nars));
+                return Ok(BuildResult::from_nars(nars));
             }
             RunScript::Stall => std::future::pending().await,
             RunScript::ReportFailure => {
-                return Ok(Product::from_failure_log(b"scripted failure\n".to_vec()));
+                return Ok(BuildResult::from_failure_log(
+                    b"scripted failure\n".to_vec(),
+                ));
             }
             RunScript::Build(variant)
             | RunScript::Withhold(variant)
@@ -187,17 +189,20 @@ impl Executor for ScriptedExecutor {
             run_inputs.read_direct_inputs(build, package)?,
             Instant::now(),
         );
-        let mut product = Product::from_nars(self.run_build(build, &inputs, variant).await);
+        let mut build_result =
+            BuildResult::from_nars(self.run_build(build, &inputs, variant).await);
         if is_setup_complete && package.cpu_ms > 0.0 {
             host.finished_builds
                 .lock()
                 .push((action, self.machine_index, start..Instant::now()));
         }
         match script {
-            RunScript::Withhold(_) => product.contents.clear(),
+            RunScript::Withhold(_) => build_result.contents.clear(),
             RunScript::Equivocate(_, second) => {
-                run.publisher.publish(action, build.level, product).await;
-                product = Product::from_nars(create_package_nars(
+                run.publisher
+                    .publish(action, build.level, build_result)
+                    .await;
+                build_result = BuildResult::from_nars(create_package_nars(
                     package,
                     &build.recipe,
                     &inputs,
@@ -206,6 +211,6 @@ impl Executor for ScriptedExecutor {
             }
             _ => {}
         }
-        Ok(product)
+        Ok(build_result)
     }
 }

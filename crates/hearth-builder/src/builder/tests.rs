@@ -19,7 +19,7 @@ use hearth_fetch::{ChunkRequest, ChunkResponse};
 use hearth_io::{Borsh, Listener};
 
 use super::*;
-use crate::{Product, Run, RunError};
+use crate::{BuildResult, Run, RunError};
 
 /// Returns a builder whose charter names `url` for every role.
 pub(crate) fn create_builder(url: &str, data_directory: Option<&Path>) -> Builder {
@@ -148,7 +148,7 @@ impl MockNode {
 struct UnusedExecutor;
 
 impl Executor for UnusedExecutor {
-    async fn execute(&self, _: &Run) -> Result<Product, RunError> {
+    async fn execute(&self, _: &Run) -> Result<BuildResult, RunError> {
         std::future::pending().await
     }
 }
@@ -182,11 +182,13 @@ async fn a_long_upload_stops_new_runs_but_not_its_record() {
     let mut log = vec![0; 32 << 20];
     blake3::Hasher::new().finalize_xof().fill(&mut log);
     let publisher = start_builder(&url, None).get_publisher();
-    publisher.start_publishing(
-        ActionId([1; 32]),
-        Level::Base,
-        Product::from_failure_log(log),
-    );
+    publisher
+        .start_publishing(
+            ActionId([1; 32]),
+            Level::Base,
+            BuildResult::from_failure_log(log),
+        )
+        .await;
     let is_accepting_runs = || {
         node.last_poll
             .lock()
@@ -207,11 +209,11 @@ async fn uploads_a_lost_output_again_after_a_restart() {
             hearth_blob::Tree::from_contents(name).to_nar(),
         )
     };
-    let product = Product::from_nars(["doc", "out"].map(create_nar));
-    let blobs = product.outcome.list_blobs();
+    let build_result = BuildResult::from_nars(["doc", "out"].map(create_nar));
+    let blobs = build_result.outcome.list_blobs();
     let publisher = create_builder(&url, Some(directory.path())).get_publisher();
     publisher
-        .publish(ActionId([1; 32]), Level::Base, product)
+        .publish(ActionId([1; 32]), Level::Base, build_result)
         .await;
     assert_eq!(node.stored_ids.lock().drain(..).count(), 2);
 

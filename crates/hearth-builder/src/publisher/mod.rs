@@ -3,7 +3,6 @@
 mod output_store;
 mod restoration;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -16,9 +15,9 @@ use hearth_core::{ActionId, BlobRef, Level, Outcome, OutputName, Record, Signed,
 use hearth_fetch::{UploadAuthorization, UploadError, run_blocking};
 use tokio::sync::Notify;
 
-use crate::outbox::Contents;
 use crate::{Builder, Content};
 pub(crate) use output_store::OutputStore;
+use output_store::PinnedOutput;
 pub(crate) use restoration::restore_outputs_forever;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -28,16 +27,18 @@ const MAX_RECORD_DELAY: Duration = Duration::from_secs(1);
 /// About ten minutes. After that, the output is uploaded only if a mirror lists it as missing.
 const MAX_UPLOAD_ATTEMPTS: u32 = 150;
 
+type PinnedOutputs = Vec<(BlobRef, PinnedOutput)>;
+
 /// The result of a run.
 #[derive(Debug, Clone)]
-pub struct Product {
+pub struct BuildResult {
     pub outcome: Outcome,
     /// The blobs that `outcome` names, except those that the network already holds. The publisher
     /// deletes a [`Content::Path`] when it is done with it.
     pub contents: Vec<(BlobRef, Content)>,
 }
 
-impl Product {
+impl BuildResult {
     /// Returns a success with the archive of each output.
     pub fn from_nars(nars: impl IntoIterator<Item = (OutputName, Vec<u8>)>) -> Self {
         let mut contents = Vec::new();
@@ -74,36 +75,49 @@ impl Publisher {
     }
 
     /// Returns when the log has acknowledged or refused the record and the uploads have ended.
-    pub async fn publish(&self, action: ActionId, level: Level, product: Product) {
-        let (
-            builder,
-            Product {
-                outcome,
-                mut contents,
-            },
-        ) = (&self.builder, product);
-        let record = Signed::new(
-            &builder.network,
-            &builder.options.key,
-            Record::new(action, level, outcome),
-        );
-        if let Some(outbox) = builder.outbox.clone() {
-            let record = record.clone();
-            contents = run_blocking(move || {
-                if let Err(error) = outbox.insert(&record, &mut contents) {
-                    tracing::warn!(%action, %error, "the record is held in memory only");
-                }
-                contents
-            })
+    pub async fn publish(&self, action: ActionId, level: Level, build_result: BuildResult) {
+        let outputs = self.store_outputs(build_result.contents).await;
+        self.publish_record(Record::new(action, level, build_result.outcome), outputs)
             .await;
-        }
-        self.deliver_record(record, contents).await;
     }
 
-    /// Publishes in the background until the builder stops.
-    pub(crate) fn start_publishing(self, action: ActionId, level: Level, product: Product) {
-        let builder = self.builder.clone();
-        builder.spawn_task(async move { self.publish(action, level, product).await });
+    /// Compresses the outputs, and then publishes in the background until the builder stops.
+    ///
+    /// An upload can be announced only once it is compressed. If the record came earlier, the mirrors
+    /// would take a large output for lost.
+    pub(crate) async fn start_publishing(
+        self,
+        action: ActionId,
+        level: Level,
+        build_result: BuildResult,
+    ) {
+        let (builder, outputs) = (
+            self.builder.clone(),
+            self.store_outputs(build_result.contents).await,
+        );
+        let record = Record::new(action, level, build_result.outcome);
+        builder.spawn_task(async move { self.publish_record(record, outputs).await });
+    }
+
+    async fn store_outputs(
+        &self,
+        contents: impl IntoIterator<Item = (BlobRef, Content)>,
+    ) -> PinnedOutputs {
+        let store = &self.builder.outputs;
+        let store_output =
+            |(blob, content)| async move { (blob, store.insert_output(blob, content).await) };
+        join_all(contents.into_iter().map(store_output)).await
+    }
+
+    async fn publish_record(&self, record: Record, outputs: PinnedOutputs) {
+        let record = Signed::new(&self.builder.network, &self.builder.options.key, record);
+        if let Some(outbox) = self.builder.outbox.clone() {
+            let (action, record) = (record.body.action, record.clone());
+            if let Err(error) = run_blocking(move || outbox.insert(&record)).await {
+                tracing::warn!(%action, %error, "the record is held in memory only");
+            }
+        }
+        self.deliver_record(record, outputs).await;
     }
 
     /// Uploads the end of a successful command's log once, in the background. Nothing waits for it.
@@ -131,45 +145,27 @@ impl Publisher {
         let Some(outbox) = &self.builder.outbox else {
             return Ok(());
         };
-        for (record, contents) in outbox.load()? {
+        for (record, tree_path) in outbox.load()? {
             let (publisher, blobs) = (self.clone(), record.body.outcome.list_blobs());
-            let pins = Vec::from_iter(
-                blobs
-                    .into_iter()
-                    .map(|blob| self.builder.outputs.pin_output(blob)),
-            );
+            let pin_output = |&blob| Some((blob, self.builder.outputs.pin_output(blob)?));
+            let mut outputs = Vec::from_iter(blobs.iter().filter_map(pin_output));
+            let tree = blobs.first().copied().zip(tree_path.map(Content::Path));
             self.builder.spawn_task(async move {
-                publisher.deliver_record(record, contents).await;
-                drop(pins);
+                outputs.extend(publisher.store_outputs(tree).await);
+                publisher.deliver_record(record, outputs).await;
             });
         }
         Ok(())
     }
 
     /// The record waits briefly for the uploads, so that dependents of a small output find it at once.
-    async fn deliver_record(&self, record: Signed<Record>, contents: Contents) {
+    async fn deliver_record(&self, record: Signed<Record>, outputs: PinnedOutputs) {
         let (builder, upload_ended) = (&self.builder, Notify::new());
         let upload = async {
-            let mut contents = BTreeMap::from_iter(contents);
-            let store_and_upload = |blob| {
-                let content = contents.remove(&blob);
-                async move {
-                    let output = match content {
-                        Some(content) => builder.outputs.insert_output(blob, content).await,
-                        None => builder.outputs.pin_output(blob)?,
-                    };
-                    Some(self.upload_blob(blob, &output, None).await)
-                }
+            let upload_output = |(blob, content): (_, PinnedOutput)| async move {
+                self.upload_blob(blob, &content, None).await
             };
-            join_all(
-                record
-                    .body
-                    .outcome
-                    .list_blobs()
-                    .into_iter()
-                    .map(store_and_upload),
-            )
-            .await;
+            join_all(outputs.into_iter().map(upload_output)).await;
             upload_ended.notify_one();
             Ok(())
         };
