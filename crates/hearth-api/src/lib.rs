@@ -20,5 +20,5 @@ pub use backoff::Backoff;
 pub use confirmation::create_confirmation;
 pub use follower::{LogFollower, LogPage, open_state};
 pub use log_client::{LogClient, LogError, UrlOverrides};
-pub use release_report::{UnknownName, report_package, report_release};
+pub use release_report::{UnknownName, list_regressions, report_package, report_release};
 pub use trust_file::{format_trust_file, read_trust_file};

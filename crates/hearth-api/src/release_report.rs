@@ -1,13 +1,15 @@
 //! Builds a [`ReleaseStatus`] from the log's state.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use hearth_core::{BlobRef, ChannelName, OutputName, PackageName, Platform, VoteStatus};
 use hearth_state::{Action, Derivation, PackageStatus, ReleaseView, State, Store, StoreError};
 
 use crate::status::{
-    MAX_LISTED_PACKAGE_COUNT, OutputReport, PackageReport, ReleaseQuery, ReleaseStatus,
+    MAX_LISTED_PACKAGE_COUNT, MAX_LISTED_REGRESSION_COUNT, OutputReport, PackageReport,
+    Regressions, ReleaseQuery, ReleaseStatus,
 };
 
 /// A query that names something that the state lacks.
@@ -69,6 +71,53 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         building: report_packages(|status| status == PackageStatus::Building)?,
         estimated_remaining_ms: None,
     }))
+}
+
+/// Compares release `sequence` of `channel` with the latest of `baseline`, in time linear in their
+/// unfinished work. The state is locked for one package at a time.
+pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
+    lock_state: impl Fn() -> G,
+    (channel, sequence): (&ChannelName, u64),
+    baseline: &ChannelName,
+) -> Result<Regressions, StoreError> {
+    let logged = lock_state().get_release(channel, Some(sequence))?;
+    let baseline = lock_state().get_release(baseline, None)?;
+    let Some((logged, baseline)) = logged.zip(baseline.filter(|each| each.error.is_none())) else {
+        return Ok(Regressions::default());
+    };
+    let list_uninstallable = |logged| {
+        let (view, mut statuses) = (lock_state().view_release(logged)?, BTreeMap::new());
+        for (_, derivation) in view.unfinished {
+            if !matches!(
+                derivation.status,
+                PackageStatus::Installable | PackageStatus::NeedsLocalBuild
+            ) {
+                let recipe = lock_state()
+                    .get_package(&derivation.package)?
+                    .recipe
+                    .clone();
+                statuses.insert(
+                    (recipe.name.clone(), recipe.platform.clone()),
+                    derivation.status,
+                );
+            }
+        }
+        Ok::<_, StoreError>(statuses)
+    };
+    let (known, mut packages) = (list_uninstallable(&baseline)?, Vec::new());
+    for (key, status) in list_uninstallable(&logged)? {
+        if !known.contains_key(&key)
+            && lock_state().has_package(&baseline.release, &key.0, &key.1)?
+        {
+            packages.push((key.0, key.1, status));
+        }
+    }
+    let count = packages.len();
+    packages.sort_by_key(|(.., status)| {
+        matches!(status, PackageStatus::Blocked | PackageStatus::Waiting)
+    });
+    packages.truncate(MAX_LISTED_REGRESSION_COUNT);
+    Ok(Regressions { count, packages })
 }
 
 /// `dependent_count` is copied into the report.

@@ -37,6 +37,14 @@ pub(crate) struct Downloader<'a> {
 }
 
 impl Client {
+    pub(crate) fn create_fetcher(&self, sources: Vec<Source>) -> Fetcher {
+        let options = FetchOptions {
+            pending_window: RESTORE_TIMEOUT,
+            ..FetchOptions::default()
+        };
+        Fetcher::with_options(self.http.clone(), sources, options)
+    }
+
     /// Returns the configured sources, followed by the nodes of `charter` if mirrors are in use.
     pub fn list_blob_sources(&self, charter: &Charter) -> Vec<Source> {
         let (role, nodes) = if self.settings.use_mirrors {
@@ -69,11 +77,7 @@ fn add_new_sources(sources: &mut Vec<Source>, candidates: impl IntoIterator<Item
 
 impl<'a> Downloader<'a> {
     pub(crate) fn new(client: &'a Client, writer: Arc<StoreWriter>) -> Self {
-        let options = FetchOptions {
-            pending_window: RESTORE_TIMEOUT,
-            ..FetchOptions::default()
-        };
-        let fetcher = Fetcher::with_options(client.http.clone(), Vec::new(), options);
+        let fetcher = client.create_fetcher(Vec::new());
         Self {
             client,
             writer,
@@ -130,6 +134,10 @@ impl<'a> Downloader<'a> {
         let result = self.fetch_blobs(&blobs, reporter).await;
         // A failed fetch may have completed trees that it did not report.
         self.is_staging_known = result.is_ok();
+        // An upgrade continues with its other roots, and must not wait again for each of them.
+        if result.as_ref().is_err_and(|error| error.is_pending()) {
+            self.fetcher = Fetcher::new(self.client.http.clone(), Vec::new());
+        }
         result.map_err(|source| {
             let package = closure
                 .iter()

@@ -6,6 +6,7 @@
 mod collection;
 mod difference;
 mod load;
+mod logged_sources;
 mod objects;
 mod publish;
 mod recipe_file;
@@ -13,6 +14,6 @@ mod source;
 
 pub use collection::{Collection, CollectionError};
 pub use difference::Difference;
-pub use load::load_collection;
+pub use load::{load_collection, load_collection_for_network};
 pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 pub use source::Source;

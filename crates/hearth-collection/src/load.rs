@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
-use hearth_core::PackageName;
+use futures::StreamExt;
+use hearth_core::{Charter, PackageName};
 use hearth_io::toml_file::find_closest_name;
 use hearth_io::{Diagnostic, TomlFile};
 use hearth_state::GraphError;
 use rayon::prelude::*;
 
+use crate::logged_sources::SourceSearch;
 use crate::recipe_file::{PackageTable, RecipeFile, SourceTable};
 use crate::source::{DownloadCache, SourceError, SourceOrigin, check_publishable};
 use crate::{Collection, CollectionError, Source};
@@ -71,11 +72,26 @@ pub async fn load_collection(
     directory: &Path,
     cache_directory: &Path,
 ) -> Result<Collection, Diagnostic> {
+    load_collection_for_network(directory, cache_directory, None).await
+}
+
+/// Like [`load_collection`], but a source that its URL does not serve may come from the network of
+/// the charter `genesis`.
+pub async fn load_collection_for_network(
+    directory: &Path,
+    cache_directory: &Path,
+    genesis: Option<&Charter>,
+) -> Result<Collection, Diagnostic> {
     let definitions = parse_directory(directory)?;
     let root = fs_err::canonicalize(directory)
         .map_err(|error| Diagnostic::new(directory, error.to_string()))?;
-    let sources =
-        resolve_sources(&definitions, &root, &DownloadCache::new(cache_directory)).await?;
+    let sources = resolve_sources(
+        &definitions,
+        &root,
+        &DownloadCache::new(cache_directory),
+        genesis,
+    )
+    .await?;
     let create_package = |Definition { file, table }: &Definition| {
         Arc::new(table.to_package(|source| sources[&source.to_origin(file)].get_blob()))
     };
@@ -247,6 +263,7 @@ async fn resolve_sources(
     definitions: &[Definition],
     root: &Path,
     cache: &DownloadCache,
+    genesis: Option<&Charter>,
 ) -> Result<HashMap<SourceOrigin, Source>, Diagnostic> {
     let mut seen_origins = std::collections::HashSet::new();
     let mentions: Vec<_> = (definitions.iter())
@@ -284,16 +301,42 @@ async fn resolve_sources(
     for (definition, table, origin) in downloads {
         let http = &http;
         futures.push(async move {
-            match cache.download_source(http, &origin).await {
-                Ok(source) => Ok((origin, source)),
-                Err(error) => Err(definition.describe_source_error(table, &error)),
-            }
+            let result = cache.download_source(http, &origin).await;
+            (
+                definition,
+                origin,
+                result.map_err(|error| definition.describe_source_error(table, &error)),
+            )
         });
     }
-    let downloaded: Vec<_> = futures::stream::iter(futures)
-        .buffered(MAX_CONCURRENT_DOWNLOADS)
-        .try_collect()
-        .await?;
-    sources.extend(downloaded);
+    let mut results = futures::stream::iter(futures).buffered(MAX_CONCURRENT_DOWNLOADS);
+    let (mut search, mut failures) = (SourceSearch::default(), Vec::new());
+    while let Some((definition, origin, result)) = results.next().await {
+        match (result, &origin) {
+            (Err(error), SourceOrigin::Url { sha256, .. }) if genesis.is_some() => {
+                search.missing_digests.insert(*sha256);
+                search.package_names.insert(definition.get_name().clone());
+                failures.push((origin, error));
+            }
+            (result, _) => drop(sources.insert(origin, result?)),
+        }
+    }
+    if let Some(genesis) = genesis.filter(|_| !failures.is_empty()) {
+        search
+            .known_blobs
+            .extend(sources.values().map(Source::get_blob));
+        let hint = match search.recover_sources(genesis, cache).await {
+            Ok(()) => {
+                "check `url` and `sha256`; no channel's latest release has this source".to_owned()
+            }
+            Err(error) => format!(
+                "check `url` and `sha256`; the network did not supply the source either: {error:#}"
+            ),
+        };
+        for (origin, error) in failures {
+            let source = cache.resolve_source(&origin).ok().flatten();
+            sources.insert(origin, source.ok_or_else(|| error.with_hint(&hint))?);
+        }
+    }
     Ok(sources)
 }

@@ -8,9 +8,10 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use hearth_api::log::{Receipt, Rejection};
+use hearth_api::status::{Regressions, StatusClient};
 use hearth_api::{LogClient, LogError, UrlOverrides};
 use hearth_core::{
-    BlobRef, ChannelName, Charter, Format, NetworkId, Object, ObjectBatch, OperatorId,
+    Advisory, BlobRef, ChannelName, Charter, Format, NetworkId, Object, ObjectBatch, OperatorId,
     OperatorName, PackageName, Platform, PublicKey, Release, SecretKey, Signed, Submission,
     TrieLink,
 };
@@ -58,6 +59,13 @@ pub enum PublishError {
         channel: ChannelName,
         expected: u64,
         actual: u64,
+    },
+    #[error("the release cannot be built: {0}")]
+    InvalidRelease(String),
+    #[error("{} of the packages that users of {channel} can install would no longer be installable", regressions.count)]
+    Regressed {
+        channel: ChannelName,
+        regressions: Regressions,
     },
     #[error(transparent)]
     Upload(#[from] UploadError),
@@ -190,11 +198,13 @@ impl Publisher {
     }
 
     /// Makes the packages of the latest release of `source_channel` the next release of
-    /// `options.channel`. Fails if that release is not `expected_sequence`.
+    /// `options.channel`. Fails if that release is not `expected_sequence`, or, unless
+    /// `allows_regressions`, if it has a package that is installable only in `options.channel`.
     pub async fn promote_release(
         &self,
         source_channel: &ChannelName,
         expected_sequence: Option<u64>,
+        allows_regressions: bool,
         options: &PublishOptions,
     ) -> Result<Publication, PublishError> {
         let mut head = self.fetch_head(options).await?;
@@ -212,9 +222,39 @@ impl Publisher {
         if source.format == Format::V1 {
             return Err(PublishError::OldFormat(source_channel.clone()));
         }
+        if !allows_regressions {
+            let client = StatusClient::new(self.http.clone(), &self.genesis, &head.charter);
+            let logged = client.compare_release(source, &options.channel).await?;
+            if let Some(cause) = logged.status.error {
+                return Err(PublishError::InvalidRelease(cause));
+            }
+            if logged.regressions.count > 0 {
+                return Err(PublishError::Regressed {
+                    channel: options.channel.clone(),
+                    regressions: logged.regressions,
+                });
+            }
+        }
         head.reference_operator = head.reference_operator.or(source.reference_operator);
         self.append_release(Vec::new(), source.root, &head, options)
             .await
+    }
+
+    pub async fn publish_advisory(&self, advisory: Advisory) -> Result<(), PublishError> {
+        let options = PublishOptions {
+            message: advisory.message.clone(),
+            ..PublishOptions::new(advisory.channel.clone())
+        };
+        // This checks the key and the length of the message.
+        self.fetch_head(&options).await?;
+        self.log
+            .append(Submission::Advisory(Signed::new(
+                &self.network,
+                &self.key,
+                advisory,
+            )))
+            .await?;
+        Ok(())
     }
 
     async fn fetch_head(&self, options: &PublishOptions) -> Result<ChannelHead, PublishError> {

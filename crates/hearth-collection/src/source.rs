@@ -1,5 +1,6 @@
 //! Turns local paths and pinned URLs into source blobs.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fmt;
 use std::io::{self, BufWriter, Write};
@@ -7,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use hearth_blob::{BlobError, MAX_BLOB_BYTES, hash_path, write_nar};
 use hearth_core::BlobRef;
-use hearth_fetch::Content;
+use hearth_fetch::{Content, Fetcher};
 use hearth_io::fs::PendingFile;
 use hearth_io::key_file::is_key_file;
 use hearth_io::{ClientOptions, build_client};
@@ -228,6 +229,28 @@ impl DownloadCache {
         let create_error =
             || SourceError::Download("the cached file changed while in use".to_owned());
         self.resolve_source(origin)?.ok_or_else(create_error)
+    }
+
+    /// Keeps `blob` if it is a file with one of `digests`, and removes that digest.
+    pub(crate) async fn fetch_blob(
+        &self,
+        fetcher: &Fetcher,
+        blob: BlobRef,
+        digests: &mut HashSet<Sha256Digest>,
+    ) -> anyhow::Result<()> {
+        fs_err::create_dir_all(&self.directory)?;
+        let directory = tempfile::tempdir_in(&self.directory)?;
+        let path = directory.path().join("source");
+        fetcher.fetch_to_path(blob, &path).await?;
+        if fs_err::symlink_metadata(&path)?.is_file()
+            && let Some(sha256) = digests.take(&compute_sha256(&path)?)
+        {
+            // A download is never executable, and that bit is part of the blob id.
+            let mut file = PendingFile::create_in(&self.directory)?;
+            io::copy(&mut fs_err::File::open(&path)?, &mut file)?;
+            file.commit(&self.directory.join(sha256.to_string()))?;
+        }
+        Ok(())
     }
 
     /// Downloads `url` into the cache, unless its SHA-256 differs from `sha256`.

@@ -151,6 +151,18 @@ impl<S: Store> State<S> {
         self.read_trie(|objects| list_added_packages(objects, parent, root))
     }
 
+    pub fn has_package(
+        &self,
+        release: &Release,
+        name: &PackageName,
+        platform: &Platform,
+    ) -> Result<bool, StoreError> {
+        self.read_trie(|objects| {
+            find_package(objects, release.get_trie(), name, platform)
+                .is_ok_and(|(_, package)| package.recipe.platform == *platform)
+        })
+    }
+
     /// Reads every package of `release`.
     pub fn load_graph(
         &self,

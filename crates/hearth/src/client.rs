@@ -127,14 +127,15 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
             InvalidInput,
             "pass --force to switch, or --home DIRECTORY to keep both",
         ),
+        ClientError::Download { source, .. } if source.is_pending() => (
+            Unavailable,
+            "the mirrors are having this output rebuilt, so retry in a few minutes",
+        ),
         ClientError::Evidence(error) => describe_evidence_error(error),
         ClientError::Download {
             source: hearth_fetch::FetchError::Unavailable { .. },
             ..
-        } => (
-            Unavailable,
-            "nothing was installed; retry, or add a source with --source",
-        ),
+        } => (Unavailable, "retry, or add a source with --source"),
         ClientError::InconsistentLog(_) => (
             InconsistentLog,
             "send that file to the network's curators; this client fetches nothing until it is removed",

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hearth_core::{ChannelName, Charter, NetworkId, Signed};
+use hearth_core::{ChannelName, Charter, NetworkId, Release, Signed};
 use hearth_io::wire::fetch_bytes;
 use rand::seq::SliceRandom;
 
@@ -53,7 +53,33 @@ impl StatusClient {
         channel: &ChannelName,
         query: &ReleaseQuery,
     ) -> Result<Result<LoggedStatus, String>, LogError> {
+        self.query_log(channel, query, None).await
+    }
+
+    /// Returns the status of `release`, which the log holds, with its regressions from `baseline`.
+    pub async fn compare_release(
+        &self,
+        release: &Release,
+        baseline: &ChannelName,
+    ) -> Result<LoggedStatus, LogError> {
+        let query = ReleaseQuery {
+            sequence: Some(release.sequence),
+            ..ReleaseQuery::default()
+        };
+        let result = self
+            .query_log(&release.channel, &query, Some(baseline.clone()))
+            .await?;
+        result.map_err(|_| LogError::InvalidResponse)
+    }
+
+    async fn query_log(
+        &self,
+        channel: &ChannelName,
+        query: &ReleaseQuery,
+        baseline: Option<ChannelName>,
+    ) -> Result<Result<LoggedStatus, String>, LogError> {
         let request = StatusRequest {
+            baseline,
             nonce: rand::random(),
             channel: channel.clone(),
             query: query.clone(),

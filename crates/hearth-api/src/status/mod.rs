@@ -17,6 +17,7 @@ pub const RELEASES_PATH: &str = "/v1/releases";
 pub const NODE_STATUS_PATH: &str = "/v1/status";
 /// The maximum length of each list of packages in a [`ReleaseStatus`].
 pub const MAX_LISTED_PACKAGE_COUNT: usize = 50;
+pub const MAX_LISTED_REGRESSION_COUNT: usize = 1000;
 /// The maximum size of a response.
 pub const MAX_STATUS_BYTES: usize = 16 << 20;
 
@@ -38,6 +39,8 @@ pub struct StatusRequest {
     pub nonce: [u8; 16],
     pub channel: ChannelName,
     pub query: ReleaseQuery,
+    /// Asks for the regressions from the latest release of this channel.
+    pub baseline: Option<ChannelName>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,6 +61,15 @@ pub struct LoggedStatus {
     /// Whether the report covers an unfinished package that is no longer built.
     pub is_abandoned: bool,
     pub status: ReleaseStatus,
+    pub regressions: Regressions,
+}
+
+/// The packages of a release that are not installable, although they are in a baseline release.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Regressions {
+    pub count: usize,
+    /// Up to [`MAX_LISTED_REGRESSION_COUNT`], first those that wait for no other.
+    pub packages: Vec<(PackageName, Platform, PackageStatus)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

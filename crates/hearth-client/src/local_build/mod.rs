@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use hearth_core::{ActionId, BlobRef, PackageName};
 use hearth_executor::{LocalStore, copy_tree};
-use hearth_fetch::{Fetcher, run_blocking};
+use hearth_fetch::run_blocking;
 use hearth_verify::{ClosurePackage, VerifiedGraph};
 use serde::Serialize;
 
@@ -122,10 +122,9 @@ impl<'a> LocalBuilder<'a> {
             let blobs = work.blobs.clone();
             local_store =
                 run_blocking(move || copy_installed_inputs(&store, local_store, &blobs)).await;
-            let fetcher = Fetcher::new(
-                self.client.http.clone(),
-                self.client.list_blob_sources(&graph.charter),
-            );
+            let fetcher = self
+                .client
+                .create_fetcher(self.client.list_blob_sources(&graph.charter));
             local_store
                 .fetch_trees(&fetcher, &work.blobs)
                 .await

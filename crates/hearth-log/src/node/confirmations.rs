@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use hearth_api::log::{CONFIRM_PATH, RELEASE_STATUS_PATH, SIZE_PATH};
 use hearth_api::status::{LoggedStatus, StatusRequest, StatusResponse};
-use hearth_api::{create_confirmation, report_release};
+use hearth_api::{create_confirmation, list_regressions, report_release};
 use hearth_core::{Format, Platform};
 use hearth_io::{Borsh, HttpError};
 use hearth_state::PackageStatus;
@@ -90,6 +90,10 @@ fn read_release_status(
         Ok(status) => status,
         Err(unknown_name) => return Ok(Err(unknown_name.to_string())),
     };
+    let regressions = match &request.baseline {
+        Some(baseline) => list_regressions(lock_state, (channel, status.sequence), baseline)?,
+        None => Default::default(),
+    };
     let (state, mut derivations) = (lock_state(), Vec::new());
     if let Some(logged) = state.get_release(channel, Some(status.sequence))?
         && !status.progress.is_settled()
@@ -114,5 +118,6 @@ fn read_release_status(
         log_size: state.get_size(),
         is_abandoned,
         status,
+        regressions,
     }))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hearth_api::scheduler::Build;
 use hearth_blob::{TreeDifference, diff_trees};
-use hearth_collection::{Collection, load_collection};
+use hearth_collection::Collection;
 use hearth_core::{
     ActionId, BlobRef, Job, Level, OutputName, OutputRef, Outputs, PackageName, Platform,
     SandboxProfile,
@@ -85,8 +85,11 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 }
 
 async fn build_packages(arguments: &Arguments, context: &Context) -> anyhow::Result<()> {
-    let collection =
-        load_collection(&arguments.directory, &context.get_directories()?.cache).await?;
+    let collection = arguments
+        .build
+        .network
+        .load_collection(&arguments.directory, context)
+        .await?;
     let targets = find_targets(&collection, &arguments.packages)?;
     let graph = GraphBuild::new(&arguments.build, &collection, &targets, context)?;
     if arguments.shell {

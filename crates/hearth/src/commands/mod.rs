@@ -44,6 +44,7 @@ mod status;
 mod sync;
 mod upgrade;
 mod why;
+mod yank;
 
 use crate::context::Context;
 
@@ -102,6 +103,7 @@ define_commands! {
     Review => review,
     Publish => publish,
     Promote => promote,
+    Yank => yank,
     Status => status,
     Disputes => disputes,
     Diff => diff,

@@ -4,6 +4,8 @@ use super::publish::{ReleaseArguments, convert_publish_error};
 use crate::context::Context;
 
 /// Publish the packages of one channel's latest release on another channel. It builds nothing.
+///
+/// It refuses, with exit status 3, if FROM has a package that is installable only on TO.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The channel that has the packages, such as `staging`.
@@ -13,6 +15,9 @@ pub(crate) struct Arguments {
     /// Fail unless this is the sequence number of the latest release of FROM.
     #[arg(long = "release", value_name = "SEQUENCE")]
     expected_sequence: Option<u64>,
+    /// Promote even if some packages would no longer be installable.
+    #[arg(long)]
+    allow_regressions: bool,
     #[command(flatten)]
     release: ReleaseArguments,
 }
@@ -22,13 +27,14 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         from,
         to,
         expected_sequence,
+        allow_regressions,
         release,
     } = arguments;
     let publication = context.block_on(async {
-        let (_, publisher) = release.connect(context)?;
+        let (_, publisher) = release.publisher.connect(context)?;
         let options = release.to_options(to.clone());
         publisher
-            .promote_release(&from, expected_sequence, &options)
+            .promote_release(&from, expected_sequence, allow_regressions, &options)
             .await
             .map_err(convert_publish_error)
     })?;

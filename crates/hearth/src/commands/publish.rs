@@ -2,16 +2,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use hearth_api::status::{ReleaseQuery, ReleaseStatus, StatusClient};
-use hearth_collection::{
-    DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher, load_collection,
-};
+use hearth_collection::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 use hearth_core::{ChannelName, OperatorName};
 use hearth_fetch::UploadError;
 use serde::Serialize;
 
 use crate::context::Context;
 use crate::exit::ExitStatus;
-use crate::format::format_count;
+use crate::format::{format_count, format_table};
 use crate::network::{Network, NetworkArguments, convert_log_error, require_channel};
 use crate::release_status::{WaitArguments, fetch_status, format_status, require_finished};
 
@@ -40,15 +38,8 @@ pub(crate) struct Arguments {
 /// The options of every command that signs a release.
 #[derive(clap::Args)]
 pub(crate) struct ReleaseArguments {
-    /// The publisher's private key.
-    #[arg(
-        long,
-        alias = "key",
-        env = "HEARTH_PUBLISHER_KEY_FILE",
-        hide_env_values = true,
-        value_name = "FILE"
-    )]
-    key_file: PathBuf,
+    #[command(flatten)]
+    pub(super) publisher: PublisherArguments,
     /// A note that is stored with the release.
     #[arg(long, short, default_value = "", hide_default_value = true)]
     message: String,
@@ -64,11 +55,25 @@ pub(crate) struct ReleaseArguments {
     /// of the previous release].
     #[arg(long, value_name = "NAME")]
     reference_operator: Option<OperatorName>,
-    #[command(flatten)]
-    network: NetworkArguments,
 }
 
-impl ReleaseArguments {
+/// The options of every command that signs as a publisher.
+#[derive(clap::Args)]
+pub(crate) struct PublisherArguments {
+    /// The publisher's private key.
+    #[arg(
+        long,
+        alias = "key",
+        env = "HEARTH_PUBLISHER_KEY_FILE",
+        hide_env_values = true,
+        value_name = "FILE"
+    )]
+    key_file: PathBuf,
+    #[command(flatten)]
+    pub(super) network: NetworkArguments,
+}
+
+impl PublisherArguments {
     pub(crate) fn connect(&self, context: &Context) -> anyhow::Result<(Network, Publisher)> {
         let network = self.network.connect(context)?;
         let key = hearth_io::key_file::read_key_file(&self.key_file)?;
@@ -80,7 +85,9 @@ impl ReleaseArguments {
         );
         Ok((network, publisher))
     }
+}
 
+impl ReleaseArguments {
     pub(crate) fn to_options(&self, channel: ChannelName) -> PublishOptions {
         PublishOptions {
             message: self.message.clone(),
@@ -102,9 +109,13 @@ struct Report {
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     context.block_on(async {
-        let (network, publisher) = arguments.release.connect(context)?;
-        let collection =
-            load_collection(&arguments.directory, &context.get_directories()?.cache).await?;
+        let (network, publisher) = arguments.release.publisher.connect(context)?;
+        let collection = arguments
+            .release
+            .publisher
+            .network
+            .load_collection(&arguments.directory, context)
+            .await?;
         let (charter, _) = network.fetch_heads().await?;
         let options = PublishOptions {
             supersedes_previous: !arguments.keep_previous,
@@ -175,6 +186,23 @@ pub(crate) fn convert_publish_error(error: PublishError) -> anyhow::Error {
             ExitStatus::InvalidInput,
             "set `platform` to one that `hearth roster show` lists",
         ),
+        PublishError::InvalidRelease(_) => (ExitStatus::Refused, "publish a corrected release"),
+        PublishError::Regressed {
+            ref regressions, ..
+        } => {
+            let rows = regressions.packages.iter().map(|(name, platform, status)| {
+                let status = serde_json::json!(status)
+                    .as_str()
+                    .unwrap_or_default()
+                    .to_owned();
+                [format!("  {name}"), platform.to_string(), status]
+            });
+            let error = anyhow::anyhow!("{error}:\n{}", format_table(rows).trim_end());
+            return ExitStatus::Refused.wrap_with_hint(
+                error,
+                "wait for their builds or fix them, or pass --allow-regressions",
+            );
+        }
         PublishError::OldFormat(_) => (ExitStatus::Refused, "publish its collection again first"),
         PublishError::MessageTooLong(_) => (ExitStatus::InvalidInput, "shorten --message"),
         PublishError::Conflict { .. } => (

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use hearth_api::status::StatusClient;
-use hearth_collection::{Collection, Difference, load_collection};
+use hearth_collection::{Collection, Difference};
 use hearth_core::{ChannelName, Format, PackageName, Platform, TrieLink};
 use hearth_verify::{DrawRule, Query, Status};
 use serde::Serialize;
@@ -86,8 +86,11 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 
 async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::Result<Report> {
     let network = arguments.build.network.connect(context)?;
-    let collection =
-        load_collection(&arguments.directory, &context.get_directories()?.cache).await?;
+    let collection = arguments
+        .build
+        .network
+        .load_collection(&arguments.directory, context)
+        .await?;
     let (charter, roster, state) = network
         .log
         .fetch_heads(&network.genesis)

@@ -80,3 +80,47 @@ fn collection_that_spans_many_log_entries_is_published_whole() {
     network.wait_for_mirror();
     assert_eq!(network.run_json("search").as_array().unwrap().len(), 2000);
 }
+
+#[test]
+fn promote_lists_and_refuses_regressions() {
+    let network = TestNetwork::start();
+    let unique = "nondeterminism_kind = 'unique'";
+    let mut recipes = list_sample_recipes("2.36");
+    recipes.push(format_recipe("broken", "1", &[], unique));
+    network.publish(&recipes);
+    recipes[0] = format_recipe("libc", "2.37", &[], unique);
+    recipes.push(format_recipe("added", "1", &["libc"], ""));
+    network.write_file("recipes/all.toml", recipes.concat());
+    network.run("publish recipes --channel staging --wait --timeout 120");
+    assert_transcript!(network.record(&[
+        "promote staging stable",
+        "promote staging stable --allow-regressions"
+    ]));
+}
+
+#[test]
+fn source_with_a_dead_url_comes_from_the_network() {
+    /// The SHA-256 of `hello\n`.
+    const SHA256: &str = "5891b5b522d5df086d0ff0b110fbd9d21bb4fc7163af34d08286a2e846f6be03";
+    let network = TestNetwork::start();
+    network.write_file("recipes/sources/text", "hello\n");
+    network.write_file("recipes/sources/tree/file", "other\n");
+    let format_import =
+        |name| format!("[[package]]\nname = '{name}'\nimport.path = 'sources/{name}'\n");
+    network.publish(&["text", "tree"].map(format_import));
+    let url = format!("{}/absent", network.devnet.genesis.services.mirror_urls[0]);
+    let recipe = format!(
+        "[[package]]\nname = 'renamed'\nimport = {{ url = '{url}', sha256 = '{SHA256}' }}\n"
+    );
+    network.publish(std::slice::from_ref(&recipe));
+    hearth_io::remove_tree(&network.get_path("home/cache")).unwrap();
+    let path = network.run_json("build recipes renamed")[0]["path"].clone();
+    assert_eq!(std::fs::read(path.as_str().unwrap()).unwrap(), b"hello\n");
+
+    network.write_file("recipes/all.toml", recipe.replace(SHA256, &"0".repeat(64)));
+    let transcript = network.record(&["publish recipes --channel stable"]);
+    assert!(
+        transcript.contains("cannot download the source"),
+        "{transcript}"
+    );
+}

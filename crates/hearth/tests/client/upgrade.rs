@@ -66,24 +66,14 @@ fn pinned_package_moves_only_to_a_named_release() {
 }
 
 fn publish_advisory(network: &TestNetwork, libc_version: &str, is_yanked: bool) {
-    let advisory = hearth_core::Advisory {
-        channel: "stable".parse().unwrap(),
-        package: "libc".parse().unwrap(),
-        version: libc_version.into(),
-        is_yanked,
-        issued_at_ms: std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64,
-        message: "it corrupts files".into(),
+    let option = if is_yanked {
+        "--message CVE-2027-1"
+    } else {
+        "--undo"
     };
-    let devnet = &network.devnet;
-    let signed = hearth_core::Signed::new(
-        &devnet.genesis.compute_network_id(),
-        &devnet.publisher_key,
-        advisory,
-    );
-    network
-        .runtime
-        .block_on(devnet.log.append(hearth_core::Submission::Advisory(signed)))
-        .unwrap();
+    network.run(&format!(
+        "yank libc {libc_version} --channel stable {option}"
+    ));
     network.wait_for_mirror();
 }
 
@@ -95,11 +85,13 @@ fn yanked_version_is_reported_where_installed_and_refused_elsewhere() {
     publish_advisory(&network, "2.36", true);
     let mut transcript = network.record(&[
         "-q upgrade",
+        "yank libc 2.63 --channel stable --undo",
         "list --all",
         "info libc",
         "-q install zlib",
         "-q install zlib --allow-yanked",
     ]);
+    assert!(network.record(&["audit"]).contains("libc is yanked"));
     network.publish(&list_sample_recipes("2.37"));
     publish_advisory(&network, "2.37", true);
     transcript += &network.record(&["-q upgrade"]);

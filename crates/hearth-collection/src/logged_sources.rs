@@ -1,0 +1,71 @@
+//! Recovers a source from the network when its URL no longer serves it.
+//!
+//! The log names sources by blob id and knows no SHA-256. So this hashes the sources of each
+//! channel's latest release that the collection does not otherwise have.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_api::{LogClient, UrlOverrides};
+use hearth_core::{BlobRef, Charter, Package, PackageName};
+use hearth_fetch::Fetcher;
+
+use crate::source::{DownloadCache, Sha256Digest};
+use crate::{Collection, Difference};
+
+/// It covers a leader election.
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct SourceSearch {
+    pub(crate) missing_digests: HashSet<Sha256Digest>,
+    /// The packages that lack a source. Their published sources are tried first.
+    pub(crate) package_names: HashSet<PackageName>,
+    /// Blobs that need not be tried.
+    pub(crate) known_blobs: HashSet<BlobRef>,
+}
+
+impl SourceSearch {
+    /// Puts the missing sources that it finds into `cache`.
+    pub(crate) async fn recover_sources(
+        mut self,
+        genesis: &Charter,
+        cache: &DownloadCache,
+    ) -> anyhow::Result<()> {
+        let http = hearth_io::build_client(&Default::default())?;
+        let log = LogClient::new(http.clone(), genesis, UrlOverrides::default())
+            .with_timeout(LOG_TIMEOUT);
+        let (charter, _, state) = log.fetch_heads(genesis).await?;
+        let (empty, mut packages) = (
+            Collection::from_packages(Vec::<Arc<Package>>::new())?,
+            Vec::new(),
+        );
+        for root in HashSet::<_>::from_iter(
+            state
+                .releases
+                .values()
+                .map(|(_, release)| release.body.root),
+        ) {
+            packages.extend(Difference::fetch(&log, &empty, root).await?.removed);
+        }
+        packages.sort_by_key(|package| !self.package_names.contains(&package.recipe.name));
+        let fetcher = Fetcher::new(
+            http,
+            hearth_fetch::Source::list_nodes(&charter, str::to_owned),
+        );
+        let blobs = Vec::from_iter(
+            packages
+                .iter()
+                .flat_map(|package| package.recipe.list_sources()),
+        );
+        for blob in blobs {
+            if !self.missing_digests.is_empty() && self.known_blobs.insert(blob) {
+                cache
+                    .fetch_blob(&fetcher, blob, &mut self.missing_digests)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+}
