@@ -65,6 +65,7 @@ pub(super) enum Event {
     Refused {
         client: usize,
         package: PackageName,
+        status: hearth_verify::Status,
         action: ActionId,
     },
     ForkReported {

@@ -140,13 +140,15 @@ impl Load {
         let result =
             tokio::time::timeout(INSTALL_TIMEOUT, opened.install(&options, Arc::new(()))).await?;
         match &result {
-            Err(ClientError::Refused(refusal)) => {
+            // "Not known" is no answer, and has the exit status of an unavailable network.
+            Err(ClientError::Refused(refusal)) if refusal.status.is_known() => {
                 self.recorder.record_event(
                     start,
                     Event::Refused {
                         client,
                         package: refusal.package.clone(),
                         action: refusal.action,
+                        status: refusal.status.clone(),
                     },
                 );
             }
