@@ -30,3 +30,15 @@ An unprivileged user namespace maps one user, so root's files belong to `nobody`
 avoids that without privileges. Hence `hearth link`, which needs root once.
 
 A packaged libc is left out of the compilers' search paths: the host's compiler would pair it with the host's loader.
+
+## Cost
+
+Median and worst of 21 alternating starts, release builds, on a heavily loaded machine with 32 cores:
+
+| Closure | `hearth run` of 8aa4b1e | Launcher |
+|---|---|---|
+| the sample `hello` | 25 ms, 37 ms | 22 ms, 32 ms |
+| 1,501 packages, each with `bin`, `include` and `lib` | 93 ms, 115 ms | 218 ms, 313 ms |
+
+The launcher examines each package for its search paths at every start. Storing them in the generation would avoid that,
+and has not been tried.

@@ -97,5 +97,5 @@ fn yanked_version_is_reported_where_installed_and_refused_elsewhere() {
     transcript += &network.record(&["-q upgrade"]);
     publish_advisory(&network, "2.37", false);
     transcript += &network.record(&["-q upgrade", "rollback", "list"]);
-    assert_transcript!(transcript.replace(hearth_core::Platform::get_host().as_str(), "PLATFORM"));
+    assert_transcript!(transcript);
 }
