@@ -191,6 +191,7 @@ async fn get_release_status(
     let status = report.await.map_err(HttpError::not_found)?;
     let log_size = *node.applied_size.borrow();
     let mut logged = LoggedStatus {
+        regressions: Default::default(),
         log_size,
         is_abandoned: false,
         status,
