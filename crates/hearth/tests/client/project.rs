@@ -23,7 +23,9 @@ fn lock_file_fixes_the_release_on_another_client_and_offline() {
         "-q sync --update",
         "list --project",
     ]);
-    assert_transcript!(transcript + &lock);
+    assert_transcript!(
+        transcript + &lock.replace(hearth_core::Platform::get_host().as_str(), "PLATFORM")
+    );
     let old_lock = lock.replace('\n', "\r\n");
     network.write_file("hearth.lock", &old_lock);
     network.run("--home other sync --locked");
