@@ -12,7 +12,7 @@ const DEFAULT_FILES: [(&str, &str); 8] = [
     ("machine-id", "00000000000040008000000000000000\n"),
     (
         "nsswitch.conf",
-        "passwd: files\ngroup: files\nhosts: files\n",
+        "passwd: files\ngroup: files\nhosts: files dns\n",
     ),
     (
         "protocols",

@@ -10,6 +10,7 @@ mod directory;
 mod emulate;
 mod exec;
 mod file_clock;
+mod placement;
 mod process;
 mod processor;
 mod programs;
@@ -38,6 +39,7 @@ use self::directory::DirectorySnapshots;
 use self::emulate::Call;
 pub(super) use self::emulate::EMULATED_CALLS;
 use self::file_clock::{FileClock, SECOND};
+use self::placement::Placement;
 use self::process::{Process, Task};
 pub(super) use self::processor::pin_processor;
 use self::random::RandomStream;
@@ -52,6 +54,9 @@ use crate::error::Context;
 use crate::host::FreeSpace;
 use crate::protocol::{Report, Request};
 use crate::{Limits, Resource};
+
+/// A shell pipeline of this many short programs runs faster on one CPU.
+const MAX_PIPELINE_LENGTH: usize = 3;
 
 /// What the handlers of all tasks share.
 struct Shared<'a> {
@@ -77,6 +82,7 @@ pub(super) struct Supervisor<'a> {
     limits: &'a Limits,
     shared: Shared<'a>,
     tasks: HashMap<Tracee, Task>,
+    placement: Placement,
     /// New tasks that stopped before their parent reported them. They stay stopped until it does.
     unclaimed_tasks: HashSet<Tracee>,
 }
@@ -92,11 +98,15 @@ impl<'a> Supervisor<'a> {
         shell
             .seize()
             .context("ptrace (the sealed profile needs kernel.yama.ptrace_scope below 3)")?;
+        let is_serial = matches!(request.profile, SandboxProfile::Serial(_));
+        if is_serial {
+            processor::restrict_to_one_cpu(shell_pid)?;
+        }
         let process = Rc::new(RefCell::new(Process::new(shell.0)));
         let task = Task::new(process, RandomStream::from_seed(parameters.seed));
         let shared = Shared {
             parameters,
-            is_serial: matches!(request.profile, SandboxProfile::Serial(_)),
+            is_serial,
             file_clock: FileClock::new(parameters.epoch, &mounts.procfs)?,
             mounts,
             writes: WriteHistory::default(),
@@ -111,6 +121,7 @@ impl<'a> Supervisor<'a> {
             shell,
             limits: &request.limits,
             shared,
+            placement: Placement::new()?,
             tasks: HashMap::from([(shell, task)]),
             unclaimed_tasks: HashSet::new(),
         })
@@ -159,6 +170,7 @@ impl<'a> Supervisor<'a> {
                 self.tasks.insert(tracee, task);
             }
         }
+        (self.placement).place_thread(tracee, self.is_sequential(tracee));
         let Some(task) = self.tasks.get_mut(&tracee) else {
             self.unclaimed_tasks.insert(tracee);
             return Ok(());
@@ -194,8 +206,19 @@ impl<'a> Supervisor<'a> {
         tracee.resume(0)
     }
 
+    /// Returns whether the build consists of little but `tracee` and the ancestors that wait for it.
+    fn is_sequential(&self, tracee: Tracee) -> bool {
+        self.tasks.get(&tracee).is_some_and(|task| {
+            let process = task.process.borrow();
+            Rc::strong_count(&task.process) == 1
+                && !process.program.is_parallel_job
+                && self.tasks.len() <= process.list_ancestors().count() + MAX_PIPELINE_LENGTH
+        })
+    }
+
     fn add_task(&mut self, tracee: Tracee, task: Task) {
         self.tasks.insert(tracee, task);
+        (self.placement).place_new_thread(tracee, self.is_sequential(tracee));
         if self.unclaimed_tasks.remove(&tracee) {
             // This fails only if the task was killed, and then its exit status follows.
             let _ = tracee.resume(0);

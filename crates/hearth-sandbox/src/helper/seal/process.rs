@@ -140,7 +140,7 @@ impl Process {
         (self.has_executed, self.has_forked, self.is_non_dumpable) = (true, false, false);
     }
 
-    fn list_ancestors(&self) -> impl Iterator<Item = Rc<RefCell<Self>>> + use<> {
+    pub(super) fn list_ancestors(&self) -> impl Iterator<Item = Rc<RefCell<Self>>> + use<> {
         std::iter::successors(self.parent.upgrade(), |process| {
             process.borrow().parent.upgrade()
         })

@@ -5,6 +5,7 @@
 
 use std::io;
 
+use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use super::process::Task;
@@ -17,6 +18,16 @@ const CYCLES_PER_READING: u64 = 20_000;
 const BASIC_FEATURES: [u32; 2] = [0x0098_2201, 0x078b_fbff];
 const EXTENDED_FEATURES: [u32; 2] = [0x0000_0001, 0x2010_0800];
 
+/// Gives the supervisor and the shell, and so all of its descendants, the same CPU.
+pub(super) fn restrict_to_one_cpu(shell_pid: Pid) -> io::Result<()> {
+    let mut cpus = CpuSet::new();
+    cpus.set(sched_getcpu());
+    [None, Some(shell_pid)]
+        .into_iter()
+        .try_for_each(|pid| sched_setaffinity(pid, &cpus))
+        .context("sched_setaffinity")
+}
+
 /// Restricts the calling process and its descendants. It must execute a program next, because its
 /// own vDSO needs the counter.
 pub(in crate::helper) fn pin_processor() -> io::Result<()> {
@@ -28,9 +39,6 @@ pub(in crate::helper) fn pin_processor() -> io::Result<()> {
             "the serial profile needs an x86-64-v2 processor",
         ));
     }
-    let mut cpus = CpuSet::new();
-    cpus.set(sched_getcpu());
-    sched_setaffinity(None, &cpus).context("sched_setaffinity")?;
     // SAFETY: this request takes no pointer.
     let result = unsafe { libc::prctl(libc::PR_SET_TSC, libc::PR_TSC_SIGSEGV) };
     check_errno(result).context("PR_SET_TSC").map(drop)
