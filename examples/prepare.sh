@@ -1,8 +1,8 @@
 #!/bin/bash
 # Usage: prepare.sh base|full DIRECTORY
 #
-# Makes a collection in the new DIRECTORY from the recipes in upstream/: `base` has zlib, lua and a
-# program that links both, and `full` has every recipe. It downloads the upstream archives that the
+# Makes a collection in the new DIRECTORY from the recipes in upstream/: `base` has glibc, zlib, lua
+# and a program that links them, and `full` has every recipe. It downloads the upstream archives that the
 # recipes name, from Debian's source packages. Hearth checks them against the recipes' hashes.
 set -euo pipefail
 examples=$(cd "$(dirname "$0")" && pwd)
@@ -10,7 +10,7 @@ examples=$(cd "$(dirname "$0")" && pwd)
 source "$examples/apt.sh"
 
 case "${1:-}:${2:+directory}" in
-  base:directory) recipes=("$examples/upstream/base.toml") ;;
+  base:directory) recipes=("$examples"/upstream/{base,templates}.toml) ;;
   full:directory) recipes=("$examples"/upstream/*.toml) ;;
   *) echo "usage: prepare.sh base|full DIRECTORY" >&2; exit 2 ;;
 esac
