@@ -2,70 +2,24 @@
 
 import bisect
 import itertools
-import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
 import formats
-from collection import list_closure, resolve_actions
-from formats import LoggedRecord, Reader
-from history import History
-from primitives import MerkleTree, compute_blake3, verify_signature
+from collection import list_closure
+from final_log import MIN_OPERATOR_COUNT, FinalLog
+from history import History, Install
+from primitives import compute_blake3
 from workload import TILE_WIDTH
 
-# The `default` policy on a roster of up to 20 operators.
-MIN_OPERATOR_COUNT = 3
 CATCH_UP_LIMIT_SECONDS = 30
 COMPLETION_TIMEOUT_SECONDS = 120
 REFUSED, UNAVAILABLE = 3, 4
-
-
-class FinalLog:
-    """The log after healing. Operators come from delegations, not from the replicas' annotation."""
-
-    def __init__(self, leaves: list[bytes], replica_keys: list[bytes]) -> None:
-        self.leaves, self.replica_keys = leaves, replica_keys
-        self.tree = MerkleTree(leaves)
-        self.network_id = formats.compute_network_id(leaves[0])
-        self.delegations: dict[int, tuple[int, bytes]] = {}
-        self.records: dict[str, list[LoggedRecord]] = defaultdict(list)
-        self.scheduled_actions: set[str] = set()
-        self.bindings: dict[str, tuple[int, str]] = {}
-        # The `BlobRef` that dependents are built against, bound or else provisional.
-        self.input_outputs: dict[str, bytes] = {}
-        self.verified_indexes: dict[int, bool] = {}
-        for index, leaf in enumerate(leaves):
-            if leaf[1] == formats.DELEGATION:
-                key_index = Reader(leaf[-4:]).read_integer(4)
-                self.delegations[key_index] = (Reader(leaf, 2).read_integer(4), leaf[6:38])
-            elif leaf[1] == formats.SCHEDULE:
-                self.scheduled_actions.update(formats.decode_scheduled_actions(leaf))
-            elif leaf[1] == formats.RECORD:
-                self.records[leaf[2:34].hex()].append(LoggedRecord.decode_leaf(index, leaf))
-            elif leaf[1] == formats.EVIDENCE:
-                self.bindings.setdefault(leaf[2:34].hex(), (index, leaf[34:66].hex()))
-                self.input_outputs[leaf[2:34].hex()] = leaf[34:74]
-            elif leaf[1] == formats.PROVISIONAL:
-                self.input_outputs.setdefault(leaf[2:34].hex(), leaf[34:74])
-
-    def list_vouched_outputs(self, action: str) -> list[bytes]:
-        records = self.records.get(action, [])
-        return sorted({record.body[33:] for record in records if record.is_vouching})
-
-    def verify_record(self, record: LoggedRecord) -> bool:
-        if record.index not in self.verified_indexes:
-            message = formats.prefix_domain("record", self.network_id + record.body)
-            key = self.delegations[record.key_index][1]
-            self.verified_indexes[record.index] = verify_signature(key, message, record.signature)
-        return self.verified_indexes[record.index]
-
-    def count_vouchers(self, action: str, output: str, size: int) -> int:
-        """Counts the operators whose first success, among the first `size` leaves, is `output`."""
-        first_records: dict[int, LoggedRecord] = {}
-        for record in self.records[action]:
-            if record.index < size and record.get_output():
-                first_records.setdefault(self.delegations[record.key_index][0], record)
-        return sum(record.get_output() == output and self.verify_record(record) for record in first_records.values())
+# The stage that must bind an output. That of every other output is "agreement".
+EXPECTED_STAGES = {
+    ("scheduling", "out"): "escalation", ("processor", "out"): "escalation",
+    ("documentation", "doc"): "local build", ("unique", "out"): "local build", ("above-unique", "out"): "local build",
+}  # fmt: skip
 
 
 def index_maximums(events: Iterable[tuple[float, int]]) -> Callable[[float], int]:
@@ -75,24 +29,47 @@ def index_maximums(events: Iterable[tuple[float, int]]) -> Callable[[float], int
     return lambda time: maximums[bisect.bisect_left(ordered, (time, 0))]
 
 
+def check_closure(
+    log: FinalLog, release: tuple[str, int], size: int, roots: list[str], closure: list[tuple[str, str]]
+) -> Iterator[str]:
+    """Demands the outputs that the first `size` leaves bind for the runtime closure of `roots`."""
+    actions = log.resolve_release(*release, size)
+    expected = {actions.get(name) for name in list_closure(log.get_packages(*release), roots)}
+    if expected != {action for action, _ in closure} or len(expected) != len(closure):
+        yield f"the closure is not that of the published recipes, {expected}"
+    for action, entry in closure:
+        binding = log.find_binding(action, size)
+        if not binding:
+            yield f"the checkpoint covers no binding of action {action}"
+        elif binding.outputs["out"][0] == formats.LOCAL:
+            if not entry.endswith(".local") or not log.has_dispute_proof(action, "out", size):
+                yield f"the local output {entry} of action {action} was fetched, or has no dispute proof"
+        elif entry != binding.outputs["out"][1:33].hex():
+            yield f"output {entry} is not the bound output of action {action}"
+        elif (count := log.count_vouchers(action, binding)) < MIN_OPERATOR_COUNT:
+            yield f"{count} operators vouch for output {entry} of action {action}"
+
+
 def check_installed_outputs(history: History, log: FinalLog) -> Iterator[str]:
     for name, archive in history.trees:
-        if (actual := compute_blake3(archive).hex()) != name:
+        if (actual := compute_blake3(archive).hex()) != name.removesuffix(".local"):
             yield f"store entry {name} hashes to {actual}"
-    releases = {(item.channel, item.sequence): item.packages for item in history.publications}
     for install in history.installs:
-        if packages := releases.get((install.channel, install.release or 0)):
-            actions = resolve_actions(packages, log.input_outputs)
-            expected = {actions.get(name) for name in list_closure(packages, install.package)}
-            if expected != {action for action, _ in install.closure}:
-                yield f"the closure is not that of the published recipes, {expected}: {install}"
+        if install.release:
+            release = (install.channel, install.release)
+            for message in check_closure(log, release, install.checkpoint_size, [install.package], install.closure):
+                yield f"{message}: {install}"
+        if install.has_new_local_output and not install.has_consent:
+            yield f"a local build ran without consent: {install}"
         if install.missing_outputs:
             yield f"the current generation lacks outputs: {install}"
         if install.exit_status > 0 and install.is_profile_changed:
             yield f"a failed install changed the profile: {install}"
-        for action, output in install.closure:
-            if (count := log.count_vouchers(action, output, install.checkpoint_size)) < MIN_OPERATOR_COUNT:
-                yield f"{count} operators vouch for output {output} of action {action}: {install}"
+
+
+def is_refusal(install: Install) -> bool:
+    """A request for consent to a local build withdraws no acceptance."""
+    return install.exit_status == REFUSED and (install.has_consent or "needs your consent" not in install.message)
 
 
 def check_durability(history: History, log: FinalLog) -> Iterator[str]:
@@ -102,9 +79,11 @@ def check_durability(history: History, log: FinalLog) -> Iterator[str]:
         if not leaf.startswith(bytes([1, formats.RECORD]) + append.body) or append.signature not in leaf:
             yield f"leaf {append.index} is not the acknowledged record {append.body.hex()}"
     for publication in history.publications:
-        channel = struct.pack("<I", len(publication.channel)) + publication.channel.encode()
-        prefix = bytes([1, formats.RELEASE]) + channel + struct.pack("<Q", publication.sequence)
-        if not leaves.get(publication.index, b"").startswith(prefix):
+        release = log.releases.get((publication.channel, publication.sequence))
+        if not release or (release.index, log.collections.get(release.root)) != (
+            publication.index,
+            publication.packages,
+        ):
             yield f"the log lacks the acknowledged {publication}"
     for node, index, leaf in history.leaves:
         if leaves.get(index) != leaf:
@@ -142,8 +121,9 @@ def check_monotonicity(history: History, log: FinalLog) -> Iterator[str]:
             yield f"{node} answered a linearizable read at size {size} after size {get_known_size(start)} was shown"
     accepted_times: dict[str, float] = {}
     for query in sorted(history.queries, key=lambda query: query.end):
-        is_bound = query.action in log.bindings and log.bindings[query.action][0] < query.checkpoint_size
-        if is_bound != (query.verdict == "accepted") or query.checkpoint_size < (query.min_size or 0):
+        content = log.get_content(query.action, query.checkpoint_size)
+        is_accepted = content is not None and content[0] != formats.LOCAL
+        if is_accepted != (query.verdict == "accepted") or query.checkpoint_size < (query.min_size or 0):
             yield f"the answer contradicts the log or min_size: {query}"
         if query.verdict == "accepted":
             accepted_times.setdefault(query.action, query.end)
@@ -153,7 +133,7 @@ def check_monotonicity(history: History, log: FinalLog) -> Iterator[str]:
     latest_releases: dict[tuple[str, str], int] = defaultdict(int)
     for install in history.installs:
         request = (install.client, install.package, install.channel)
-        if install.exit_status == REFUSED and (*request, install.requested_release) in accepted:
+        if is_refusal(install) and (*request, install.requested_release) in accepted:
             yield f"a client refused what it had accepted: {install}"
         if install.release:
             accepted.add((*request, install.release))
@@ -169,32 +149,64 @@ def check_monotonicity(history: History, log: FinalLog) -> Iterator[str]:
 def check_completion(history: History, log: FinalLog) -> Iterator[str]:
     for action in history.unsettled_actions:
         yield f"action {action} is still pending with {len(log.records[action])} records"
-    for action, (index, output) in log.bindings.items():
-        if (count := log.count_vouchers(action, output, index)) < MIN_OPERATOR_COUNT:
-            yield f"leaf {index} binds output {output} with {count} vouching operators"
+    for action, bindings in log.bindings.items():
+        for binding in bindings:
+            is_local = all(content[0] == formats.LOCAL for content in binding.outputs.values())
+            if not is_local and (count := log.count_vouchers(action, binding)) < MIN_OPERATOR_COUNT:
+                yield f"leaf {binding.index} binds outputs with {count} vouching operators"
     for action, records in log.records.items():
-        operators = [log.delegations[record.key_index][0] for record in records if record.is_vouching]
-        if len(operators) != len(set(operators)):
-            yield f"an operator has two votes on action {action}: {operators}"
+        votes = [(log.delegations[record.key_index][0], record.level) for record in records if record.is_vouching]
+        if len(votes) != len(set(votes)):
+            yield f"an operator has two votes at one level of action {action}: {votes}"
+
+
+def check_stages(history: History, log: FinalLog) -> Iterator[str]:
+    size = len(log.leaves)
+    packages = {
+        action: package
+        for release in log.releases
+        for package in log.get_packages(*release)
+        if (action := log.resolve_release(*release, size).get(package.name))
+    }
+    for action, bindings in log.bindings.items():
+        package, contents = packages.get(action), dict[str, bytes]()
+        for binding in bindings:
+            for name, content in binding.outputs.items():
+                if name in contents:
+                    if content != contents[name]:
+                        yield f"leaf {binding.index} changes the binding of output {name}"
+                    continue
+                contents[name] = content
+                stage = "local build" if content[0] == formats.LOCAL else ("agreement", "escalation")[binding.level]
+                if stage != "agreement" and not log.has_dispute_proof(action, name, binding.index):
+                    yield f"leaf {binding.index} binds output {name} by {stage} without a dispute proof"
+                # Chance decides whether the runs of `two-valued` first prove an agreement or a dispute.
+                if package and package.name != "two-valued":
+                    expected = EXPECTED_STAGES.get((package.name, name), "agreement")
+                    if stage != expected:
+                        yield f"leaf {binding.index} binds {package.name}:{name} by {stage}; expected {expected}"
+        if package and sorted(contents) != package.list_output_names():
+            yield f"action {action} of {package.name} has bindings only for {sorted(contents)}"
 
 
 def check_fetches(history: History, log: FinalLog) -> Iterator[str]:
     for read in history.blobs:
         if not read.is_intact:
             yield f"{read.node} served a corrupt copy of blob {read.blob}"
-    bound_outputs = {output for _, output in log.bindings.values()}
-    for name in {name for name, _ in history.trees} - bound_outputs:
+    for name in {name for name, _ in history.trees if not name.endswith(".local")} - log.list_bound_blobs(
+        set(log.bindings)
+    ):
         yield f"a store holds output {name}, which the log never accepted"
     for install in history.installs:
         if install.must_succeed and install.exit_status != 0:
             yield f"an install failed although honest mirrors were up: {install}"
-        elif install.exit_status not in (0, REFUSED, UNAVAILABLE, -9) and not is_unknown_package(install.message):
+        elif install.exit_status not in (0, REFUSED, UNAVAILABLE, -9) and not is_unknown_package(install):
             yield f"an install ended with an unexpected status: {install}"
 
 
-def is_unknown_package(message: str) -> bool:
-    """A lagging source may truthfully show the devnet's first release, which has other packages."""
-    return "has no package" in message
+def is_unknown_package(install: Install) -> bool:
+    """With `--no-mirrors`, a lagging source may truthfully show the devnet's first release, which has other packages."""
+    return not install.uses_mirrors and "has no package" in install.message
 
 
 CHECKS = {
@@ -203,4 +215,5 @@ CHECKS = {
     "P3": check_monotonicity,
     "P4": check_completion,
     "P5": check_fetches,
+    "stages": check_stages,
 }

@@ -1,9 +1,8 @@
-"""The packages that the test publishes, and the actions that docs/formats.md resolves them to."""
+"""The packages that the test publishes, and the ids that docs/formats.md derives from them."""
 
-import itertools
 import json
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cache
 
@@ -13,9 +12,18 @@ from primitives import compute_blake3
 PLATFORM = "x86_64-linux"
 PACKAGE_COUNT = 24
 REPRODUCIBLE_PACKAGES = [f"package-{index}" for index in range(PACKAGE_COUNT)]
-DISPUTED_PACKAGES = ["unique", "above-unique"]
+# The packages with a nondeterministic output in their build graph.
+DISPUTED_PACKAGES = [
+    "scheduling", "processor", "documentation", "two-valued", "above-disputes",
+    "unique", "above-unique", "beside-unique", "built-by-unique",
+]  # fmt: skip
+ALL_PACKAGES = REPRODUCIBLE_PACKAGES + DISPUTED_PACKAGES
+KINDS = ("none", "two_valued", "unique")
+CAUSES = ("irreducible", "scheduling", "processor", "documentation")
 SOURCE_PATH = "sources/file"
+DOC_PATH = "share/doc"
 CPU_MS = 5
+DEFAULT_DEMAND = 1
 
 
 def encode_string(text: str) -> bytes:
@@ -27,82 +35,122 @@ def encode_list(items: list[bytes]) -> bytes:
 
 
 @cache
-def hash_value(domain: str, value: bytes) -> bytes:
-    return compute_blake3(prefix_domain(domain, value))
+def hash_value(domain: str, value: bytes, version: int = 2) -> bytes:
+    return compute_blake3(prefix_domain(domain, version, value))
 
 
 @dataclass(frozen=True)
 class Package:
     name: str
     version: str = "1"
-    # Runtime dependencies, in name order.
-    dependencies: tuple[str, ...] = ()
+    runtime_dependencies: tuple[str, ...] = ()
     output_bytes: int = 900
-    is_reproducible: bool = True
+    build_dependencies: tuple[str, ...] = ()
+    nondeterminism_kind: str = "none"
+    nondeterminism_cause: str = "irreducible"
+    embeds_dependencies: bool = True
     # The content of the imported file, or empty for a synthetic job.
     source: bytes = b""
+    description: str = ""
+
+    def list_dependencies(self) -> list[str]:
+        return sorted(self.runtime_dependencies + self.build_dependencies)
+
+    def list_output_names(self) -> list[str]:
+        return ["doc", "out"] if self.nondeterminism_cause == "documentation" else ["out"]
+
+    def get_nondeterminism_ppm(self) -> int:
+        return KINDS.index(self.nondeterminism_kind) * 500_000
 
     def format_recipe(self) -> str:
         job = f"[package.synthetic]\ncpu_ms = {CPU_MS}\noutput_bytes = {self.output_bytes}\n"
-        if not self.is_reproducible:
-            job += 'nondeterminism_probability = 1.0\nnondeterminism_kind = "unique"\n'
+        if ppm := self.get_nondeterminism_ppm():
+            job += f'nondeterminism_probability = {ppm / 1e6}\nnondeterminism_kind = "{self.nondeterminism_kind}"\n'
+            job += f'nondeterminism_cause = "{self.nondeterminism_cause}"\n'
+        if not self.embeds_dependencies:
+            job += "embedded_dependencies = []\n"
+        if "doc" in self.list_output_names():
+            job = f'outputs = {{ doc = ["{DOC_PATH}"] }}\n{job}'
         if self.source:
             job = f'import = {{ path = "{SOURCE_PATH}" }}\n'
         return (
             f'[[package]]\nname = "{self.name}"\nversion = "{self.version}"\nplatform = "{PLATFORM}"\n'
-            f"runtime_dependencies = {json.dumps(self.dependencies)}\n{job}"
+            f'description = "{self.description}"\nbuild_dependencies = {json.dumps(self.build_dependencies)}\n'
+            f"runtime_dependencies = {json.dumps(self.runtime_dependencies)}\n{job}"
         )
 
     @cache  # noqa: B019 (a run has few packages)
     def compute_recipe_id(self) -> bytes:
-        nondeterminism = (0, 0) if self.is_reproducible else (1_000_000, 2)
-        job = struct.pack("<BQQIB", 2, CPU_MS, self.output_bytes, *nondeterminism)
+        kind, cause = KINDS.index(self.nondeterminism_kind), CAUSES.index(self.nondeterminism_cause)
+        job = struct.pack("<BQQIBB", 2, CPU_MS, self.output_bytes, self.get_nondeterminism_ppm(), kind, cause)
+        job += b"\0" if self.embeds_dependencies else b"\1" + encode_list([])
         if self.source:
             archive = encode_nar_strings(b"nix-archive-1", b"(", b"type", b"regular", b"contents", self.source, b")")
             job = b"\1" + compute_blake3(archive) + struct.pack("<Q", len(archive))
-        strings = b"".join(map(encode_string, (self.name, self.version, "", PLATFORM)))
-        dependencies = encode_list([encode_string(name) + b"\1" for name in self.dependencies])
-        return hash_value("recipe", strings + struct.pack("<I", 0) + dependencies + job)
+        header = b"\2\0\0\x80" + b"".join(map(encode_string, (self.name, self.version, PLATFORM))) + bytes(4)
+        dependencies = [
+            encode_string(name) + bytes([0, name in self.runtime_dependencies]) for name in self.list_dependencies()
+        ]
+        outputs = [b"\3doc" + encode_list([encode_string(DOC_PATH)])] if "doc" in self.list_output_names() else []
+        return hash_value("recipe", header + encode_list(dependencies) + encode_list(outputs) + b"\0" + job)
+
+    def compute_package_id(self) -> bytes:
+        metadata = b"".join(map(encode_string, (self.description, "", ""))) + struct.pack("<QQQI", DEFAULT_DEMAND, 0, 0, 0)
+        return hash_value("package", self.compute_recipe_id() + metadata)
+
+    def compute_path_bit(self, depth: int) -> int:
+        path = hash_value("trie-path", encode_string(self.name) + encode_string(PLATFORM))
+        return path[depth // 8] >> (7 - depth % 8) & 1
 
 
-def create_packages(versions: list[str], source: bytes) -> list[Package]:
+def create_packages(versions: list[str], source: bytes, description: str) -> list[Package]:
     """Returns a tree of packages, dependencies first."""
     # `large` spans two frames of the stored format.
-    packages = [Package("imported", source=source), Package("large", output_bytes=530_000)]
+    packages = [Package("imported", source=source, description=description), Package("large", output_bytes=530_000)]
     for index, name in enumerate(REPRODUCIBLE_PACKAGES):
         dependencies = {PACKAGE_COUNT - 1: ["imported"], PACKAGE_COUNT - 2: ["large"]}.get(index, [])
         dependencies += [f"package-{(index - 1) // 3}"] if index else []
         packages.append(Package(name, versions[index], tuple(dependencies), 1000 + 100 * index))
-    packages.append(Package("unique", dependencies=("package-3",), is_reproducible=False))
-    return [*packages, Package("above-unique", dependencies=("unique",))]
+    packages += [
+        Package(cause, "1", (f"package-{index}",), nondeterminism_kind="unique", nondeterminism_cause=cause)
+        for index, cause in enumerate(CAUSES[1:], 1)
+    ]
+    return [
+        *packages,
+        Package("two-valued", "1", ("package-2",), nondeterminism_kind="two_valued"),
+        Package("above-disputes", "1", (*CAUSES[1:], "two-valued")),
+        Package("unique", "1", ("package-3",), nondeterminism_kind="unique"),
+        Package("above-unique", "1", ("unique",)),
+        Package("beside-unique", "1", ("unique",), embeds_dependencies=False),
+        Package("built-by-unique", build_dependencies=("unique",), embeds_dependencies=False),
+    ]
 
 
-def walk_actions(
-    packages: list[Package], list_outputs: Callable[[str], list[bytes]]
-) -> Iterator[tuple[str, str, frozenset[bytes]]]:
-    """Yields the package name, id and input `BlobRef`s of the action for each choice of its inputs."""
-    closures: dict[str, list[tuple[bytes, frozenset[bytes]]]] = {package.name: [] for package in packages}
+def compute_trie_link(packages: list[Package], depth: int = 0) -> bytes:
+    if len(packages) < 2:
+        return b"\1" + packages[0].compute_package_id() if packages else b"\0"
+    halves = ([package for package in packages if package.compute_path_bit(depth) == bit] for bit in (0, 1))
+    return b"\2" + hash_value("trie-node", b"".join(compute_trie_link(half, depth + 1) for half in halves), version=1)
+
+
+def resolve_actions(packages: list[Package], get_content: Callable[[str], bytes | None]) -> dict[str, str]:
+    """Returns the action of each package whose inputs are known. `get_content` gives an action's encoded `out`."""
+    actions: dict[str, str] = {}
+    closure_ids: dict[str, bytes] = {}
     for package in packages:
-        for choice in itertools.product(*(closures[name] for name in package.dependencies)):
-            closure_ids = encode_list([closure_id for closure_id, _ in choice])
-            inputs = frozenset(blob for _, blobs in choice for blob in blobs)
-            digest = hash_value("action-digest", package.compute_recipe_id() + closure_ids)
-            action = hash_value("action", encode_string(PLATFORM) + digest).hex()
-            yield package.name, action, inputs
-            for output in list_outputs(action):
-                closure_id = hash_value("closure", encode_string(package.name) + output + closure_ids)
-                closures[package.name].append((closure_id, inputs | {output}))
+        if all(name in closure_ids for name in package.list_dependencies()):
+            inputs = encode_list([closure_ids[name] for name in package.list_dependencies()])
+            actions[package.name] = hash_value("action", package.compute_recipe_id() + inputs).hex()
+            if content := get_content(actions[package.name]):
+                runtime_ids = encode_list([closure_ids[name] for name in sorted(package.runtime_dependencies)])
+                node = b"\2" + encode_string(package.name) + b"\0" + content + runtime_ids
+                closure_ids[package.name] = hash_value("closure", node)
+    return actions
 
 
-def resolve_actions(packages: list[Package], outputs: dict[str, bytes]) -> dict[str, str]:
-    """Returns the action of each package whose dependencies have a `BlobRef` in `outputs`."""
-    actions = walk_actions(packages, lambda action: [outputs[action]] if action in outputs else [])
-    return {name: action for name, action, _ in actions}
-
-
-def list_closure(packages: list[Package], name: str) -> set[str]:
-    names = {name}
+def list_closure(packages: list[Package], roots: list[str]) -> set[str]:
+    names = set(roots)
     for package in reversed(packages):
         if package.name in names:
-            names.update(package.dependencies)
+            names.update(package.runtime_dependencies)
     return names

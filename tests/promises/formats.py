@@ -9,9 +9,12 @@ from pathlib import Path
 
 from primitives import compute_blake3, verify_signature
 
-DELEGATION, RELEASE, SCHEDULE, RECORD, EVIDENCE, PROVISIONAL = 3, 7, 8, 10, 11, 12
+DELEGATION, RELEASE, RECORD, SCHEDULE, BINDING = 3, 7, 10, 13, 14
 RECORD_SUBMISSION = 8
-RECORD_BYTES = 73
+BASE, SERIAL = 0, 1
+# The first byte of an encoded content, and the number of bytes that follow it.
+BLOB, EMPTY, LOCAL = 0, 1, 2
+CONTENT_BYTES = {BLOB: 40, EMPTY: 0, LOCAL: 32}
 FRAME_BYTES = 512 << 10
 
 
@@ -32,13 +35,24 @@ class Reader:
     def read_string(self) -> bytes:
         return self.read_bytes(self.read_integer(4))
 
+    def read_output_name(self) -> str:
+        return self.read_bytes(self.read_integer(1)).decode() or "out"
 
-def prefix_domain(domain: str, value: bytes) -> bytes:
-    return b"hearth/" + domain.encode() + b"\0\1" + value
+    def read_content(self) -> bytes:
+        variant = self.read_bytes(1)
+        return variant + self.read_bytes(CONTENT_BYTES[variant[0]])
+
+    def read_outputs(self) -> dict[str, bytes]:
+        """Returns each `BlobRef` as an encoded content."""
+        return {self.read_output_name(): bytes([BLOB]) + self.read_bytes(40) for _ in range(self.read_integer(4))}
+
+
+def prefix_domain(domain: str, version: int, value: bytes) -> bytes:
+    return b"hearth/" + domain.encode() + bytes([0, version]) + value
 
 
 def compute_network_id(genesis_leaf: bytes) -> bytes:
-    return compute_blake3(prefix_domain("charter", genesis_leaf[2:]))
+    return compute_blake3(prefix_domain("charter", 1, genesis_leaf[2:]))
 
 
 def decode_entry_page(body: bytes) -> list[bytes]:
@@ -54,30 +68,66 @@ def decode_entry_tile(body: bytes) -> list[bytes]:
 
 
 def decode_scheduled_actions(leaf: bytes) -> list[str]:
-    reader = Reader(leaf, 2)
-    reader.read_string()
-    platform = leaf[2 : reader.offset]
-    digests = [reader.read_bytes(32) for _ in range(reader.read_integer(4))]
-    return [compute_blake3(prefix_domain("action", platform + digest)).hex() for digest in digests]
+    reader = Reader(leaf, 10)
+    for _ in range(reader.read_integer(4)):
+        reader.read_bytes(32)
+        reader.read_outputs()
+    return [reader.read_bytes(64)[32:].hex() for _ in range(reader.read_integer(4))]
+
+
+@dataclass(frozen=True)
+class Release:
+    index: int
+    channel: str
+    sequence: int
+    root: bytes
+
+    @classmethod
+    def decode_leaf(cls, index: int, leaf: bytes) -> "Release":
+        reader = Reader(leaf, 6)
+        channel, sequence, _ = reader.read_string().decode(), reader.read_integer(8), reader.read_integer(8)
+        return cls(index, channel, sequence, reader.read_bytes(33))
 
 
 @dataclass(frozen=True)
 class LoggedRecord:
     index: int
     body: bytes
+    level: int
+    # `None` for a failure.
+    outputs: dict[str, bytes] | None
     key_index: int
     signature: bytes
     is_vouching: bool
 
     @classmethod
     def decode_leaf(cls, index: int, leaf: bytes) -> "LoggedRecord":
-        reader = Reader(leaf, 2)
-        body, key_index, signature = reader.read_bytes(RECORD_BYTES), reader.read_integer(4), reader.read_bytes(64)
+        reader, outputs = Reader(leaf, 35), None
+        level = reader.read_integer(1)
+        if reader.read_integer(1) == 0:
+            outputs = reader.read_outputs()
+        else:
+            reader.read_bytes(40)
+        body, key_index, signature = leaf[2 : reader.offset], reader.read_integer(4), reader.read_bytes(64)
         reader.read_integer(4)
-        return cls(index, body, key_index, signature, reader.read_integer(1) == 0)
+        return cls(index, body, level, outputs, key_index, signature, reader.read_integer(1) == 0)
 
-    def get_output(self) -> str | None:
-        return self.body[33:65].hex() if self.body[32] == 0 else None
+
+@dataclass(frozen=True)
+class Binding:
+    index: int
+    level: int
+    # The encoded content of each output.
+    outputs: dict[str, bytes]
+
+    @classmethod
+    def decode_leaf(cls, index: int, leaf: bytes) -> "Binding":
+        reader = Reader(leaf, 70)
+        level, output_count = reader.read_integer(1), reader.read_integer(4)
+        return cls(index, level, {reader.read_output_name(): reader.read_content() for _ in range(output_count)})
+
+    def list_blobs(self) -> list[str]:
+        return [content[1:33].hex() for content in self.outputs.values() if content[0] == BLOB]
 
 
 def parse_checkpoint(note: str) -> tuple[int, bytes]:

@@ -66,21 +66,27 @@ class BlobRead:
 
 @dataclass(frozen=True)
 class Install:
+    start: float
+    end: float
     client: str
     package: str
     channel: str
     requested_release: int | None
     source: str
+    uses_mirrors: bool
+    # Whether the command had `--build-locally`.
+    has_consent: bool
     # Negative if the test killed the client.
     exit_status: int
     message: str
     release: int | None
     checkpoint_size: int
-    # The action and output ids of the reported closure.
+    # The action and the store entry of each member of the reported closure.
     closure: list[tuple[str, str]]
     # Outputs that the current generation names and the store lacks.
     missing_outputs: list[str]
     is_profile_changed: bool
+    has_new_local_output: bool
     must_succeed: bool
 
 

@@ -16,8 +16,9 @@ from functools import partial
 from pathlib import Path
 
 import faults
-from checks import CATCH_UP_LIMIT_SECONDS, CHECKS, COMPLETION_TIMEOUT_SECONDS, FinalLog
-from collection import REPRODUCIBLE_PACKAGES, resolve_actions, walk_actions
+from checks import CATCH_UP_LIMIT_SECONDS, CHECKS, COMPLETION_TIMEOUT_SECONDS
+from collection import ALL_PACKAGES, REPRODUCIBLE_PACKAGES
+from final_log import FinalLog
 from history import History
 from installs import Client
 from network import Network, Node, send_request, wait_until
@@ -127,58 +128,41 @@ class Run:
             wait_until(partial(is_current, node), CATCH_UP_LIMIT_SECONDS)
             self.history.catch_up_seconds[node.name] = time.monotonic() - start
 
-    def is_on_no_mirror(self, blob: bytes) -> bool:
-        """Only status 404 counts: a mirror that fails to answer may hold `blob`."""
-        path = f"/blobs/{blob[:1].hex()}/{blob[:32].hex()}"
-        return all(send_request(node.url + path)[0] == 404 for node in self.network.get_nodes("mirror"))
-
-    def list_unbuildable_actions(self, log: FinalLog, actions: set[str]) -> set[str]:
-        """Returns the speculative `actions` with an input that is neither accepted nor on a mirror."""
-        accepted_outputs = {log.input_outputs[action] for action in log.bindings}
-        unbuildable_actions = set[str]()
-        for packages in self.history.collections:
-            for _, action, inputs in walk_actions(packages, log.list_vouched_outputs):
-                if action in actions and any(map(self.is_on_no_mirror, inputs - accepted_outputs)):
-                    unbuildable_actions.add(action)
-        return unbuildable_actions - self.list_release_actions(log)
-
-    def list_release_actions(self, log: FinalLog) -> set[str]:
-        resolutions = (resolve_actions(packages, log.input_outputs) for packages in self.history.collections)
-        return {action for resolution in resolutions for action in resolution.values()}
-
     def list_required_outputs(self, log: FinalLog) -> tuple[list[str], list[str]]:
         """Returns the accepted outputs that a release uses, and the other accepted outputs."""
-        release_actions = self.list_release_actions(log) | self.network.fetch_sample_actions(self.sample_packages)
-        outputs = {output for action, (_, output) in log.bindings.items() if action in release_actions}
-        return sorted(outputs), sorted({output for _, output in log.bindings.values()} - outputs)
+        actions = {action for each in log.releases for action in log.resolve_release(*each, len(log.leaves)).values()}
+        outputs = log.list_bound_blobs(actions | self.network.fetch_sample_actions(self.sample_packages))
+        return sorted(outputs), sorted(log.list_bound_blobs(set(log.bindings)) - outputs)
 
     def wait_for_verdicts(self) -> None:
         deadline = self.history.healed_at + COMPLETION_TIMEOUT_SECONDS
         self.wait_for_releases()
         settled_actions: set[str] = set()
-        pending_actions: set[str] = set()
 
         def are_actions_settled() -> bool:
-            nonlocal pending_actions
             log = self.read_final_log()
             for action in log.scheduled_actions - settled_actions:
                 query = self.workload.query_action(self.generator.choice(self.workload.replicas), action)
-                if query and query.verdict in ("accepted", "disputed", "inconclusive"):
+                # The replicas ignore an item of a `Schedule` entry whose derivation is no longer open.
+                is_ignored = query and query.verdict == "unscheduled" and action not in log.records
+                if is_ignored or (query and log.find_binding(action, query.checkpoint_size)):
                     settled_actions.add(action)
-            pending_actions = log.scheduled_actions - settled_actions
-            unbuildable_actions = self.list_unbuildable_actions(log, pending_actions)
-            self.history.unsettled_actions = sorted(pending_actions - unbuildable_actions)
+            self.history.unsettled_actions = sorted(
+                (log.scheduled_actions - settled_actions) | log.list_partly_bound_actions()
+            )
             return not self.history.unsettled_actions
 
         wait_until(are_actions_settled, deadline - time.monotonic())
-        unbuildable_count = len(pending_actions) - len(self.history.unsettled_actions)
-        print(f"settled actions: {len(settled_actions)}; pending on an input that no mirror holds: {unbuildable_count}")
+        print(
+            f"settled actions: {len(settled_actions)}, {time.monotonic() - self.history.healed_at:.1f} s after healing"
+        )
 
     def install_through_source(self, source: str) -> None:
         client = Client(self.network, self.history, f"final-{source}", self.sources)
         for channel in CHANNELS:
-            for package in REPRODUCIBLE_PACKAGES[-2:] if source else REPRODUCIBLE_PACKAGES:
-                client.install_package(package, channel, source=source, must_succeed=True)
+            for package in REPRODUCIBLE_PACKAGES[-2:] if source else ALL_PACKAGES:
+                has_consent = package not in REPRODUCIBLE_PACKAGES
+                client.install_package(package, channel, source=source, has_consent=has_consent, must_succeed=True)
 
     def read_final_log(self) -> FinalLog:
         """Reads the whole log from every replica, and returns the last and therefore longest copy.
@@ -199,7 +183,7 @@ class Run:
         for node in self.workload.replicas:
             if not wait_until(partial(read_whole_log, node), deadline - time.monotonic()):
                 self.history.errors.append(f"{node.name} served {len(leaves)} leaves under checkpoint {size}")
-        return FinalLog(leaves, self.network.replica_keys)
+        return FinalLog(leaves, self.network.replica_keys, self.history.collections)
 
     def find_violations(self, duration: float) -> dict[str, list[str]]:
         history = self.history
@@ -227,7 +211,7 @@ class Run:
             for name in counts
             if not counts[name] and name not in ("errors", "unsettled_actions")
         ]
-        print(f"seed {self.seed}: {len(log.leaves)} leaves, {len(log.bindings)} accepted actions, {counts}")
+        print(f"seed {self.seed}: {len(log.leaves)} leaves, {len(log.bindings)} bound actions, {counts}")
         print(f"install exit statuses: {dict(Counter(install.exit_status for install in history.installs))}")
         print(f"slowest catch-up: {max(history.catch_up_seconds.values()):.1f} s")
         violations = {promise: list(check(history, log)) for promise, check in CHECKS.items()}

@@ -152,9 +152,8 @@ class Network:
         return [package["name"] for package in json.loads(self.run_command("search", "", home="sample")[1])]
 
     def fetch_sample_actions(self, names: list[str]) -> set[str]:
-        """Asks a scheduler, because this check does not model the recipes of the devnet's own release."""
-        url = f"{self.get_nodes('scheduler')[0].url}/v1/releases/stable?sequence=1&package="
-        reports = (json.loads(send_request(url + name, timeout=RECOVERY_TIMEOUT_SECONDS)[1]) for name in names)
+        """Asks `hearth status`, because this check does not model the recipes of the devnet's own release."""
+        reports = (json.loads(self.run_command("status", name, "--release", 1, home="sample")[1]) for name in names)
         actions = {report["package"]["action"] for report in reports}
         if not actions or None in actions:
             raise RuntimeError(f"the packages {names} of the devnet's release resolve to the actions {actions}")

@@ -98,7 +98,7 @@ def check_scheduler_failover(links: Links, publisher: Publisher, generator: rand
     # `status` may ask the isolated node, so an install observes the release.
     network.require_success("init", "--trust-file", network.trust_file, home="failover")
     release = publisher.history.publications[-1]
-    arguments = ["install", *(package.name for package in release.packages if "unique" not in package.name)]
+    arguments = ["install", "--build-locally", *(package.name for package in release.packages)]
     arguments += ["--channel", release.channel, "--release", str(release.sequence)]
     if not wait_until(lambda: network.run_command(*arguments, home="failover")[0] == 0, COMPLETION_TIMEOUT_SECONDS):
         yield f"release {release.sequence} is not installable {COMPLETION_TIMEOUT_SECONDS} s after the planner's isolation"

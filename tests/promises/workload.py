@@ -24,12 +24,15 @@ class Publisher:
         self.directory = network.directory / f"collection-{channel}"
         (self.directory / "sources").mkdir(parents=True)
         self.versions = [0] * PACKAGE_COUNT
+        # It grows with each collection, so a search for it matches only that collection and later ones.
+        self.description = ""
 
     def publish_change(self, generator: random.Random) -> bool:
         for index in generator.sample(range(PACKAGE_COUNT), 2):
             self.versions[index] += 1
         source = generator.randbytes(2000)
-        packages = create_packages([f"{self.channel}.{version}" for version in self.versions], source)
+        self.description += "z"
+        packages = create_packages([f"{self.channel}.{version}" for version in self.versions], source, self.description)
         (self.directory / SOURCE_PATH).write_bytes(source)
         (self.directory / "packages.toml").write_text("\n".join(package.format_recipe() for package in packages))
         self.history.collections.append(packages)
@@ -74,8 +77,8 @@ class LogWorkload:
             self.followed_count += 1
             if leaf[1] == formats.SCHEDULE:
                 self.actions += formats.decode_scheduled_actions(leaf)
-            elif leaf[1] == formats.EVIDENCE:
-                self.outputs.append(leaf[34:66].hex())
+            elif leaf[1] == formats.BINDING:
+                self.outputs += formats.Binding.decode_leaf(0, leaf).list_blobs()
 
     def choose_action(self, generator: random.Random) -> str:
         """Prefers the newest actions, whose verdicts are changing."""
@@ -83,8 +86,10 @@ class LogWorkload:
 
     def append_forged_records(self, generator: random.Random) -> None:
         """Signs one false output with every key of one operator, which must count as one vote."""
-        body = bytes.fromhex(self.choose_action(generator)) + b"\0" + generator.randbytes(32) + struct.pack("<Q", 1280)
-        message = formats.prefix_domain("record", self.network_id + body)
+        level = formats.SERIAL if generator.random() < 0.2 else formats.BASE
+        outcome = struct.pack("<BIB32sQ", 0, 1, 0, generator.randbytes(32), 1280)
+        body = bytes.fromhex(self.choose_action(generator)) + bytes([2, level]) + outcome
+        message = formats.prefix_domain("record", 2, self.network_id + body)
         signatures = [key.sign_message(message) for key in self.forging_keys]
         request = struct.pack("<I", len(signatures))
         for key, signature in zip(self.forging_keys, signatures, strict=True):
