@@ -107,13 +107,19 @@ def check_durability(history: History, log: FinalLog) -> Iterator[str]:
             yield f"records {sorted(hidden)} are missing from {query}"
 
 
-def check_monotonicity(history: History, log: FinalLog) -> Iterator[str]:
+def list_linearizable_reads(history: History) -> list[tuple[float, float, str, int]]:
+    """Returns the start, end, node and log size of each."""
     reads = [(read.start, read.end, read.node, formats.parse_checkpoint(read.note)[0]) for read in history.checkpoints]
     reads += [
         (query.start, query.end, query.node, query.checkpoint_size)
         for query in history.queries
         if query.min_size is None
     ]
+    return reads
+
+
+def check_monotonicity(history: History, log: FinalLog) -> Iterator[str]:
+    reads = list_linearizable_reads(history)
     sizes = [(end, size) for _, end, _, size in reads] + [(append.end, append.index + 1) for append in history.appends]
     get_known_size = index_maximums(sizes)
     for start, _, node, size in reads:

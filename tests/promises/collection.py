@@ -95,7 +95,9 @@ class Package:
         return hash_value("recipe", header + encode_list(dependencies) + encode_list(outputs) + b"\0" + job)
 
     def compute_package_id(self) -> bytes:
-        metadata = b"".join(map(encode_string, (self.description, "", ""))) + struct.pack("<QQQI", DEFAULT_DEMAND, 0, 0, 0)
+        metadata = b"".join(map(encode_string, (self.description, "", ""))) + struct.pack(
+            "<QQQI", DEFAULT_DEMAND, 0, 0, 0
+        )
         return hash_value("package", self.compute_recipe_id() + metadata)
 
     def compute_path_bit(self, depth: int) -> int:

@@ -22,6 +22,7 @@ class Append:
 class Publication:
     """A release that the log acknowledged."""
 
+    end: float
     channel: str
     sequence: int
     index: int
@@ -90,6 +91,24 @@ class Install:
     must_succeed: bool
 
 
+@dataclass(frozen=True)
+class Answer:
+    """What a command, an endpoint or a page said about a package."""
+
+    start: float
+    end: float
+    origin: str
+    channel: str
+    # For `search`, the text.
+    package: str
+    requested_release: int | None
+    release: int | None
+    status: str
+    # For an endpoint or a page, the HTTP status.
+    exit_status: int
+    detail: str
+
+
 @dataclass
 class History:
     appends: list[Append] = field(default_factory=list)
@@ -101,6 +120,7 @@ class History:
     tiles: list[TileRead] = field(default_factory=list)
     blobs: list[BlobRead] = field(default_factory=list)
     installs: list[Install] = field(default_factory=list)
+    answers: list[Answer] = field(default_factory=list)
     faults: list[tuple[float, str]] = field(default_factory=list)
     # The node, index and bytes of each leaf read.
     leaves: set[tuple[str, int, bytes]] = field(default_factory=set)

@@ -1,6 +1,7 @@
 """Checks Hearth's five promises from outside, under load and faults. See docs/faults.md."""
 
 import argparse
+import json
 import random
 import shutil
 import signal
@@ -16,6 +17,8 @@ from functools import partial
 from pathlib import Path
 
 import faults
+from answer_checks import check_answers
+from answers import Observer
 from checks import CATCH_UP_LIMIT_SECONDS, CHECKS, COMPLETION_TIMEOUT_SECONDS
 from collection import ALL_PACKAGES, REPRODUCIBLE_PACKAGES
 from final_log import FinalLog
@@ -49,6 +52,7 @@ class Run:
         self.sources = {mode: BadSource(mode, mirror.url, seed).url for mode in MODES}
         self.sources["stale_copy"] = str(shutil.copytree(mirror.backup_directory, network.directory / "stale-copy"))
         self.clients = [Client(network, self.history, f"client-{index}", self.sources) for index in range(CLIENT_COUNT)]
+        self.observers = [Observer(network, self.history, publisher, self.sources) for publisher in self.publishers]
 
     def wait_for_releases(self) -> None:
         for channel in CHANNELS:
@@ -81,6 +85,12 @@ class Run:
         operations += [(publisher.publish_change, 1) for publisher in self.publishers]
         operations += [(partial(workload.query_replica, node), 0.02) for node in workload.replicas * 2]
         operations += [(client.run_random_command, 0.1) for client in self.clients]
+        for observer in self.observers:
+            operations += [
+                (observer.run_random_command, 0.02),
+                (observer.query_scheduler, 0.05),
+                (observer.read_dashboard, 0.1),
+            ]
         return [self.start_thread(f"{name}-{index}", *item, stop) for index, item in enumerate(operations)]
 
     def upgrade_under_load(self, binary: Path) -> None:
@@ -213,8 +223,10 @@ class Run:
         ]
         print(f"seed {self.seed}: {len(log.leaves)} leaves, {len(log.bindings)} bound actions, {counts}")
         print(f"install exit statuses: {dict(Counter(install.exit_status for install in history.installs))}")
+        print(f"answers: {dict(sorted(Counter(each.origin + ' ' + each.status for each in history.answers).items()))}")
         print(f"slowest catch-up: {max(history.catch_up_seconds.values()):.1f} s")
         violations = {promise: list(check(history, log)) for promise, check in CHECKS.items()}
+        violations["answers"] = list(check_answers(history, log))
         return violations | repair_violations | {"other": history.errors}
 
 
@@ -231,12 +243,15 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = Path(tempfile.mkdtemp(prefix=f"hearth-promises-{arguments.seed}-"))
     network = Network((arguments.previous_hearth or arguments.hearth).resolve(), directory)
+    dashboard = network.start_dashboard()
     try:
         run = Run(network, arguments.seed, arguments.partitions)
         if arguments.previous_hearth:
             run.upgrade_under_load(arguments.hearth.resolve())
         violations = run.find_violations(arguments.duration)
     finally:
+        dashboard.kill()
+        dashboard.wait()
         for node in network.nodes:
             node.send_signal(signal.SIGKILL)
     for promise, messages in violations.items():
@@ -245,7 +260,8 @@ def main() -> int:
             print(f"  {message[:1500]}")
     if any(violations.values()):
         run.history.write_json(directory / "history.json")
-        print(f"history.json and the nodes' logs are in {directory}")
+        (directory / "violations.json").write_text(json.dumps(violations, indent=1))
+        print(f"history.json, violations.json and the nodes' logs are in {directory}")
         return 1
     for node in network.nodes:
         node.has_exited(timeout=10)

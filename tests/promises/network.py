@@ -101,6 +101,7 @@ class Node:
 class Network:
     def __init__(self, binary: Path, directory: Path) -> None:
         self.binary, self.directory = binary, directory
+        self.dashboard_url = ""
         self.devnet_directory = directory / "devnet"
         self.trust_file = self.devnet_directory / "trust.toml"
         self.key_directory = self.devnet_directory / "keys"
@@ -113,6 +114,15 @@ class Network:
         ]
         replicas = tomllib.loads(self.trust_file.read_text())["genesis"]["replicas"]
         self.replica_keys = [bytes.fromhex(replica["key"]) for replica in replicas]
+
+    def start_dashboard(self) -> "subprocess.Popen[str]":
+        command = [str(self.binary), "dashboard", "--listen", "127.0.0.1:0", "--trust-file", str(self.trust_file)]
+        command += ["--home", str(self.directory / "dashboard")]
+        with (self.directory / "dashboard.log").open("ab") as log:
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
+        assert process.stdout
+        self.dashboard_url = process.stdout.readline().strip()
+        return process
 
     def get_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]

@@ -43,7 +43,9 @@ class Publisher:
         if exit_status == 0:
             report = json.loads(output)
             self.history.publications.append(
-                Publication(self.channel, report["release"]["sequence"], report["log_index"], packages)
+                Publication(
+                    time.monotonic(), self.channel, report["release"]["sequence"], report["log_index"], packages
+                )
             )
         elif exit_status != 4:
             self.history.errors.append(f"publish exited with status {exit_status}: {output}")

@@ -1,0 +1,75 @@
+"""Checks each answer against "What an answer means" in docs/evidence.md."""
+
+import dataclasses
+from collections.abc import Iterator
+
+from answers import NOT_KNOWN
+from checks import index_maximums, is_refusal, list_linearizable_reads
+from final_log import FinalLog
+from history import Answer, History
+
+ACCEPTANCES = ("accepted", "installable", "needs_local_build", "built_locally", "unchanged")
+# No package of the test fails, so `failed` and `inconclusive` are never true.
+REFUSALS = ("pending", "waiting", "building", "disputed", "blocked", "refused")
+
+
+def is_answer_true(answer: Answer, log: FinalLog, sequence: int, min_size: int, max_size: int) -> bool:
+    """Whether `answer` holds for release `sequence` at some log size from `min_size` to `max_size`."""
+    release = (answer.channel, sequence)
+    if answer.origin == "search":
+        has_match = any(answer.package in package.description for package in log.get_packages(*release))
+        return answer.status == ("match" if has_match else "no_match")
+    if answer.origin == "diff":
+        size = max_size if answer.status == "variants" else min_size
+        records = log.records.get(log.resolve_release(*release, size).get(answer.package, ""), [])
+        variant_count = len({str(each.outputs) for each in records if each.is_vouching and each.index < size})
+        return answer.status != "error" and (answer.status == "variants") == (variant_count > 1)
+    if answer.status in ACCEPTANCES:
+        return log.is_package_bound(*release, answer.package, max_size)
+    if answer.origin == "status --wait":
+        is_superseded = sequence < log.find_latest_sequence(answer.channel, max_size)
+        if answer.exit_status == 0 or not is_superseded:
+            return False
+    return answer.status in REFUSALS and not log.is_package_bound(*release, answer.package, min_size)
+
+
+def list_answers(history: History) -> list[Answer]:
+    """Adds the installs that succeeded, and those that were refused without `--no-mirrors`."""
+    return history.answers + [
+        Answer(
+            each.start, each.end, "install", each.channel, each.package, each.requested_release, each.release,
+            "accepted" if each.release else "refused", each.exit_status, each.message,
+        )
+        for each in history.installs
+        if each.release or (each.uses_mirrors and is_refusal(each))
+    ]  # fmt: skip
+
+
+def check_answers(history: History, log: FinalLog) -> Iterator[str]:
+    reads = list_linearizable_reads(history)
+    get_min_size = index_maximums(
+        [(end, size) for _, end, _, size in reads]
+        + [(each.end, each.index + 1) for each in history.appends]
+        + [(each.end, each.index + 1) for each in history.publications]
+        + [(each.end, each.checkpoint_size) for each in history.installs]
+    )
+    # With both axes reversed, this finds the smallest size among the reads that start after a time.
+    get_missing_count = index_maximums((-start, len(log.leaves) - size) for start, _, _, size in reads)
+    accepted_times: dict[tuple[str, int | None, str], float] = {}
+    for answer in sorted(list_answers(history), key=lambda answer: answer.end):
+        if answer.status == NOT_KNOWN:
+            continue
+        sizes = (get_min_size(answer.start), len(log.leaves) - get_missing_count(-answer.end))
+        first, last = (log.find_latest_sequence(answer.channel, size) for size in sizes)
+        # Evidence of any age supports these answers.
+        if answer.status in (*ACCEPTANCES, "match", "variants") and answer.status != "unchanged":
+            first = first if answer.origin in ("status", "status --wait", "dashboard") else 1
+        sequences = [answer.requested_release] if answer.requested_release else range(first, last + 1)
+        summary = dataclasses.replace(answer, detail=answer.detail[:600])
+        if not any(answer.release in (None, each) and is_answer_true(answer, log, each, *sizes) for each in sequences):
+            yield f"the log contradicts this answer at sizes {sizes}, where the latest release is {last}: {summary}"
+        key = (answer.channel, answer.release or answer.requested_release, answer.package)
+        if answer.status in ACCEPTANCES and answer.release:
+            accepted_times.setdefault(key, answer.end)
+        elif answer.status in REFUSALS and accepted_times.get(key, answer.start) < answer.start:
+            yield f"an acceptance was taken back: {summary}"
