@@ -136,10 +136,10 @@ impl RepairQueue {
         self.entries.len() - self.lost[0].len() > MAX_ENTRY_COUNT / 2
     }
 
-    /// Whether `id`, which the log requires, waits for a builder or a rebuild.
+    /// Whether `id`, which the log requires, was lost or evicted, or waits for a builder.
     pub(crate) fn is_restoring(&self, id: BlobId) -> bool {
         (self.entries.get(&id)).is_some_and(|entry| {
-            (entry.listing.is_some() || entry.cause == Cause::Restoration)
+            (entry.is_damage || entry.listing.is_some() || entry.cause == Cause::Restoration)
                 && entry.missing.retention.is_required()
         })
     }

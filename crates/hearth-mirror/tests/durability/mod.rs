@@ -5,7 +5,7 @@ use std::path::Path;
 use hearth_api::mirror::{
     HAS_BLOBS_PATH, MISSING_BLOBS_PATH, MissingBlobsPage, SYNC_BLOBS_PATH, SyncRequest,
 };
-use hearth_blob::{BlobDirectory, Durability};
+use hearth_blob::{BlobDirectory, Durability, get_blob_path};
 use hearth_core::{BlobRef, Entry, OperatorId, Recipe, Subscription};
 use hearth_evidence::fixture::{create_recipe, get_channel};
 use hearth_io::RequestError;
@@ -119,6 +119,11 @@ async fn outputs_that_every_mirror_lost_are_requested_from_builders_and_then_reb
     network.start_mirror(0);
     for index in 0..3 {
         wait_for_health(&network, index, "missing or damaged blobs: 2;").await;
+        let blob_url = network.get_url(index, &format!("/{}", get_blob_path(outputs[0].id)));
+        assert_eq!(
+            network.http.get(blob_url).send().await.unwrap().status(),
+            202
+        );
         let url = network.get_url(index, MISSING_BLOBS_PATH);
         let fetch_page =
             async || fetch_borsh::<MissingBlobsPage>(network.http.get(&url), 1 << 20).await;
