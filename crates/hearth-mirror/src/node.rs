@@ -27,6 +27,8 @@ use crate::store::{BlobStore, Limits, Pool, budget};
 use crate::upload::{Uploads, create_upload_route};
 use crate::{Config, availability, eviction, routes};
 
+/// The table has one writer, and each thread that waits for it keeps about 1 MiB of allocator pages.
+const MAX_BLOCKING_TASK_COUNT: usize = 24;
 /// How often the table of blobs is synced.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// For how long after a failed disk operation the mirror reports itself unhealthy.
@@ -89,6 +91,7 @@ pub struct Mirror {
     pub(crate) metrics: Metrics,
     /// The latest failure of a disk operation, with its time.
     disk_error: Mutex<Option<(Instant, io::ErrorKind)>>,
+    blocking_permits: Arc<Semaphore>,
     config: Config,
     _lock: DirectoryLock,
 }
@@ -153,6 +156,7 @@ impl Mirror {
             has_caught_up: AtomicBool::new(false),
             has_scanned: AtomicBool::new(false),
             disk_error: Mutex::default(),
+            blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
             config,
             evidence,
             _lock: lock,
@@ -255,8 +259,11 @@ impl Mirror {
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let mirror = self.clone();
-        hearth_fetch::run_blocking(move || work(&mirror)).await
+        let (mirror, permit) = (
+            self.clone(),
+            self.blocking_permits.clone().acquire_owned().await,
+        );
+        hearth_fetch::run_blocking(move || (work(&mirror), permit).0).await
     }
 
     /// Makes the mirror unhealthy for a few seconds, and logs at most one error in that time.

@@ -14,7 +14,6 @@ use hearth_api::mirror::{
     MAX_RUN_LOG_BYTES, MAX_SIGNED_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog, compute_run_log_id,
 };
 use hearth_core::{BlobId, Signed, decode};
-use hearth_fetch::run_blocking;
 use hearth_io::HttpError;
 use hearth_io::fs::{TEMPORARY_PREFIX, ignore_not_found, read_limited, write_atomic};
 
@@ -121,16 +120,17 @@ async fn put_log(
         ));
     }
     let operator = mirror.wait_for_operator(signed.signer).await?;
-    run_blocking(move || {
-        signed
-            .verify(&mirror.network)
-            .map_err(HttpError::forbidden)?;
-        mirror
-            .run_logs
-            .insert_log(&mirror.store.database, Some(operator), id, &body)
-            .map_err(HttpError::internal)
-    })
-    .await
+    mirror
+        .run_blocking(move |mirror| {
+            signed
+                .verify(&mirror.network)
+                .map_err(HttpError::forbidden)?;
+            mirror
+                .run_logs
+                .insert_log(&mirror.store.database, Some(operator), id, &body)
+                .map_err(HttpError::internal)
+        })
+        .await
 }
 
 async fn get_log(
@@ -138,10 +138,11 @@ async fn get_log(
     UrlPath(id): UrlPath<BlobId>,
 ) -> Result<Vec<u8>, HttpError> {
     let path = mirror.run_logs.get_path(id);
-    let result = run_blocking(move || {
-        ignore_not_found(read_limited(&path, MAX_SIGNED_RUN_LOG_BYTES as u64))
-    })
-    .await;
+    let result = mirror
+        .run_blocking(move |_| {
+            ignore_not_found(read_limited(&path, MAX_SIGNED_RUN_LOG_BYTES as u64))
+        })
+        .await;
     result
         .map_err(HttpError::internal)?
         // A power loss may truncate a log.
