@@ -10,7 +10,7 @@ mod planner;
 pub mod protocol;
 
 pub use dispatcher::Dispatcher;
-pub use planner::{Effects, Estimates, Planner, PlannerCounts, Replication, WaitReason};
+pub use planner::{Effects, Estimates, Planner, PlannerCounts, Replication, WaitKind, WaitReason};
 
 /// Milliseconds on a monotonic clock that is local to one node.
 pub type Millis = u64;

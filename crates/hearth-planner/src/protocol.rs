@@ -24,6 +24,12 @@ pub struct JobId {
     pub level: Level,
 }
 
+impl JobId {
+    pub fn new(action: ActionId, level: Level) -> Self {
+        Self { action, level }
+    }
+}
+
 /// What a machine must offer to take a run.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Requirements {
@@ -116,7 +122,7 @@ pub enum Order {
     /// Asks for a [`Report::Online`] of the machine, if it polls this node.
     Describe { machine: KeyIndex },
     /// The learned speed of a machine.
-    SetSpeed { machine: KeyIndex, speed: f32 },
+    SetSpeed(KeyIndex, f32),
     /// Removes every queued run.
     ClearQueues,
     /// The nodes among which operators are sharded.
@@ -124,29 +130,22 @@ pub enum Order {
 }
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Report {
-    /// The machine polls this node, and has exactly these runs, as in [`Report::Running`].
-    Online {
-        machine: KeyIndex,
-        offer: Offer,
-        runs: Vec<(JobId, Option<Millis>)>,
-    },
+pub struct Report(pub KeyIndex, pub MachineEvent);
+
+/// Each duration is how long the run has been building. It is `None` while the run fetches its inputs.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum MachineEvent {
+    /// The machine polls this node, and has exactly these runs.
+    Online(Offer, Vec<(JobId, Option<Millis>)>),
     /// The machine stopped polling this node.
-    Offline { machine: KeyIndex },
+    Offline,
     /// The machine was redirected, and another node will report it.
-    Moved { machine: KeyIndex },
-    /// The run holds a slot. `build_ms` is `None` while it fetches its inputs.
-    Running {
-        machine: KeyIndex,
-        job: JobId,
-        build_ms: Option<Millis>,
-    },
-    Ended {
-        machine: KeyIndex,
-        job: JobId,
-        build_ms: Millis,
-        result: RunResult,
-    },
+    Moved,
+    /// A run was granted or adopted.
+    Running(JobId, Option<Millis>),
+    /// A running run has its inputs.
+    Building(JobId, Millis),
+    Ended(JobId, Millis, RunResult),
 }
 
 /// Returns the node of `nodes` that serves `operator`. By rendezvous hashing, the loss of a node

@@ -38,7 +38,7 @@ impl Driver {
             derivation
                 .action
                 .and_then(find_reason)
-                .is_some_and(|reason| reason.is_unbuildable())
+                .is_some_and(|reason| reason.kind.is_unbuildable())
         });
         let mut reports = (unbuildable.into_iter().filter(|(id, ..)| ids.contains(id)))
             .take(MAX_LISTED_PACKAGE_COUNT)
@@ -56,11 +56,11 @@ impl Driver {
             let reason = report.action.and_then(find_reason);
             report.is_unbuildable = reason
                 .as_ref()
-                .is_some_and(|reason| reason.is_unbuildable());
-            report.detail = reason.map(|reason| reason.to_string());
+                .is_some_and(|reason| reason.kind.is_unbuildable());
+            report.detail = reason.map(|reason| reason.text);
         }
         if !status.is_superseded {
-            status.estimated_remaining_ms = planner.estimate_remaining_ms(self.now, ids);
+            status.estimated_remaining_ms = planner.estimate_remaining_ms(self.now, &ids);
         }
         Ok(result)
     }

@@ -6,7 +6,7 @@ use hearth_core::KeyIndex;
 use super::machine::{Lease, Machine};
 use super::{MAX_SLOT_COUNT, Operator};
 use crate::Millis;
-use crate::protocol::{JobId, Report};
+use crate::protocol::{JobId, MachineEvent, Report};
 
 /// Makes the machine's leases agree with what `poll` lists.
 pub(super) fn reconcile_leases(
@@ -30,7 +30,7 @@ pub(super) fn reconcile_leases(
         if let Some(run) = active_runs.iter().find(|run| run.lease == lease.id) {
             lease.undelivered = None;
             if update_phase(lease, run) && !lease.is_cancelled {
-                reports.push(lease.create_report(now, key));
+                reports.push(Report(key, MachineEvent::Building(lease.job, run.build_ms)));
             }
             return true;
         }
@@ -49,12 +49,11 @@ pub(super) fn reconcile_leases(
             machine.recent_blobs.extend(outcome.list_blobs());
         }
         operator.leased_jobs.remove(&lease.job);
-        reports.push(Report::Ended {
-            machine: key,
-            job: lease.job,
-            build_ms: finished_run.map_or(0, |run| run.build_ms),
-            result,
-        });
+        let build_ms = finished_run.map_or(0, |run| run.build_ms);
+        reports.push(Report(
+            key,
+            MachineEvent::Ended(lease.job, build_ms, result),
+        ));
         false
     });
     // Adopt the runs that another node or an earlier process started.
@@ -64,10 +63,7 @@ pub(super) fn reconcile_leases(
         {
             continue;
         }
-        let job = JobId {
-            action: run.action,
-            level: run.level,
-        };
+        let job = JobId::new(run.action, run.level);
         let mut lease = Lease {
             id: run.lease,
             job,

@@ -7,7 +7,7 @@ use hearth_core::{KeyIndex, OperatorId};
 
 use super::placement::RecentBlobs;
 use crate::Millis;
-use crate::protocol::{JobId, Offer, Report, SpeedKey};
+use crate::protocol::{JobId, MachineEvent, Offer, Report, SpeedKey};
 
 /// How long a machine may have no poll in flight before it is offline.
 pub(super) const OFFLINE_TIMEOUT_MS: Millis = 2_500;
@@ -32,11 +32,10 @@ impl Lease {
     }
 
     pub(super) fn create_report(&self, now: Millis, machine: KeyIndex) -> Report {
-        Report::Running {
+        Report(
             machine,
-            job: self.job,
-            build_ms: self.get_build_ms(now),
-        }
+            MachineEvent::Running(self.job, self.get_build_ms(now)),
+        )
     }
 }
 

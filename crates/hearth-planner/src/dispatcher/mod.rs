@@ -16,7 +16,9 @@ use self::machine::{Lease, Machine, OFFLINE_TIMEOUT_MS};
 use self::placement::{RecentBlobs, choose_machine, list_largest_inputs};
 use self::queue::{Queue, QueuedRun};
 use crate::Millis;
-use crate::protocol::{JobId, NodeIndex, Offer, Order, Report, SpeedKey, choose_node};
+use crate::protocol::{
+    JobId, MachineEvent, NodeIndex, Offer, Order, Report, SpeedKey, choose_node,
+};
 
 /// The most slots that count for one machine, and the most runs of one poll that are read.
 const MAX_SLOT_COUNT: usize = 1024;
@@ -90,7 +92,7 @@ impl Dispatcher {
         self.redirect_times.insert(key, now);
         // The planner keeps the machine's runs until the other node reports them.
         if self.remove_machine(key) {
-            self.reports.push(Report::Moved { machine: key });
+            self.reports.push(Report(key, MachineEvent::Moved));
         }
         Some(home_node)
     }
@@ -211,7 +213,7 @@ impl Dispatcher {
                     .get(&key)
                     .map(|machine| describe_machine(now, key, machine)),
             ),
-            Order::SetSpeed { machine, speed } => self.set_speed(machine, speed),
+            Order::SetSpeed(machine, speed) => self.set_speed(machine, speed),
             Order::ClearQueues => {
                 for state in self.operators.values_mut() {
                     state.queue = Queue::default();
@@ -296,7 +298,7 @@ impl Dispatcher {
         }
         for key in offline_keys {
             self.remove_machine(key);
-            self.reports.push(Report::Offline { machine: key });
+            self.reports.push(Report(key, MachineEvent::Offline));
         }
     }
 
@@ -309,7 +311,7 @@ impl Dispatcher {
             .collect();
         for key in moved_keys {
             self.remove_machine(key);
-            self.reports.push(Report::Moved { machine: key });
+            self.reports.push(Report(key, MachineEvent::Moved));
         }
     }
 
@@ -401,9 +403,5 @@ fn describe_machine(now: Millis, key: KeyIndex, machine: &Machine) -> Report {
     let runs = leases
         .map(|lease| (lease.job, lease.get_build_ms(now)))
         .collect();
-    Report::Online {
-        machine: key,
-        offer: machine.offer.clone(),
-        runs,
-    }
+    Report(key, MachineEvent::Online(machine.offer.clone(), runs))
 }

@@ -16,7 +16,7 @@ use super::constants::{
 };
 use super::fleet::PlatformFleet;
 use super::job::{Job, Run, RunState, Stage};
-use super::pool::Occupant;
+use super::pool::{Occupant, Request};
 use super::priority::Priority;
 use crate::Millis;
 use crate::protocol::{Class, JobId};
@@ -41,14 +41,20 @@ pub(super) struct Charge {
     overtaking_count: i32,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub(super) struct Admission {
-    pub admitted_at: Millis,
-    /// Whether the flow had less than its share.
-    pub is_within_share: bool,
-}
+impl Job {
+    fn admit(&mut self, now: Millis, is_within_share: bool) {
+        (self.stage, self.admitted_at) = (Stage::Admitted, now);
+        self.is_within_share = is_within_share;
+    }
 
-impl Admission {
+    /// Returns the class of a new run.
+    pub(super) fn choose_run_class(&self, now: Millis, priority: &Priority) -> Class {
+        match self.is_demoted(now) {
+            true => Class::Idle,
+            false => self.choose_class(priority),
+        }
+    }
+
     pub(super) fn choose_class(&self, priority: &Priority) -> Class {
         match (&priority.flow, self.is_within_share) {
             (Flow::Background, true) => Class::Bulk,
@@ -144,47 +150,40 @@ impl FairQueue {
         (own.overtaking_count as f32)
             < (slot_count / flow_count).max(slot_count - (run_count - own.run_count) as f32)
     }
-
-    /// Removes the next job to admit. `get_work` returns `None` for a job that no longer waits.
-    fn pop_job(
-        &mut self,
-        now: Millis,
-        fleet: &PlatformFleet,
-        get_work: impl Fn(&JobId) -> Option<f32>,
-    ) -> Option<(JobId, Admission)> {
-        loop {
-            let fair_share = fleet.slot_count / self.list_active_flows().count() as f32;
-            let admissible = self.0.iter_mut().filter_map(|(flow, queue)| {
-                let (share, class) = match flow {
-                    Flow::Background => {
-                        ((BACKGROUND_SHARE * fleet.slot_count).floor(), Class::Idle)
-                    }
-                    _ => (fair_share, Class::Bulk),
-                };
-                let is_within_share = (queue.run_count as f32) < share;
-                (queue.has_jobs() && (is_within_share || fleet.get_queue_fill(class) < 1.0))
-                    .then_some((is_within_share, class, queue))
-            });
-            let (is_within_share, _, queue) =
-                admissible.min_by_key(|(is_within_share, class, queue)| {
-                    // Runs that overtake hold slots without lengthening the queues.
-                    let has_share = queue.overtaking_count as f32 >= fair_share;
-                    (!is_within_share, *class, has_share, queue.run_count)
-                })?;
-            if let Some(id) = queue.pop_job(now, &get_work) {
-                return Some((
-                    id,
-                    Admission {
-                        admitted_at: now,
-                        is_within_share,
-                    },
-                ));
-            }
-        }
-    }
 }
 
 impl PlatformFleet {
+    /// Removes the next job to admit, and says whether its flow is within its share. `get_work` returns
+    /// `None` for a job that no longer waits.
+    fn pop_job(
+        &mut self,
+        now: Millis,
+        get_work: impl Fn(&JobId) -> Option<f32>,
+    ) -> Option<(JobId, bool)> {
+        let [has_room, has_idle_room] =
+            [Class::Bulk, Class::Idle].map(|class| self.get_queue_fill(class) < 1.0);
+        let background_share = (BACKGROUND_SHARE * self.slot_count).floor();
+        loop {
+            let fair_share = self.slot_count / self.queue.list_active_flows().count() as f32;
+            let admissible = self.queue.0.iter_mut().filter_map(|(flow, queue)| {
+                let (share, has_room) = match flow {
+                    Flow::Background => (background_share, has_idle_room),
+                    _ => (fair_share, has_room),
+                };
+                let is_over_share = queue.run_count as f32 >= share;
+                // Runs that overtake hold slots without lengthening the queues.
+                let has_overtaken = queue.overtaking_count as f32 >= share;
+                let is_background = *flow == Flow::Background;
+                let rank = (is_over_share, is_background, has_overtaken, queue.run_count);
+                (queue.has_jobs() && (has_room || !is_over_share)).then_some((rank, queue))
+            });
+            let ((is_over_share, ..), queue) = admissible.min_by_key(|(rank, _)| *rank)?;
+            if let Some(id) = queue.pop_job(now, &get_work) {
+                return Some((id, !is_over_share));
+            }
+        }
+    }
+
     /// Returns the queued runs of `class` and of earlier classes, as a share of their limit.
     pub(super) fn get_queue_fill(&self, class: Class) -> f32 {
         // Without slots the quotient is not a number, and `min` returns 1.
@@ -193,23 +192,18 @@ impl PlatformFleet {
     }
 }
 
-/// Whether a new run of `class` takes the slot of `occupant` at once.
-pub(super) fn can_preempt(
-    now: Millis,
-    class: Class,
-    occupant: &Occupant,
-    has_free_slot: bool,
-    mean_work_ms: f32,
-) -> bool {
-    match (class, occupant.class) {
-        (Class::Express | Class::Urgent, Class::Idle) => true,
-        (Class::Bulk, Class::Idle) => !has_free_slot,
-        (Class::Express, Class::Bulk) => {
-            !has_free_slot
-                && now.saturating_sub(occupant.times.leased_at) as f32
-                    <= MAX_VICTIM_AGE_FACTOR * mean_work_ms
+impl Request<'_> {
+    /// Whether the run takes the slot of `occupant` at once.
+    pub(super) fn can_preempt(&self, occupant: &Occupant, has_free_slot: bool) -> bool {
+        let age_ms = (self.now - occupant.times.leased_at) as f32;
+        let is_young = age_ms <= MAX_VICTIM_AGE_FACTOR * self.mean_work_ms;
+        match (self.class, occupant.class) {
+            _ if self.max_queue_ms.is_finite() => false,
+            (Class::Express | Class::Urgent, Class::Idle) => true,
+            (Class::Bulk, Class::Idle) => !has_free_slot,
+            (Class::Express, Class::Bulk) => !has_free_slot && is_young,
+            _ => false,
         }
-        _ => false,
     }
 }
 
@@ -227,45 +221,39 @@ impl Planner {
             overtaking_count: count_through(Class::Urgent),
         };
         if charge != job.charge {
-            let queue = self.queues.entry(job.platform).or_default();
+            let queue = &mut self.fleet.platforms[job.platform].queue;
             queue.count_charge(&std::mem::replace(&mut job.charge, charge), -1);
             queue.count_charge(&job.charge, 1);
         }
     }
 
-    /// Returns the job's admission. Without one, the job waits for [`Self::admit_job`].
+    /// Returns whether the job is admitted. If not, it waits for [`Self::admit_job`].
     pub(super) fn request_admission(
         &mut self,
         now: Millis,
         job: &mut Job,
         priority: &Priority,
-    ) -> Option<Admission> {
-        let has_new_flow = job.charge.flow != priority.flow;
-        if has_new_flow {
+    ) -> bool {
+        if job.charge.flow != priority.flow {
             self.charge_flow(job, Some(&priority.flow));
+            job.is_within_share = false;
         }
-        let admission = match job.stage {
-            Stage::Admitted(admission) => Admission {
-                is_within_share: admission.is_within_share && !has_new_flow,
-                ..admission
-            },
+        // A release's background job that has lost a whole quorum's work is not preempted again.
+        let platform = &mut self.fleet.platforms[job.platform];
+        job.is_within_share |= priority.flow == Flow::Background
+            && job.preempted_work_ms > platform.threshold as f32 * job.work_ms
+            && self.graph.find_owner(job).is_some();
+        match job.stage {
+            Stage::Admitted => {}
             // An earlier planner admitted it.
-            _ if job.runs.iter().any(Run::is_started) => Admission {
-                admitted_at: now,
-                is_within_share: false,
-            },
-            Stage::Waiting => return None,
+            _ if job.has_run(Run::is_started) => job.admit(now, false),
+            Stage::Waiting => {}
             _ => {
                 job.stage = Stage::Waiting;
-                self.queues
-                    .entry(job.platform)
-                    .or_default()
-                    .push_job(job.id, priority);
-                return None;
+                platform.queue.push_job(job.id, priority);
             }
-        };
-        job.stage = Stage::Admitted(admission);
-        Some(admission)
+        }
+        job.stage == Stage::Admitted
     }
 
     /// Admits the next job, if some platform's queues have room.
@@ -277,26 +265,22 @@ impl Planner {
                 .filter(|job| job.stage == Stage::Waiting)?;
             Some(self.estimates.get_expected_work(job.prior))
         };
-        let (id, admission) = self.queues.iter_mut().find_map(|(&platform, queue)| {
-            queue.pop_job(now, &self.fleet.platforms[platform], get_work)
-        })?;
-        self.jobs.reselect_job(id)?.stage = Stage::Admitted(admission);
+        let mut platforms = self.fleet.platforms.iter_mut();
+        let (id, is_within_share) = platforms.find_map(|each| each.pop_job(now, get_work))?;
+        self.jobs.reselect_job(id)?.admit(now, is_within_share);
         self.jobs.pop_dirty_id()
     }
 
     /// Applies a new forecast to the waiting jobs.
     pub(super) fn reorder_queues(&mut self, now: Millis) {
-        self.queues.values_mut().for_each(FairQueue::clear_jobs);
-        for job in self
-            .jobs
-            .list_jobs()
-            .filter(|job| job.stage == Stage::Waiting)
-        {
+        for platform in &mut self.fleet.platforms {
+            platform.queue.clear_jobs();
+        }
+        let jobs = self.jobs.list_jobs();
+        for job in jobs.filter(|job| job.stage == Stage::Waiting) {
             let priority = self.compute_priority(now, job);
-            self.queues
-                .entry(job.platform)
-                .or_default()
-                .push_job(job.id, &priority);
+            let queue = &mut self.fleet.platforms[job.platform].queue;
+            queue.push_job(job.id, &priority);
         }
     }
 
@@ -306,7 +290,7 @@ impl Planner {
             return;
         };
         for run in &job.runs {
-            let RunState::Queued { queued_at, .. } = run.state else {
+            let RunState::Queued(entry) = run.state else {
                 continue;
             };
             let Some(pool) = self.fleet.get_pool(job.platform, run.operator) else {
@@ -322,18 +306,13 @@ impl Planner {
                     .iter()
                     .position(|each| each.operator == run.operator)?;
                 let is_same_release = self.graph.get_release(other) == self.graph.get_release(job);
-                let preempt_at = queued_at
-                    + if is_same_release {
-                        BLOCKED_TIMEOUT_MS
-                    } else {
-                        GRACE_MS
-                    };
-                (other.is_stalled() || other.runs[index].is_overdue).then_some((
-                    preempt_at,
-                    Reverse(occupant.times.leased_at),
-                    other.id,
-                    index,
-                ))
+                let preempt_at = match is_same_release {
+                    true => entry.queued_at + BLOCKED_TIMEOUT_MS,
+                    false => entry.queued_at + GRACE_MS,
+                };
+                let age = Reverse(occupant.times.leased_at);
+                (other.is_stalled() || other.runs[index].is_overdue)
+                    .then_some((preempt_at, age, other.id, index))
             });
             if let Some(victims) = victims.collect::<Option<Vec<_>>>()
                 && let Some((preempt_at, _, id, index)) = victims.into_iter().min()

@@ -6,7 +6,6 @@ use hearth_core::OperatorId;
 use hearth_state::Draw;
 
 use super::Planner;
-use super::admission::can_preempt;
 use super::constants::{
     CONGESTION_COST, OVERDUE_FACTOR, QUEUED_COST_FACTOR, QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
 };
@@ -17,16 +16,9 @@ use super::priority::Priority;
 use super::selection::{Candidate, Goal, Quorum, select_quorum};
 use super::tally::{Tally, list_operators};
 use crate::Millis;
-use crate::protocol::{Class, Requirements, estimate_remaining_ms};
+use crate::protocol::{Class, Requirements};
 
 impl Planner {
-    /// Whether so many operators' limits were exceeded that the build is the cause.
-    pub(super) fn is_over_limit(&self, job: &Job) -> bool {
-        let exceeded_count = job.count_runs(|run| run.exceeded_limit.is_some());
-        exceeded_count >= self.fleet.platforms[job.platform].threshold as usize
-            && exceeded_count > job.hedging.answer_count
-    }
-
     /// Returns what a machine of `operator` must offer, given the limits that the build exceeded.
     pub(super) fn get_requirements(
         &self,
@@ -37,40 +29,30 @@ impl Planner {
         if job.last_error.is_none() {
             return Some(requirements);
         }
-        let own_limit = job.find_run(operator).and_then(|run| run.exceeded_limit);
-        // An operator that restarted a builder since then may have raised a limit that no offer states.
-        if own_limit.is_none_or(|(_, time)| {
-            self.fleet
-                .get_pool(job.platform, operator)
-                .is_none_or(|pool| pool.joined_at <= time)
-        }) {
-            let is_over_limit = self.is_over_limit(job);
-            for run in job
-                .runs
-                .iter()
-                .filter(|run| is_over_limit || run.operator == operator)
-            {
-                if let Some((capacity, _)) = run.exceeded_limit {
-                    Arc::make_mut(&mut requirements)
-                        .exceeded_capacities
-                        .push(capacity);
-                }
-            }
+        let limits = (job.runs.iter()).filter_map(|run| Some((run.operator, run.exceeded_limit?)));
+        // A builder that restarted since then may have raised a limit that no offer states.
+        let pool = self.fleet.get_pool(job.platform, operator);
+        let joined_at = pool.map_or(0, |pool| pool.joined_at);
+        if (limits.clone()).any(|(id, (_, time))| id == operator && time < joined_at) {
+            return Some(requirements);
+        }
+        // If a whole quorum's limits were exceeded, so will those of similar machines be.
+        let threshold = self.fleet.platforms[job.platform].threshold as usize;
+        let is_general = limits.clone().count() >= threshold.max(job.hedging.answer_count + 1);
+        for (_, (capacity, _)) in limits.filter(|(id, _)| is_general || *id == operator) {
+            (Arc::make_mut(&mut requirements).exceeded_capacities).push(capacity);
         }
         Some(requirements)
     }
 
     /// Whether the operator is online, and none of its machines can run the job.
     pub(super) fn is_incapable(&self, job: &Job, operator: OperatorId) -> bool {
+        let Some(needs) = self.get_requirements(job, operator) else {
+            return false;
+        };
+        let mut offers = self.fleet.list_machines(operator).map(|each| &each.offer);
         self.fleet.is_online(operator)
-            && self
-                .get_requirements(job, operator)
-                .is_some_and(|requirements| {
-                    !self.fleet.list_machines(operator).any(|machine| {
-                        machine.offer.platform == requirements.platform
-                            && machine.offer.meets(&requirements)
-                    })
-                })
+            && !offers.any(|offer| offer.platform == needs.platform && offer.meets(&needs))
     }
 
     /// Estimates the operator's run as it is, or else a new one of `class`.
@@ -79,54 +61,31 @@ impl Planner {
         now: Millis,
         job: &Job,
         operator: OperatorId,
-        class: Class,
+        mut class: Class,
     ) -> Option<Timing> {
-        let (class, max_queue_ms) = match job.find_run(operator).map(|run| (run, run.state)) {
+        let mut max_queue_ms = f32::INFINITY;
+        match job.find_run(operator).map(|run| (run, run.state)) {
             Some((run, RunState::Running)) => {
-                let expected_ms = job.work_ms / self.estimates.get_speed(run.machine?);
-                let finish_ms = run.times.estimate_remaining_ms(now, expected_ms);
-                return Some(Timing {
-                    finish_ms,
-                    ..Timing::default()
-                });
+                let finish_ms = (run.times).estimate_remaining_ms(now, job.work_ms / run.speed);
+                return Some(Timing::new(0.0, finish_ms));
             }
-            Some((_, RunState::Completed { .. })) => return Some(Timing::default()),
-            // What was queued after it does not delay it.
-            Some((
-                _,
-                RunState::Queued {
-                    entry,
-                    queued_at,
-                    expected_start_at,
-                },
-            )) if entry.class <= class => (
-                entry.class,
-                estimate_remaining_ms(
-                    (now - queued_at) as f32,
-                    (expected_start_at - queued_at) as f32,
-                ),
-            ),
-            _ => (class, f32::INFINITY),
-        };
-        let (pool, mean_work_ms) = (
-            self.fleet.get_pool(job.platform, operator)?,
-            self.estimates.get_mean_work(),
-        );
+            Some((_, RunState::Completed(_))) => return Some(Timing::new(0.0, 0.0)),
+            // What was queued after it does not delay it. Once it is late, that is trusted less.
+            Some((_, RunState::Queued(entry))) if entry.class <= class => {
+                (class, max_queue_ms) = (entry.class, entry.expected_start_at.abs_diff(now) as f32);
+            }
+            _ => {}
+        }
         let request = Request {
+            now,
             class,
             work_ms: job.work_ms,
             requirements: &*self.get_requirements(job, operator)?,
             max_queue_ms,
+            mean_work_ms: self.estimates.get_mean_work(),
         };
-        pool.estimate_timing(
-            now,
-            &self.fleet.machines,
-            &request,
-            |occupant, has_free_slot| {
-                max_queue_ms.is_infinite()
-                    && can_preempt(now, class, occupant, has_free_slot, mean_work_ms)
-            },
-        )
+        let pool = self.fleet.get_pool(job.platform, operator)?;
+        pool.estimate_timing(&self.fleet.machines, &request)
     }
 
     /// Returns the cheapest quorum, or without `tally` the cheapest single operator.
@@ -136,18 +95,15 @@ impl Planner {
         job: &Job,
         draw: &Draw,
         tally: Option<&Tally>,
-        class: Class,
         priority: &Priority,
     ) -> Quorum {
+        let class = job.choose_run_class(now, priority);
         // A run delays what is queued behind it, which matters where the queue is long.
-        let (fleet, mean_work_ms) = (
-            &self.fleet.platforms[job.platform],
-            self.estimates.get_mean_work(),
-        );
-        let queue_class = if class == Class::Urgent {
-            Class::Bulk
-        } else {
-            class
+        let fleet = &self.fleet.platforms[job.platform];
+        let mean_work_ms = self.estimates.get_mean_work();
+        let queue_class = match class {
+            Class::Urgent => Class::Bulk,
+            _ => class,
         };
         let typical_wait_ms = fleet.backlog.sum_through(queue_class).1 / fleet.slot_count.max(1.0)
             + mean_work_ms / QUEUED_RUNS_PER_SLOT;
@@ -163,11 +119,8 @@ impl Planner {
                     .is_none_or(|run| run.is_pending() || run.state == RunState::Unassigned) => {}
                 _ => return None,
             }
-            let Timing {
-                mut wait_ms,
-                finish_ms,
-                ..
-            } = self.estimate_run(now, job, operator, class)?;
+            let timing = self.estimate_run(now, job, operator, class)?;
+            let (mut wait_ms, finish_ms) = (timing.wait_ms, timing.finish_ms);
             if run.is_some_and(|run| run.is_started()) {
                 return Some(Candidate::Available {
                     cost: 0.0,
@@ -194,49 +147,30 @@ impl Planner {
                     + OVERDUE_FACTOR * job.work_ms * failure_count / (1.0 + failure_count),
             })
         };
-        let list_candidates = || {
-            list_operators(draw).map(|operator| {
-                (
-                    operator,
-                    evaluate_operator(operator).unwrap_or(Candidate::Unusable),
-                )
-            })
-        };
-        let (threshold, build_ms) = (
-            draw.rule.threshold() as usize,
-            job.work_ms / fleet.quorum_speed,
-        );
+        let get_candidate = |id| (id, evaluate_operator(id).unwrap_or(Candidate::Unusable));
+        let list_candidates = || list_operators(draw).map(get_candidate);
+        let threshold = draw.rule.threshold() as usize;
+        let build_ms = job.work_ms / fleet.quorum_speed;
+        let exposure_ms = build_ms - job.get_build_age_ms(now);
         let margin = match class != Class::Idle && priority.due_ms < URGENCY_FACTOR * build_ms {
-            true => compute_loss_margin(
-                threshold,
-                self.estimates
-                    .get_loss_probability(build_ms - job.get_build_age_ms(now)),
-            ),
+            true => {
+                compute_loss_margin(threshold, self.estimates.get_loss_probability(exposure_ms))
+            }
             false => 0,
         };
-        let goal = Goal {
+        let mut goal = Goal {
             threshold: threshold + margin,
             count_threshold: tally.map_or(1, |_| draw.rule.count_threshold()),
             due_ms: priority.due_ms,
-            lateness_cost: if job.is_stalled() {
-                0.0
-            } else {
-                priority.lateness_cost
-            },
+            lateness_cost: f32::from(!job.is_stalled()) * priority.lateness_cost,
         };
         let mut quorum = select_quorum(list_candidates(), &goal);
         // The goal only approximates disputes and later rosters. While the judge disagrees with it,
         // operators are added one at a time.
         if quorum.members.is_empty() {
             let is_open = |(_, candidate): &(_, Candidate)| *candidate != Candidate::Agreed;
-            quorum = select_quorum(
-                list_candidates().filter(is_open),
-                &Goal {
-                    threshold: 1,
-                    count_threshold: 1,
-                    ..goal
-                },
-            );
+            (goal.threshold, goal.count_threshold) = (1, 1);
+            quorum = select_quorum(list_candidates().filter(is_open), &goal);
         }
         quorum
     }

@@ -9,6 +9,10 @@ use super::{LEVELS, Planner, Result};
 use crate::Millis;
 use crate::protocol::JobId;
 
+fn needs_local_build(state: &State<impl Store>, id: &DerivationId) -> Result<bool> {
+    Ok(state.get_derivation(id)?.status == PackageStatus::NeedsLocalBuild)
+}
+
 impl Planner {
     /// Adds the derivation after its open dependencies, or updates its release and its metadata.
     pub(super) fn open_derivation(
@@ -38,10 +42,7 @@ impl Planner {
             for dependency in &derivation.dependencies {
                 match self.graph.get_index(dependency) {
                     Some(index) => dependencies.push(index),
-                    None => {
-                        has_local_input |= state.get_derivation(dependency)?.status
-                            == PackageStatus::NeedsLocalBuild
-                    }
+                    None => has_local_input |= needs_local_build(state, dependency)?,
                 }
             }
             let package = state.get_package(&usage.package)?;
@@ -73,15 +74,9 @@ impl Planner {
         state: &State<impl Store>,
         usage: &DerivationUse,
     ) -> Result<ReleaseIndex> {
-        let DerivationUse {
-            channel,
-            first_sequence,
-            ..
-        } = usage;
-        let logged = (state.get_release(channel, Some(*first_sequence))?).ok_or_else(|| {
-            StoreError::Corrupt(format!(
-                "release {first_sequence} of channel {channel} is missing"
-            ))
+        let (channel, sequence) = (&usage.channel, usage.first_sequence);
+        let logged = (state.get_release(channel, Some(sequence))?).ok_or_else(|| {
+            StoreError::Corrupt(format!("release {sequence} of {channel} is missing"))
         })?;
         let release = self
             .graph
@@ -136,26 +131,18 @@ impl Planner {
         let Some(vertex) = self.graph.remove_vertex(id) else {
             return Ok(());
         };
-        vertex
-            .action
-            .inspect(|action| self.jobs.reselect_action(*action));
-        let mut dependents: Vec<_> = self
-            .graph
-            .list_vertices(&vertex.dependents)
-            .map(|each| each.id)
-            .collect();
+        if let Some(action) = vertex.action {
+            self.jobs.reselect_action(action);
+        }
+        let mut dependents = self.graph.list_ids(&vertex.dependents);
         dependents.retain(|id| state.get_open_derivation(id).is_some());
-        if !dependents.is_empty()
-            && state.get_derivation(id)?.status == PackageStatus::NeedsLocalBuild
-        {
-            for id in &dependents {
-                self.graph
-                    .get_vertex_mut(id)
-                    .into_iter()
-                    .for_each(|each| each.has_local_input = true);
+        let is_local = !dependents.is_empty() && needs_local_build(state, id)?;
+        for id in dependents {
+            self.dirty_derivations.insert(id);
+            if let Some(dependent) = self.graph.get_vertex_mut(&id) {
+                dependent.has_local_input |= is_local;
             }
         }
-        self.dirty_derivations.extend(dependents);
         Ok(())
     }
 
@@ -172,23 +159,19 @@ impl Planner {
         };
         let current = derivation.get_current_action();
         let previous = std::mem::replace(&mut vertex.action, current);
-        let row = current
-            .map(|action| state.get_action(&action))
-            .transpose()?
-            .flatten();
+        let row = current.map_or(Ok(None), |action| state.get_action(&action))?;
         let has_output = row
             .as_ref()
             .is_some_and(|row| row.speculative_outputs.is_some() || !row.bound_outputs.is_empty());
         if std::mem::replace(&mut vertex.has_output, has_output) != has_output {
             let dependents = vertex.dependents.clone();
             self.dirty_derivations
-                .extend(self.graph.list_vertices(&dependents).map(|each| each.id));
+                .extend(self.graph.list_ids(&dependents));
         }
         if previous != current {
-            previous
-                .into_iter()
-                .chain(current)
-                .for_each(|action| self.jobs.reselect_action(action));
+            for action in previous.into_iter().chain(current) {
+                self.jobs.reselect_action(action);
+            }
         }
         match current.zip(row) {
             None => self.request_draw(state, id),
@@ -198,13 +181,7 @@ impl Planner {
                     .get_vertex(&id)
                     .is_some_and(|vertex| self.find_job(vertex).is_some());
                 if matches!(row.status, ActionStatus::Building(_)) && !has_job {
-                    self.open_job(
-                        state,
-                        JobId {
-                            action,
-                            level: Level::Base,
-                        },
-                    )?;
+                    self.open_job(state, JobId::new(action, Level::Base))?;
                 }
                 Ok(())
             }

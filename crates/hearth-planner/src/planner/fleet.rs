@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_api::scheduler::POLL_WAIT_MS;
 use hearth_core::{KeyIndex, OperatorId, Platform};
 
+use super::admission::FairQueue;
 use super::constants::{MAX_POOL_FACTOR, SAMPLE_WINDOW};
 use super::estimates::select_median;
 use super::pool::{Backlog, Machine, Occupant, Pool};
@@ -21,6 +22,8 @@ pub(super) struct QueueEntry {
     pub platform: PlatformIndex,
     pub class: Class,
     pub work_ms: f32,
+    pub queued_at: Millis,
+    pub expected_start_at: Millis,
 }
 
 /// One platform's pools, and their totals under [`MAX_POOL_FACTOR`].
@@ -29,6 +32,7 @@ pub(super) struct PlatformFleet {
     /// Indexed by operator.
     pools: Vec<Pool>,
     pub backlog: Backlog,
+    pub queue: FairQueue,
     /// The threshold of the platform's latest draw rule.
     pub threshold: u32,
     pub slot_count: f32,
@@ -116,13 +120,7 @@ impl Fleet {
             .or_default()
             .insert(key);
         self.dirty_operators.insert(machine.operator, true);
-        self.send_order(
-            machine.node,
-            Order::SetSpeed {
-                machine: key,
-                speed: machine.speed,
-            },
-        );
+        self.send_order(machine.node, Order::SetSpeed(key, machine.speed));
         self.machines
             .resize_with(self.machines.len().max(key.0 as usize + 1), || None);
         self.machines[key.0 as usize] = Some(machine);
@@ -148,13 +146,7 @@ impl Fleet {
             machine.speed = speed;
             self.dirty_operators.entry(machine.operator).or_default();
             let node = machine.node;
-            self.send_order(
-                node,
-                Order::SetSpeed {
-                    machine: key,
-                    speed,
-                },
-            );
+            self.send_order(node, Order::SetSpeed(key, speed));
         }
     }
 
@@ -214,6 +206,11 @@ impl Fleet {
         moved_operators
     }
 
+    /// Whether more than half of a roster of `operator_count` is online.
+    pub(super) fn has_majority(&self, operator_count: usize) -> bool {
+        2 * self.list_operators().count() > operator_count
+    }
+
     pub(super) fn update_totals(&mut self) {
         for platform in &mut self.platforms {
             platform.update_totals(&self.machines);
@@ -251,20 +248,17 @@ impl Fleet {
         pool
     }
 
-    /// `run_count` is 1 to add the entry and -1 to remove it.
+    /// `sign` is 1 to add the entry and -1 to remove it.
     pub(super) fn count_queue_entry(
         &mut self,
         operator: OperatorId,
         entry: &QueueEntry,
-        run_count: i32,
+        sign: i32,
     ) {
         let platform = &mut self.platforms[entry.platform];
-        for backlog in [
-            &mut platform.backlog,
-            &mut platform.pools[operator.0 as usize].backlog,
-        ] {
-            backlog.add_runs(entry.class, run_count, entry.work_ms);
-        }
+        let pool = &mut platform.pools[operator.0 as usize];
+        pool.backlog.add_runs(entry.class, sign, entry.work_ms);
+        platform.backlog.add_runs(entry.class, sign, entry.work_ms);
     }
 
     pub(super) fn send_order(&mut self, node: NodeIndex, order: Order) {

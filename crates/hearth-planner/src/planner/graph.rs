@@ -89,6 +89,10 @@ impl Graph {
             .filter_map(|&index| self.vertices[index as usize].as_ref())
     }
 
+    pub(super) fn list_ids(&self, indexes: &[u32]) -> Vec<DerivationId> {
+        self.list_vertices(indexes).map(|each| each.id).collect()
+    }
+
     /// Returns the vertex that needs the job, if any.
     pub(super) fn find_owner(&self, job: &Job) -> Option<&Vertex> {
         self.get_vertex(&job.derivation)

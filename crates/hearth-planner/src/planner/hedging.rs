@@ -26,7 +26,6 @@ pub(super) struct Hedging {
     min_work_ms: f32,
     /// The number of successful votes that predict the outcome.
     pub answer_count: usize,
-
     /// Until then, the job's runs use only idle slots.
     demoted_until: Millis,
     /// Until then, the job gets no new run.
@@ -68,83 +67,57 @@ impl Hedging {
 impl Job {
     /// Returns how long the job's oldest run has been building.
     pub(super) fn get_build_age_ms(&self, now: Millis) -> f32 {
-        let runs = self
-            .runs
-            .iter()
-            .filter(|run| run.is_started() || run.is_credible);
-        runs.map(|run| run.times.get_build_ms(now))
-            .fold(0.0, f32::max)
+        let runs = (self.runs.iter()).filter(|run| run.is_started() || run.is_credible);
+        runs.fold(0.0, |age_ms, run| run.times.get_build_ms(now).max(age_ms))
     }
 
     /// Gives the upload of each finished rebuild time, before another operator is tried. The output
     /// may never reproduce, so the wait doubles.
     pub(super) fn end_repair_attempts(&mut self, now: Millis) {
-        let attempt_count: u32 = self.runs.iter().map(|run| run.failure_count).sum();
-        for run in self
-            .runs
-            .iter_mut()
-            .filter(|run| matches!(run.state, RunState::Completed { .. } | RunState::Recorded))
-        {
-            run.state = run.count_failure(now);
-            self.hedging.paused_until =
-                now + double_duration(GRACE_MS, attempt_count + 1).min(OVER_LIMIT_RETRY_MS);
+        let pause_ms = double_duration(GRACE_MS, self.count_failures() + 1);
+        for run in &mut self.runs {
+            if matches!(run.state, RunState::Completed(_) | RunState::Recorded) {
+                run.state = run.count_failure(now);
+                self.hedging.paused_until = now + pause_ms.min(OVER_LIMIT_RETRY_MS);
+            }
         }
     }
 
     /// Returns the time from which the run's age counts. It can be in the future.
     fn get_age_origin(&self, run: &Run) -> Millis {
-        let latest_at = run
-            .times
-            .leased_at
-            .saturating_add(self.hedging.fetch_allowance_ms);
-        run.times
-            .build_started_at
-            .map_or(latest_at, |time| time.min(latest_at))
+        let latest_at = (run.times.leased_at).saturating_add(self.hedging.fetch_allowance_ms);
+        latest_at.min(run.times.build_started_at.unwrap_or(latest_at))
     }
 
     /// Sets `work_ms` to the median of what the runs so far imply.
     pub(super) fn update_work(&mut self, now: Millis, estimates: &Estimates) {
         let expected_ms = self.get_expected_work(estimates);
-        let works = self.runs.iter().filter_map(|run| {
-            let speed = estimates.get_speed(run.machine?);
-            match run.state {
-                RunState::Running => Some(expected_ms.max(run.times.get_build_ms(now) * speed)),
-                _ => Some(run.build_ms.filter(|_| run.is_credible)? as f32 * speed),
-            }
+        let works = self.runs.iter().filter_map(|run| match run.state {
+            RunState::Running => Some(expected_ms.max(run.times.get_build_ms(now) * run.speed)),
+            _ => run.get_measured_work(),
         });
         self.work_ms = select_median(works).unwrap_or(expected_ms).max(1.0);
     }
 
     /// Returns the work of the finished runs. The lower median resists runs that were paused.
-    fn measure_work(&self, estimates: &Estimates) -> Option<f32> {
-        let negated_works = (self.runs.iter().filter(|run| run.is_credible))
-            .filter_map(|run| Some(-(run.build_ms? as f32) * estimates.get_speed(run.machine?)));
-        Some(-select_median(negated_works)?)
+    fn measure_work(&self) -> Option<f32> {
+        let works = self.runs.iter().filter_map(Run::get_measured_work);
+        Some(-select_median(works.map(|work_ms| -work_ms))?)
     }
 
     fn get_expected_work(&self, estimates: &Estimates) -> f32 {
-        (self.measure_work(estimates)).unwrap_or_else(|| {
-            estimates
-                .get_expected_work(self.prior)
-                .max(self.hedging.min_work_ms)
-        })
+        let prior_ms = estimates.get_expected_work(self.prior);
+        (self.measure_work()).unwrap_or(prior_ms.max(self.hedging.min_work_ms))
     }
 
     /// Whether the history or a finished run says how long the build takes.
     pub(super) fn has_known_duration(&self, estimates: &Estimates) -> bool {
-        estimates
-            .get_known_work(self.prior)
-            .or_else(|| self.measure_work(estimates))
-            .is_some()
+        estimates.get_known_work(self.prior).is_some() || self.measure_work().is_some()
     }
 
     /// Whether runs are overdue and none has succeeded, as with a recipe that hangs.
     pub(super) fn is_stalled(&self) -> bool {
-        self.hedging.answer_count == 0
-            && self
-                .runs
-                .iter()
-                .any(|run| run.is_started() && run.is_overdue)
+        self.hedging.answer_count == 0 && self.has_run(|run| run.is_started() && run.is_overdue)
     }
 
     /// Whether further runs are unlikely to finish, and so may use only idle slots.
@@ -189,11 +162,7 @@ impl Job {
             time <= now
         };
         let work_ms = self.get_expected_work(estimates);
-        let min_limit_ms = if self.has_known_duration(estimates) {
-            0
-        } else {
-            limits.min_lease_ms
-        };
+        let min_limit_ms = Millis::from(!self.has_known_duration(estimates)) * limits.min_lease_ms;
         let (started_count, answer_count) =
             (self.count_runs(Run::is_started), self.hedging.answer_count);
         let threshold = fleet.platforms[self.platform].threshold as usize;
@@ -201,12 +170,9 @@ impl Job {
             let mut run = self.runs[index];
             let previous = (run.state, run.is_overdue, run.exceeded_limit);
             if run.is_started() {
-                let speed = run
-                    .machine
-                    .map_or(1.0, |machine| estimates.get_speed(machine).min(1.0));
-                let limit_ms =
-                    ((OVERDUE_FACTOR * work_ms / speed) as Millis).saturating_add(GRACE_MS);
-                let limit_ms = double_duration(limit_ms.max(min_limit_ms), run.failure_count);
+                let limit_ms = OVERDUE_FACTOR * work_ms / run.speed.min(1.0) + GRACE_MS as f32;
+                let limit_ms = min_limit_ms.max(limit_ms as Millis);
+                let limit_ms = double_duration(limit_ms, run.failure_count);
                 let origin = self.get_age_origin(&run);
                 let is_in_doubt = answer_count < started_count;
                 let doubling_count =
@@ -240,9 +206,10 @@ impl Job {
                 {
                     let state = run.count_failure(now);
                     run.stop(self.id, fleet, state);
+                    self.last_error = Some("a run was overdue".into());
                 }
             }
-            if matches!(run.state, RunState::Backoff { until } if is_due(until)) {
+            if matches!(run.state, RunState::Backoff(until) if is_due(until)) {
                 run.state = RunState::Unassigned;
             }
             run.exceeded_limit

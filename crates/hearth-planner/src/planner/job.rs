@@ -5,11 +5,11 @@ use std::sync::Arc;
 use hearth_api::scheduler::Task;
 use hearth_core::{DerivationId, KeyIndex, OperatorId, Recipe, Resources};
 
-use super::admission::{Admission, Charge};
+use super::admission::Charge;
 use super::estimates::Prior;
 use super::fleet::{Fleet, PlatformIndex, QueueEntry};
 use super::hedging::{Hedging, compute_backoff_ms};
-use super::pool::StartTimes;
+use super::pool::{Occupant, StartTimes};
 use crate::Millis;
 use crate::protocol::{Class, JobId, Order, Requirements};
 
@@ -17,21 +17,13 @@ use crate::protocol::{Class, JobId, Order, Requirements};
 pub(super) enum RunState {
     /// The operator may be asked.
     Unassigned,
-    Queued {
-        entry: QueueEntry,
-        queued_at: Millis,
-        expected_start_at: Millis,
-    },
+    Queued(QueueEntry),
     Running,
-    /// The builder is done, and the record is not in the log yet.
-    Completed {
-        completed_at: Millis,
-    },
+    /// The builder finished at this time, and the record is not in the log yet.
+    Completed(Millis),
     Recorded,
-    /// The last attempt ended without a record.
-    Backoff {
-        until: Millis,
-    },
+    /// The last attempt ended without a record, and the next may start at this time.
+    Backoff(Millis),
 }
 
 /// An operator's attempts at a job.
@@ -47,6 +39,8 @@ pub(super) struct Run {
     /// Whether it succeeded in a plausible time, and its operator was not suspected.
     pub is_credible: bool,
     pub machine: Option<KeyIndex>,
+    /// The machine's estimated speed when the run started.
+    pub speed: f32,
     pub times: StartTimes,
     pub build_ms: Option<Millis>,
     /// The number of attempts that ended without a record.
@@ -57,11 +51,15 @@ pub(super) struct Run {
 
 impl Run {
     pub(super) fn is_queued(&self) -> bool {
-        matches!(self.state, RunState::Queued { .. })
+        matches!(self.state, RunState::Queued(_))
     }
 
     pub(super) fn is_started(&self) -> bool {
-        matches!(self.state, RunState::Running | RunState::Completed { .. })
+        matches!(self.state, RunState::Running | RunState::Completed(_))
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        self.is_queued() || self.is_started()
     }
 
     /// Whether the planner counts on a record from this run.
@@ -69,15 +67,32 @@ impl Run {
         self.is_queued() || (self.is_started() && !self.is_overdue)
     }
 
+    pub(super) fn get_measured_work(&self) -> Option<f32> {
+        Some(self.build_ms.filter(|_| self.is_credible)? as f32 * self.speed)
+    }
+
     pub(super) fn is_running_on(&self, key: KeyIndex) -> bool {
         self.state == RunState::Running && self.machine == Some(key)
+    }
+
+    /// Tells `fleet` how the run, which is running, occupies its slot.
+    pub(super) fn update_occupant(&self, job: JobId, work_ms: f32, fleet: &mut Fleet) {
+        let occupant = Occupant {
+            job,
+            class: self.class,
+            times: self.times,
+            expected_ms: work_ms / self.speed,
+        };
+        if let Some(machine) = self.machine {
+            fleet.set_occupant(machine, job, Some(occupant));
+        }
     }
 
     /// Takes the run from its queue or its machine, and leaves it in `state`.
     pub(super) fn stop(&mut self, job: JobId, fleet: &mut Fleet, state: RunState) {
         let operator = self.operator;
         match (std::mem::replace(&mut self.state, state), self.machine) {
-            (RunState::Queued { entry, .. }, _) => {
+            (RunState::Queued(entry), _) => {
                 fleet.count_queue_entry(operator, &entry, -1);
                 fleet.send_order(entry.node, Order::Dequeue { job, operator });
             }
@@ -89,9 +104,7 @@ impl Run {
     /// Counts a failed attempt, and returns the state that follows it.
     pub(super) fn count_failure(&mut self, now: Millis) -> RunState {
         self.failure_count += 1;
-        RunState::Backoff {
-            until: now + compute_backoff_ms(self.failure_count - 1),
-        }
+        RunState::Backoff(now + compute_backoff_ms(self.failure_count - 1))
     }
 }
 
@@ -101,7 +114,7 @@ pub(super) enum Stage {
     Drawing,
     /// The job is in its flow's queue.
     Waiting,
-    Admitted(Admission),
+    Admitted,
     /// No mirror has confirmed some input.
     MissingInput,
     /// No operator can take a run now.
@@ -120,6 +133,11 @@ pub(super) struct Job {
     pub stage: Stage,
     pub runs: Vec<Run>,
     pub charge: Charge,
+    pub admitted_at: Millis,
+    /// Whether its flow had less than its share at that time.
+    pub is_within_share: bool,
+    /// The work that its runs had done when they were preempted.
+    pub preempted_work_ms: f32,
     pub hedging: Hedging,
     /// The expected duration on a machine of speed 1.
     pub work_ms: f32,
@@ -153,22 +171,19 @@ pub(super) struct Job {
 }
 
 impl Job {
-    pub(super) fn new(
-        id: JobId,
-        derivation: DerivationId,
-        recipe: Arc<Recipe>,
-        platform: PlatformIndex,
-        prior: Prior,
-    ) -> Self {
+    pub(super) fn new(id: JobId, derivation: DerivationId, recipe: Arc<Recipe>) -> Self {
         Self {
             id,
             derivation,
             recipe,
-            platform,
-            prior,
+            platform: 0,
+            prior: Prior::default(),
             stage: Stage::Drawing,
             runs: Vec::new(),
             charge: Charge::default(),
+            admitted_at: 0,
+            is_within_share: false,
+            preempted_work_ms: 0.0,
             hedging: Hedging::default(),
             work_ms: 0.0,
             expected_finish_at: None,
@@ -193,6 +208,14 @@ impl Job {
         self.runs.iter().filter(|run| predicate(run)).count()
     }
 
+    pub(super) fn has_run(&self, predicate: impl Fn(&Run) -> bool) -> bool {
+        self.runs.iter().any(predicate)
+    }
+
+    pub(super) fn count_failures(&self) -> u32 {
+        self.runs.iter().map(|run| run.failure_count).sum()
+    }
+
     pub(super) fn find_run(&self, operator: OperatorId) -> Option<&Run> {
         self.runs.iter().find(|run| run.operator == operator)
     }
@@ -208,6 +231,7 @@ impl Job {
                 is_overdue: false,
                 is_credible: false,
                 machine: None,
+                speed: 1.0,
                 times: StartTimes::default(),
                 build_ms: None,
                 failure_count: 0,
@@ -221,7 +245,7 @@ impl Job {
     /// Stops the queued and started runs for which `predicate` holds.
     pub(super) fn stop_runs(&mut self, fleet: &mut Fleet, predicate: impl Fn(&Run) -> bool) {
         for run in &mut self.runs {
-            if (run.is_queued() || run.is_started()) && predicate(run) {
+            if run.is_active() && predicate(run) {
                 run.stop(self.id, fleet, RunState::Unassigned);
             }
         }

@@ -7,7 +7,7 @@ use super::Planner;
 use super::constants::{MIN_PLAUSIBLE_SHARE, URGENCY_FACTOR};
 use super::estimates::Agreement;
 use super::job::{Job, Run, RunState};
-use super::tally::list_votes;
+use super::tally::{has_local_output, list_votes};
 use crate::Millis;
 
 impl Planner {
@@ -31,16 +31,12 @@ impl Planner {
                 .find(|run| run.operator == vote.operator)
             {
                 if run.state != RunState::Recorded {
-                    if let RunState::Completed { completed_at } = run.state {
+                    if let RunState::Completed(completed_at) = run.state {
                         self.estimates.add_record_latency(now - completed_at);
                     }
                     let duration_ms = run.build_ms.unwrap_or(now - run.times.leased_at) as f32;
-                    let speed = run
-                        .machine
-                        .filter(|_| run.is_started())
-                        .map(|machine| self.estimates.get_speed(machine));
-                    run.is_credible = is_credible
-                        && speed.is_some_and(|speed| duration_ms * speed >= min_work_ms);
+                    let is_plausible = run.is_started() && duration_ms * run.speed >= min_work_ms;
+                    run.is_credible = is_credible && is_plausible;
                     run.stop(job.id, &mut self.fleet, RunState::Recorded);
                     is_as_planned &= run.is_credible;
                 }
@@ -66,10 +62,7 @@ impl Planner {
 
     pub(super) fn learn_from_job(&mut self, now: Millis, job: &Job, action: &Action) {
         let is_accepted = (action.status, job.id.level) == (ActionStatus::Bound, Level::Base)
-            && !action
-                .bound_outputs
-                .values()
-                .any(|content| content.is_local());
+            && !has_local_output(action);
         let is_voucher = |vote: &RecordSummary| {
             action
                 .get_outcome(vote)
@@ -143,10 +136,7 @@ impl Planner {
     }
 
     fn is_straggling(&self, now: Millis, job: &Job, run: &Run) -> bool {
-        let expected_ms = job.work_ms
-            / run
-                .machine
-                .map_or(1.0, |machine| self.estimates.get_speed(machine));
+        let expected_ms = job.work_ms / run.speed;
         let build_ms = run.times.get_build_ms(now);
         let is_slow = run.state == RunState::Running
             && build_ms > URGENCY_FACTOR * (expected_ms + self.estimates.get_overhead_ms());

@@ -26,20 +26,20 @@ mod storage;
 mod subscriptions;
 mod tally;
 mod task;
+mod tickets;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use hearth_core::{BlobId, BlobRef, DerivationId, KeyIndex, Level, Schedule};
+use hearth_core::{BlobId, BlobRef, DerivationId, Level, Schedule};
 use hearth_state::{Event, Registry, State, Store, StoreError};
 
-use self::admission::FairQueue;
 use self::constants::{GRACE_MS, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS, VERTICES_PER_FORECAST_MS};
 pub use self::estimates::Estimates;
-use self::fleet::{Fleet, PlatformIndex};
+use self::fleet::Fleet;
 use self::graph::Graph;
 use self::job::Job;
 use self::job_table::JobTable;
-pub use self::status::{PlannerCounts, WaitReason};
+pub use self::status::{PlannerCounts, WaitKind, WaitReason};
 pub use self::storage::Replication;
 use self::storage::{Storage, Waiter};
 use self::subscriptions::Subscriptions;
@@ -74,10 +74,7 @@ pub struct Planner {
     /// The vertices that may have a new action.
     dirty_derivations: BTreeSet<DerivationId>,
     jobs: JobTable,
-    queues: BTreeMap<PlatformIndex, FairQueue>,
     fleet: Fleet,
-    /// Reported machines whose delegation is not in the state yet.
-    unknown_machines: BTreeSet<KeyIndex>,
     estimates: Estimates,
     storage: Storage,
     subscriptions: Subscriptions,
@@ -109,13 +106,7 @@ impl Planner {
             planner.open_derivation(now, state, id)?;
         }
         for &action in state.list_open_actions() {
-            planner.open_job(
-                state,
-                JobId {
-                    action,
-                    level: Level::Base,
-                },
-            )?;
+            planner.open_job(state, JobId::new(action, Level::Base))?;
         }
         Ok(planner)
     }
@@ -149,7 +140,8 @@ impl Planner {
             let recipe = state.get_package(&origin.package)?.recipe.clone();
             let platform = self.fleet.add_platform(&recipe.platform);
             let prior = self.estimates.get_prior(&recipe.name, &recipe.compute_id());
-            let mut job = Job::new(id, origin.derivation, recipe, platform, prior);
+            let mut job = Job::new(id, origin.derivation, recipe);
+            (job.platform, job.prior) = (platform, prior);
             job.is_inherited = self.warm_up_deadline.is_some();
             self.jobs.insert_job(Box::new(job), Millis::MAX);
         }
@@ -168,11 +160,8 @@ impl Planner {
                 self.update_thresholds(state.get_registry());
                 self.jobs.reselect_jobs(|_| true);
             }
-            Event::Key(machine) => {
-                if self.unknown_machines.remove(&machine) {
-                    self.fleet.broadcast_order(&Order::Describe { machine });
-                }
-            }
+            // A dispatcher that read the delegation first may have reported the machine already.
+            Event::Key(machine) => self.fleet.broadcast_order(&Order::Describe { machine }),
             Event::Subscription(operator) => self.subscriptions.remove_operator(operator),
             Event::Release {
                 ref channel,
@@ -184,13 +173,7 @@ impl Planner {
             Event::DerivationChanged(id) => drop(self.dirty_derivations.insert(id)),
             Event::DerivationClosed(id) => self.close_derivation(state, &id)?,
             Event::Scheduled(action) | Event::Drawn(action) => {
-                self.open_job(
-                    state,
-                    JobId {
-                        action,
-                        level: Level::Base,
-                    },
-                )?;
+                self.open_job(state, JobId::new(action, Level::Base))?;
             }
             Event::Speculated(action) | Event::Bound(action) | Event::StatusChanged(action, _) => {
                 self.dirty_derivations
@@ -198,10 +181,7 @@ impl Planner {
                 self.jobs.reselect_action(action);
             }
             Event::Record(ref logged) => {
-                let id = JobId {
-                    action: logged.record.action,
-                    level: logged.record.level,
-                };
+                let id = JobId::new(logged.record.action, logged.record.level);
                 if let Some(job) = self.jobs.edit_job(id) {
                     job.has_new_vote = true;
                 }
@@ -250,14 +230,11 @@ impl Planner {
     }
 
     pub fn handle_tick(&mut self, now: Millis, state: &State<impl Store>) -> Result {
-        let has_majority = 2 * self.fleet.list_operators().count()
-            > state.get_registry().get_roster().operators.len();
-        let is_fleet_known = has_majority && now >= self.fleet.last_arrival_at + REVIEW_INTERVAL_MS;
-        if self
-            .warm_up_deadline
-            .take_if(|deadline| now >= *deadline || is_fleet_known)
-            .is_some()
-        {
+        let operator_count = state.get_registry().get_roster().operators.len();
+        let is_fleet_known = self.fleet.has_majority(operator_count)
+            && now >= self.fleet.last_arrival_at + REVIEW_INTERVAL_MS;
+        let is_over = |deadline: &mut Millis| now >= *deadline || is_fleet_known;
+        if self.warm_up_deadline.take_if(is_over).is_some() {
             self.fleet.broadcast_order(&Order::ClearQueues);
             self.broadcast_nodes();
             self.next_forecast_at = now;

@@ -3,23 +3,19 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use hearth_core::{Level, OperatorId};
+use hearth_core::Level;
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
-use super::admission::Admission;
 use super::constants::{DRAW_WINDOW_FACTOR, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS};
 use super::estimates::Agreement;
-use super::fleet::QueueEntry;
-use super::job::{Job, Run, RunState, Stage};
-use super::pool::Occupant;
-use super::priority::Priority;
+use super::job::{Job, Run, Stage};
 use super::selection::Quorum;
 use super::storage::{Replication, Waiter};
-use super::tally::{Tally, list_operators, list_votes};
+use super::tally::{Tally, has_local_output, list_operators, list_votes};
 use super::task::compute_requirements;
 use super::{Planner, Result};
 use crate::Millis;
-use crate::protocol::{Class, JobId, NodeIndex, Order, Ticket};
+use crate::protocol::JobId;
 
 impl Planner {
     pub(super) fn plan_job(&mut self, now: Millis, state: &State<impl Store>, id: JobId) -> Result {
@@ -63,13 +59,8 @@ impl Planner {
                     || (job.is_inherited && self.estimates.is_trusted(operator))
                     || window.contains(&operator))
         };
-        let tally = Tally::new(
-            action,
-            draw,
-            job.id.level,
-            job.id.level < level,
-            is_credible,
-        );
+        let is_disputed = job.id.level < level;
+        let tally = Tally::new(action, draw, job.id.level, is_disputed, is_credible);
         if job.id.level == level {
             return Some((tally, usize::MAX));
         }
@@ -81,7 +72,7 @@ impl Planner {
         ) && tally.get_leader_support() <= 1;
         let has_serial_job = self.jobs.get_job(&JobId { level, ..job.id }).is_some();
         let run_count = tally.count_tolerated_votes(self.limits.dispute_budget as usize);
-        (job.id.level < level && !is_hopeless && !has_serial_job && run_count > 0)
+        (is_disputed && !is_hopeless && !has_serial_job && run_count > 0)
             .then_some((tally, run_count))
     }
 
@@ -108,28 +99,17 @@ impl Planner {
         }
         job.is_voting = tally.is_some();
         let priority = self.compute_priority(now, job);
-        let Some(admission) = self.request_admission(now, job, &priority) else {
+        if !self.request_admission(now, job, &priority) {
             return Ok(true);
-        };
+        }
         if !self.prepare_task(state, job, action)? {
             job.stage = Stage::MissingInput;
             job.stop_runs(&mut self.fleet, Run::is_queued);
             return Ok(true);
         }
-        let class = if job.is_demoted(now) {
-            Class::Idle
-        } else {
-            admission.choose_class(&priority)
-        };
-        let mut quorum = self.choose_quorum(
-            now,
-            job,
-            draw,
-            tally.as_ref().map(|each| &each.0),
-            class,
-            &priority,
-        );
-        if let Some((_, max_run_count)) = tally.filter(|each| each.1 < quorum.members.len()) {
+        let (tally, max_run_count) = tally.unzip();
+        let mut quorum = self.choose_quorum(now, job, draw, tally.as_ref(), &priority);
+        if let Some(max_run_count) = max_run_count.filter(|count| *count < quorum.members.len()) {
             quorum
                 .members
                 .sort_by_key(|member| !job.find_run(member.0).is_some_and(Run::is_pending));
@@ -143,13 +123,9 @@ impl Planner {
             job.reselect_at =
                 now + (quorum.finish_ms as Millis / 2).clamp(REVIEW_INTERVAL_MS, MAX_BACKOFF_MS);
         }
-        self.update_runs(now, job, &quorum, (class, admission), &priority);
+        self.update_runs(now, job, &quorum, &priority);
         self.unblock_runs(now, job);
-        if !job
-            .runs
-            .iter()
-            .any(|run| run.is_queued() || run.is_started())
-        {
+        if !job.has_run(Run::is_active) {
             (job.stage, job.task) = (Stage::Starved, None);
         }
         if job.is_voting && action.status == ActionStatus::Building(Level::Serial) {
@@ -161,24 +137,13 @@ impl Planner {
     /// Finds another derivation that needs the action, and adds the reference operator to a dispute.
     fn update_owner(&self, state: &State<impl Store>, job: &mut Job, action: &Action) {
         if self.graph.find_owner(job).is_none() {
-            job.derivation = state
-                .list_action_derivations(&job.id.action)
-                .pop()
-                .unwrap_or(job.derivation);
+            let mut ids = state.list_action_derivations(&job.id.action);
+            job.derivation = ids.pop().unwrap_or(job.derivation);
         }
-        if let Some(release) = self
-            .graph
-            .get_release(job)
-            .filter(|_| job.stage == Stage::Drawing)
-        {
+        if let (Stage::Drawing, Some(release)) = (job.stage, self.graph.get_release(job)) {
             job.reference_operator = self.graph.releases[&release].reference_operator;
         }
-        if action.status == ActionStatus::Building(Level::Serial)
-            || action
-                .bound_outputs
-                .values()
-                .any(|content| content.is_local())
-        {
+        if action.status == ActionStatus::Building(Level::Serial) || has_local_output(action) {
             job.extra_operators.extend(job.reference_operator.take());
         }
     }
@@ -195,13 +160,7 @@ impl Planner {
             self.learn_from_job(now, job, action);
         }
         if action.status == ActionStatus::Building(Level::Serial) {
-            self.open_job(
-                state,
-                JobId {
-                    level: Level::Serial,
-                    ..job.id
-                },
-            )?;
+            self.open_job(state, JobId::new(job.id.action, Level::Serial))?;
         }
         Ok(())
     }
@@ -217,20 +176,13 @@ impl Planner {
         if !job.is_short_of_operators {
             job.abandon_at = None;
         } else if job.id.level == Level::Base {
-            self.open_job(
-                state,
-                JobId {
-                    level: Level::Serial,
-                    ..job.id
-                },
-            )?;
+            self.open_job(state, JobId::new(job.id.action, Level::Serial))?;
             job.reselect_at = now;
         } else {
             // An outage is waited out. Only a lack of capable machines ends the level.
-            let has_majority =
-                2 * self.fleet.list_operators().count() > draw.latest_rule.table().operator_count();
+            let operator_count = draw.latest_rule.table().operator_count();
             let is_hopeless = job.stage == Stage::Starved
-                && has_majority
+                && self.fleet.has_majority(operator_count)
                 && list_operators(draw).any(|operator| self.is_incapable(job, operator));
             job.abandon_at = is_hopeless.then(|| job.abandon_at.unwrap_or(now + MAX_BACKOFF_MS));
             if job.abandon_at.take_if(|time| *time <= now).is_some() {
@@ -261,17 +213,9 @@ impl Planner {
         operators.retain(|&operator| !self.is_incapable(job, operator));
         job.extra_operators = operators;
         if has_task {
-            let admission = Admission {
-                admitted_at: now,
-                is_within_share: false,
-            };
-            self.update_runs(
-                now,
-                job,
-                &Quorum::default(),
-                (Class::Idle, admission),
-                &self.compute_priority(now, job),
-            );
+            let priority = self.compute_priority(now, job);
+            (job.admitted_at, job.is_within_share) = (now, false);
+            self.update_runs(now, job, &Quorum::default(), &priority);
         }
         job.reselect_at = now + MAX_BACKOFF_MS;
         Ok(!job.extra_operators.is_empty())
@@ -300,146 +244,5 @@ impl Planner {
             }
         }
         Ok(job.task.is_some())
-    }
-
-    /// Stops the runs that are no longer needed, and queues the new ones.
-    fn update_runs(
-        &mut self,
-        now: Millis,
-        job: &mut Job,
-        quorum: &Quorum,
-        (class, admission): (Class, Admission),
-        priority: &Priority,
-    ) {
-        let mut operators = job.extra_operators.clone();
-        operators.extend(quorum.members.iter().map(|member| member.0));
-        let is_decided = job.stage == Stage::Decided;
-        job.stop_runs(&mut self.fleet, |run| {
-            (run.is_queued() || is_decided) && !operators.contains(&run.operator)
-        });
-        // A run in progress follows its job between flows. Demotion affects only new runs.
-        let own_class = admission.choose_class(priority);
-        for run in job
-            .runs
-            .iter_mut()
-            .filter(|run| run.state == RunState::Running)
-        {
-            run.class = if own_class == Class::Idle {
-                own_class
-            } else {
-                run.class.min(class)
-            };
-            if let Some(machine) = run.machine {
-                let expected_ms = job.work_ms / self.estimates.get_speed(machine);
-                self.fleet.set_occupant(
-                    machine,
-                    job.id,
-                    Some(Occupant {
-                        job: job.id,
-                        class: run.class,
-                        times: run.times,
-                        expected_ms,
-                    }),
-                );
-            }
-        }
-        if priority.output_due_ms.is_some() {
-            for operator in self.choose_leads(job, quorum) {
-                job.get_or_add_run(operator).is_lead = true;
-            }
-        }
-        let mut tickets = Vec::new();
-        for operator in operators {
-            let output_due_ms = priority
-                .output_due_ms
-                .filter(|_| job.get_or_add_run(operator).is_lead);
-            let class = if output_due_ms.is_some() && class == Class::Bulk && priority.can_overtake
-            {
-                Class::Urgent
-            } else {
-                class
-            };
-            if let Some(requirements) = self.get_requirements(job, operator)
-                && let Some(node) = self.enqueue_run(now, job, operator, class)
-            {
-                let ticket = Ticket {
-                    operator,
-                    class,
-                    rank: if class == Class::Urgent {
-                        priority.latest_start_at
-                    } else {
-                        admission.admitted_at
-                    },
-                    requirements,
-                    work_ms: job.work_ms as Millis,
-                    deadline_ms: output_due_ms.unwrap_or(priority.due_ms) as Millis,
-                    timeout_ms: self.limits.max_lease_ms,
-                };
-                tickets.push((node, ticket));
-            }
-        }
-        tickets.sort_by_key(|(node, _)| *node);
-        for (group, task) in tickets
-            .chunk_by(|left, right| left.0 == right.0)
-            .zip(job.task.iter().cycle())
-        {
-            let tickets = group.iter().map(|(_, ticket)| ticket.clone()).collect();
-            self.fleet.send_order(
-                group[0].0,
-                Order::Enqueue {
-                    job: job.id,
-                    task: task.clone(),
-                    tickets,
-                },
-            );
-        }
-    }
-
-    /// Returns the node to send a ticket to, unless the run is started or queued in `class`.
-    fn enqueue_run(
-        &mut self,
-        now: Millis,
-        job: &mut Job,
-        operator: OperatorId,
-        class: Class,
-    ) -> Option<NodeIndex> {
-        let is_paused = now < job.hedging.paused_until;
-        let (previous, queued_at) = match job.get_or_add_run(operator).state {
-            RunState::Unassigned if !is_paused => (None, now),
-            // A run that is this late is sent again, so that no lost report stalls an action.
-            RunState::Queued {
-                entry,
-                queued_at,
-                expected_start_at,
-            } if class < entry.class
-                || (class == Class::Idle) != (entry.class == Class::Idle)
-                || now >= expected_start_at + MAX_BACKOFF_MS =>
-            {
-                (Some(entry), queued_at)
-            }
-            _ => return None,
-        };
-        let node = self.fleet.get_pool(job.platform, operator)?.node?;
-        let timing = self.estimate_run(now, job, operator, class)?;
-        if let Some(victim) = timing.victim.and_then(|id| self.jobs.reselect_job(id)) {
-            victim.stop_runs(&mut self.fleet, |run| run.operator == operator);
-        }
-        let entry = QueueEntry {
-            node,
-            platform: job.platform,
-            class,
-            work_ms: job.work_ms,
-        };
-        previous.inspect(|previous| self.fleet.count_queue_entry(operator, previous, -1));
-        self.fleet.count_queue_entry(operator, &entry, 1);
-        let expected_start_at = now + (timing.wait_ms as Millis).min(self.limits.max_lease_ms);
-        let run = job.get_or_add_run(operator);
-        run.class = class;
-        run.state = RunState::Queued {
-            entry,
-            queued_at,
-            expected_start_at,
-        };
-        Some(node)
     }
 }

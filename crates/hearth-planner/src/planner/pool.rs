@@ -95,11 +95,13 @@ pub(super) struct Pool {
 /// A run whose timing is estimated.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Request<'a> {
+    pub now: Millis,
     pub class: Class,
     pub work_ms: f32,
     pub requirements: &'a Requirements,
-    /// The most queued work that is ahead of it.
+    /// The most queued work that is ahead of it. It is finite for a run that is queued already.
     pub max_queue_ms: f32,
+    pub mean_work_ms: f32,
 }
 
 /// Times from now.
@@ -111,6 +113,16 @@ pub(super) struct Timing {
     pub finish_ms: f32,
     /// The run that it would preempt.
     pub victim: Option<JobId>,
+}
+
+impl Timing {
+    pub(super) fn new(wait_ms: f32, finish_ms: f32) -> Self {
+        Self {
+            wait_ms,
+            finish_ms,
+            victim: None,
+        }
+    }
 }
 
 impl Pool {
@@ -127,24 +139,18 @@ impl Pool {
         .filter(|machine| machine.offer.meets(requirements))
     }
 
-    /// Returns `None` if no machine is capable. `can_preempt` is told whether a slot is free.
+    /// Returns `None` if no machine is capable.
     pub(super) fn estimate_timing(
         &self,
-        now: Millis,
         machines: &[Option<Machine>],
         request: &Request,
-        can_preempt: impl Fn(&Occupant, bool) -> bool,
     ) -> Option<Timing> {
         let (queued_count, queued_ms) = self.backlog.sum_through(request.class);
         let has_free_slot = queued_count < self.idle_slot_count;
         let waiting_count = (queued_count + 1).saturating_sub(self.idle_slot_count);
         let waiting_share = (waiting_count as f32 / queued_count.max(1) as f32).min(1.0);
         let queue_ms = (queued_ms * waiting_share / self.total_speed).min(request.max_queue_ms);
-        let mut best = Timing {
-            wait_ms: f32::INFINITY,
-            finish_ms: f32::INFINITY,
-            victim: None,
-        };
+        let mut best = Timing::new(f32::INFINITY, f32::INFINITY);
         let mut consider_slot = |wait_ms: f32, speed: f32, victim| {
             best.wait_ms = best.wait_ms.min(wait_ms);
             if wait_ms + request.work_ms / speed < best.finish_ms {
@@ -164,7 +170,7 @@ impl Pool {
             let victims = machine
                 .occupants
                 .iter()
-                .filter(|each| can_preempt(each, has_free_slot));
+                .filter(|each| request.can_preempt(each, has_free_slot));
             if let Some(victim) = victims.max_by_key(|each| (each.class, each.times.leased_at)) {
                 consider_slot(0.0, machine.speed, Some(victim.job));
                 break;
@@ -172,7 +178,9 @@ impl Pool {
             // A dispatcher starts an express run on any idle machine, however slow.
             if !(request.class == Class::Express && has_free_slot) {
                 for each in &machine.occupants {
-                    let remaining_ms = each.times.estimate_remaining_ms(now, each.expected_ms);
+                    let remaining_ms = each
+                        .times
+                        .estimate_remaining_ms(request.now, each.expected_ms);
                     consider_slot(queue_ms + remaining_ms, machine.speed, None);
                 }
             }

@@ -4,7 +4,7 @@
 //! fair share of the fleet. From that follow each action's latest start, and the demand that waits
 //! for it. Admission orders jobs by both, and selection pays for meeting the due time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::admission::Flow;
 use super::constants::{GRACE_MS, LATENESS_COST, SLACK_SHARE, URGENCY_FACTOR};
@@ -28,7 +28,7 @@ pub(super) struct VertexForecast {
     is_deferred: bool,
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub(super) struct Priority {
     pub flow: Flow,
     pub is_small: bool,
@@ -67,26 +67,17 @@ impl Planner {
 
     pub(super) fn estimate_remainder(&self, now: Millis, vertex: &Vertex) -> Remainder {
         let fleet = &self.fleet.platforms[vertex.platform];
-        let round_count = if vertex.prior.agreement == Agreement::Unanimous {
-            1.0
-        } else {
-            2.0
-        };
-        let build_ms = self.estimates.get_expected_work(vertex.prior) / fleet.quorum_speed;
-        let planned_ms = (self
-            .find_job(vertex)
-            .filter(|job| matches!(job.stage, Stage::Admitted(_))))
-        .and_then(|job| {
-            Some(
-                (job.expected_finish_at?.saturating_sub(now) as f32)
-                    .min(job.work_ms / fleet.quorum_speed),
-            )
-        });
-        let build_ms = planned_ms.unwrap_or(round_count * build_ms);
+        // Runs that disagree need a second round.
+        let round_count = 1.0 + f32::from(vertex.prior.agreement != Agreement::Unanimous);
+        let mut work_ms = round_count * self.estimates.get_expected_work(vertex.prior);
+        if let Some(job) = self.find_job(vertex)
+            && let (Stage::Admitted, Some(time)) = (job.stage, job.expected_finish_at)
+        {
+            work_ms = (time.saturating_sub(now) as f32 * fleet.quorum_speed).min(job.work_ms);
+        }
         Remainder {
-            path_ms: build_ms + self.estimates.get_overhead_ms(),
-            load_ms: build_ms * fleet.quorum_speed * fleet.threshold as f32
-                / fleet.total_speed.max(1.0),
+            path_ms: work_ms / fleet.quorum_speed + self.estimates.get_overhead_ms(),
+            load_ms: work_ms * fleet.threshold as f32 / fleet.total_speed.max(1.0),
         }
     }
 
@@ -105,10 +96,8 @@ impl Planner {
                 || dependencies.clone().any(|each| forecasts[each].is_deferred))
                 && !self.graph.releases[&vertex.release].is_small();
             let own = self.estimate_remainder(now, vertex);
-            let finish_ms = dependencies
-                .map(|each| output_times[each])
-                .fold(0.0, f32::max)
-                + own.path_ms;
+            let input_times = dependencies.map(|each| output_times[each]);
+            let finish_ms = input_times.fold(0.0, f32::max) + own.path_ms;
             output_times[index] = if vertex.has_output { 0.0 } else { finish_ms };
             let remainder = remainders.entry((vertex.release, is_deferred)).or_default();
             remainder.path_ms = remainder.path_ms.max(finish_ms);
@@ -121,12 +110,8 @@ impl Planner {
                 is_deferred,
             };
         }
-        self.graph.releases.retain(|&index, _| {
-            remainders
-                .range((index, false)..=(index, true))
-                .next()
-                .is_some()
-        });
+        let open_releases = BTreeSet::from_iter(remainders.keys().map(|key| key.0));
+        (self.graph.releases).retain(|index, _| open_releases.contains(index));
         // With equal shares, each part finishes when every smaller one has. Deferred parts are last.
         let mut parts: Vec<_> = remainders.into_iter().collect();
         parts.sort_by(|left, right| {
@@ -179,27 +164,15 @@ impl Planner {
             job.work_ms
         };
         let build_ms = work_ms / fleet.quorum_speed;
-        let Some(vertex) = self
-            .graph
-            .find_owner(job)
-            .filter(|_| job.stage != Stage::Decided)
-        else {
+        let owner = self.graph.find_owner(job);
+        let Some(vertex) = owner.filter(|_| job.stage != Stage::Decided) else {
             // Mirrors list the outputs that readers wait for first.
             let repair_index = self.storage.get_repair_index(&job.id);
             return Priority {
-                flow: if repair_index.is_some() {
-                    Flow::Repair
-                } else {
-                    Flow::Background
-                },
-                is_small: false,
-                is_urgent: false,
-                can_overtake: false,
+                flow: repair_index.map_or(Flow::Background, |_| Flow::Repair),
                 latest_start_at: repair_index.map_or(Millis::MAX, |index| index as Millis),
-                demand_per_ms: 0.0,
                 due_ms: URGENCY_FACTOR * build_ms,
-                output_due_ms: None,
-                lateness_cost: 0.0,
+                ..Priority::default()
             };
         };
         let (release, forecast) = (&self.graph.releases[&vertex.release], vertex.forecast);
@@ -229,10 +202,7 @@ impl Planner {
             Flow::Channel(release.channel.clone())
         };
         Priority {
-            can_overtake: self
-                .queues
-                .get(&job.platform)
-                .is_none_or(|queue| queue.can_overtake(&flow, fleet.slot_count)),
+            can_overtake: fleet.queue.can_overtake(&flow, fleet.slot_count),
             flow,
             is_small: release.is_small(),
             is_urgent: latest_start_at <= now,

@@ -2,14 +2,13 @@
 
 use hearth_api::scheduler::RunResult;
 use hearth_core::{KeyIndex, Level};
+use hearth_state::{BuilderKey, State, Store};
 
 use super::hedging::compute_backoff_ms;
 use super::job::{Run, RunState};
+use super::pool::{Machine, Occupant};
 use super::{Planner, Result};
-use hearth_state::{State, Store};
-
-use super::pool::{Machine, Occupant, StartTimes};
-use crate::protocol::{JobId, NodeIndex, Order, Report};
+use crate::protocol::{JobId, MachineEvent, NodeIndex, Offer, Order, Report};
 use crate::{Millis, TICK_INTERVAL_MS};
 
 impl Planner {
@@ -62,72 +61,59 @@ impl Planner {
         node: NodeIndex,
         report: Report,
     ) -> Result {
-        let is_on_node = |key| {
-            self.fleet
-                .get_machine(key)
-                .is_some_and(|machine| machine.node == node)
-        };
-        match report {
-            Report::Online {
-                machine: key,
-                offer,
-                runs,
-            } => {
-                // The dispatcher's copy of the log can be ahead of this one.
-                let Some(operator) = state
-                    .get_registry()
-                    .get_keys()
-                    .get(key.0 as usize)
-                    .map(|key| key.operator)
-                else {
-                    self.unknown_machines.insert(key);
-                    return Ok(());
-                };
-                let speed = self.estimates.get_speed(key);
-                let machine = Machine {
-                    operator,
-                    offer,
-                    node,
-                    speed,
-                    occupants: Vec::new(),
-                };
-                let previous = self.fleet.insert_machine(key, machine);
-                for Occupant { job, .. } in
-                    previous.into_iter().flat_map(|machine| machine.occupants)
-                {
-                    if !runs.iter().any(|run| run.0 == job) {
-                        self.end_run(now, key, job, None);
-                    }
+        let Report(machine, event) = report;
+        let is_on_node = (self.fleet.get_machine(machine)).is_some_and(|known| known.node == node);
+        match event {
+            MachineEvent::Online(offer, runs) => {
+                // An earlier planner may have started the serial level.
+                for (id, _) in runs.iter().filter(|run| run.0.level == Level::Serial) {
+                    self.open_job(state, *id)?;
                 }
-                for (job, build_ms) in runs {
-                    // An earlier planner may have started the serial level.
-                    if job.level == Level::Serial {
-                        self.open_job(state, job)?;
-                    }
-                    self.start_run(now, key, job, build_ms);
+                if let Some(key) = state.get_registry().get_keys().get(machine.0 as usize) {
+                    self.add_machine(now, key, node, offer, &runs);
                 }
-                self.fleet.last_arrival_at = now;
             }
-            Report::Offline { machine } if is_on_node(machine) => self.remove_machine(now, machine),
-            Report::Moved { machine } if is_on_node(machine) => self.fleet.start_move(now, machine),
-            Report::Running {
-                machine,
-                job,
-                build_ms,
-            } if is_on_node(machine) => self.start_run(now, machine, job, build_ms),
-            Report::Ended {
-                machine,
-                job,
-                build_ms,
-                result,
-            } if is_on_node(machine) => self.end_run(now, machine, job, Some((result, build_ms))),
+            MachineEvent::Offline | MachineEvent::Moved if !is_on_node => {}
             // Reports of different nodes arrive in any order, so another's may have replaced this one's.
-            Report::Running { machine, .. } | Report::Ended { machine, .. } => {
-                self.fleet.send_order(node, Order::Describe { machine })
+            _ if !is_on_node => self.fleet.send_order(node, Order::Describe { machine }),
+            MachineEvent::Offline => self.remove_machine(now, machine),
+            MachineEvent::Moved => self.fleet.start_move(now, machine),
+            MachineEvent::Running(id, build_ms) => self.start_run(now, machine, id, build_ms),
+            MachineEvent::Building(id, build_ms) => {
+                self.start_build(now.saturating_sub(build_ms), machine, id);
             }
-            Report::Offline { .. } | Report::Moved { .. } => {}
+            MachineEvent::Ended(id, build_ms, result) => {
+                self.end_run(now, machine, id, Some((result, build_ms)))
+            }
         }
         Ok(())
+    }
+
+    fn add_machine(
+        &mut self,
+        now: Millis,
+        key: &BuilderKey,
+        node: NodeIndex,
+        offer: Offer,
+        runs: &[(JobId, Option<Millis>)],
+    ) {
+        let machine = Machine {
+            operator: key.operator,
+            offer,
+            node,
+            speed: self.estimates.get_speed(key.index),
+            occupants: Vec::new(),
+        };
+        let previous = self.fleet.insert_machine(key.index, machine);
+        for Occupant { job, .. } in previous.into_iter().flat_map(|machine| machine.occupants) {
+            if !runs.iter().any(|run| run.0 == job) {
+                self.end_run(now, key.index, job, None);
+            }
+        }
+        for &(job, build_ms) in runs {
+            self.start_run(now, key.index, job, build_ms);
+        }
+        self.fleet.last_arrival_at = now;
     }
 
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) {
@@ -137,17 +123,10 @@ impl Planner {
         // The machine may be on a node whose report an outdated one replaced.
         self.fleet
             .broadcast_order(&Order::Describe { machine: key });
-        for occupant in self
-            .fleet
-            .remove_machine(key)
-            .into_iter()
-            .flat_map(|machine| machine.occupants)
-        {
-            let runs = self
-                .jobs
-                .reselect_job(occupant.job)
-                .into_iter()
-                .flat_map(|job| &mut job.runs);
+        let machine = self.fleet.remove_machine(key);
+        for occupant in machine.into_iter().flat_map(|machine| machine.occupants) {
+            let job = self.jobs.reselect_job(occupant.job);
+            let runs = job.into_iter().flat_map(|job| &mut job.runs);
             for run in runs.filter(|run| run.is_running_on(key)) {
                 run.state = RunState::Unassigned;
                 if !is_outage {
@@ -159,56 +138,39 @@ impl Planner {
     }
 
     fn start_run(&mut self, now: Millis, key: KeyIndex, id: JobId, build_ms: Option<Millis>) {
-        let Some(&Machine {
-            operator, speed, ..
-        }) = self.fleet.get_machine(key)
+        let (Some(machine), Some(job)) = (self.fleet.get_machine(key), self.jobs.edit_job(id))
         else {
-            return;
-        };
-
-        let Some(job) = self.jobs.edit_job(id) else {
             return self.fleet.cancel_run(key, id);
         };
-        let expected_ms = job.work_ms / speed;
+        let (operator, speed, work_ms) = (machine.operator, machine.speed, job.work_ms);
         let run = job.get_or_add_run(operator);
-        let (is_known, is_adopted) = (
-            run.is_running_on(key),
-            !run.is_queued() && !run.is_running_on(key),
-        );
+        let is_planned = run.is_queued() || run.is_running_on(key);
         match run.state {
-            RunState::Queued { entry, .. } => self.fleet.count_queue_entry(operator, &entry, -1),
-            RunState::Unassigned => {}
-            RunState::Completed { .. } if run.build_ms.is_none() => {}
-            _ if is_known => {}
+            RunState::Queued(entry) => self.fleet.count_queue_entry(operator, &entry, -1),
+            RunState::Completed(_) if run.build_ms.is_none() => {}
+            _ if is_planned || run.state == RunState::Unassigned => {}
             _ => return self.fleet.cancel_run(key, id),
         }
-        let build_started_at = build_ms.map(|build_ms| now.saturating_sub(build_ms));
-        if is_known {
-            run.times.build_started_at = run
-                .times
-                .build_started_at
-                .or(build_started_at.map(|time| time.max(run.times.leased_at)));
-        } else {
-            // An operator must not restart its clock by claiming a run that it was not given.
-            if !is_adopted || run.machine != Some(key) {
-                run.times = StartTimes {
-                    leased_at: build_started_at.unwrap_or(now),
-                    build_started_at,
-                };
-                run.is_overdue = false;
-            }
-            (run.state, run.machine, run.build_ms) = (RunState::Running, Some(key), None);
+        // An operator must not restart its clock by claiming a run that it was not given.
+        if run.is_queued() || run.machine != Some(key) {
+            run.times.leased_at = now.saturating_sub(build_ms.unwrap_or(0));
+            (run.times.build_started_at, run.is_overdue) = (None, false);
         }
-        let occupant = Occupant {
-            job: id,
-            class: run.class,
-            times: run.times,
-            expected_ms,
-        };
-        self.fleet.set_occupant(key, id, Some(occupant));
-        if is_adopted {
+        (run.state, run.build_ms) = (RunState::Running, None);
+        (run.machine, run.speed) = (Some(key), speed);
+        run.update_occupant(id, work_ms, &mut self.fleet);
+        if !is_planned {
             job.reselect_at = 0;
         }
+        build_ms.and_then(|build_ms| self.start_build(now.saturating_sub(build_ms), key, id));
+    }
+
+    fn start_build(&mut self, started_at: Millis, key: KeyIndex, id: JobId) -> Option<()> {
+        let job = self.jobs.edit_job(id)?;
+        let run = job.runs.iter_mut().find(|run| run.is_running_on(key))?;
+        (run.times.build_started_at).get_or_insert(started_at.max(run.times.leased_at));
+        run.update_occupant(id, job.work_ms, &mut self.fleet);
+        Some(())
     }
 
     /// `result` is `None` if the run ended while no dispatcher was attached.
@@ -226,7 +188,7 @@ impl Planner {
         let Some(run) = job.runs.iter_mut().find(|run| run.is_running_on(key)) else {
             return;
         };
-        run.state = RunState::Completed { completed_at: now };
+        run.state = RunState::Completed(now);
         // The log appends nothing for a repeated record, as when a lost output is rebuilt.
         if !job.is_voting {
             job.reselect_at = 0;
@@ -257,8 +219,8 @@ impl Planner {
         });
         run.state = run.count_failure(now);
         // Once a whole quorum has failed, the cause is probably the action and not its operators.
-        let failure_count: u32 = job.runs.iter().map(|run| run.failure_count).sum();
-        let round_count = failure_count / self.fleet.platforms[job.platform].threshold.max(1);
+        let threshold = self.fleet.platforms[job.platform].threshold.max(1);
+        let round_count = job.count_failures() / threshold;
         if let Some(earlier_count) = round_count.checked_sub(1) {
             job.hedging.paused_until = now + compute_backoff_ms(earlier_count);
         }

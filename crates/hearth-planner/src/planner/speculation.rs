@@ -5,7 +5,7 @@
 //! assigned it to a trusted operator and it took a plausible time: a lead's in full, and any other by
 //! half. Votes for other outputs are subtracted. An operator whose outputs lose is no longer trusted.
 
-use hearth_core::{Level, OperatorId};
+use hearth_core::Level;
 use hearth_state::{Action, RecordSummary};
 
 use super::Planner;
@@ -30,8 +30,8 @@ impl Planner {
             .max(1.0) as usize
     }
 
-    /// Returns the members of `quorum` that become leads.
-    pub(super) fn choose_leads(&self, job: &Job, quorum: &Quorum) -> Vec<OperatorId> {
+    /// Makes members of `quorum` leads until the job has enough.
+    pub(super) fn choose_leads(&self, job: &mut Job, quorum: &Quorum) {
         let lead_count = job.count_runs(|run| {
             self.estimates.is_trusted(run.operator)
                 && (run.is_credible
@@ -45,7 +45,9 @@ impl Planner {
         let median_ms = select_median(members.iter().map(|member| member.1));
         members.retain(|member| Some(member.1) <= median_ms);
         members.truncate(self.count_required_votes(job).saturating_sub(lead_count));
-        members.into_iter().map(|member| member.0).collect()
+        for (operator, _) in members {
+            job.get_or_add_run(operator).is_lead = true;
+        }
     }
 
     /// Declares the action's speculative outputs once the rule holds and the mirrors have synced them.

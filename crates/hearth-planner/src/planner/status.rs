@@ -1,15 +1,15 @@
 //! What the planner tells people about its state.
 
 use std::collections::HashMap;
-use std::fmt;
 
-use hearth_core::{DerivationId, Level, Platform, Resources};
+use hearth_core::{DerivationId, Level};
 use hearth_state::{State, Store};
 
 use super::Planner;
 use super::graph::Vertex;
-use super::job::{Job, Run, Stage};
+use super::job::{Job, Run, RunState, Stage};
 use crate::Millis;
+use crate::protocol::Requirements;
 
 /// The most characters of a builder's error that are shown.
 const MAX_ERROR_LENGTH: usize = 300;
@@ -25,110 +25,76 @@ pub struct PlannerCounts {
     pub running_run_count: u64,
 }
 
-/// Why an open derivation has no verdict yet. Texts come from builders: escape them before display.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum WaitReason {
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum WaitKind {
     Dependencies,
     MissingInput,
     Draw,
     Capacity,
-    Building {
-        level: Level,
-        started_count: usize,
-        queued_count: usize,
-        is_overdue: bool,
-    },
-    /// No online machine has the resources or the sandbox profile, or too few operators have one.
-    NoCapableMachine {
-        resources: Resources,
-        profiles: Vec<&'static str>,
-    },
-    OverLimit {
-        operator_count: usize,
-        error: String,
-    },
-    Retrying {
-        error: String,
-    },
-    TooFewOperators {
-        platform: Platform,
-        started_count: usize,
-    },
+    Building,
+    Overdue,
+    /// Too few operators have a machine with the resources and the sandbox profiles.
+    NoCapableMachine,
+    OverLimit,
+    Retrying,
+    TooFewOperators,
 }
 
-impl WaitReason {
-    /// Whether no machine of the current fleet can finish the action.
-    pub fn is_unbuildable(&self) -> bool {
-        matches!(self, Self::NoCapableMachine { .. } | Self::OverLimit { .. })
+impl WaitKind {
+    /// Whether the machines of the current fleet cannot finish the action.
+    pub fn is_unbuildable(self) -> bool {
+        matches!(self, Self::NoCapableMachine | Self::OverLimit)
     }
 }
 
-impl fmt::Display for WaitReason {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Dependencies => write!(formatter, "waiting for its dependencies"),
-            Self::MissingInput => write!(formatter, "waiting until a mirror stores its inputs"),
-            Self::Draw => write!(formatter, "waiting for the log to draw its operators"),
-            Self::Capacity => write!(formatter, "waiting for free slots"),
-            Self::Building {
-                level,
-                started_count,
-                queued_count,
-                is_overdue,
-            } => {
-                let prefix = if *level == Level::Serial {
-                    "escalated to the serial profile; "
-                } else {
-                    ""
-                };
-                let suffix = if *is_overdue {
-                    "; the build takes longer than expected"
-                } else {
-                    ""
-                };
-                write!(
-                    formatter,
-                    "{prefix}{started_count} runs in progress, {queued_count} queued{suffix}"
-                )
-            }
-            Self::NoCapableMachine {
-                resources,
-                profiles,
-            } => {
-                let needs = [
-                    (resources.memory_bytes.div_ceil(1 << 20), "MiB of memory"),
-                    (resources.disk_bytes.div_ceil(1 << 20), "MiB of disk"),
-                    (resources.cpu_count.into(), "CPUs"),
-                ];
-                let needs = needs
-                    .iter()
-                    .filter(|need| need.0 > 0)
-                    .map(|(count, unit)| format!("{count} {unit}"));
-                let needs: Vec<_> = needs
-                    .chain(profiles.iter().map(|name| format!("the {name} profile")))
-                    .collect();
-                write!(
-                    formatter,
-                    "too few operators have a machine with {}",
-                    needs.join(" and ")
-                )
-            }
-            Self::OverLimit {
-                operator_count,
-                error,
-            } => write!(
-                formatter,
-                "the build exceeds the limits of {operator_count} operators, and waits for larger machines: {error}"
-            ),
-            Self::Retrying { error } => write!(formatter, "retrying after an error: {error}"),
-            Self::TooFewOperators {
-                platform,
-                started_count,
-            } => write!(
-                formatter,
-                "too few operators with a builder for {platform} are available; {started_count} runs in progress"
-            ),
-        }
+/// Why an open derivation has no verdict yet.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct WaitReason {
+    pub kind: WaitKind,
+    /// It can hold a builder's error. Escape it before display.
+    pub text: String,
+}
+
+fn describe_requirements(requirements: &Requirements) -> String {
+    let resources = requirements.resources;
+    let amounts = [
+        (resources.memory_bytes.div_ceil(1 << 20), "MiB of memory"),
+        (resources.disk_bytes.div_ceil(1 << 20), "MiB of disk"),
+        (resources.cpu_count.into(), "CPUs"),
+    ];
+    let amounts = amounts.iter().filter(|amount| amount.0 > 0);
+    let mut needs = Vec::from_iter(amounts.map(|(count, unit)| format!("{count} {unit}")));
+    let profiles = requirements.profiles.iter();
+    needs.extend(profiles.map(|profile| format!("the {} profile", profile.get_name())));
+    needs.join(" and ")
+}
+
+fn describe_job(kind: WaitKind, job: &Job) -> String {
+    let [started_count, queued_count] =
+        [Run::is_started, Run::is_queued].map(|predicate| job.count_runs(predicate));
+    let runs = format!("{started_count} runs in progress, {queued_count} queued");
+    let characters = job.last_error.iter().flat_map(|text| text.chars());
+    let error = String::from_iter(characters.take(MAX_ERROR_LENGTH));
+    let text = match (kind, &job.requirements) {
+        (WaitKind::Overdue, _) => format!("{runs}; the build takes longer than expected"),
+        (WaitKind::NoCapableMachine, Some(requirements)) => format!(
+            "too few operators have a machine with {}",
+            describe_requirements(requirements)
+        ),
+        (WaitKind::OverLimit, _) => format!(
+            "the build exceeds the limits of {} operators, and waits for larger machines: {error}",
+            job.count_runs(|run| run.exceeded_limit.is_some())
+        ),
+        (WaitKind::Retrying, _) => format!("retrying after an error: {error}"),
+        (WaitKind::TooFewOperators, _) => format!(
+            "too few operators with a builder for {} are available; {runs}",
+            job.recipe.platform
+        ),
+        _ => runs,
+    };
+    match job.id.level {
+        Level::Base => text,
+        Level::Serial => format!("escalated to the serial profile; {text}"),
     }
 }
 
@@ -158,128 +124,72 @@ impl Planner {
 
     /// Returns `None` for a derivation that is not open.
     pub fn get_wait_reason(&self, id: &DerivationId) -> Option<WaitReason> {
-        self.graph
-            .get_vertex(id)
-            .map(|vertex| self.explain_vertex(vertex))
+        let (kind, job) = self.classify_vertex(self.graph.get_vertex(id)?);
+        let text = match (kind, job) {
+            (WaitKind::MissingInput, _) => "waiting until a mirror stores its inputs".into(),
+            (WaitKind::Draw, _) => "waiting for the log to draw its operators".into(),
+            (WaitKind::Capacity, _) => "waiting for free slots".into(),
+            (_, None) => "waiting for its dependencies".into(),
+            (_, Some(job)) => describe_job(kind, job),
+        };
+        Some(WaitReason { kind, text })
     }
 
-    fn explain_vertex(&self, vertex: &Vertex) -> WaitReason {
+    fn classify_vertex(&self, vertex: &Vertex) -> (WaitKind, Option<&Job>) {
         match (self.find_job(vertex), vertex.action) {
-            (Some(job), _) => self.explain_job(job),
-            (None, None) => WaitReason::Dependencies,
-            (None, action) if action == vertex.requested_action => WaitReason::Draw,
-            (None, Some(_)) => WaitReason::MissingInput,
+            (Some(job), _) => (self.classify_job(job), Some(job)),
+            (None, None) => (WaitKind::Dependencies, None),
+            (None, action) if action == vertex.requested_action => (WaitKind::Draw, None),
+            (None, Some(_)) => (WaitKind::MissingInput, None),
         }
     }
 
-    fn explain_job(&self, job: &Job) -> WaitReason {
+    fn classify_job(&self, job: &Job) -> WaitKind {
         let fleet = &self.fleet.platforms[job.platform];
-        let (started_count, queued_count) = (
-            job.count_runs(Run::is_started),
-            job.count_runs(Run::is_queued),
-        );
-        let building = WaitReason::Building {
-            level: job.id.level,
-            started_count,
-            queued_count,
-            is_overdue: job.is_stalled() || job.is_short_of_operators,
-        };
-        let too_few = || WaitReason::TooFewOperators {
-            platform: job.recipe.platform.clone(),
-            started_count,
-        };
-        let get_error = || {
-            job.last_error
-                .iter()
-                .flat_map(|text| text.chars().take(MAX_ERROR_LENGTH))
-                .collect()
-        };
-        let operator_count = job.count_runs(|run| run.exceeded_limit.is_some());
-        let has_run = |predicate: fn(&Run) -> bool| job.runs.iter().any(predicate);
-        match (job.stage, &job.requirements) {
-            (Stage::Drawing, _) => WaitReason::Draw,
-            (Stage::MissingInput, _) => WaitReason::MissingInput,
-            _ if fleet.slot_count == 0.0 => too_few(),
-            (Stage::Waiting, _) if !job.is_short_of_operators => WaitReason::Capacity,
-            _ if !job.is_short_of_operators && started_count + queued_count > 0 => building,
-            // The quorum may lack only runs that are overdue.
-            _ if has_run(|run| run.is_started() && run.is_overdue)
-                && started_count + queued_count + job.hedging.answer_count
-                    >= fleet.threshold as usize =>
-            {
-                building
-            }
-            _ if operator_count > 0 && job.is_short_of_operators => WaitReason::OverLimit {
-                operator_count,
-                error: get_error(),
-            },
-            _ if job.last_error.is_some() => WaitReason::Retrying { error: get_error() },
-            (_, Some(requirements))
-                if self.fleet.list_operators().any(|operator| {
-                    self.fleet.get_pool(job.platform, operator).is_some()
-                        && self.is_incapable(job, operator)
-                }) =>
-            {
-                WaitReason::NoCapableMachine {
-                    resources: requirements.resources,
-                    profiles: requirements
-                        .profiles
-                        .iter()
-                        .map(|profile| profile.get_name())
-                        .collect(),
-                }
-            }
-            _ => too_few(),
+        let (has_quorum, run_count) = (!job.is_short_of_operators, job.count_runs(Run::is_active));
+        let lacks_only_overdue_runs = job.has_run(|run| run.is_started() && run.is_overdue)
+            && run_count + job.hedging.answer_count >= fleet.threshold as usize;
+        let is_incapable =
+            |id| self.fleet.get_pool(job.platform, id).is_some() && self.is_incapable(job, id);
+        match job.stage {
+            Stage::Drawing => WaitKind::Draw,
+            Stage::MissingInput => WaitKind::MissingInput,
+            _ if fleet.slot_count == 0.0 => WaitKind::TooFewOperators,
+            Stage::Waiting if has_quorum => WaitKind::Capacity,
+            _ if has_quorum && job.is_stalled() => WaitKind::Overdue,
+            _ if has_quorum && run_count > 0 => WaitKind::Building,
+            _ if has_quorum => WaitKind::Retrying,
+            _ if lacks_only_overdue_runs => WaitKind::Overdue,
+            _ if job.has_run(|run| run.exceeded_limit.is_some()) => WaitKind::OverLimit,
+            _ if job.has_run(|run| matches!(run.state, RunState::Backoff(_))) => WaitKind::Retrying,
+            _ if self.fleet.list_operators().any(is_incapable) => WaitKind::NoCapableMachine,
+            _ => WaitKind::TooFewOperators,
         }
     }
 
     /// Predicts the time until each of `ids`, which include their open dependencies, has a verdict.
-    /// Returns `None` if the fleet cannot build one of them, or if none is running within a known duration.
-    pub fn estimate_remaining_ms(
-        &self,
-        now: Millis,
-        ids: impl IntoIterator<Item = DerivationId>,
-    ) -> Option<Millis> {
-        let mut indexes: Vec<_> = ids
-            .into_iter()
-            .filter_map(|id| self.graph.get_index(&id))
-            .collect();
+    /// Returns `None` if the fleet cannot build one of them, or if none is being built on schedule.
+    pub fn estimate_remaining_ms(&self, now: Millis, ids: &[DerivationId]) -> Option<Millis> {
+        let mut indexes = Vec::from_iter(ids.iter().filter_map(|id| self.graph.get_index(id)));
         indexes.sort_unstable();
-        let mut finish_times = HashMap::with_capacity(indexes.len());
+        let mut output_times = HashMap::with_capacity(indexes.len());
         let (mut path_ms, mut load_ms, mut is_advancing) = (0.0f32, 0.0, indexes.is_empty());
         for (index, vertex) in indexes.iter().zip(self.graph.list_vertices(&indexes)) {
-            match self.explain_vertex(vertex) {
-                // In a large release some action always waits for an upload or outlasts its history.
-                WaitReason::MissingInput
-                | WaitReason::Building {
-                    is_overdue: true, ..
+            match self.classify_vertex(vertex) {
+                (WaitKind::Building, Some(job)) if job.has_known_duration(&self.estimates) => {
+                    is_advancing |=
+                        job.has_run(|run| run.is_started() && run.times.build_started_at.is_some());
+                    path_ms = path_ms.max(job.expected_finish_at?.abs_diff(now) as f32);
                 }
-                | WaitReason::Dependencies
-                | WaitReason::Draw
-                | WaitReason::Capacity
-                | WaitReason::Retrying { .. } => {}
-                WaitReason::OverLimit { .. }
-                | WaitReason::NoCapableMachine { .. }
-                | WaitReason::TooFewOperators { .. } => return None,
-                WaitReason::Building { .. } => {
-                    is_advancing |= self.find_job(vertex).is_some_and(|job| {
-                        job.has_known_duration(&self.estimates)
-                            && job.runs.iter().any(Run::is_started)
-                    })
-                }
+                (WaitKind::TooFewOperators, _) => return None,
+                (kind, _) if kind.is_unbuildable() => return None,
+                _ => {}
             }
             let own = self.estimate_remainder(now, vertex);
-            let start_times = vertex
-                .dependencies
-                .iter()
-                .filter_map(|each| finish_times.get(each));
-            let planned_ms = self
-                .find_job(vertex)
-                .and_then(|job| job.expected_finish_at)
-                .map_or(0, |time| time.abs_diff(now));
-            let finish_ms =
-                (start_times.copied().fold(0.0, f32::max) + own.path_ms).max(planned_ms as f32);
-            finish_times.insert(*index, if vertex.has_output { 0.0 } else { finish_ms });
+            let input_times =
+                (vertex.dependencies.iter()).filter_map(|each| output_times.get(each));
+            let finish_ms = input_times.copied().fold(0.0, f32::max) + own.path_ms;
+            output_times.insert(*index, if vertex.has_output { 0.0 } else { finish_ms });
             (path_ms, load_ms) = (path_ms.max(finish_ms), load_ms + own.load_ms);
         }
         is_advancing.then_some(path_ms.max(load_ms) as Millis)

@@ -23,6 +23,10 @@ pub(super) fn list_votes(
         .filter(move |record| record.level == level && record.vote_status.is_counted())
 }
 
+pub(super) fn has_local_output(action: &Action) -> bool {
+    action.bound_outputs.values().any(Content::is_local)
+}
+
 #[derive(Debug, PartialEq)]
 enum Statement {
     /// The contents of the outputs that are still to be decided.

@@ -1,6 +1,6 @@
 //! Hung, slow and stalling runs.
 
-use hearth_planner::WaitReason;
+use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::Installable;
 
 use crate::network::{Ending, Network, Script, create_package, get_name};
@@ -61,13 +61,10 @@ fn a_hung_recipe_holds_few_slots_and_none_once_it_is_removed() {
             network.count_running("hung")
         );
     }
-    assert!(matches!(
-        network.get_reason("staging", "hung"),
-        WaitReason::Building {
-            is_overdue: true,
-            ..
-        }
-    ));
+    assert_eq!(
+        network.get_reason("staging", "hung").kind,
+        WaitKind::Overdue
+    );
     assert_eq!(network.estimate_remaining_ms(), None);
     network.publish("staging", []);
     network.advance(1_000);
@@ -79,17 +76,17 @@ fn operators_that_are_all_building_are_not_too_few() {
     let mut network = create_network_with_hanging_builds(3);
     network.publish("stable", [create_package("hung", &[])]);
     network.advance(120_000);
-    let reason = network.get_reason("stable", "hung").to_string();
+    let reason = network.get_reason("stable", "hung").text;
     assert_eq!(
         reason,
         "3 runs in progress, 0 queued; the build takes longer than expected"
     );
     network.builders[0].is_online = false;
     network.advance(10_000);
-    assert!(matches!(
-        network.get_reason("stable", "hung"),
-        WaitReason::TooFewOperators { .. }
-    ));
+    assert_eq!(
+        network.get_reason("stable", "hung").kind,
+        WaitKind::TooFewOperators
+    );
 }
 
 #[test]

@@ -39,8 +39,8 @@ fn a_build_over_every_limit_is_shown_and_waits_for_larger_machines() {
     );
     let reason = network.get_reason("stable", "browser");
     assert!(
-        reason.is_unbuildable() && reason.to_string().ends_with("its memory limit"),
-        "{reason}"
+        reason.kind.is_unbuildable() && reason.text.ends_with("its memory limit"),
+        "{reason:?}"
     );
     assert_eq!(network.estimate_remaining_ms(), None);
     set_large_builders_online(&mut network, true);
@@ -55,7 +55,7 @@ fn declared_needs_keep_a_build_off_smaller_machines() {
     network.publish("stable", [package.clone()]);
     set_large_builders_online(&mut network, true);
     network.advance(10_000);
-    let reason = network.get_reason("stable", "browser").to_string();
+    let reason = network.get_reason("stable", "browser").text;
     assert_eq!(
         reason,
         "too few operators have a machine with 131072 MiB of memory"

@@ -213,7 +213,7 @@ impl Network {
 
     pub(crate) fn estimate_remaining_ms(&self) -> Option<Millis> {
         self.planner
-            .estimate_remaining_ms(self.now, self.log.state.list_open_derivations())
+            .estimate_remaining_ms(self.now, &self.log.state.list_open_derivations())
     }
 
     pub(crate) fn count_started(&self, name: &str) -> usize {

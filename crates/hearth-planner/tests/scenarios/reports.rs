@@ -1,7 +1,7 @@
 //! The planner and the dispatchers converge although reports of different nodes arrive in any order.
 
 use hearth_core::{DrawPolicy, KeyIndex, OperatorId};
-use hearth_planner::protocol::{Order, Report};
+use hearth_planner::protocol::{MachineEvent, Order, Report};
 use hearth_planner::{Dispatcher, Estimates, Limits, Planner};
 use hearth_state::fixture::UnsignedLog;
 
@@ -58,7 +58,7 @@ fn a_node_that_was_paused_reports_no_machine_whose_poll_timed_out() {
     dispatcher.report_snapshot(1_000);
     assert!(matches!(
         dispatcher.take_reports()[..],
-        [Report::Online { .. }]
+        [Report(_, MachineEvent::Online(..))]
     ));
     dispatcher.handle_tick(15_000);
     dispatcher.report_snapshot(15_000);

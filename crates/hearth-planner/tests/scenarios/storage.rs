@@ -1,6 +1,6 @@
 //! Inputs that are not stored yet, slow to fetch, or lost.
 
-use hearth_planner::WaitReason;
+use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::Installable;
 
 use crate::network::{Network, Script, create_package};
@@ -18,8 +18,8 @@ fn an_action_is_scheduled_only_once_its_input_is_stored() {
     );
     network.advance(100_000);
     assert_eq!(
-        network.get_reason("stable", "program"),
-        WaitReason::MissingInput
+        network.get_reason("stable", "program").kind,
+        WaitKind::MissingInput
     );
     assert_eq!(network.log.state.list_open_actions().len(), 0);
     assert_eq!(network.estimate_remaining_ms(), None);
