@@ -48,6 +48,7 @@ pub struct Offer {
     pub profiles: Vec<SandboxProfile>,
     pub slot_count: u32,
     pub capacity: Resources,
+    pub is_accepting_runs: bool,
 }
 
 impl Offer {

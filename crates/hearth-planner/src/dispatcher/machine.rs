@@ -47,7 +47,6 @@ pub(super) struct Machine {
     pub recent_blobs: RecentBlobs,
     pub sequence: u64,
     pub leases: Vec<Lease>,
-    pub is_accepting_runs: bool,
     pub has_held_poll: bool,
     /// When to answer the held poll or, without one, when the machine is offline.
     pub deadline: Millis,
@@ -61,7 +60,7 @@ impl Machine {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.is_accepting_runs && self.leases.len() < self.offer.slot_count as usize
+        self.offer.is_accepting_runs && self.leases.len() < self.offer.slot_count as usize
     }
 
     pub(super) fn hold_poll(&mut self, now: Millis) {

@@ -123,6 +123,7 @@ impl Dispatcher {
                 .collect(),
             slot_count: poll.slot_count.min(MAX_SLOT_COUNT as u32),
             capacity: poll.capacity,
+            is_accepting_runs: poll.is_accepting_runs,
         };
         let is_new = self
             .machines
@@ -135,13 +136,11 @@ impl Dispatcher {
             recent_blobs: RecentBlobs::default(),
             sequence: 0,
             leases: Vec::new(),
-            is_accepting_runs: true,
             has_held_poll: false,
             deadline: now,
             has_news: false,
         });
         (machine.offer, machine.sequence) = (offer, poll.sequence);
-        machine.is_accepting_runs = poll.is_accepting_runs;
         machine.hold_poll(now);
         let state = self.operators.entry(operator).or_default();
         let report_count = self.reports.len();

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use hearth_core::ChannelName;
+use hearth_core::{ChannelName, OperatorId};
 
 use super::Planner;
 use super::constants::{
@@ -48,8 +48,8 @@ impl Job {
     }
 
     /// Returns the class of a new run.
-    pub(super) fn choose_run_class(&self, now: Millis, priority: &Priority) -> Class {
-        match self.is_demoted(now) {
+    pub(super) fn choose_run_class(&self, priority: &Priority) -> Class {
+        match self.is_demoted() {
             true => Class::Idle,
             false => self.choose_class(priority),
         }
@@ -284,9 +284,33 @@ impl Planner {
         }
     }
 
+    /// Returns the operator whose run keeps the job's own class although the job is demoted. There is
+    /// one such run at a time, so any number of hung recipes hold at most one slot against other work.
+    pub(super) fn protect_run(
+        &mut self,
+        now: Millis,
+        job: &Job,
+        operators: &[OperatorId],
+    ) -> Option<OperatorId> {
+        let is_eligible =
+            |job: &Job| job.needs_protected_run(now) && self.graph.find_owner(job).is_some();
+        let other = self.protected_job.and_then(|id| self.jobs.get_job(&id));
+        if !is_eligible(job)
+            || other.is_some_and(|other| is_eligible(other) && other.has_run(Run::is_active))
+        {
+            return None;
+        }
+        self.protected_job = Some(job.id);
+        let runs = job.runs.iter().filter(|run| run.is_active());
+        let oldest = runs.min_by_key(|run| (run.class, run.is_queued(), run.times.leased_at));
+        oldest
+            .map(|run| run.operator)
+            .or(operators.first().copied())
+    }
+
     /// Frees one slot for each queued run of `job` whose operator has only overdue runs.
     pub(super) fn unblock_runs(&mut self, now: Millis, job: &mut Job) {
-        let Some(requirements) = job.requirements.as_ref().filter(|_| !job.is_demoted(now)) else {
+        let Some(requirements) = job.requirements.as_ref().filter(|_| !job.is_demoted()) else {
             return;
         };
         for run in &job.runs {

@@ -11,7 +11,7 @@ pub(super) const QUEUED_RUNS_PER_SLOT: f32 = 2.5;
 /// for it, and it is too small to delay them.
 pub(super) const MAX_EXPRESS_PACKAGE_COUNT: usize = 32;
 /// Background work gets this share of a saturated fleet, so that it too reaches a verdict.
-pub(super) const BACKGROUND_SHARE: f32 = 1.0 / 64.0;
+pub(super) const BACKGROUND_SHARE: f32 = 1.0 / 256.0;
 /// A small release preempts a run only up to this multiple of the mean build time, which bounds
 /// the lost work and lets every longer build finish.
 pub(super) const MAX_VICTIM_AGE_FACTOR: f32 = 2.0;
@@ -26,12 +26,12 @@ pub(super) const MAX_POOL_FACTOR: f32 = 3.0;
 
 /// The share of a flow's work that is admitted by critical path and not by demand. Long chains then
 /// start before they are urgent, and do not all compete for fast machines at the end.
-pub(super) const CRITICAL_PATH_SHARE: f32 = 0.5;
+pub(super) const CRITICAL_PATH_SHARE: f32 = 0.55;
 /// An action is urgent once it is due within this multiple of its chain's duration: there is no
 /// time left to wait in a queue or to repeat a lost run.
-pub(super) const URGENCY_FACTOR: f32 = 1.75;
+pub(super) const URGENCY_FACTOR: f32 = 1.4;
 /// The share of its slack that an action may use. The rest covers errors of the forecast.
-pub(super) const SLACK_SHARE: f32 = 0.75;
+pub(super) const SLACK_SHARE: f32 = 0.9;
 
 /// A forecast is repeated after one millisecond for this many open derivations, which keeps it to
 /// about 1% of the planner's time.
@@ -41,10 +41,13 @@ pub(super) const VERTICES_PER_FORECAST_MS: usize = 50;
 
 /// The cost, in builds, of a run of mean length behind a queue of typical length. It moves load to
 /// the operators with idle machines.
-pub(super) const CONGESTION_COST: f32 = 4.0;
+pub(super) const CONGESTION_COST: f32 = 10.0;
+/// The weight of a queue's recent mean in that length. A small operator's queue is often empty by
+/// chance, and skipping others in its favor gains no capacity.
+pub(super) const CONGESTION_SMOOTHING: f32 = 0.8;
 /// The cost, in builds, of doubling a release's duration, for the square root of its size. A larger
 /// release is worth more, but each of its actions is less likely to be the last.
-pub(super) const LATENESS_COST: f32 = 80.0;
+pub(super) const LATENESS_COST: f32 = 40.0;
 /// A queued run counts with this share of its cost, so that small changes move no run.
 pub(super) const QUEUED_COST_FACTOR: f32 = 0.65;
 /// Selection reads this multiple of the threshold beyond the shortest passing prefix of the draw.

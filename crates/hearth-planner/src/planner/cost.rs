@@ -7,7 +7,8 @@ use hearth_state::Draw;
 
 use super::Planner;
 use super::constants::{
-    CONGESTION_COST, OVERDUE_FACTOR, QUEUED_COST_FACTOR, QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
+    CONGESTION_COST, HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUED_COST_FACTOR, QUEUED_RUNS_PER_SLOT,
+    URGENCY_FACTOR,
 };
 use super::hedging::compute_loss_margin;
 use super::job::{Job, RunState};
@@ -97,20 +98,17 @@ impl Planner {
         tally: Option<&Tally>,
         priority: &Priority,
     ) -> Quorum {
-        let class = job.choose_run_class(now, priority);
+        let class = job.choose_run_class(priority);
         // A run delays what is queued behind it, which matters where the queue is long.
         let fleet = &self.fleet.platforms[job.platform];
-        let mean_work_ms = self.estimates.get_mean_work();
+        let mean_work_ms = self.estimates.get_mean_work() + self.estimates.get_overhead_ms();
         let queue_class = match class {
             Class::Urgent => Class::Bulk,
             _ => class,
         };
         let typical_wait_ms = fleet.backlog.sum_through(queue_class).1 / fleet.slot_count.max(1.0)
             + mean_work_ms / QUEUED_RUNS_PER_SLOT;
-        let congestion_cost = match self.estimates.is_overhead_bound(job.work_ms) {
-            true => 0.0,
-            false => CONGESTION_COST * (job.work_ms / mean_work_ms).sqrt(),
-        };
+        let congestion_cost = CONGESTION_COST * (job.work_ms / mean_work_ms).sqrt();
         let evaluate_operator = |operator| {
             let run = job.find_run(operator);
             match tally.and_then(|tally| tally.classify_vote(operator)) {
@@ -129,6 +127,10 @@ impl Planner {
             }
             if queue_class != class {
                 wait_ms = self.estimate_run(now, job, operator, queue_class)?.wait_ms;
+            }
+            if queue_class == Class::Bulk {
+                let mean_ms = self.fleet.get_pool(job.platform, operator)?.mean_queue_ms;
+                wait_ms += CONGESTION_SMOOTHING * (mean_ms - wait_ms);
             }
             // A failed run is noticed when it is overdue. It takes one typical run to replace, and
             // about one more build to make up for the skipped operator.
@@ -165,6 +167,14 @@ impl Planner {
             lateness_cost: f32::from(!job.is_stalled()) * priority.lateness_cost,
         };
         let mut quorum = select_quorum(list_candidates(), &goal);
+        // Where replacements become overdue too, several operators are tried at once.
+        if job.hedging.answer_count > 0
+            && job.count_runs(|run| run.is_started() && run.is_overdue)
+                >= HEDGES_PER_DOUBLING as usize
+        {
+            (goal.threshold, goal.count_threshold) = (goal.threshold + 1, goal.count_threshold + 1);
+            quorum.members = select_quorum(list_candidates(), &goal).members;
+        }
         // The goal only approximates disputes and later rosters. While the judge disagrees with it,
         // operators are added one at a time.
         if quorum.members.is_empty() {

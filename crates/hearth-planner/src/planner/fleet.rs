@@ -195,6 +195,7 @@ impl Fleet {
                 let joined_at = if has_new_machine { now } else { pool.joined_at };
                 *pool = Pool {
                     backlog: pool.backlog,
+                    mean_queue_ms: pool.mean_queue_ms,
                     joined_at,
                     ..current
                 };
@@ -209,6 +210,15 @@ impl Fleet {
     /// Whether more than half of a roster of `operator_count` is online.
     pub(super) fn has_majority(&self, operator_count: usize) -> bool {
         2 * self.list_operators().count() > operator_count
+    }
+
+    pub(super) fn sample_queues(&mut self) {
+        for pool in self.platforms.iter_mut().flat_map(|each| &mut each.pools) {
+            let queue_ms = pool.backlog.sum_through(Class::Bulk).1 / pool.total_speed;
+            if queue_ms.is_finite() {
+                pool.mean_queue_ms += (queue_ms - pool.mean_queue_ms) / SAMPLE_WINDOW;
+            }
+        }
     }
 
     pub(super) fn update_totals(&mut self) {

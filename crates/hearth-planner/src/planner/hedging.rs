@@ -19,15 +19,15 @@ use crate::{Limits, Millis};
 #[derive(Debug, Default)]
 pub(super) struct Hedging {
     /// The number of runs that became overdue before half had finished.
-    hedged_run_count: u32,
+    pub hedged_run_count: u32,
     /// The time that a run may spend on its inputs without getting older.
     fetch_allowance_ms: Millis,
     /// The work that a stopped run had done without finishing.
     min_work_ms: f32,
     /// The number of successful votes that predict the outcome.
     pub answer_count: usize,
-    /// Until then, the job's runs use only idle slots.
-    demoted_until: Millis,
+    /// When one run of a demoted job may keep its slot again.
+    protected_from: Millis,
     /// Until then, the job gets no new run.
     pub paused_until: Millis,
 }
@@ -121,20 +121,25 @@ impl Job {
     }
 
     /// Whether further runs are unlikely to finish, and so may use only idle slots.
-    pub(super) fn is_demoted(&self, now: Millis) -> bool {
-        self.is_stalled() || (self.hedging.answer_count == 0 && now < self.hedging.demoted_until)
+    pub(super) fn is_demoted(&self) -> bool {
+        self.is_stalled() || (self.hedging.answer_count == 0 && self.hedging.min_work_ms > 0.0)
+    }
+
+    /// Whether a demoted job is due to show that it is only a long build.
+    pub(super) fn needs_protected_run(&self, now: Millis) -> bool {
+        self.is_demoted() && !self.is_stalled() && now >= self.hedging.protected_from
     }
 
     /// Stops the operator's overdue run for the sake of other work. If no run of a similar age
-    /// remains, the job is demoted for a while, and its next attempt gets longer.
+    /// remains, the job is demoted, and after a while it gets a longer attempt.
     pub(super) fn preempt_overdue_run(&mut self, now: Millis, index: usize, fleet: &mut Fleet) {
         let get_age_ms = |run: &Run| now.saturating_sub(self.get_age_origin(run));
         let age_ms = get_age_ms(&self.runs[index]);
         if self.count_runs(|run| run.is_started() && get_age_ms(run) + GRACE_MS >= age_ms) == 1 {
             self.hedging.min_work_ms = self.hedging.min_work_ms.max(age_ms as f32);
             self.hedging.hedged_run_count = 0;
-            let until = now + (OVERDUE_FACTOR * age_ms as f32) as Millis;
-            self.hedging.demoted_until = self.hedging.demoted_until.max(until);
+            let time = now + (OVERDUE_FACTOR * age_ms as f32) as Millis;
+            self.hedging.protected_from = self.hedging.protected_from.max(time);
         }
         self.runs[index].stop(self.id, fleet, RunState::Unassigned);
     }
@@ -145,7 +150,7 @@ impl Job {
             self.preempt_overdue_run(now, index, fleet);
         }
         self.stop_runs(fleet, |_| true);
-        self.hedging.paused_until = self.hedging.demoted_until;
+        self.hedging.paused_until = self.hedging.protected_from;
     }
 
     /// Marks overdue runs, cancels useless ones and ends backoffs. Returns when to look again.

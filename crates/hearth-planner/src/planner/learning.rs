@@ -53,8 +53,9 @@ impl Planner {
             false => unassigned_count.min((min_work_ms <= 0.0).into()),
         };
         // The first answer shows how long the build takes.
-        is_as_planned &=
-            std::mem::replace(&mut job.hedging.answer_count, answer_count) > 0 || answer_count == 0;
+        if std::mem::replace(&mut job.hedging.answer_count, answer_count) == 0 && answer_count > 0 {
+            (job.hedging.hedged_run_count, is_as_planned) = (0, false);
+        }
         if !is_as_planned || !job.runs.iter().any(Run::is_pending) {
             job.reselect_at = 0;
         }

@@ -74,6 +74,8 @@ pub struct Planner {
     /// The vertices that may have a new action.
     dirty_derivations: BTreeSet<DerivationId>,
     jobs: JobTable,
+    /// The one demoted job of which a run may keep its slot.
+    protected_job: Option<JobId>,
     fleet: Fleet,
     estimates: Estimates,
     storage: Storage,
@@ -246,6 +248,7 @@ impl Planner {
         if now >= self.next_review_at {
             self.next_review_at = now + REVIEW_INTERVAL_MS;
             self.storage.repeat_queries();
+            self.fleet.sample_queues();
             if std::mem::take(&mut self.fleet.has_new_machine) {
                 self.jobs.reselect_jobs(|job| job.is_short_of_operators);
             }

@@ -3,7 +3,7 @@
 use hearth_api::scheduler::POLL_WAIT_MS;
 use hearth_core::{KeyIndex, OperatorId};
 
-use super::constants::MAX_SCANNED_MACHINE_COUNT;
+use super::constants::{MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT};
 use crate::Millis;
 use crate::protocol::{
     CLASS_COUNT, Class, JobId, NodeIndex, Offer, Requirements, estimate_remaining_ms,
@@ -20,6 +20,12 @@ impl StartTimes {
     /// Returns 0 until the start of the build is reported.
     pub(super) fn get_build_ms(&self, now: Millis) -> f32 {
         self.build_started_at.map_or(0, |time| now - time) as f32
+    }
+
+    /// Returns how long an unfinished fetch is known to have taken.
+    fn get_fetch_ms(&self, now: Millis) -> f32 {
+        let fetch_ms = (now - self.leased_at).saturating_sub(POLL_WAIT_MS);
+        self.build_started_at.map_or(fetch_ms as f32, |_| 0.0)
     }
 
     pub(super) fn estimate_remaining_ms(&self, now: Millis, expected_ms: f32) -> f32 {
@@ -52,9 +58,8 @@ pub(super) struct Machine {
 
 impl Machine {
     pub(super) fn count_idle_slots(&self) -> u32 {
-        self.offer
-            .slot_count
-            .saturating_sub(self.occupants.len() as u32)
+        let slot_count = self.offer.slot_count * u32::from(self.offer.is_accepting_runs);
+        slot_count.saturating_sub(self.occupants.len() as u32)
     }
 }
 
@@ -88,6 +93,8 @@ pub(super) struct Pool {
     /// The sum of the slots' speeds.
     pub total_speed: f32,
     pub backlog: Backlog,
+    /// The moving mean of the time that the backlog would take.
+    pub mean_queue_ms: f32,
     /// When a machine last came online or changed its offer.
     pub joined_at: Millis,
 }
@@ -161,6 +168,10 @@ impl Pool {
             .list_capable_machines(machines, request.requirements)
             .enumerate()
         {
+            if !machine.offer.is_accepting_runs {
+                consider_slot(queue_ms + MAX_BACKOFF_MS as f32, machine.speed, None);
+                continue;
+            }
             if machine.count_idle_slots() > 0 || index == MAX_SCANNED_MACHINE_COUNT {
                 consider_slot(queue_ms, machine.speed, None);
                 if has_free_slot || index == MAX_SCANNED_MACHINE_COUNT {
@@ -181,7 +192,9 @@ impl Pool {
                     let remaining_ms = each
                         .times
                         .estimate_remaining_ms(request.now, each.expected_ms);
-                    consider_slot(queue_ms + remaining_ms, machine.speed, None);
+                    // A fetch that has taken long is expected to take as long again.
+                    let fetch_ms = each.times.get_fetch_ms(request.now);
+                    consider_slot(queue_ms + fetch_ms + remaining_ms, machine.speed, None);
                 }
             }
         }

@@ -3,7 +3,7 @@
 //! That many of the quorum's runs are its *leads*, which go ahead of the queues. The draw picks them
 //! from the faster half, so colluders cannot win them with fast machines. A vote counts if the planner
 //! assigned it to a trusted operator and it took a plausible time: a lead's in full, and any other by
-//! half. Votes for other outputs are subtracted. An operator whose outputs lose is no longer trusted.
+//! a quarter. Votes for other outputs are subtracted. An operator whose outputs lose is no longer trusted.
 
 use hearth_core::Level;
 use hearth_state::{Action, RecordSummary};
@@ -33,15 +33,16 @@ impl Planner {
     /// Makes members of `quorum` leads until the job has enough.
     pub(super) fn choose_leads(&self, job: &mut Job, quorum: &Quorum) {
         let lead_count = job.count_runs(|run| {
-            self.estimates.is_trusted(run.operator)
-                && (run.is_credible
-                    || (run.is_lead && run.is_pending() && quorum.contains(run.operator)))
+            run.is_lead
+                && self.estimates.is_trusted(run.operator)
+                && (run.is_credible || (run.is_pending() && quorum.contains(run.operator)))
         });
         let mut members = quorum.members.clone();
         members.retain(|&(operator, _)| {
             self.estimates.is_trusted(operator)
                 && job.find_run(operator).is_none_or(|run| !run.is_lead)
         });
+
         let median_ms = select_median(members.iter().map(|member| member.1));
         members.retain(|member| Some(member.1) <= median_ms);
         members.truncate(self.count_required_votes(job).saturating_sub(lead_count));
@@ -69,7 +70,7 @@ impl Planner {
             let run = job
                 .find_run(vote.operator)
                 .filter(|run| run.is_credible && self.estimates.is_trusted(run.operator))?;
-            Some((vote.outcome_index, if run.is_lead { 1.0 } else { 0.5 }))
+            Some((vote.outcome_index, if run.is_lead { 1.0 } else { 0.25 }))
         };
         let votes = Vec::from_iter(list_votes(action, Level::Base).filter_map(weigh_vote));
         let compute_margin = |outcome| {

@@ -5,7 +5,7 @@ use hearth_core::OperatorId;
 use super::Planner;
 use super::constants::MAX_BACKOFF_MS;
 use super::fleet::QueueEntry;
-use super::job::{Job, RunState, Stage};
+use super::job::{Job, Run, RunState, Stage};
 use super::priority::Priority;
 use super::selection::Quorum;
 use crate::Millis;
@@ -27,10 +27,16 @@ impl Planner {
             (run.is_queued() || is_decided) && !operators.contains(&run.operator)
         });
         // A run in progress follows its job between flows. Demotion affects only new runs.
-        let class = job.choose_run_class(now, priority);
-        let is_idle = job.choose_class(priority) == Class::Idle;
+        let (own_class, run_class) = (job.choose_class(priority), job.choose_run_class(priority));
+        let protected_operator = self.protect_run(now, job, &operators);
+        let get_class = |run: &Run| match own_class {
+            Class::Idle => Class::Idle,
+            _ if Some(run.operator) == protected_operator => Class::Bulk,
+            _ if run.is_active() => run.class.min(run_class),
+            _ => run_class,
+        };
         for run in (job.runs.iter_mut()).filter(|run| run.state == RunState::Running) {
-            run.class = if is_idle { class } else { run.class.min(class) };
+            run.class = get_class(run);
             run.update_occupant(job.id, job.work_ms, &mut self.fleet);
         }
         if priority.output_due_ms.is_some() {
@@ -38,7 +44,8 @@ impl Planner {
         }
         let mut tickets = Vec::new();
         for operator in operators {
-            let is_lead = job.get_or_add_run(operator).is_lead;
+            let run = job.get_or_add_run(operator);
+            let (class, is_lead) = (get_class(run), run.is_lead);
             let (class, due_ms) = match priority.output_due_ms.filter(|_| is_lead) {
                 Some(due_ms) if class == Class::Bulk && priority.can_overtake => {
                     (Class::Urgent, due_ms)
@@ -103,7 +110,7 @@ impl Planner {
             node,
             platform: job.platform,
             class,
-            work_ms: job.work_ms,
+            work_ms: job.work_ms + self.estimates.get_overhead_ms(),
             queued_at: previous.map_or(now, |entry| entry.queued_at),
             expected_start_at: now + (timing.wait_ms as Millis).min(self.limits.max_lease_ms),
         };

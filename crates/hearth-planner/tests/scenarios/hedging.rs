@@ -167,6 +167,16 @@ fn a_builder_that_never_stops_fetching_is_replaced() {
 }
 
 #[test]
+fn a_builder_that_never_accepts_a_run_is_skipped() {
+    for index in 0..4 {
+        let mut network = Network::new(4, |_, _| Script::QUICK);
+        network.builders[index].poll.is_accepting_runs = false;
+        network.publish("stable", [create_package("program", &[])]);
+        network.wait_for_status("stable", "program", Installable, 5_000);
+    }
+}
+
+#[test]
 fn the_estimate_follows_a_known_build() {
     let mut network = Network::new(3, |_, _| Script::with_build_ms(60_000));
     let mut package = create_package("program", &[]);
