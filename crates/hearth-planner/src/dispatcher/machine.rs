@@ -12,6 +12,10 @@ use crate::protocol::{JobId, MachineEvent, Offer, Report, SpeedKey};
 /// How long a machine may have no poll in flight before it is offline.
 pub(super) const OFFLINE_TIMEOUT_MS: Millis = 2_500;
 
+/// Assignments beyond this many closure nodes wait for the next poll, so that a response of about a
+/// megabyte crosses a home link before the poll times out.
+const MAX_RESPONSE_NODE_COUNT: usize = 4_000;
+
 #[derive(Debug)]
 pub(super) struct Lease {
     pub id: LeaseId,
@@ -76,16 +80,19 @@ impl Machine {
     pub(super) fn answer_poll(&mut self, now: Millis) -> PollResponse {
         self.release_poll(now);
         self.has_news = false;
-        let mut response = PollResponse::default();
+        let (mut response, mut node_count) = (PollResponse::default(), 0);
         for lease in &self.leases {
             match &lease.undelivered {
                 _ if lease.is_cancelled => response.cancelled_leases.push(lease.id),
-                Some((task, timeout_ms)) => response.assignments.push(Assignment {
-                    lease: lease.id,
-                    timeout_ms: *timeout_ms,
-                    task: task.clone(),
-                }),
-                None => {}
+                Some((task, timeout_ms)) if node_count < MAX_RESPONSE_NODE_COUNT => {
+                    node_count += task.closure.len();
+                    response.assignments.push(Assignment {
+                        lease: lease.id,
+                        timeout_ms: *timeout_ms,
+                        task: task.clone(),
+                    });
+                }
+                _ => {}
             }
         }
         response

@@ -7,8 +7,8 @@ use hearth_state::Draw;
 
 use super::Planner;
 use super::constants::{
-    CONGESTION_COST, HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUED_COST_FACTOR, QUEUED_RUNS_PER_SLOT,
-    URGENCY_FACTOR,
+    CONGESTION_COST, CONGESTION_SMOOTHING, HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUED_COST_FACTOR,
+    QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
 };
 use super::hedging::compute_loss_margin;
 use super::job::{Job, RunState};
