@@ -67,8 +67,8 @@ pub(super) struct Fleet {
     move_deadlines: BTreeMap<KeyIndex, Millis>,
     /// The operators whose pools are outdated, and whether a machine joined.
     dirty_operators: BTreeMap<OperatorId, bool>,
-    /// Whether a machine has come online since the flag was last cleared.
-    pub has_new_machine: bool,
+    /// How often an operator has gained a machine since the count was last cleared.
+    pub arrival_count: usize,
     pub last_arrival_at: Millis,
     pub last_departure_at: Millis,
     pub orders: Vec<(NodeIndex, Order)>,
@@ -182,7 +182,7 @@ impl Fleet {
     pub(super) fn refresh_pools(&mut self, now: Millis) -> BTreeSet<OperatorId> {
         let (mut moved_operators, mut has_new_size) = (BTreeSet::new(), false);
         while let Some((operator, has_new_machine)) = self.dirty_operators.pop_first() {
-            self.has_new_machine |= has_new_machine;
+            self.arrival_count += usize::from(has_new_machine);
             for (platform, &index) in &self.platform_indexes {
                 let current = self.create_pool(operator, platform);
                 let pools = &mut self.platforms[index].pools;

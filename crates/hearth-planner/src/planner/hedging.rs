@@ -122,7 +122,11 @@ impl Job {
 
     /// Whether further runs are unlikely to finish, and so may use only idle slots.
     pub(super) fn is_demoted(&self) -> bool {
-        self.is_stalled() || (self.hedging.answer_count == 0 && self.hedging.min_work_ms > 0.0)
+        self.is_stalled() || self.was_preempted_while_stalled()
+    }
+
+    pub(super) fn was_preempted_while_stalled(&self) -> bool {
+        self.hedging.answer_count == 0 && self.hedging.min_work_ms > 0.0
     }
 
     /// Whether a demoted job is due to show that it is only a long build.

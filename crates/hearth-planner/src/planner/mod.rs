@@ -37,7 +37,7 @@ use self::constants::{GRACE_MS, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS, VERTICES_PER
 pub use self::estimates::Estimates;
 use self::fleet::Fleet;
 use self::graph::Graph;
-use self::job::Job;
+use self::job::{Job, Stage};
 use self::job_table::JobTable;
 pub use self::status::{PlannerCounts, WaitKind, WaitReason};
 pub use self::storage::Replication;
@@ -249,8 +249,13 @@ impl Planner {
             self.next_review_at = now + REVIEW_INTERVAL_MS;
             self.storage.repeat_queries();
             self.fleet.sample_queues();
-            if std::mem::take(&mut self.fleet.has_new_machine) {
-                self.jobs.reselect_jobs(|job| job.is_short_of_operators);
+            let arrival_count = std::mem::take(&mut self.fleet.arrival_count);
+            // After an outage, the queued runs that replace the absent operators are not needed.
+            let is_recovery = arrival_count.pow(2) > self.fleet.list_operators().count();
+            if arrival_count > 0 {
+                self.jobs.reselect_jobs(|job| {
+                    job.is_short_of_operators || (is_recovery && job.stage == Stage::Admitted)
+                });
             }
         }
         if now >= self.next_sweep_at {

@@ -26,13 +26,14 @@ impl Planner {
         job.stop_runs(&mut self.fleet, |run| {
             (run.is_queued() || is_decided) && !operators.contains(&run.operator)
         });
-        // A run in progress follows its job between flows. Demotion affects only new runs.
+        // A run in progress follows its job between flows. A stall demotes only new runs.
         let (own_class, run_class) = (job.choose_class(priority), job.choose_run_class(priority));
         let protected_operator = self.protect_run(now, job, &operators);
+        let was_preempted = job.was_preempted_while_stalled();
         let get_class = |run: &Run| match own_class {
             Class::Idle => Class::Idle,
             _ if Some(run.operator) == protected_operator => Class::Bulk,
-            _ if run.is_active() => run.class.min(run_class),
+            _ if run.is_active() && !was_preempted => run.class.min(run_class),
             _ => run_class,
         };
         for run in (job.runs.iter_mut()).filter(|run| run.state == RunState::Running) {

@@ -16,7 +16,7 @@ fn create_network_with_hanging_builds(operator_count: u32) -> Network {
 
 #[test]
 fn hung_recipes_delay_no_other_release() {
-    for (operator_count, hung_count) in [(3, 1), (5, 1), (5, 4), (16, 6)] {
+    for (operator_count, hung_count) in [(3, 1), (5, 1), (5, 4), (5, 12), (8, 3), (16, 6)] {
         let mut network = create_network_with_hanging_builds(operator_count);
         let hung_packages =
             (0..hung_count).map(|index| create_package(&format!("hung-{index}"), &[]));
