@@ -234,6 +234,7 @@ impl Execution<'_> {
                 mounted.replace_root(job, root);
                 let build = Build {
                     target: Target::Root,
+                    outputs: &BTreeMap::new(),
                     script,
                     environment: &BTreeMap::new(),
                     root: job.root.as_str(),
@@ -295,6 +296,7 @@ impl Execution<'_> {
             .collect();
         let build = Build {
             target: Target::Package(recipe.name.as_str()),
+            outputs: &recipe.outputs,
             script: &job.script,
             environment: &job.environment,
             root: job.root.as_str(),

@@ -193,6 +193,17 @@ fn dependent_sees_only_the_outputs_that_it_names() {
 }
 
 #[test]
+fn program_in_the_default_output_cannot_need_a_library_of_another() {
+    let script =
+        "cat /bin/sh > $out/program; mkdir -p $out/share/doc; echo > $out/share/doc/libc.so.6";
+    let log = Fixture::new().read_failure_log(&create_command("app", &[], script));
+    assert!(
+        log.contains("program needs libc.so.6 from the output doc"),
+        "{log}"
+    );
+}
+
+#[test]
 fn output_path_is_not_followed_through_a_symbolic_link() {
     let mut fixture = Fixture::new();
     let host_directory = fixture.directory.path().to_owned();

@@ -45,6 +45,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 };
                 let outcome = run_build(&Build {
                     target: hearth_sandbox::Target::Package("empty"),
+                    outputs: &BTreeMap::new(),
                     script: "echo",
                     environment: &BTreeMap::new(),
                     root: "toolchain",

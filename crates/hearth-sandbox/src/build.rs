@@ -1,6 +1,6 @@
 //! The caller's side of a build: start the monitor, collect the log, classify the result.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, PipeReader, Read};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
@@ -9,7 +9,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
-use hearth_core::SandboxProfile;
+use hearth_core::{OutputName, SandboxProfile};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
@@ -58,6 +58,8 @@ pub enum Target<'a> {
 #[derive(Clone, Copy)]
 pub struct Build<'a> {
     pub target: Target<'a>,
+    /// See [`hearth_core::Recipe::outputs`].
+    pub outputs: &'a BTreeMap<OutputName, BTreeSet<String>>,
     /// Runs under `/bin/sh -eu` in `/build`.
     pub script: &'a str,
     pub environment: &'a BTreeMap<String, String>,

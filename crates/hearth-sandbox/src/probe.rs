@@ -44,6 +44,7 @@ pub fn probe(directory: &Path, profile: &SandboxProfile) -> Result<(), HostError
     fs_err::set_permissions(&shell, Permissions::from_mode(0o755))?;
     let outcome = run_build(&Build {
         target: crate::Target::Package("probe"),
+        outputs: &BTreeMap::new(),
         script: "",
         environment: &BTreeMap::new(),
         root: "root",

@@ -3,7 +3,7 @@
 //! A mere mention of a path, as in debug data or a record of compiler flags, is not a need. The
 //! root is exempt, because the user's machine takes its role after installation.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -12,6 +12,7 @@ use std::path::{Component, Path, PathBuf};
 
 use goblin::elf::Elf;
 use goblin::elf::program_header::PT_LOAD;
+use hearth_core::OutputName;
 
 use crate::search_paths::{LINK_PACKAGE, list_searched_inputs};
 use crate::{Build, Input};
@@ -30,7 +31,7 @@ pub(crate) fn list_missing_dependencies(
         .into_iter()
         .flat_map(Input::split_trees)
         .collect();
-    if inputs.is_empty() {
+    if inputs.is_empty() && build.outputs.is_empty() {
         return Ok(Vec::new());
     }
     let (mut libraries, mut inputs_by_name) = (HashMap::new(), BTreeMap::<_, Vec<_>>::new());
@@ -47,15 +48,27 @@ pub(crate) fn list_missing_dependencies(
         );
     }
     let files = list_files(output_directory)?;
+    let mut own_names = HashMap::new();
+    for path in &files {
+        let output = find_output(build, path);
+        let known = own_names
+            .entry(path.file_name().unwrap_or_default())
+            .or_insert(output);
+        *known = output.and(*known);
+    }
     let checker = Checker {
         inputs: inputs_by_name,
         libraries,
-        own_names: files.iter().filter_map(|path| path.file_name()).collect(),
+        own_names,
     };
     let mut messages = Vec::new();
     for path in &files {
         let sandbox_path = Path::new("/pkg").join(build.get_output_name()).join(path);
-        let needs = checker.check_file(&output_directory.join(path), &sandbox_path)?;
+        let needs = checker.check_file(
+            &output_directory.join(path),
+            &sandbox_path,
+            find_output(build, path).is_none(),
+        )?;
         messages.extend(
             needs
                 .iter()
@@ -67,6 +80,15 @@ pub(crate) fn list_missing_dependencies(
     }
     messages.truncate(MAX_REPORTED_COUNT);
     Ok(messages)
+}
+
+/// Returns the output that takes `path`, or `None` for `out`.
+fn find_output<'a>(build: &Build<'a>, path: &Path) -> Option<&'a OutputName> {
+    (build.outputs.iter())
+        .flat_map(|(name, prefixes)| prefixes.iter().map(move |prefix| (prefix, name)))
+        .filter(|(prefix, _)| path.starts_with(prefix))
+        .max_by_key(|(prefix, _)| prefix.len())
+        .map(|(_, name)| name)
 }
 
 /// Returns the relative path of everything but directories.
@@ -91,12 +113,17 @@ struct Checker<'a> {
     inputs: BTreeMap<&'a OsStr, Vec<&'a Input>>,
     /// The input in which the linker finds each library.
     libraries: HashMap<OsString, &'a Input>,
-    /// The file names in the output.
-    own_names: HashSet<&'a OsStr>,
+    /// The file names in the built tree. Each that `out` lacks maps to an output that has it.
+    own_names: HashMap<&'a OsStr, Option<&'a OutputName>>,
 }
 
 impl Checker<'_> {
-    fn check_file(&self, host_path: &Path, sandbox_path: &Path) -> io::Result<BTreeSet<String>> {
+    fn check_file(
+        &self,
+        host_path: &Path,
+        sandbox_path: &Path,
+        is_in_default_output: bool,
+    ) -> io::Result<BTreeSet<String>> {
         let directory = sandbox_path.parent().unwrap_or(sandbox_path);
         if fs_err::symlink_metadata(host_path)?.is_symlink() {
             let target = fs_err::read_link(host_path)?;
@@ -131,7 +158,13 @@ impl Checker<'_> {
             })
             .collect();
         for library in elf.libraries.iter().chain(&elf.interpreter) {
-            needs.extend(self.check_library(Path::new(library), &run_path)?);
+            needs.extend(match self.own_names.get(OsStr::new(library)) {
+                None => self.check_library(Path::new(library), &run_path)?,
+                Some(Some(output)) if is_in_default_output => Some(format!(
+                    "{library} from the output {output}, which is not installed with it; move both to one output"
+                )),
+                Some(_) => None,
+            });
         }
         // Assertion messages name source files, so only the path of an executable counts here.
         for segment in elf
@@ -147,9 +180,6 @@ impl Checker<'_> {
 
     /// Resolves `library` as the dynamic loader would, during the build and after installation.
     fn check_library(&self, library: &Path, run_path: &[PathBuf]) -> io::Result<Option<String>> {
-        if self.own_names.contains(library.as_os_str()) {
-            return Ok(None);
-        }
         let mut provider = None;
         let candidates = run_path.iter().map(|directory| directory.join(library));
         for candidate in candidates.chain([library.to_owned()]) {
@@ -208,7 +238,7 @@ impl Checker<'_> {
             .split_whitespace();
         let program = (words.next().filter(|word| word.ends_with("/env")))
             .and_then(|_| words.find(|word| !word.starts_with('-') && !word.contains('=')))
-            .filter(|program| !self.own_names.contains(OsStr::new(program)));
+            .filter(|program| !self.own_names.contains_key(OsStr::new(program)));
         let Some(program) = program else {
             return Ok(None);
         };

@@ -73,6 +73,7 @@ impl Fixture {
     fn run_with_console(&self, script: &str, console: Console<'_>) -> Result<Outcome, HostError> {
         run_build(&Build {
             target: hearth_sandbox::Target::Package("test"),
+            outputs: &BTreeMap::new(),
             script,
             environment: &BTreeMap::new(),
             root: "root",
