@@ -3,7 +3,7 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
@@ -52,7 +52,6 @@ impl Consensus {
             if has_handed_over {
                 // It campaigns again once it is idle or fast, so a group is never left without a candidate.
                 has_handed_over = stall_count > 0;
-                raft.runtime_config().elect(!has_handed_over);
             } else if status.role == Role::Leader
                 && stall_count > MAX_STALL_COUNT
                 && let Some(successor_id) = self.find_successor(stall_count).await
@@ -62,10 +61,13 @@ impl Consensus {
                     "this replica's disk is slow, so it gives up the leadership"
                 );
                 has_handed_over = true;
-                raft.runtime_config().elect(false);
                 // This only silences the leader. The successor needs a pre-vote to learn the fences.
                 let _ = raft.trigger().transfer_leader(successor_id).await;
             }
+            let mut backoff = self.0.election_backoff.lock();
+            let may_campaign = backoff.allows_campaign(status.term, Instant::now());
+            raft.runtime_config()
+                .elect(may_campaign && !has_handed_over);
         }
     }
 

@@ -8,6 +8,7 @@ mod absence;
 mod apply;
 mod authentication;
 mod commit_file;
+mod election_backoff;
 mod frame;
 mod handover;
 mod membership;

@@ -16,9 +16,12 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 
 use crate::messages::{AppendRequest, AppendResponse, Fence, Request, VoteResponse};
-use crate::pipeline::{RPC_TIMEOUT, compute_timeout, pipeline_requests};
+use crate::pipeline::{compute_timeout, pipeline_requests};
 use crate::transport::Transport;
 use crate::types::{Ballot, Member, RaftTypes, RaftVote};
+
+/// A voter answers only after its disk has the vote.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The peers' fences. A campaign uses only those that were known before its first request.
 #[derive(Default)]
@@ -85,7 +88,7 @@ impl Link {
     }
 
     async fn request_vote(&self, request: Request) -> RpcResult<raft::VoteResponse<RaftTypes>> {
-        let response: VoteResponse = self.call(request, RPC_TIMEOUT).await?;
+        let response: VoteResponse = self.call(request, VOTE_TIMEOUT).await?;
         self.network
             .fences
             .lock()

@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::absence::Absences;
 use crate::apply::{Applier, Progress, SharedStateMachine};
+use crate::election_backoff::ElectionBackoff;
 use crate::messages::Request;
 use crate::network::Network;
 use crate::raft_store::RaftStore;
@@ -82,6 +83,7 @@ pub(crate) struct Shared {
     pub absences: Arc<tokio::sync::RwLock<Absences>>,
     /// One bit for each recent sample, the newest lowest.
     pub stall_samples: AtomicU32,
+    pub election_backoff: Mutex<ElectionBackoff>,
     pub progress: watch::Sender<Progress>,
     /// Present from the end of recovery until shutdown.
     raft: Mutex<Option<Raft>>,
@@ -145,6 +147,7 @@ impl Consensus {
         Ok(Self(Arc::new(Shared {
             absences: Arc::new(Absences::read(&config.directory)?.into()),
             stall_samples: 0.into(),
+            election_backoff: ElectionBackoff::new(0, Instant::now()).into(),
             transport: Arc::new(Transport::new(config, store.clone(), progress.subscribe())?),
             store,
             incarnation: rand::random(),
@@ -274,7 +277,9 @@ impl Consensus {
             let result =
                 tokio::time::timeout(READ_BARRIER_TIMEOUT, self.get_shared_read_index()).await;
             if matches!(result, Ok(Ok(_))) {
-                *last_contact.lock() = Instant::now();
+                let now = Instant::now();
+                *last_contact.lock() = now;
+                *self.0.election_backoff.lock() = ElectionBackoff::new(self.get_status().term, now);
             }
             tokio::time::sleep(CONTACT_CHECK_INTERVAL).await;
         }
