@@ -191,7 +191,11 @@ impl EvidenceWriter {
         if let Some(head) = &self.head
             && (get_size(FileName::Leaves)? < head.leaf_file_size || get_size(FileName::Head)? == 0)
         {
-            return Err(ReadError::corrupt("the leaf file or the head is truncated").into());
+            return Err(ReadError::corrupt(format!(
+                "the head is empty, or the leaf file has less than {} bytes",
+                head.leaf_file_size
+            ))
+            .into());
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ fn encode_estimates(estimates: &Estimates) -> Vec<u8> {
 fn decode_estimates(bytes: &[u8]) -> anyhow::Result<Estimates> {
     let (checksum, body) = bytes
         .split_first_chunk::<32>()
-        .context("the file is truncated")?;
+        .with_context(|| format!("the file is truncated after {} bytes", bytes.len()))?;
     ensure!(
         *checksum == hash_in_domain("estimates", body),
         "the checksum does not match"

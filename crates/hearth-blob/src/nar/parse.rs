@@ -110,7 +110,10 @@ impl<V: NarVisitor> NarParser<V> {
     pub fn finish(self) -> Result<V, BlobError> {
         match self.state {
             State::End if self.keywords.is_empty() => Ok(self.visitor),
-            _ => Err(create_nar_error("the archive is truncated")),
+            _ => Err(create_nar_error(format!(
+                "the archive is truncated after {} entries",
+                self.entry_count
+            ))),
         }
     }
 

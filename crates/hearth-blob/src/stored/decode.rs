@@ -52,7 +52,17 @@ impl<W: Write> Decoder<W> {
     pub fn finish(self) -> Result<W, BlobError> {
         match self.get_next_size() {
             None => Ok(self.output),
-            Some(_) => Err(BlobError::corrupt(self.blob.id, "it is truncated")),
+            Some(size) => {
+                let part = match self.index {
+                    Some(_) => format!("frame {}", self.next_frame_index),
+                    None => "the header".into(),
+                };
+                let reason = format!(
+                    "{part} is truncated after {} of {size} bytes",
+                    self.partial.len()
+                );
+                Err(BlobError::corrupt(self.blob.id, reason))
+            }
         }
     }
 

@@ -73,7 +73,11 @@ impl<W: Write + Seek> Write for Encoder<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let frame_size = self.index.get_nar_size(self.index.get_frame_count());
         if frame_size == 0 && !bytes.is_empty() {
-            return Err(self.index.create_error("it is longer than expected").into());
+            let reason = format!(
+                "the archive exceeds its size of {} bytes",
+                self.index.get_blob().size
+            );
+            return Err(self.index.create_error(reason).into());
         }
         let part = &bytes[..bytes.len().min(frame_size - self.partial_frame.len())];
         if part.is_empty() {

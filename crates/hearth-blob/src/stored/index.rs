@@ -87,12 +87,19 @@ pub fn get_max_stored_size(nar_size: u64) -> u64 {
     nar_size.saturating_add(overhead as u64)
 }
 
+fn create_truncation_error(id: BlobId, stored: &[u8]) -> BlobError {
+    BlobError::corrupt(
+        id,
+        format!("the header is truncated after {} bytes", stored.len()),
+    )
+}
+
 /// Returns the blob that a stored file claims to be. Only decoding every frame confirms the size.
 pub fn parse_preamble(id: BlobId, stored: &[u8]) -> Result<BlobRef, BlobError> {
     let size = (stored.get(..PREAMBLE_BYTES))
         .and_then(|preamble| preamble.last_chunk().copied())
         .map(u64::from_le_bytes)
-        .ok_or_else(|| BlobError::corrupt(id, "the header is truncated"))?;
+        .ok_or_else(|| create_truncation_error(id, stored))?;
     if check_size(size).is_err() || !stored.starts_with(&encode_preamble(size)) {
         let reason = format!("the header is not that of stored format version {FORMAT_VERSION}");
         return Err(BlobError::corrupt(id, reason));
@@ -112,7 +119,7 @@ impl FrameIndex {
             );
         }
         let entries = (stored.get(PREAMBLE_BYTES..get_header_size(blob.size)))
-            .ok_or_else(|| index.create_error("the header is truncated"))?;
+            .ok_or_else(|| create_truncation_error(blob.id, stored))?;
         for &entry in entries.as_chunks::<ENTRY_BYTES>().0 {
             let [s0, s1, s2, s3, c0, c1, c2, c3, hash @ ..] = entry;
             let stored_size = u32::from_le_bytes([s0, s1, s2, s3]) as usize;

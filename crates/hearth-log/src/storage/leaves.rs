@@ -166,7 +166,7 @@ impl Tail {
     fn open(file: &File, length: u64) -> Result<Self, StoreError> {
         if file.metadata()?.len() < length {
             return Err(StoreError::Corrupt(format!(
-                "{} is truncated",
+                "{} is truncated to less than {length} bytes",
                 file.path().display()
             )));
         }
