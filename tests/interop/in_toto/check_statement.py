@@ -4,6 +4,7 @@ Usage: check_statement.py PACKAGE_NAME BLOB_ID
 """
 
 import json
+import struct
 import sys
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -14,6 +15,8 @@ from in_toto_attestation.v1.resource_descriptor import ResourceDescriptor
 from in_toto_attestation.v1.statement import Statement
 
 MIN_WITNESS_COUNT = 3
+# Version 2, level `base`, success, and one output with the three-byte name `out`.
+RECORD_INFIX = struct.pack("<BBBII3s", 2, 0, 0, 1, 3, b"out")
 
 
 def check_statement(text: str, package_name: str, blob_id: str) -> None:
@@ -37,7 +40,8 @@ def check_statement(text: str, package_name: str, blob_id: str) -> None:
         annotations = json_format.MessageToDict(witness)["annotations"]
         key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(annotations["key"]))
         key.verify(bytes.fromhex(annotations["signature"]), witness.content)
-        assert bytes.fromhex(details.metadata.invocation_id + "00" + blob_id) in witness.content
+        action_id = bytes.fromhex(details.metadata.invocation_id)
+        assert action_id + RECORD_INFIX + bytes.fromhex(blob_id) in witness.content
 
 
 if __name__ == "__main__":
