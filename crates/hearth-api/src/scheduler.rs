@@ -13,7 +13,7 @@ use hearth_core::{
     OutputName, Platform, Recipe, Resources, SandboxProfile, Signable,
 };
 
-/// `POST`: `Signed<Poll>`, by a delegated builder key, to [`PollResponse`].
+/// `POST`: `Signed<Poll>`, by a delegated builder key, to a zstd-compressed [`PollResponse`].
 pub const POLL_PATH: &str = "/v1/poll";
 /// How long a scheduler holds a poll for which it has nothing. A builder with no poll in flight for
 /// a few seconds is offline.

@@ -11,7 +11,7 @@ use hearth_api::scheduler::{
     Poll, PollResponse, RunResult,
 };
 use hearth_core::{ActionId, Level, Signed};
-use hearth_io::wire::{encode, fetch_borsh};
+use hearth_io::wire::{encode, fetch_compressed};
 use hearth_io::{CancellationToken, RequestError};
 use reqwest::StatusCode;
 use tokio::sync::Semaphore;
@@ -156,7 +156,7 @@ impl<E: Executor> Poller<E> {
         let sequence = self.sequence;
         let reported_leases = self.unreported_runs.iter().map(|run| run.lease).collect();
         self.polls.spawn(async move {
-            let result = fetch_borsh(request, MAX_POLL_RESPONSE_BYTES).await;
+            let result = fetch_compressed(request, MAX_POLL_RESPONSE_BYTES).await;
             AnsweredPoll {
                 sequence,
                 reported_leases,

@@ -1,6 +1,7 @@
 //! Borsh bodies and plain-text errors, for both ends of an HTTP request.
 
 use std::fmt::Display;
+use std::io::Read;
 
 use axum::extract::{FromRequest, Request};
 use axum::http::{StatusCode, header};
@@ -17,6 +18,11 @@ const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
 /// If `value` holds a NaN or a collection of 2^32 elements, which no decoded value does.
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("value is representable in borsh")
+}
+
+/// Like [`encode`], as one zstd frame.
+pub fn encode_compressed(value: &impl BorshSerialize) -> Vec<u8> {
+    zstd::bulk::compress(&encode(value), 1).expect("compression in memory succeeds")
 }
 
 /// A handler's error: a status code with a plain-text message.
@@ -165,4 +171,16 @@ pub async fn fetch_borsh<T: BorshDeserialize>(
     max_bytes: usize,
 ) -> Result<T, RequestError> {
     borsh::from_slice(&fetch_bytes(request, max_bytes).await?).map_err(RequestError::Malformed)
+}
+
+/// Like [`fetch_borsh`], for a body from [`encode_compressed`]. `max_bytes` limits both of its forms.
+pub async fn fetch_compressed<T: BorshDeserialize>(
+    request: reqwest::RequestBuilder,
+    max_bytes: usize,
+) -> Result<T, RequestError> {
+    let (frame, mut body) = (fetch_bytes(request, max_bytes).await?, Vec::new());
+    zstd::Decoder::with_buffer(&frame[..])
+        .and_then(|decoder| decoder.take(max_bytes as u64).read_to_end(&mut body))
+        .and_then(|_| borsh::from_slice(&body))
+        .map_err(RequestError::Malformed)
 }

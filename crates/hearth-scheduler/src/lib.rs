@@ -10,6 +10,7 @@ mod log_tasks;
 mod metrics;
 mod mirror_tasks;
 mod node;
+mod order_batch;
 mod routes;
 mod status;
 

@@ -15,8 +15,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::Driver;
 use crate::node::Node;
+use crate::order_batch::{OrderBatch, OrderDecoder, OrderEncoder};
 
-/// `POST`: `Signed<LinkRequest>`, by a scheduler key, to `Vec<Order>`.
+/// `POST`: `Signed<LinkRequest>`, by a scheduler key, to [`OrderBatch`].
 pub(crate) const LINK_PATH: &str = "/v1/link";
 /// `POST`: `Signed<EstimatesRequest>`, by a scheduler key, to the estimates file or to nothing.
 pub(crate) const ESTIMATES_PATH: &str = "/v1/estimates";
@@ -70,7 +71,8 @@ struct Session {
     order_batch_count: u64,
     reports: Vec<Report>,
     orders: VecDeque<Order>,
-    waiter: Option<(Millis, oneshot::Sender<Vec<Order>>)>,
+    encoder: OrderEncoder,
+    waiter: Option<(Millis, oneshot::Sender<OrderBatch>)>,
 }
 
 impl Session {
@@ -89,7 +91,8 @@ impl Session {
             was_within_limit
         };
         let length = self.orders.iter().take_while(is_within_limit).count();
-        let _ = sender.send(self.orders.drain(..length).collect());
+        let orders = self.orders.drain(..length).collect();
+        let _ = sender.send(self.encoder.encode_orders(orders));
     }
 }
 
@@ -143,7 +146,7 @@ impl Driver {
     pub(crate) fn handle_link_request(
         &mut self,
         request: Signed<LinkRequest>,
-    ) -> Result<Option<oneshot::Receiver<Vec<Order>>>, HttpError> {
+    ) -> Result<Option<oneshot::Receiver<OrderBatch>>, HttpError> {
         let node = (self
             .schedulers
             .iter()
@@ -176,6 +179,7 @@ impl Driver {
                     order_batch_count: 0,
                     reports: Vec::new(),
                     orders: VecDeque::new(),
+                    encoder: OrderEncoder::default(),
                     waiter: None,
                 };
                 self.sessions.0.insert(node, session);
@@ -239,7 +243,7 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
             LinkRequest { session, message },
         ));
         let request = node.http.post([url, LINK_PATH].concat()).body(body);
-        fetch_borsh::<Vec<Order>>(
+        fetch_borsh::<OrderBatch>(
             request.timeout(Duration::from_millis(SESSION_TIMEOUT_MS)),
             MAX_LINK_BODY_BYTES,
         )
@@ -271,8 +275,10 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
         anyhow::Ok(())
     };
     let fetch_orders = async {
+        let mut decoder = OrderDecoder::default();
         for batch_index in 0.. {
-            let orders = send_message(Message::FetchOrders { batch_index }).await?;
+            let batch = send_message(Message::FetchOrders { batch_index }).await?;
+            let orders = decoder.decode_orders(batch)?;
             node.send_command(|driver| {
                 orders
                     .into_iter()

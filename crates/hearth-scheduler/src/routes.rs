@@ -15,12 +15,13 @@ use hearth_api::status::{
     StatusClient,
 };
 use hearth_core::{ChannelName, PublicKey, Signed};
+use hearth_io::wire::encode_compressed;
 use hearth_io::{Borsh, HttpError, create_monitoring_router};
-use hearth_planner::protocol::Order;
 use tokio::sync::{Mutex, oneshot};
 
 use crate::link::{ESTIMATES_PATH, EstimatesRequest, LINK_PATH, LinkRequest};
 use crate::node::Node;
+use crate::order_batch::OrderBatch;
 
 pub(crate) const NOT_READY_MESSAGE: &str =
     "this node is replaying the log, or its key is not a scheduler of the charter";
@@ -85,7 +86,7 @@ async fn handle_poll(State(node): State<Arc<Node>>, Borsh(poll): Borsh<Signed<Po
     // hold one of this node's descriptors, and a refused builder would hold one on every node.
     let is_leaving = !matches!(&answer, Ok(response) if response.redirect_url.is_none());
     let headers = is_leaving.then_some([(header::CONNECTION, "close")]);
-    (headers, answer.map(Borsh)).into_response()
+    (headers, answer.map(|body| encode_compressed(&body))).into_response()
 }
 
 async fn answer_poll(node: &Node, poll: Signed<Poll>) -> Result<PollResponse, HttpError> {
@@ -104,7 +105,7 @@ async fn answer_poll(node: &Node, poll: Signed<Poll>) -> Result<PollResponse, Ht
 async fn handle_link_request(
     State(node): State<Arc<Node>>,
     Borsh(request): Borsh<Signed<LinkRequest>>,
-) -> Result<Borsh<Vec<Order>>, HttpError> {
+) -> Result<Borsh<OrderBatch>, HttpError> {
     request
         .verify(&node.network)
         .map_err(HttpError::forbidden)?;
@@ -116,7 +117,7 @@ async fn handle_link_request(
             .await
             .map(Borsh)
             .map_err(|_| HttpError::unavailable("the session has ended")),
-        None => Ok(Borsh(Vec::new())),
+        None => Ok(Borsh(OrderBatch::default())),
     }
 }
 

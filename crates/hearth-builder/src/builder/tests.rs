@@ -102,7 +102,7 @@ impl MockNode {
         let handle_poll = async |node: Node, Borsh(poll): Borsh<Signed<Poll>>| {
             *node.last_poll.lock() = Some(poll.body);
             tokio::time::sleep(Duration::from_millis(20)).await;
-            Borsh(PollResponse::default())
+            hearth_io::wire::encode_compressed(&PollResponse::default())
         };
         let append_records = async |node: Node, Borsh(records): Borsh<Vec<Submission>>| {
             let receipt = Receipt {
