@@ -1,4 +1,4 @@
-//! What a mirror tells other roles about its blobs. `hearth-fetch` has the blob paths and
+//! What a mirror tells other roles about its blobs. `hearth-transfer` has the blob paths and
 //! `hearth-evidence` the evidence paths.
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use anyhow::Result;
 use hearth_blob::{BlobDirectory, hash_path};
-use hearth_fetch::{Destination, FetchOptions, Fetcher, Source, SourceReport};
 use hearth_io::{ClientOptions, build_client};
+use hearth_transfer::{Destination, FetchOptions, Fetcher, Source, SourceReport};
 use rayon::prelude::*;
 use serde::Serialize;
 

@@ -12,10 +12,10 @@ use anyhow::{Result, ensure};
 use hearth_blob::{BlobDirectory, Durability, Tree, get_blob_path};
 use hearth_core::BlobRef;
 use hearth_devnet::{Devnet, DevnetOptions};
-use hearth_fetch::{
+use hearth_io::{ClientOptions, build_client};
+use hearth_transfer::{
     BATCH_PATH, Destination, Fetcher, MAX_BATCH_LENGTH, Source, format_batch_query,
 };
-use hearth_io::{ClientOptions, build_client};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::LogNormal;

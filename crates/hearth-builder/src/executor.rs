@@ -7,9 +7,9 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use hearth_core::{Outcome, Resources};
 use hearth_executor::{DerivedCache, Execution, JobOutcome, Options, Plan};
-use hearth_fetch::run_blocking;
 use hearth_io::{CancellationToken, remove_tree};
 use hearth_sandbox::{Console, Limits};
+use hearth_transfer::run_blocking;
 
 use crate::input_cache::{CachedInput, InputCache};
 use crate::reservation::{Reservation, ResourcePool};

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use hearth_core::BlobRef;
-use hearth_fetch::{Destination, Fetcher, run_blocking};
 use hearth_io::{SizedLru, remove_tree};
 use hearth_sandbox::normalize_tree;
+use hearth_transfer::{Destination, Fetcher, run_blocking};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -176,7 +176,7 @@ impl InputCache {
 #[cfg(test)]
 mod tests {
     use hearth_blob::{BlobDirectory, Durability, Tree};
-    use hearth_fetch::Source;
+    use hearth_transfer::Source;
 
     use super::*;
 

@@ -15,7 +15,7 @@ mod reservation;
 mod run;
 
 pub use builder::{Builder, BuilderOptions};
-pub use hearth_fetch::Content;
+pub use hearth_transfer::Content;
 pub use input_cache::{CachedInput, InputCache};
 pub use node::{Config, run};
 pub use publisher::{BuildResult, Publisher};

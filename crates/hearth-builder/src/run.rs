@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use hearth_api::scheduler::{Assignment, Build, RunPhase, RunResult};
 use hearth_core::{ActionId, BlobId};
-use hearth_fetch::{FetchError, Fetcher};
 use hearth_io::CancellationToken;
 use hearth_sandbox::HostError;
+use hearth_transfer::{FetchError, Fetcher};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
@@ -187,7 +187,8 @@ mod tests {
         async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
             let seconds = self.0;
             let [fetch_duration, build_duration] =
-                hearth_fetch::run_blocking(move || seconds.unwrap().map(Duration::from_secs)).await;
+                hearth_transfer::run_blocking(move || seconds.unwrap().map(Duration::from_secs))
+                    .await;
             run.run_fetch_phase(tokio::time::sleep(fetch_duration))
                 .await;
             tokio::time::sleep(build_duration).await;

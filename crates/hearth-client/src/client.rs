@@ -6,8 +6,8 @@ use std::time::Duration;
 use hearth_api::{LogClient, UrlOverrides, format_trust_file, read_trust_file};
 use hearth_core::Charter;
 use hearth_evidence::{FetchError, GraphFetcher, Preview, Recency};
-use hearth_fetch::run_blocking;
 use hearth_io::{ClientOptions, SourceLocation, build_client};
+use hearth_transfer::run_blocking;
 use hearth_verify::{Freshness, Policy, Query, VerifiedGraph, Verifier};
 use rand::seq::SliceRandom;
 

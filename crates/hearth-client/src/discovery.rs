@@ -6,8 +6,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use hearth_core::{Charter, NetworkId};
-use hearth_fetch::peers::{MAX_HINT_COUNT, fetch_peer_hints, is_lan_peer_address};
-use hearth_fetch::{Source, SourceRole};
+use hearth_transfer::peers::{MAX_HINT_COUNT, fetch_peer_hints, is_lan_peer_address};
+use hearth_transfer::{Source, SourceRole};
 use mdns_sd::{ServiceDaemon, ServiceEvent, ServiceInfo};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};

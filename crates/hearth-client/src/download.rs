@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::{BlobId, BlobRef, Charter};
-use hearth_fetch::{
+use hearth_io::SourceLocation;
+use hearth_transfer::{
     Destination, FetchOptions, Fetcher, Source, SourceReport, SourceRole, run_blocking,
 };
-use hearth_io::SourceLocation;
 use hearth_verify::ClosurePackage;
 
 use crate::store::StoreWriter;
@@ -154,7 +154,7 @@ impl<'a> Downloader<'a> {
         &mut self,
         blobs: &[BlobRef],
         reporter: &dyn Reporter,
-    ) -> Result<(), hearth_fetch::FetchError> {
+    ) -> Result<(), hearth_transfer::FetchError> {
         let create_job = |blob: &BlobRef| {
             (
                 *blob,

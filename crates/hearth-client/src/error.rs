@@ -45,7 +45,7 @@ pub enum ClientError {
     #[error("cannot fetch package {package}")]
     Download {
         package: PackageName,
-        source: hearth_fetch::FetchError,
+        source: hearth_transfer::FetchError,
     },
     #[error("the log signed two inconsistent checkpoints; the proof is in {}", .0.display())]
     InconsistentLog(PathBuf),
@@ -74,7 +74,7 @@ impl ClientError {
             Self::Io(error)
             | Self::Download {
                 source:
-                    hearth_fetch::FetchError::Destination {
+                    hearth_transfer::FetchError::Destination {
                         source: hearth_blob::BlobError::Io(error),
                         ..
                     },

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use hearth_core::{BlobRef, ChannelName, OperatorName, OutputRef, PackageName, Platform};
-use hearth_fetch::SourceReport;
+use hearth_transfer::SourceReport;
 use hearth_verify::{ClosurePackage, CosignedTime, DrawRule, Freshness, Policy, VerifiedGraph};
 use serde::Serialize;
 

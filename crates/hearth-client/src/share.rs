@@ -12,11 +12,11 @@ use std::time::Duration;
 use anyhow::Context;
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_core::BlobId;
-use hearth_fetch::peers::{ANNOUNCEMENT_LIFETIME, announce_peer};
-use hearth_fetch::run_blocking;
-use hearth_fetch::server::BlobServer;
 use hearth_io::fs::DirectoryLock;
 use hearth_io::{CancellationToken, Listener};
+use hearth_transfer::peers::{ANNOUNCEMENT_LIFETIME, announce_peer};
+use hearth_transfer::run_blocking;
+use hearth_transfer::server::BlobServer;
 use rayon::prelude::*;
 use serde::Serialize;
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use hearth_core::{BlobRef, Charter, OutputRef, PackageName};
 use hearth_evidence::{Preview, Recency};
-use hearth_fetch::run_blocking;
+use hearth_transfer::run_blocking;
 use hearth_verify::{ClosurePackage, OutputReport, Query, Status, VerifiedGraph};
 
 use crate::download::Downloader;

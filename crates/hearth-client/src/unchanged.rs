@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hearth_core::hash_in_domain;
 use hearth_evidence::Recency;
-use hearth_fetch::run_blocking;
+use hearth_transfer::run_blocking;
 use hearth_verify::{ClosurePackage, Query, VerifiedGraph};
 
 use crate::{Client, ClientError, Generation, InstalledRoot, Manifest, Store};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_core::{BlobRef, Charter, Package, PackageName};
-use hearth_fetch::Fetcher;
+use hearth_transfer::Fetcher;
 
 use crate::source::{DownloadCache, Sha256Digest};
 use crate::{Collection, Difference};
@@ -52,7 +52,7 @@ impl SourceSearch {
         packages.sort_by_key(|package| !self.package_names.contains(&package.recipe.name));
         let fetcher = Fetcher::new(
             http,
-            hearth_fetch::Source::list_nodes(&charter, str::to_owned),
+            hearth_transfer::Source::list_nodes(&charter, str::to_owned),
         );
         let blobs = Vec::from_iter(
             packages

@@ -15,7 +15,7 @@ use hearth_core::{
     OperatorName, PackageName, Platform, PublicKey, Release, SecretKey, Signed, Submission,
     TrieLink,
 };
-use hearth_fetch::{UploadAuthorization, UploadError, Uploader};
+use hearth_transfer::{UploadAuthorization, UploadError, Uploader};
 use rayon::prelude::*;
 use serde::Serialize;
 

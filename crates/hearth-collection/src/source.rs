@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 
 use hearth_blob::{BlobError, MAX_BLOB_BYTES, hash_path, write_nar};
 use hearth_core::BlobRef;
-use hearth_fetch::{Content, Fetcher};
 use hearth_io::fs::PendingFile;
 use hearth_io::key_file::is_key_file;
 use hearth_io::{ClientOptions, build_client};
+use hearth_transfer::{Content, Fetcher};
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 

@@ -2,8 +2,8 @@
 
 use hearth_api::LogFollower;
 use hearth_core::Entry;
-use hearth_fetch::Source;
 use hearth_store::StoreError;
+use hearth_transfer::Source;
 use tokio::task::block_in_place;
 
 use crate::activity::record_event;

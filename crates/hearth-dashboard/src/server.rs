@@ -9,10 +9,10 @@ use std::time::Duration;
 use hearth_api::status::StatusClient;
 use hearth_api::{LogClient, open_state};
 use hearth_core::{ChannelName, Charter, Release};
-use hearth_fetch::{Fetcher, Source};
 use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, build_client, create_monitoring_router,
 };
+use hearth_transfer::{Fetcher, Source};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinSet, block_in_place};

@@ -19,9 +19,9 @@ use anyhow::Context as _;
 use hearth_api::scheduler::Task;
 use hearth_blob::{Tree, hash_path, unpack_nar};
 use hearth_core::{ActionId, BlobRef, Job, Level, OutputName, Outputs, PackageName};
-use hearth_fetch::{Content, Destination, Fetcher};
 use hearth_io::remove_tree;
 use hearth_sandbox::normalize_tree;
+use hearth_transfer::{Content, Destination, Fetcher};
 use parking_lot::Mutex;
 
 use crate::derived::DerivedKey;

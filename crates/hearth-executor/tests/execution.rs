@@ -42,7 +42,7 @@ impl Fixture {
         let store = LocalStore::open(&directory.path().join("store")).unwrap();
         let blob = hearth_blob::hash_path(&root).unwrap();
         store
-            .insert_content(blob, &hearth_fetch::Content::Path(root))
+            .insert_content(blob, &hearth_transfer::Content::Path(root))
             .unwrap();
         let mut fixture = Self {
             store,

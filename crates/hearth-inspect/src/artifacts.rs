@@ -9,8 +9,8 @@ use futures::stream::FuturesUnordered;
 use hearth_api::mirror::{MAX_SIGNED_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog, compute_run_log_id};
 use hearth_blob::{Tree, TreeDifference, diff_trees};
 use hearth_core::{ActionId, BlobRef, NetworkId, PublicKey, Signed, decode};
-use hearth_fetch::{FetchError, Fetcher, run_blocking};
 use hearth_io::wire::fetch_bytes;
+use hearth_transfer::{FetchError, Fetcher, run_blocking};
 
 /// The largest build log that is fetched.
 const MAX_LOG_BYTES: u64 = 64 << 20;

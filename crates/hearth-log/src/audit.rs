@@ -258,7 +258,7 @@ pub async fn audit_log(
     let size = signed.checkpoint.size;
     let mut auditor = Auditor::new(genesis, DiskLogStore::open(scratch_directory)?)?;
     let (sender, mut pages) = tokio::sync::mpsc::channel::<Vec<Vec<u8>>>(PREFETCH_PAGE_COUNT);
-    let replay = hearth_fetch::run_blocking(move || {
+    let replay = hearth_transfer::run_blocking(move || {
         while let Some(leaves) = pages.blocking_recv() {
             visit(auditor.replay_leaves(&leaves)?, size);
             auditor.machine.save().flush(0)?;

@@ -9,12 +9,12 @@ use axum::Router;
 use hearth_api::{LogClient, read_trust_file};
 use hearth_core::{BlobId, Charter, NetworkId};
 use hearth_evidence::EvidenceService;
-use hearth_fetch::server::{BLOB_ROUTE, BlobServer};
-use hearth_fetch::{FetchOptions, Fetcher, Source, SourceRole};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, build_client, create_monitoring_router,
 };
+use hearth_transfer::server::{BLOB_ROUTE, BlobServer};
+use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, broadcast, watch};
 
@@ -263,7 +263,7 @@ impl Mirror {
             self.clone(),
             self.blocking_permits.clone().acquire_owned().await,
         );
-        hearth_fetch::run_blocking(move || (work(&mirror), permit).0).await
+        hearth_transfer::run_blocking(move || (work(&mirror), permit).0).await
     }
 
     /// Makes the mirror unhealthy for a few seconds, and logs at most one error in that time.

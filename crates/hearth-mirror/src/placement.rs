@@ -2,7 +2,7 @@
 
 use hearth_api::UrlOverrides;
 use hearth_core::{BlobId, Charter};
-use hearth_fetch::{COPY_COUNT, rank_mirrors};
+use hearth_transfer::{COPY_COUNT, rank_mirrors};
 
 pub(crate) struct Placement {
     pub(crate) charter: Charter,

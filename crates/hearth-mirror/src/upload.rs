@@ -13,11 +13,11 @@ use futures::StreamExt;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use hearth_blob::BlobDirectory;
 use hearth_core::{BlobId, BlobRef, OperatorId};
-use hearth_fetch::server::{
+use hearth_io::{Borsh, CancellationToken, HttpError};
+use hearth_transfer::server::{
     BlobPath, BlobReceiver, ChunkedUpload, check_stored_size, discard_body, receive_blob,
 };
-use hearth_fetch::{ChunkRequest, ChunkResponse, UploadAuthorization};
-use hearth_io::{Borsh, CancellationToken, HttpError};
+use hearth_transfer::{ChunkRequest, ChunkResponse, UploadAuthorization};
 use parking_lot::Mutex;
 
 use crate::Mirror;

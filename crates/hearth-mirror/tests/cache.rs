@@ -11,10 +11,10 @@ use axum::response::Html;
 use axum::routing::get;
 use hearth_blob::{BlobDirectory, Durability, Tree, get_blob_path};
 use hearth_core::BlobId;
-use hearth_fetch::server::BlobServer;
-use hearth_fetch::{Fetcher, Source, SourceRole};
 use hearth_io::{CancellationToken, Listener, build_client};
 use hearth_mirror::cache;
+use hearth_transfer::server::BlobServer;
+use hearth_transfer::{Fetcher, Source, SourceRole};
 
 fn bind_listener() -> Listener {
     Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap()

@@ -9,13 +9,13 @@ use futures::future::join_all;
 use hearth_api::mirror::{LOST_OUTPUTS_PATH, LostOutput};
 use hearth_blob::{BlobDirectory, FRAME_BYTES, Tree, encode_nar, get_blob_path, hash_path};
 use hearth_core::{BlobRef, Job, KeyIndex, Recipe};
-use hearth_fetch::peers::{announce_peer, fetch_peer_hints};
-use hearth_fetch::{
-    Content, Destination, Fetcher, Source, SourceRole, UploadError, Uploader, rank_mirrors,
-};
 use hearth_io::CancellationToken;
 use hearth_io::wire::fetch_borsh;
 use hearth_mirror::{cache, check_directory};
+use hearth_transfer::peers::{announce_peer, fetch_peer_hints};
+use hearth_transfer::{
+    Content, Destination, Fetcher, Source, SourceRole, UploadError, Uploader, rank_mirrors,
+};
 
 const AMPLE_BYTES: u64 = 1 << 30;
 

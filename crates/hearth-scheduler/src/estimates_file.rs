@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use hearth_core::hash_in_domain;
-use hearth_fetch::run_blocking;
 use hearth_io::fs::{ignore_not_found, read_limited, write_atomic};
 use hearth_planner::Estimates;
+use hearth_transfer::run_blocking;
 
 use crate::link::{MAX_LINK_BODY_BYTES, fetch_estimates};
 use crate::node::Node;

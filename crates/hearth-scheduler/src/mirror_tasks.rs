@@ -12,9 +12,9 @@ use hearth_api::mirror::{
     SYNC_BLOBS_PATH, SyncRequest,
 };
 use hearth_core::{BlobId, BlobRef, Signed};
-use hearth_fetch::COPY_COUNT;
 use hearth_io::wire::{encode, fetch_borsh};
 use hearth_planner::Replication;
+use hearth_transfer::COPY_COUNT;
 use tokio::sync::mpsc;
 
 use crate::node::Node;

@@ -133,7 +133,7 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
         ),
         ClientError::Evidence(error) => describe_evidence_error(error),
         ClientError::Download {
-            source: hearth_fetch::FetchError::Unavailable { .. },
+            source: hearth_transfer::FetchError::Unavailable { .. },
             ..
         } => (Unavailable, "retry, or add a source with --source"),
         ClientError::InconsistentLog(_) => (

@@ -3,8 +3,8 @@
 use anyhow::anyhow;
 use hearth_client::Client;
 use hearth_core::{OutputRef, Platform};
-use hearth_fetch::Fetcher;
 use hearth_inspect::{ArtifactError, ResultGroup};
+use hearth_transfer::Fetcher;
 use hearth_verify::{Detail, OutputReport, PackageReport, Query, Status, VerifiedGraph};
 
 use crate::client::{convert_client_error, open_client};
@@ -153,7 +153,7 @@ impl Inspection {
 pub(crate) fn convert_artifact_error(error: ArtifactError) -> anyhow::Error {
     let hint = "mirrors keep unaccepted outputs and logs only while they have space; try another operator's";
     match error {
-        ArtifactError::Fetch(hearth_fetch::FetchError::Unavailable { .. }) => {
+        ArtifactError::Fetch(hearth_transfer::FetchError::Unavailable { .. }) => {
             ExitStatus::Unavailable.wrap_with_hint(error, hint)
         }
         ArtifactError::TooLarge { .. } | ArtifactError::NotAFile(_) => {

@@ -14,7 +14,7 @@ options of a command group, and those of `hearth` itself, apply to each command 
 
 | Variable | Effect |
 |---|---|
-| `HEARTH_LOG` | the log filter, such as `debug` or `hearth_fetch=info` |
+| `HEARTH_LOG` | the log filter, such as `debug` or `hearth_transfer=info` |
 | `HEARTH_LOG_FORMAT=json` | one JSON object for each log line |
 | `HEARTH_CA_FILE` | a PEM file of CA certificates to trust besides the system's |
 | `HTTPS_PROXY`, `HTTP_PROXY`, `ALL_PROXY`, `NO_PROXY` | proxies; loopback addresses never use one |

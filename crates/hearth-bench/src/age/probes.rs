@@ -9,7 +9,7 @@ use hearth_core::{BlobId, BlobRef, Entry, Job, OutputName};
 use hearth_devnet::Role;
 use hearth_evidence::fetch_served_size;
 use hearth_executor::synthetic::{CANONICAL_VARIANT, create_outputs};
-use hearth_fetch::{Fetcher, Source};
+use hearth_transfer::{Fetcher, Source};
 use serde::Serialize;
 
 use super::AgingNetwork;

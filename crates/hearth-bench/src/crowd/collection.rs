@@ -8,7 +8,7 @@ use hearth_blob::Tree;
 use hearth_core::{BlobRef, ChannelName, DependencyKind, OutputName, PackageName, Recipe};
 use hearth_devnet::Role;
 use hearth_executor::synthetic::{SyntheticInput, compute_interface};
-use hearth_fetch::Content;
+use hearth_transfer::Content;
 use rand::rngs::StdRng;
 use rand::seq::index::sample_weighted;
 use rand::{RngExt, SeedableRng};

@@ -8,10 +8,10 @@ use anyhow::{Context, Result};
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_core::{BlobRef, ChannelName, Charter};
 use hearth_evidence::{Preview, fetch_graph};
-use hearth_fetch::peers::{ANNOUNCEMENT_LIFETIME, announce_peer, fetch_peer_hints};
-use hearth_fetch::server::BlobServer;
-use hearth_fetch::{Destination, Fetcher, Source, SourceRole, run_blocking};
 use hearth_io::{CancellationToken, ClientOptions, Listener, SourceLocation, build_client};
+use hearth_transfer::peers::{ANNOUNCEMENT_LIFETIME, announce_peer, fetch_peer_hints};
+use hearth_transfer::server::BlobServer;
+use hearth_transfer::{Destination, Fetcher, Source, SourceRole, run_blocking};
 use hearth_verify::{ClientState, Policy, Query, Verifier};
 use rand::seq::IteratorRandom;
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use hearth_core::BlobRef;
-use hearth_fetch::{Fetcher, Source};
 use hearth_tlog::hash_leaf;
+use hearth_transfer::{Fetcher, Source};
 use hearth_verify::Query;
 
 use super::check::list_unfinished_actions;

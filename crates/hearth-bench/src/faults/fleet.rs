@@ -10,8 +10,8 @@ use hearth_builder::{BuildResult, Executor, Run, RunError};
 use hearth_core::{ActionId, BlobRef, Charter, OutputName, SecretKey};
 use hearth_devnet::DevnetOperator;
 use hearth_executor::synthetic::CANONICAL_VARIANT;
-use hearth_fetch::Destination;
 use hearth_io::CancellationToken;
+use hearth_transfer::Destination;
 use parking_lot::Mutex;
 use tokio_util::sync::DropGuard;
 

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use hearth_blob::{PREAMBLE_BYTES, encode_nar, get_blob_path, hash_path};
 use hearth_client::{Client, ClientError, Directories, InstallOptions, Settings, Store};
 use hearth_core::{BlobRef, PackageName};
-use hearth_fetch::{Fetcher, Source, run_blocking};
+use hearth_transfer::{Fetcher, Source, run_blocking};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::fleet::FORGED_VARIANT;

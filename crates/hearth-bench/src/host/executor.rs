@@ -11,7 +11,7 @@ use hearth_api::scheduler::Build;
 use hearth_builder::{BuildResult, CachedInput, Executor, InputCache, Run, RunError};
 use hearth_core::{ActionId, BlobRef, ClosureId, Content, OutputName};
 use hearth_executor::synthetic::{SyntheticInput, compute_interface};
-use hearth_fetch::run_blocking;
+use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 

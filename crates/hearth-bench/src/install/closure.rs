@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use hearth_blob::{Tree, hash_path};
 use hearth_core::{BlobRef, DependencyKind, PackageName, Recipe};
-use hearth_fetch::Content;
+use hearth_transfer::Content;
 use rayon::prelude::*;
 use serde::Deserialize;
 

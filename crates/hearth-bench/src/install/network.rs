@@ -18,8 +18,8 @@ use hearth_core::{
     Submission, resolve_action,
 };
 use hearth_devnet::{Devnet, DevnetOptions, Role};
-use hearth_fetch::{UploadAuthorization, Uploader};
 use hearth_io::wire::{encode, fetch_borsh};
+use hearth_transfer::{UploadAuthorization, Uploader};
 use hearth_verify::{DrawRule, get_half_points};
 use rayon::prelude::*;
 
@@ -301,9 +301,9 @@ impl Witnesses {
         let urls = &self.devnet.genesis.services.mirror_urls;
         for (index, url) in urls.iter().enumerate() {
             let is_holder = |id: &_| {
-                hearth_fetch::rank_mirrors(*id, urls)
+                hearth_transfer::rank_mirrors(*id, urls)
                     .iter()
-                    .take(hearth_fetch::COPY_COUNT)
+                    .take(hearth_transfer::COPY_COUNT)
                     .any(|each| *each == index)
             };
             let ids: Vec<_> = packages

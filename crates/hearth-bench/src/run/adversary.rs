@@ -12,7 +12,7 @@ use hearth_api::log::MAX_APPEND_LENGTH;
 use hearth_core::{
     ActionId, BlobRef, Level, NetworkId, Outcome, Record, SecretKey, Signed, Submission,
 };
-use hearth_fetch::{Content, UploadAuthorization, Uploader};
+use hearth_transfer::{Content, UploadAuthorization, Uploader};
 use rand::seq::IndexedRandom;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;

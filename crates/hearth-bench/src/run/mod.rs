@@ -24,8 +24,8 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use hearth_core::{OperatorId, PublicKey};
 use hearth_devnet::{Devnet, DevnetOptions, Role};
-use hearth_fetch::Uploader;
 use hearth_io::{ClientOptions, build_client};
+use hearth_transfer::Uploader;
 use serde::Serialize;
 use tokio::task::JoinSet;
 

@@ -11,8 +11,8 @@ use hearth_core::{
     ActionId, Binding, BlobId, BlobRef, Charter, ClosureId, Content, DerivationId, Entry, Level,
     OutputName, Package, Signature,
 };
-use hearth_fetch::rank_mirrors;
 use hearth_state::{ActionStatus, Derivation, Event, MemoryStore, PackageStatus, Progress, State};
+use hearth_transfer::rank_mirrors;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hearth_collection::{Collection, PublishError, PublishOptions, Publisher};
 use hearth_core::{ActionId, ChannelName, Package, Recipe};
-use hearth_fetch::run_blocking;
+use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_core::{Charter, NetworkId, Platform, Resources, SandboxProfile, SecretKey};
-use hearth_fetch::{FetchOptions, Fetcher, Source, SourceRole, Uploader};
 use hearth_io::CancellationToken;
+use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole, Uploader};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 

@@ -14,9 +14,9 @@ use hearth_core::{
     ActionId, BlobId, BlobRef, DrawPolicy, Format, Job, Level, Outcome, Quorum, Recipe, Record,
     Replica, Scheduler, Services, Signed, Submission, VrfKey, hash_in_domain,
 };
-use hearth_fetch::server::{BLOB_ROUTE, BlobPath};
-use hearth_fetch::{ChunkRequest, ChunkResponse};
 use hearth_io::{Borsh, Listener};
+use hearth_transfer::server::{BLOB_ROUTE, BlobPath};
+use hearth_transfer::{ChunkRequest, ChunkResponse};
 
 use super::*;
 use crate::{BuildResult, Run, RunError};

@@ -12,7 +12,7 @@ use hearth_api::mirror::{MAX_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog, compute_run_l
 use hearth_api::{Backoff, LogError};
 use hearth_blob::Tree;
 use hearth_core::{ActionId, BlobRef, Level, Outcome, OutputName, Record, Signed, Submission};
-use hearth_fetch::{UploadAuthorization, UploadError, run_blocking};
+use hearth_transfer::{UploadAuthorization, UploadError, run_blocking};
 use tokio::sync::Notify;
 
 use crate::{Builder, Content};

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use hearth_blob::{BlobDirectory, BlobError, Durability};
 use hearth_core::BlobRef;
-use hearth_fetch::run_blocking;
 use hearth_io::{SizedLru, remove_tree};
+use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
 
 use crate::Content;

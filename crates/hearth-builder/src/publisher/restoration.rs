@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use hearth_api::mirror::{MAX_MISSING_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage};
 use hearth_core::BlobRef;
-use hearth_fetch::COPY_COUNT;
 use hearth_io::wire::fetch_borsh;
+use hearth_transfer::COPY_COUNT;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use hearth_core::{ActionId, BlobRef, PackageName};
 use hearth_executor::{LocalStore, copy_tree};
-use hearth_fetch::run_blocking;
+use hearth_transfer::run_blocking;
 use hearth_verify::{ClosurePackage, VerifiedGraph};
 use serde::Serialize;
 
@@ -130,7 +130,7 @@ impl<'a> LocalBuilder<'a> {
                 .await
                 .map_err(|error| {
                     let blob = error
-                        .downcast_ref::<hearth_fetch::FetchError>()
+                        .downcast_ref::<hearth_transfer::FetchError>()
                         .map(|error| error.get_blob());
                     let needs_blob = |build: &&Arc<PlannedBuild>| {
                         let sources = build.task.build.recipe.list_sources();
@@ -216,7 +216,7 @@ fn find_missing_work(
 /// A build observes modes and link counts, so it gets copies of the store's read-only trees.
 fn copy_installed_inputs(store: &Store, local_store: LocalStore, blobs: &[BlobRef]) -> LocalStore {
     for blob in blobs.iter().filter(|blob| store.contains(blob.id)) {
-        let content = hearth_fetch::Content::Path(store.get_path(blob.id));
+        let content = hearth_transfer::Content::Path(store.get_path(blob.id));
         if let Err(error) = local_store.insert_content(*blob, &content) {
             tracing::warn!("output {} is fetched again: {error:#}", blob.id);
         }

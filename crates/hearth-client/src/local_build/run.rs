@@ -8,9 +8,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_core::Resources;
 use hearth_executor::{LocalStore, Options};
-use hearth_fetch::run_blocking;
 use hearth_io::CancellationToken;
 use hearth_sandbox::{Console, Limits};
+use hearth_transfer::run_blocking;
 
 use super::plan::PlannedBuild;
 use crate::Reporter;

@@ -14,13 +14,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_blob::{BlobDirectory, BlobError, MAX_BLOB_BYTES};
 use hearth_core::{BlobId, BlobRef, Object, PublicKey, Submission, hash_in_domain};
-use hearth_fetch::server::{
+use hearth_io::{Borsh, HttpError};
+use hearth_transfer::server::{
     BLOB_ROUTE, BlobPath, BlobReceiver, BlobServer, discard_body, receive_blob,
 };
-use hearth_fetch::{
+use hearth_transfer::{
     ChunkRequest, ChunkResponse, Destination, Fetcher, Source, UploadAuthorization,
 };
-use hearth_io::{Borsh, HttpError};
 
 use super::peer::PeerRequest;
 use super::{Node, NodeError};

@@ -101,7 +101,7 @@ async fn run_once(
             .then(|| machine.save().sync(applied_index))
             .transpose()
     };
-    let failure = failure.or(hearth_fetch::run_blocking(close).await.err());
+    let failure = failure.or(hearth_transfer::run_blocking(close).await.err());
     failure.map_or(result, |failure| Err(failure.into()))
 }
 
@@ -124,7 +124,7 @@ async fn open_node(
         machine.save().flush(applied_index)?;
         Ok::<_, StoreError>(machine)
     };
-    let machine = hearth_fetch::run_blocking(open_machine).await?;
+    let machine = hearth_transfer::run_blocking(open_machine).await?;
     let charter = machine.get_registry().get_charter().clone();
     let log = LogClient::new(http.clone(), &charter, config.url_overrides.clone());
     let (id, known_charter) =
@@ -146,7 +146,7 @@ async fn open_node(
         keys: ReplicaKeys::derive(key),
         options: config.options.clone(),
         cosigners,
-        consensus: hearth_fetch::run_blocking(|| Consensus::open(consensus_config)).await?,
+        consensus: hearth_transfer::run_blocking(|| Consensus::open(consensus_config)).await?,
         http,
         blobs: BlobDirectory::open(&config.data_directory, Durability::Synced)
             .context("cannot open the blob directory")?,

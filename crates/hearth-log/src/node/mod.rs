@@ -100,7 +100,7 @@ impl Node {
         work: impl FnOnce(&Self) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, NodeError> {
         let node = self.clone();
-        let result = hearth_fetch::run_blocking(move || {
+        let result = hearth_transfer::run_blocking(move || {
             work(&node).map_err(|error| node.report_failure(error))
         })
         .await;

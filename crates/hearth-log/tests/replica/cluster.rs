@@ -5,9 +5,9 @@ use std::time::Duration;
 use hearth_api::LogError;
 use hearth_api::log::Rejection;
 use hearth_core::*;
-use hearth_fetch::{Content, UploadAuthorization, Uploader};
 use hearth_log::{Options, Quota};
 use hearth_tlog::{MemoryTree, hash_leaf, list_new_tiles, split_bundle};
+use hearth_transfer::{Content, UploadAuthorization, Uploader};
 
 use crate::support::cluster::{Cluster, wait_until};
 use crate::support::*;

@@ -13,13 +13,13 @@ use axum::middleware::map_response;
 use hearth_api::{UrlOverrides, read_trust_file};
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_evidence::EVIDENCE_DIRECTORY;
-use hearth_fetch::server::{BlobServer, forbid_caching_by_default};
-use hearth_fetch::{Fetcher, Source};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, SourceLocation, TlsConfig, WithHint,
     build_client, create_monitoring_router,
 };
+use hearth_transfer::server::{BlobServer, forbid_caching_by_default};
+use hearth_transfer::{Fetcher, Source};
 use serde::{Deserialize, Serialize};
 use tower_http::services::ServeDir;
 

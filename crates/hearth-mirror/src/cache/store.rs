@@ -10,10 +10,10 @@ use hearth_blob::{
     BlobDirectory, PREAMBLE_BYTES, get_blob_path, get_max_stored_size, parse_preamble,
 };
 use hearth_core::{BlobId, BlobRef};
-use hearth_fetch::server::{Fill, ServerHooks};
-use hearth_fetch::{Fetcher, run_blocking};
 use hearth_io::wire::fetch_bytes;
 use hearth_io::{Registry, SizedLru};
+use hearth_transfer::server::{Fill, ServerHooks};
+use hearth_transfer::{Fetcher, run_blocking};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;

@@ -18,10 +18,10 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use hearth_api::mirror::{BLOB_STATES_PATH, BlobState};
 use hearth_core::{BlobId, BlobRef};
-use hearth_fetch::FetchError;
-use hearth_fetch::server::{Fill, ServerHooks};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
+use hearth_transfer::FetchError;
+use hearth_transfer::server::{Fill, ServerHooks};
 use tokio::task::JoinSet;
 
 use crate::Mirror;

@@ -15,9 +15,9 @@ use hearth_core::{
     SecretKey, Signable, Signed,
 };
 use hearth_evidence::fixture::{TestLog, create_recipe, derive_key};
-use hearth_fetch::UploadAuthorization;
 use hearth_io::{Borsh, CancellationToken, ClientOptions, Listener, build_client};
 use hearth_mirror::{Config, Mirror};
+use hearth_transfer::UploadAuthorization;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -182,7 +182,7 @@ impl Network {
             .route(CHECKPOINT_PATH, get(serve_checkpoint))
             .with_state(log.clone()))
         .merge(
-            hearth_fetch::server::BlobServer::new(log_blobs.clone(), 0, Arc::new(()))
+            hearth_transfer::server::BlobServer::new(log_blobs.clone(), 0, Arc::new(()))
                 .create_router(),
         );
         tokio::spawn(log_listener.serve(log_router, CancellationToken::new()));

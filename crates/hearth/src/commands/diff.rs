@@ -1,8 +1,8 @@
 use anyhow::anyhow;
 use hearth_blob::TreeDifference;
 use hearth_core::{OutputName, OutputRef, PackageName};
-use hearth_fetch::FetchError;
 use hearth_inspect::{ArtifactError, ResultGroup, diff_outputs, group_outputs};
+use hearth_transfer::FetchError;
 use serde::Serialize;
 
 use crate::context::Context;

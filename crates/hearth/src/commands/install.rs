@@ -143,7 +143,7 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
     for source in &report.sources {
         // A healthy source is slow whenever a nearer one overtakes it.
         if let Some(failure) = &source.failure
-            && *failure != hearth_fetch::Failure::Slow
+            && *failure != hearth_transfer::Failure::Slow
         {
             context.print_warning(format_args!("bypassed {}, which {failure}", source.source));
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 use hearth_api::status::{ReleaseQuery, ReleaseStatus, StatusClient};
 use hearth_collection::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 use hearth_core::{ChannelName, OperatorName};
-use hearth_fetch::UploadError;
+use hearth_transfer::UploadError;
 use serde::Serialize;
 
 use crate::context::Context;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use hearth_collection::{Collection, Difference};
 use hearth_core::{ActionId, ChannelName, Content, OutputName, OutputRef};
-use hearth_fetch::Fetcher;
+use hearth_transfer::Fetcher;
 use hearth_verify::Query;
 
 use crate::client::convert_client_error;

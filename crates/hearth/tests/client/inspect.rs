@@ -10,8 +10,8 @@ use hearth_core::{
     Submission, resolve_action,
 };
 use hearth_devnet::Role;
-use hearth_fetch::{Content, UploadAuthorization, Uploader};
 use hearth_io::key_file::read_key_file;
+use hearth_transfer::{Content, UploadAuthorization, Uploader};
 
 use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_recipes};
 

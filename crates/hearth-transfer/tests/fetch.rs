@@ -8,7 +8,7 @@ use std::time::Duration;
 use common::{Fault, Fixture, Server, create_fetcher, create_http_client};
 use hearth_blob::{BlobError, FRAME_BYTES, Tree, get_blob_path, get_header_size, hash_path};
 use hearth_core::{BlobId, BlobRef};
-use hearth_fetch::{
+use hearth_transfer::{
     BATCH_PATH, Destination, Failure, FetchError, FetchOptions, Fetcher, MAX_BATCH_LENGTH, Source,
     SourceRole, format_batch_query, rank_mirrors,
 };

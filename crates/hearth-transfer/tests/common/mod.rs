@@ -14,9 +14,9 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hearth_blob::{BlobDirectory, Durability, Tree};
 use hearth_core::BlobRef;
-use hearth_fetch::server::BlobServer;
-use hearth_fetch::{BATCH_PATH, FetchOptions, Fetcher, Source};
 use hearth_io::{CancellationToken, ClientOptions, Listener, build_client};
+use hearth_transfer::server::BlobServer;
+use hearth_transfer::{BATCH_PATH, FetchOptions, Fetcher, Source};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Fault {

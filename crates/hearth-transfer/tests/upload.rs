@@ -13,11 +13,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hearth_blob::{BlobDirectory, Durability, FRAME_BYTES, Tree, encode_nar, get_header_size};
 use hearth_core::{BlobRef, Charter, DrawPolicy, NetworkId, Quorum, SecretKey, Services};
-use hearth_fetch::server::{BLOB_ROUTE, BlobPath, BlobReceiver};
-use hearth_fetch::{
+use hearth_io::{Borsh, CancellationToken, HttpError, Listener, build_client};
+use hearth_transfer::server::{BLOB_ROUTE, BlobPath, BlobReceiver};
+use hearth_transfer::{
     ChunkRequest, ChunkResponse, Content, Encoding, UploadAuthorization, UploadError, Uploader,
 };
-use hearth_io::{Borsh, CancellationToken, HttpError, Listener, build_client};
 
 const NETWORK: NetworkId = NetworkId([0; 32]);
 const FRAME_SIZE: u64 = FRAME_BYTES as u64;
