@@ -42,6 +42,8 @@ publish_collection original
 assert_equal lua 42 "$("$HEARTH" run lua -e 'print(6 * 7)')"
 checksum_chunk='print(zlib_version, string.format("%08x", crc32("123456789")))'
 assert_equal zlua $'1.2.13\tcbf43926' "$("$HEARTH" run zlua "$checksum_chunk")"
+assert_equal "zlua in an empty root" $'1.2.13\tcbf43926' \
+  "$(HEARTH=$HEARTH examples/run-in-empty-root.sh "$collection" /pkg/zlua/bin/zlua "$checksum_chunk")"
 "$HEARTH" challenge zlua
 assert_equal "local and accepted outputs of zlib" \
   "$("$HEARTH" status zlib --json | jq -c .package.output)" \
