@@ -138,7 +138,7 @@ impl ProcessClock {
         WaitStart {
             own_time: self.get_time(),
             shared_time: shared_time.max(self.base_time),
-            file_time,
+            file_time: file_time / MICROSECOND * MICROSECOND,
         }
     }
 

@@ -322,7 +322,7 @@ impl<'a, 'b> Call<'a, 'b> {
                     self.finish_poll();
                 }
                 if detail & stub::CHANGED_IN_CURRENT_STEP != 0 {
-                    self.shared.file_clock.advance_by(MICROSECOND)?;
+                    self.shared.file_clock.end_step()?;
                 }
             }
             // A character device is `/dev/full`.

@@ -99,8 +99,16 @@ impl FileClock {
         self.get_steps().last().map_or(0, |step| step.logical_time)
     }
 
-    pub(super) fn advance_by(&mut self, duration: u64) -> io::Result<()> {
-        self.add_step(self.get_time() + duration)
+    /// Returns the time without the steps of [`Self::end_step`].
+    pub(super) fn get_rounded_time(&self) -> u64 {
+        self.get_time() / MICROSECOND * MICROSECOND
+    }
+
+    /// Gives later changes a new time. How often parallel jobs need this depends on their order, so
+    /// it takes half of what is left of the current microsecond.
+    pub(super) fn end_step(&mut self) -> io::Result<()> {
+        let remainder = MICROSECOND - self.get_time() % MICROSECOND;
+        self.add_step(self.get_time() + if remainder > 128 { remainder / 2 } else { 1 })
     }
 
     pub(super) fn advance_to(&mut self, logical_time: u64) -> io::Result<()> {

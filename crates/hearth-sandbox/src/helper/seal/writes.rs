@@ -2,7 +2,7 @@
 //!
 //! | Change | Step |
 //! |---|---|
-//! | a new file, or any change after the file's status was read | a microsecond |
+//! | a new file | a microsecond |
 //! | an edit: other content at a path that has had some | a second |
 //! | any change after a sleep | the sleep's whole seconds |
 //!
@@ -91,7 +91,7 @@ impl WriteHistory {
                 .is_ok_and(|status| get_signature(clock, &status) == rewrite.signature)
                 && hash_file(&rewrite.path) != rewrite.content_hash
             {
-                clock.advance_by(SECOND)?;
+                clock.advance_to(clock.get_rounded_time() + SECOND)?;
                 touch_file(&rewrite.path);
             }
         }
@@ -161,7 +161,8 @@ impl Call<'_, '_> {
     fn advance_file_clock(&mut self, step: u64) -> io::Result<()> {
         let (clock, mut process) = (&mut self.shared.file_clock, self.task.process.borrow_mut());
         self.task.waits.apply_to_clock(&mut process.clock);
-        clock.advance_to((clock.get_time() + step).max(process.clock.get_due_file_time()))?;
+        clock
+            .advance_to((clock.get_rounded_time() + step).max(process.clock.get_due_file_time()))?;
         process.clock.observe_file_time(clock.get_time());
         process.writer.has_written = true;
         process.writer.has_batch_edit |= step == SECOND;
@@ -183,11 +184,18 @@ impl Call<'_, '_> {
             ..
         } = process.writer;
         drop(process);
+        let is_time_read = !self
+            .shared
+            .file_clock
+            .get_time()
+            .is_multiple_of(MICROSECOND);
         let Ok(status) = status else {
             return match flags & O_CREAT {
                 0 => Ok(()),
                 _ if self.shared.writes.add_path(&path) => self.advance_file_clock(SECOND),
-                _ if batch_file_count > MAX_ORDERED_FILE_COUNT => self.advance_file_clock(0),
+                _ if batch_file_count > MAX_ORDERED_FILE_COUNT && !is_time_read => {
+                    self.advance_file_clock(0)
+                }
                 _ => self.advance_file_clock(MICROSECOND),
             };
         };

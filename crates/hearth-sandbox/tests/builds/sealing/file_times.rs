@@ -84,6 +84,14 @@ fn parallel_jobs_do_not_change_the_seconds_of_one_another() {
 }
 
 #[test]
+fn exact_times_repeat_after_parallel_jobs() {
+    let script =
+        "seq 60 | MAKEFLAGS=-j8 xargs -P8 -I{} sh -c 'echo > {}; ls -l > /dev/null; cp {} {}.copy'
+        touch last; stat -c %y last";
+    read_repeatable_log(&Fixture::new(SandboxProfile::default()), script);
+}
+
+#[test]
 fn explicit_times_are_kept_and_an_archive_younger_than_the_epoch_is_in_the_past() {
     let log = run_sealed(
         "echo > old; echo > young; touch -d @1000.5 old; touch -d @1750000000 young
