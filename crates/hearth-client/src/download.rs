@@ -45,6 +45,13 @@ impl Client {
         Fetcher::with_options(self.http.clone(), sources, options)
     }
 
+    /// Returns a fetcher with the sources and the peers that an install would use.
+    pub async fn create_output_fetcher(&self, charter: &Charter) -> Fetcher {
+        let mut sources = self.list_blob_sources(charter);
+        add_new_sources(&mut sources, self.discover_peers(charter).await);
+        self.create_fetcher(sources)
+    }
+
     /// Returns the configured sources, followed by the nodes of `charter` if mirrors are in use.
     pub fn list_blob_sources(&self, charter: &Charter) -> Vec<Source> {
         let (role, nodes) = if self.settings.use_mirrors {

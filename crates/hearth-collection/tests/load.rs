@@ -268,6 +268,24 @@ async fn template_gives_the_recipe_that_spells_it_out() {
 }
 
 #[tokio::test]
+async fn template_root_layers_precede_those_of_the_package() {
+    let shared_layer = "{ script = 'first', dependencies = ['libc'] }";
+    let template = format!(
+        "[template.layered]\nroot = 'base'\nscript = 'true'\nroot_layers = [{shared_layer}]"
+    );
+    let short = format!(
+        "[package.command]\ntemplate = 'layered'\nroot_layers = [{{ script = 'second' }}]\n{template}"
+    );
+    let long = format!(
+        "[package.command]\nroot = 'base'\nscript = 'true'\nroot_layers = [{shared_layer}, {{ script = 'second' }}]"
+    );
+    assert_eq!(
+        load_with_template(&short).await.unwrap().get_root(),
+        load_with_template(&long).await.unwrap().get_root()
+    );
+}
+
+#[tokio::test]
 async fn misused_template_is_an_error_at_its_line() {
     let mut errors = Vec::new();
     for command in [

@@ -24,7 +24,7 @@ mod shutdown;
 
 use std::ffi::OsString;
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -71,6 +71,11 @@ pub fn describe_command_line() -> clap::Command {
 
 /// Runs the command line `arguments`, whose first element is the program name.
 pub fn run(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
+    let mut arguments: Vec<OsString> = arguments.into_iter().map(Into::into).collect();
+    // apt passes no arguments to a method.
+    if matches!(&arguments[..], [program] if Path::new(program).ends_with("methods/hearth")) {
+        arguments.extend(["debian", "apt-method"].map(OsString::from));
+    }
     let Cli { global, command } = match Cli::try_parse_from(arguments) {
         Ok(cli) => cli,
         Err(error) => {

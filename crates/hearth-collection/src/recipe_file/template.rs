@@ -7,12 +7,15 @@ use hearth_core::{OutputRef, PackageName};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::{Defect, PackageTable};
+use super::{Defect, PackageTable, RootLayerTable};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Template {
     root: Option<PackageName>,
+    /// These precede the package's own.
+    #[serde(default)]
+    root_layers: Vec<RootLayerTable>,
     script: String,
     /// The shell variables that a package may set, with their defaults.
     #[serde(default)]
@@ -118,6 +121,16 @@ impl PackageTable {
                 .or_insert_with(|| Spanned::new(name.span(), value.clone()));
         }
         let add_span = |output: &OutputRef| Spanned::new(name.span(), output.clone());
+        let layers = template.root_layers.iter().map(|layer| RootLayerTable {
+            script: Spanned::new(name.span(), layer.script.get_ref().clone()),
+            dependencies: layer
+                .dependencies
+                .iter()
+                .map(Spanned::get_ref)
+                .map(add_span)
+                .collect(),
+        });
+        command.root_layers.splice(..0, layers);
         self.build_dependencies
             .extend(template.build_dependencies.iter().map(add_span));
         self.runtime_dependencies

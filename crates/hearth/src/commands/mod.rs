@@ -6,6 +6,7 @@ mod build;
 mod challenge;
 mod completions;
 mod dashboard;
+mod debian;
 mod demo;
 mod devnet;
 mod diff;
@@ -15,6 +16,7 @@ mod export;
 mod fsck;
 mod gc;
 mod hash;
+mod import;
 mod info;
 mod init;
 mod install;
@@ -97,8 +99,10 @@ define_commands! {
     Audit => audit,
     Challenge => challenge,
     Export => export,
+    Debian => debian,
 
     // For maintainers.
+    Import => import,
     Build => build,
     Review => review,
     Publish => publish,

@@ -1,12 +1,12 @@
 use std::fmt::Write;
 
-use hearth_core::{ChannelName, Level, OutputRef, PackageName};
+use hearth_core::{ChannelName, Job, Level, OutputRef, PackageName};
 use hearth_inspect::{Answer, DrawExplanation, Explanation, explain_output};
 use hearth_verify::{Passage, Status};
 use serde::Serialize;
 
 use crate::context::Context;
-use crate::format::{format_count, format_operators, format_risk, format_table};
+use crate::format::{format_count, format_names, format_operators, format_risk, format_table};
 use crate::inspection::{Inspection, PackageArguments, format_group};
 
 /// The number of outputs, and of failure logs, that the text lists.
@@ -30,6 +30,8 @@ struct Report {
     explanation: Explanation,
     /// The number of actions in the build graph, this package's included.
     action_count: usize,
+    /// The inputs of the build graph that are imports, whose content only the publisher vouches for.
+    imported_packages: Vec<PackageName>,
     waived_packages: Vec<PackageName>,
     /// The outputs of the runtime closure that an install builds on this machine.
     locally_built_outputs: Vec<OutputRef>,
@@ -61,6 +63,12 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         checkpoint_size: graph.checkpoint.checkpoint.size,
         explanation: explain_output(graph, package, inspection.get_output()),
         action_count: graph.packages.len(),
+        imported_packages: (graph.packages.iter().map(|each| &each.recipe))
+            .filter(|recipe| {
+                matches!(recipe.job, Job::Import(_)) && recipe.name != package.recipe.name
+            })
+            .map(|recipe| recipe.name.clone())
+            .collect(),
         waived_packages: graph
             .list_waived()
             .map(|package| package.recipe.name.clone())
@@ -119,6 +127,14 @@ fn format_report(report: &Report, inspection: &Inspection) -> String {
             .all(|each| matches!(each.status, Status::Accepted { .. }))
     {
         let _ = writeln!(text, "All {actions} of its build graph are accepted.");
+    }
+    if !report.imported_packages.is_empty() {
+        let _ = writeln!(
+            text,
+            "It uses {}, not built from source: {}.",
+            format_count(report.imported_packages.len(), "import"),
+            format_names(&report.imported_packages)
+        );
     }
     if !report.locally_built_outputs.is_empty() {
         let _ = writeln!(

@@ -1,0 +1,26 @@
+//! Debian on Hearth: recipes from an archive's sources, and a channel's outputs for apt.
+//!
+//! `docs/debian.md` is the manual.
+
+mod archive;
+mod bootstrap;
+mod channel;
+mod compare;
+mod import;
+mod index;
+mod method;
+mod plan;
+mod recipe;
+mod resolve;
+#[cfg(test)]
+mod tests;
+
+pub use archive::Archive;
+pub use channel::ChannelIndex;
+pub use compare::{Comparison, Verdict, compare_channel};
+pub use import::{ImportReport, import_sources};
+pub use method::serve_apt_method;
+pub use plan::Selection;
+
+/// The sandbox runs only on x86-64.
+const ARCHITECTURE: &str = "amd64";

@@ -1,0 +1,45 @@
+# shellcheck shell=sh disable=SC2154,SC2164
+output_directory=$out
+export DEB_BUILD_OPTIONS="parallel=$JOBS nocheck" LC_ALL=C.UTF-8 LANG=C.UTF-8
+export PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:/usr/games
+unset out script JOBS SOURCE_DATE_EPOCH LDFLAGS LD_RUN_PATH CPATH LIBRARY_PATH PKG_CONFIG_PATH CMAKE_PREFIX_PATH
+
+# Prints the archive's changelog entry of the binary-only rebuild, or else an equivalent one.
+print_rebuild_entry() {
+  dpkg-deb --fsys-tarfile /src/changelog |
+    tar -xO --wildcards --occurrence './usr/share/doc/*/changelog*.amd64.gz' | gzip -d ||
+    printf '%s (%s) unstable; urgency=low, binary-only=yes\n\n  * Rebuild.\n\n -- %s  %s\n' \
+      "$(dpkg-parsechangelog -S Source)" "$rebuild_version" \
+      "$(dpkg-parsechangelog -S Maintainer)" "$(dpkg-parsechangelog -S Date)"
+  echo
+}
+
+mkdir /build/files /build/reproducible-path
+index=0
+for name in $files; do
+  ln -s "/src/file$index" "/build/files/$name"
+  index=$((index + 1))
+done
+for build_type in $build_types; do
+  cd /build/reproducible-path
+  if [ -d "$directory" ]; then mv "$directory" /build/previous; fi
+  dpkg-source --no-check --no-copy --extract /build/files/*.dsc "$directory"
+  cd "$directory"
+  if [ -f /src/patch ]; then patch -p1 --force --no-backup-if-mismatch </src/patch; fi
+  if [ "$rebuild_version" ] && [ "$build_type" = any ]; then
+    print_rebuild_entry | cat - debian/changelog >/build/changelog
+    mv /build/changelog debian/changelog
+  fi
+  dpkg-buildpackage --build="$build_type" --no-sign
+done
+
+# Each binary's output has its own stanza, and `out` has all of them.
+cd "$output_directory"
+for name in $binaries; do
+  mkdir "$name"
+  cp /build/reproducible-path/"$name"_*.deb "$name"
+  set -- "$name"/*.deb
+  printf '%s\nFilename: %s\nSize: %s\nSHA256: %.64s\n\n' \
+    "$(dpkg-deb --field "$1")" "$1" "$(stat -c %s "$1")" "$(sha256sum "$1")" >"$name/Packages"
+  cat "$name/Packages" >>Packages
+done

@@ -1,0 +1,367 @@
+//! Imports small archives from index text. `tests/interop/debian.sh` covers the real one, and apt.
+
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use crate::archive::{Release, has_good_signature};
+use crate::import::RecipeDirectory;
+use crate::index::Index;
+use crate::plan::Plan;
+use crate::recipe::Formatter;
+use crate::resolve::Resolver;
+use crate::{ImportReport, Selection, serve_apt_method};
+
+struct Fixture {
+    sources: String,
+    binaries: String,
+    release_seconds: u64,
+    directory: tempfile::TempDir,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut fixture = Self {
+            sources: String::new(),
+            binaries: String::new(),
+            release_seconds: 1_700_000_000,
+            directory: tempfile::tempdir().unwrap(),
+        };
+        fixture.add_binary("dpkg", "Essential: yes");
+        fixture.add_binary("build-essential", "");
+        fixture.add_binary("debhelper", "Depends: libxml");
+        fixture.add_binary("fakeroot", "");
+        fixture.add_binary("libxml", "Source: xml");
+        fixture
+    }
+
+    /// The version is 1 unless `fields` has another.
+    fn add_binary(&mut self, name: &str, fields: &str) {
+        let text = format!(
+            "Package: {name}\n{fields}\nVersion: 1\nArchitecture: amd64\nFilename: pool/{name}.deb\nSize: 1\nSHA256: {name}-digest"
+        );
+        self.binaries += &(text.replace("\n\n", "\n") + "\n\n");
+    }
+
+    /// Also adds a binary of the same name.
+    fn add_source(&mut self, name: &str, build_depends: &str) {
+        self.sources += &format!(
+            "Package: {name}\nBuild-Depends: {build_depends}\nVersion: 1\nDirectory: pool\nChecksums-Sha256:\n 00 1 {name}_1~rc.dsc\n\n"
+        );
+        self.add_binary(name, "");
+    }
+
+    fn import_selection(&self, selection: &Selection) -> anyhow::Result<ImportReport> {
+        let directory = RecipeDirectory::open(self.directory.path(), self.release_seconds)?;
+        let index = Index::parse(&self.sources, &self.binaries)?;
+        let resolver = Resolver::new(&index);
+        let plan = Plan::new(&resolver, selection, &directory.list_source_names())?;
+        directory.write_recipes(
+            &Formatter {
+                resolver: &resolver,
+                plan: &plan,
+                mirror_url: "http://mirror.invalid",
+            },
+            "bootstrap-0",
+        )
+    }
+
+    fn import_all(&self) -> ImportReport {
+        self.import_selection(&Selection {
+            includes_all: true,
+            ..Selection::default()
+        })
+        .unwrap()
+    }
+
+    fn read_package(&self, name: &str) -> toml::Value {
+        let text = fs_err::read_to_string(
+            self.directory
+                .path()
+                .join(format!("debian/packages/{name}.toml")),
+        )
+        .unwrap();
+        text.parse::<toml::Table>().unwrap()["package"][0].clone()
+    }
+
+    fn list_inputs(&self, name: &str) -> Vec<String> {
+        let package = self.read_package(name);
+        package["command"]
+            .get("root_layers")
+            .map_or(Vec::new(), |layers| {
+                layers[0]["dependencies"].clone().try_into().unwrap()
+            })
+    }
+
+    fn write_file(&self, path: impl AsRef<Path>, text: &str) {
+        hearth_io::fs::write_atomic(&self.directory.path().join(path), text.as_bytes()).unwrap();
+    }
+}
+
+#[test]
+fn relations_follow_debian_policy() {
+    for (build_depends, expected) in [
+        (
+            "a [!amd64], b [linux-any], c [any-i386 musl-linux-any]",
+            "b",
+        ),
+        ("a [!i386 !hurd-any], b [i386] | c", "a c"),
+        ("a <!nocheck>, b <stage1>, c <!nodoc cross> <!nodoc>", "a c"),
+        ("a (>> 1) | b (>= 1~), missing | c:native", "b c"),
+        ("a | b, b", "a b"),
+        ("virtual", "b"),
+        ("virtual (>= 2)", "c"),
+        ("virtual, c", "c"),
+        ("either, b", "b either"),
+        ("either, breaks-a", "b breaks-a either"),
+        ("either\nBuild-Conflicts: a", "b either"),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.add_binary("a", "Provides: virtual");
+        fixture.add_binary("b", "Provides: virtual\nPriority: important");
+        fixture.add_binary("c", "Provides: virtual (= 2)");
+        fixture.add_binary("needs-a", "Depends: a");
+        fixture.add_binary("either", "Depends: needs-a | b");
+        fixture.add_binary("breaks-a", "Breaks: a (<< 2), b (<< 1), b:i386");
+        fixture.add_source("app", build_depends);
+        fixture.import_all();
+        assert_eq!(
+            fixture.list_inputs("app").join(" ").replace("_archive", ""),
+            expected,
+            "{build_depends}"
+        );
+    }
+}
+
+#[test]
+fn unresolvable_source_is_reported_and_its_dependents_use_the_archive() {
+    let mut fixture = Fixture::new();
+    fixture.add_source("broken", "missing (>= 2)");
+    fixture.add_source("app", "broken");
+    assert_eq!(
+        fixture.import_all().unresolved["broken"],
+        "no binary satisfies missing (>= 2)"
+    );
+    assert_eq!(fixture.list_inputs("app"), ["broken_archive"]);
+    for (name, expected) in [
+        ("broken", "cannot import broken"),
+        ("libxml", "its source is xml"),
+        ("other", "no source named"),
+    ] {
+        let selection = Selection {
+            sources: vec![name.into()],
+            ..Selection::default()
+        };
+        let error = fixture
+            .import_selection(&selection)
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn only_inputs_within_a_cycle_are_pinned() {
+    let mut fixture = Fixture::new();
+    fixture.add_source("xml", "");
+    fixture.add_source("left", "right, xml");
+    fixture.add_source("right", "left");
+    fixture.add_source("app", "app, left");
+    fixture.import_all();
+    assert_eq!(
+        fixture.list_inputs("left"),
+        ["xml:libxml", "right_archive", "xml:xml"]
+    );
+    assert_eq!(fixture.list_inputs("right"), ["left_archive"]);
+    assert_eq!(fixture.list_inputs("app"), ["app_archive", "left:left"]);
+}
+
+#[test]
+fn dependents_are_selected_by_build_and_by_runtime_dependency() {
+    let mut fixture = Fixture::new();
+    for (name, build_depends) in [
+        ("xml", ""),
+        ("builds", "libxml"),
+        ("runs", ""),
+        ("indirect", "builds"),
+    ] {
+        fixture.add_source(name, build_depends);
+    }
+    fixture.add_binary("runs-bin", "Source: runs\nDepends: libxml");
+    let selection = Selection {
+        dependents_of: vec!["xml".into()],
+        ..Selection::default()
+    };
+    fixture.import_selection(&selection).unwrap();
+    let directory = RecipeDirectory::open(fixture.directory.path(), u64::MAX).unwrap();
+    assert_eq!(directory.list_source_names(), ["builds", "runs", "xml"]);
+}
+
+#[test]
+fn pre_dependencies_are_installed_in_earlier_stages() {
+    let mut fixture = Fixture::new();
+    fixture.add_binary("top", "Pre-Depends: middle");
+    fixture.add_binary("middle", "Pre-Depends: bottom, dpkg\nDepends: library");
+    fixture.add_binary("library", "");
+    fixture.add_binary("bottom", "");
+    fixture.add_source("app", "top");
+    fixture.import_all();
+    let script = fixture.read_package("app")["command"]["root_layers"][0]["script"].clone();
+    assert!(
+        script
+            .as_str()
+            .unwrap()
+            .ends_with("packages 'bottom' 'library middle'"),
+        "{script}"
+    );
+}
+
+#[test]
+fn binary_only_rebuild_keeps_its_version_until_a_patch_replaces_it() {
+    let mut fixture = Fixture::new();
+    fixture.add_source("app", "");
+    fixture.add_binary("app", "Source: app (1)\nVersion: 1+b2\nDepends: libapp");
+    fixture.add_binary("libapp", "Source: app (1)\nVersion: 1+b2");
+    fixture.add_binary("app-doc", "Source: app\nArchitecture: all");
+    fixture.import_all();
+    let command = fixture.read_package("app")["command"].clone();
+    assert_eq!(command["arguments"]["rebuild_version"], "1+b2".into());
+    assert_eq!(command["arguments"]["build_types"], "all any".into());
+    assert_eq!(
+        command["sources"]["changelog"]["sha256"],
+        "libapp-digest".into()
+    );
+
+    fixture.write_file("patches/app.patch", "");
+    fixture.import_all();
+    let package = fixture.read_package("app");
+    assert_eq!(package["version"], "1+patched".into());
+    assert_eq!(
+        package["command"]["sources"]["patch"]["path"],
+        "../../patches/app.patch".into()
+    );
+    assert_eq!(package["command"]["arguments"].get("rebuild_version"), None);
+}
+
+#[test]
+fn rerun_changes_only_what_the_archive_changed() {
+    let mut fixture = Fixture::new();
+    fixture.add_binary("tool", "");
+    for (name, build_depends) in [("kept", ""), ("updated", ""), ("dropped", "tool")] {
+        fixture.add_source(name, build_depends);
+    }
+    fixture.import_all();
+    let count_changes = |fixture: &Fixture| {
+        let report = fixture.import_selection(&Selection::default()).unwrap();
+        (report.written_file_count, report.removed_file_count)
+    };
+    fixture.release_seconds += 1;
+    assert_eq!(count_changes(&fixture), (0, 0));
+    fixture.sources = fixture
+        .sources
+        .replace("updated_1", "updated_2")
+        .replace("dropped", "renamed");
+    assert_eq!(count_changes(&fixture), (1, 2));
+    let get_epoch = |name| {
+        fixture.read_package(name)["command"]["seal"]["epoch"]
+            .as_integer()
+            .unwrap()
+    };
+    assert_eq!(get_epoch("updated"), get_epoch("kept") + 1);
+}
+
+#[test]
+fn rerun_refuses_an_older_archive_and_keeps_a_foreign_file() {
+    let mut fixture = Fixture::new();
+    fixture.add_source("app", "");
+    fixture.import_all();
+    let get_error = |fixture: &Fixture| {
+        fixture
+            .import_selection(&Selection::default())
+            .unwrap_err()
+            .to_string()
+    };
+    fixture.release_seconds -= 1;
+    assert!(get_error(&fixture).contains("InRelease is older"));
+    fixture.release_seconds += 1;
+    fixture.write_file("debian/packages/own.toml", "[[package]]");
+    assert!(get_error(&fixture).contains("own.toml is not a generated recipe"));
+}
+
+#[test]
+fn name_that_is_a_path_or_shell_syntax_is_refused() {
+    for name in ["../app", "a'b", "a_archive"] {
+        let mut fixture = Fixture::new();
+        fixture.add_source(name, "");
+        let error = fixture.import_selection(&Selection::default()).unwrap_err();
+        assert!(
+            format!("{error:#}").contains("invalid package name"),
+            "{error:#}"
+        );
+    }
+}
+
+#[test]
+fn release_must_be_for_the_suite_and_unexpired() {
+    let text = "Suite: stable\nCodename: trixie\nDate: Thu, 01 Jan 1970 00:00:10 UTC\nValid-Until: Thu, 01 Jan 1970 00:00:20 UTC\nSHA256:\n 00 1 main/source/Sources.xz\n";
+    let parse_release =
+        |suite, seconds| Release::parse(text, suite, UNIX_EPOCH + Duration::from_secs(seconds));
+    assert_eq!(parse_release("trixie", 20).unwrap().unix_seconds, 10);
+    assert!(
+        parse_release("sid", 20)
+            .unwrap_err()
+            .to_string()
+            .contains("not for the suite")
+    );
+    assert!(
+        parse_release("stable", 21)
+            .unwrap_err()
+            .to_string()
+            .contains("expired")
+    );
+}
+
+#[test]
+fn one_good_signature_suffices_unless_another_is_bad() {
+    for (keywords, expected) in [
+        ("GOODSIG ERRSIG NO_PUBKEY", true),
+        ("ERRSIG NO_PUBKEY", false),
+        ("EXPKEYSIG VALIDSIG", false),
+        ("GOODSIG BADSIG", false),
+        ("PLAINTEXT GOODSIG PLAINTEXT", false),
+    ] {
+        let status = String::from_iter(
+            keywords
+                .split(' ')
+                .map(|keyword| format!("[GNUPG:] {keyword} 00 GOODSIG\n")),
+        );
+        assert_eq!(has_good_signature(&status), expected, "{keywords}");
+    }
+}
+
+#[test]
+fn apt_method_answers_each_invalid_request_and_continues() {
+    let uris = [
+        "hearth:relative/stable/Release",
+        "hearth:/home/stable/InRelease",
+        "hearth:/home/stable/1_app.deb",
+    ];
+    let requests =
+        uris.map(|uri| format!("600 URI Acquire\nURI: {uri}\nFilename: /nonexistent/file\n\n"));
+    let (input, mut output) = (
+        format!(
+            "601 Configuration\nConfig-Item: A=b\n\n{}",
+            requests.concat()
+        ),
+        Vec::new(),
+    );
+    futures::executor::block_on(serve_apt_method(input.as_bytes(), &mut output)).unwrap();
+    let output = String::from_utf8(output).unwrap();
+    let messages = Vec::from_iter(output.split_terminator("\n\n"));
+    assert_eq!(messages.len(), 1 + uris.len(), "{output}");
+    for (message, uri) in messages[1..].iter().zip(uris) {
+        assert!(
+            message.starts_with(&format!("400 URI Failure\nURI: {uri}\nMessage: ")),
+            "{message}"
+        );
+    }
+}

@@ -1,0 +1,101 @@
+use std::path::PathBuf;
+
+use hearth_debian::{Archive, ImportReport, Selection, import_sources};
+
+use crate::context::Context;
+use crate::format::{format_count, format_table};
+
+/// Write recipes for the packages of another distribution.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Debian(DebianArguments),
+}
+
+/// Write recipes that build Debian sources with their own debian/rules.
+///
+/// Each source becomes a package, and each of its .deb files an output. Sources that the directory
+/// already has are updated. Build dependencies that are not selected, or that are in a cycle, are
+/// pinned binaries of the archive.
+#[derive(clap::Args)]
+struct DebianArguments {
+    /// The names of source packages.
+    #[arg(value_name = "SOURCE")]
+    sources: Vec<String>,
+    /// Also import this source or binary, and the sources that directly depend on it. Repeatable.
+    #[arg(long, value_name = "NAME")]
+    dependents_of: Vec<String>,
+    /// Import every source that has a binary for amd64.
+    #[arg(long)]
+    all: bool,
+    /// The collection's directory. The recipes go into its subdirectory `debian`.
+    #[arg(long, value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    archive: ArchiveArguments,
+}
+
+#[derive(clap::Args)]
+pub(super) struct ArchiveArguments {
+    /// The suite or its codename, such as `trixie`.
+    #[arg(long)]
+    suite: String,
+    /// The URL of a Debian mirror: the directory that has `dists` and `pool`.
+    #[arg(long, value_name = "URL")]
+    mirror: reqwest::Url,
+    /// The binary OpenPGP keyring with the archive's signing keys.
+    #[arg(
+        long,
+        value_name = "FILE",
+        default_value = "/usr/share/keyrings/debian-archive-keyring.gpg"
+    )]
+    keyring: PathBuf,
+}
+
+impl ArchiveArguments {
+    pub(super) async fn open_archive(&self) -> anyhow::Result<Archive> {
+        Archive::open(self.mirror.as_str(), &self.suite, &self.keyring).await
+    }
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let Command::Debian(arguments) = arguments.command;
+    let selection = Selection {
+        sources: arguments.sources,
+        dependents_of: arguments.dependents_of,
+        includes_all: arguments.all,
+    };
+    let report = context.block_on(async {
+        let archive = arguments.archive.open_archive().await?;
+        import_sources(&archive, &selection, &arguments.output_directory).await
+    })?;
+    context.print_report(&report, format_report)
+}
+
+fn format_report(report: &ImportReport) -> String {
+    let mut text = format!(
+        "Imported {} and {}: wrote {}, removed {}\n",
+        format_count(report.source_count, "source"),
+        format_count(report.pinned_binary_count, "pinned binary package"),
+        format_count(report.written_file_count, "file"),
+        report.removed_file_count,
+    );
+    if !report.unresolved.is_empty() {
+        text += &format!(
+            "\nCannot import {}:\n",
+            format_count(report.unresolved.len(), "source")
+        );
+        text += &format_table(
+            report
+                .unresolved
+                .iter()
+                .map(|(name, reason)| [name.clone(), reason.clone()]),
+        );
+    }
+    text
+}
