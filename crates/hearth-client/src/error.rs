@@ -26,6 +26,8 @@ pub enum ClientError {
     Refused(#[from] Box<Refusal>),
     #[error(transparent)]
     Yanked(Box<Yank>),
+    #[error("it is not known whether this advisory still holds: {0}")]
+    UnconfirmedYank(Box<Yank>),
     #[error("building {} on this machine needs your consent", Vec::from_iter(.0.builds.iter().map(|build| build.name.as_str())).join(", "))]
     NoConsent(LocalBuildPlan),
     /// `package` is an installed package that needs the build which failed.
@@ -97,7 +99,7 @@ impl ClientError {
             Self::Download { package, .. }
             | Self::LocalBuild { package, .. }
             | Self::OtherVariant(package) => [package.clone()].into(),
-            Self::Yanked(yank) => [yank.package.clone()].into(),
+            Self::Yanked(yank) | Self::UnconfirmedYank(yank) => [yank.package.clone()].into(),
             Self::NoConsent(plan) => plan.builds.iter().map(|build| build.name.clone()).collect(),
             _ => BTreeSet::new(),
         }

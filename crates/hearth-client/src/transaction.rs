@@ -224,7 +224,11 @@ impl<'a> Transaction<'a> {
             .filter(|package| !installed.contains(&(&package.name, &package.version)))
             .find_map(|package| graph.find_yank(&package.name, &package.version))
             .map_or(Ok(()), |advisory| {
-                Err(ClientError::Yanked(Box::new(advisory.into())))
+                let yank = Box::new(advisory.into());
+                Err(match graph.freshness.is_conclusive() {
+                    true => ClientError::Yanked(yank),
+                    false => ClientError::UnconfirmedYank(yank),
+                })
             })
     }
 

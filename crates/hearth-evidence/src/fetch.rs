@@ -249,10 +249,16 @@ impl<'a> GraphFetcher<'a> {
         let query = self.verifier.get_query();
         let (is_pinned, detail) = (query.release_sequence.is_some(), query.detail);
         let packages = list_packages_to_confirm(graph, detail);
-        let is_current = is_pinned || is_current(graph);
-        if is_pinned && packages.is_empty() {
-            return NextStep::Finish;
-        }
+        let is_current = is_current(graph);
+        // A pinned release need not be the latest, but its yanks still change.
+        let recency = match is_pinned && packages.is_empty() {
+            true => Recency::Current,
+            false => recency,
+        };
+        let recency = match recency {
+            Recency::Current if has_yanked_package(graph) => Recency::PreferConfirmed,
+            _ => recency,
+        };
         let is_complete = |confirmations: &Confirmations| {
             confirmations.confirms_release(graph)
                 && (packages.iter()).all(|each| {
@@ -319,11 +325,14 @@ impl<'a> GraphFetcher<'a> {
     }
 
     fn get_freshness(&self, graph: &VerifiedGraph) -> Freshness {
+        let is_pinned = self.verifier.get_query().release_sequence.is_some();
         match &self.confirmations {
             _ if self.charter.is_none() => Freshness::AsOf,
-            _ if self.verifier.get_query().release_sequence.is_some() => Freshness::Confirmed,
             Some(all) if all.confirms_release(graph) => Freshness::Confirmed,
             Some(_) => Freshness::Outdated,
+            None if is_pinned && is_current(graph) && !has_yanked_package(graph) => {
+                Freshness::Confirmed
+            }
             None if is_current(graph) => Freshness::Current,
             None => Freshness::Old,
         }
@@ -468,6 +477,13 @@ impl<'a> Responses<'a> {
 fn is_current(graph: &VerifiedGraph) -> bool {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     graph.cosigned_at.is_current(now.as_secs())
+}
+
+/// Such a graph can cause a refusal that a withheld advisory would withdraw.
+fn has_yanked_package(graph: &VerifiedGraph) -> bool {
+    graph.advisories.values().any(|yank| {
+        (graph.get_package(&yank.package)).is_some_and(|each| each.recipe.version == yank.version)
+    })
 }
 
 /// The resolved packages whose report a withheld entry could change, proved refusals first.

@@ -41,7 +41,8 @@ impl fmt::Display for CosignedTime {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Freshness {
-    /// The log confirmed the release after the query began, or the query named its sequence.
+    /// The log confirmed the release after the query began, or the query named its sequence and the
+    /// checkpoint is current.
     Confirmed,
     /// The checkpoint was cosigned in the last 30 s, and no newer release is known.
     Current,
@@ -51,6 +52,13 @@ pub enum Freshness {
     Outdated,
     /// The user chose the sources, so the answer is as of the checkpoint's time.
     AsOf,
+}
+
+impl Freshness {
+    /// Whether a command may say that nothing newer exists.
+    pub fn is_conclusive(self) -> bool {
+        matches!(self, Self::Confirmed | Self::AsOf)
+    }
 }
 
 impl VerifiedGraph {

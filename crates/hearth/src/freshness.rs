@@ -22,11 +22,6 @@ pub(crate) fn create_not_known_error(question: &str, cosigned_at: CosignedTime) 
     ExitStatus::Unavailable.wrap_with_hint(error, NOT_KNOWN_HINT)
 }
 
-/// Whether a command may say that nothing newer exists.
-pub(crate) fn is_conclusive(freshness: Freshness) -> bool {
-    matches!(freshness, Freshness::Confirmed | Freshness::AsOf)
-}
-
 pub(crate) fn print_graph_freshness(graph: &VerifiedGraph, context: &Context) {
     let release = (&graph.release.channel, graph.release.sequence);
     print_freshness(release, graph.freshness, graph.cosigned_at, context);
@@ -45,11 +40,11 @@ pub(crate) fn print_freshness(
         Freshness::AsOf => context.print_progress(format_args!("This answer is as of {time}")),
         Freshness::Old => context.print_warning(format_args!(
             "the newest evidence for {channel} is of {time}, and the log did not answer; release \
-             {sequence} may not be the latest"
+             {sequence} may have been replaced or yanked"
         )),
         Freshness::Outdated => context.print_warning(format_args!(
-            "the log has a newer release of {channel} than {sequence}, which no source serves; the \
-             newest evidence is of {time}"
+            "the log has a newer release of {channel} than {sequence} or a newer advisory, which no \
+             source serves; the newest evidence is of {time}"
         )),
     }
 }

@@ -418,3 +418,35 @@ async fn the_log_names_the_cause_of_an_invalid_release() {
         "{error}"
     );
 }
+
+#[tokio::test]
+async fn a_pinned_release_from_a_lagging_source_gets_the_current_yanks() {
+    for (is_yanked, age_seconds) in [(true, 40), (false, 0)] {
+        let (mut log, _) = build_pair(4);
+        log.publish_advisory("lib", !is_yanked);
+        log.cosigned_at = Some(get_unix_seconds() - age_seconds);
+        let lagging_source = serve_source(&log).await;
+        log.publish_advisory("lib", is_yanked);
+        let sources = [lagging_source, serve_source(&log).await];
+        let network = Network::start(&log).await;
+        let query = Query {
+            release_sequence: Some(1),
+            ..create_query("app")
+        };
+        let fetch = |sources| network.fetch_graph(sources, query.clone(), Recency::Current);
+        assert_eq!(
+            fetch(&sources).await.unwrap().advisories.len(),
+            usize::from(is_yanked)
+        );
+        for behavior in [Behavior::Honest, Behavior::Down] {
+            network.set_behaviors([behavior; 5]);
+            assert!(
+                !fetch(&sources[..1])
+                    .await
+                    .unwrap()
+                    .freshness
+                    .is_conclusive()
+            );
+        }
+    }
+}

@@ -8,7 +8,7 @@ use crate::client::{ProfileArguments, convert_install_error, open_client};
 use crate::context::Context;
 use crate::exit::{get_exit_status, replace_message};
 use crate::format::format_count;
-use crate::freshness::{is_conclusive, print_freshness};
+use crate::freshness::print_freshness;
 use crate::launch::warn_of_conflicts;
 use crate::reporter::ProgressReporter;
 use crate::selection::{QueryArguments, SourceArguments};
@@ -186,7 +186,7 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
             DecimalBytes(report.fetched_bytes)
         ));
     }
-    let is_latest = (report.releases.iter()).all(|release| is_conclusive(release.freshness));
+    let is_latest = (report.releases.iter()).all(|release| release.freshness.is_conclusive());
     report
         .yanks
         .iter()

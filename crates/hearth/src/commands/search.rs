@@ -6,7 +6,7 @@ use hearth_verify::Query;
 use crate::client::{convert_client_error, open_client};
 use crate::context::Context;
 use crate::format::format_table;
-use crate::freshness::{create_not_known_error, is_conclusive, print_graph_freshness};
+use crate::freshness::{create_not_known_error, print_graph_freshness};
 use crate::selection::SourceArguments;
 
 /// Find packages by a part of their name or description.
@@ -48,7 +48,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     })?;
     print_graph_freshness(&head, context);
     if packages.is_empty() {
-        if !is_conclusive(head.freshness) {
+        if !head.freshness.is_conclusive() {
             let question = format!("whether a package of {channel} matches {text:?}");
             return Err(create_not_known_error(&question, head.cosigned_at));
         }

@@ -4,7 +4,7 @@ use hearth_verify::Freshness;
 
 use super::install::SelectionArguments;
 use crate::context::Context;
-use crate::freshness::{create_not_known_error, is_conclusive};
+use crate::freshness::create_not_known_error;
 
 /// Move installed packages to the latest release of their channel.
 ///
@@ -33,8 +33,9 @@ pub(super) fn require_latest(report: &InstallReport) -> anyhow::Result<()> {
         .packages
         .iter()
         .all(|change| change.is_changed || change.is_pinned);
-    let is_latest =
-        |freshness| is_conclusive(freshness) || freshness == Freshness::Current && are_all_changed;
+    let is_latest = |freshness: Freshness| {
+        freshness.is_conclusive() || freshness == Freshness::Current && are_all_changed
+    };
     match report
         .releases
         .iter()
