@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use hearth_core::{
-    DerivationId, Format, ObjectId, Package, PackageName, Platform, Recipe, TrieError,
+    DerivationId, Format, ObjectId, OutputRef, Package, PackageName, Platform, Recipe, TrieError,
 };
 
 use crate::edges::Edges;
@@ -27,6 +27,11 @@ pub enum GraphError {
     UnknownDependency {
         package: PackageName,
         dependency: PackageName,
+    },
+    #[error("package {package} depends on the output {output}, which its recipe does not declare")]
+    UnknownOutput {
+        package: PackageName,
+        output: OutputRef,
     },
     /// Each package depends on the next, and the last on the first.
     #[error("dependency cycle: {}", format_cycle(.0))]
@@ -67,6 +72,24 @@ fn create_key(name: &PackageName, context: &Recipe) -> PackageKey {
     )
 }
 
+/// Checks that `dependency` declares `output`, which `recipe` names.
+pub(crate) fn check_output(
+    recipe: &Recipe,
+    output: &OutputRef,
+    dependency: &Recipe,
+) -> Result<(), GraphError> {
+    match dependency
+        .list_output_names()
+        .any(|name| *name == output.output)
+    {
+        true => Ok(()),
+        false => Err(GraphError::UnknownOutput {
+            package: recipe.name.clone(),
+            output: output.clone(),
+        }),
+    }
+}
+
 impl PackageGraph {
     /// The order is a function of the order of `packages`.
     pub fn new(packages: Vec<(ObjectId, Arc<Package>)>) -> Result<Self, GraphError> {
@@ -84,10 +107,11 @@ impl PackageGraph {
             let recipe = &package.recipe;
             let targets = recipe.dependencies.keys().map(|output| {
                 let index = indexes.get(&create_key(&output.package, recipe)).copied();
-                index.ok_or_else(|| GraphError::UnknownDependency {
+                let index = index.ok_or_else(|| GraphError::UnknownDependency {
                     package: recipe.name.clone(),
                     dependency: output.package.clone(),
-                })
+                })?;
+                check_output(recipe, output, &packages[index as usize].1.recipe).map(|()| index)
             });
             unsorted.push_node(targets.collect::<Result<Vec<_>, _>>()?);
         }

@@ -9,6 +9,7 @@ use hearth_core::{DerivationId, ObjectId, Package, Release, TrieLink, TriePath};
 use hearth_store::{Key, Store, StoreError};
 
 use crate::edges::Edges;
+use crate::graph::check_output;
 use crate::tables::{DependentsKey, MemberKey};
 use crate::{Channel, Derivation, GraphError, State};
 
@@ -42,6 +43,7 @@ struct AffectedPackage {
     id: ObjectId,
     recipe: ObjectId,
     dependencies: Vec<TriePath>,
+    has_named_input: bool,
 }
 
 impl AffectedPackage {
@@ -54,6 +56,7 @@ impl AffectedPackage {
             id,
             recipe: recipe.compute_id(),
             dependencies: dependencies.collect(),
+            has_named_input: (recipe.dependencies.keys()).any(|input| !input.output.is_default()),
         }
     }
 }
@@ -199,6 +202,9 @@ impl<S: Store> State<S> {
                 }
                 dependencies.push(ids[path]);
             }
+            if package.has_named_input {
+                self.check_named_inputs(channel, package, affected, indexes)?;
+            }
             let id = DerivationId::new(&package.recipe, &dependencies);
             let derivation =
                 Derivation::new(release.format, package.id, package.recipe, dependencies);
@@ -210,6 +216,25 @@ impl<S: Store> State<S> {
             });
         }
         Ok(members)
+    }
+
+    /// Every dependency of `package` is known to be in the release.
+    fn check_named_inputs(
+        &self,
+        channel: &Channel,
+        package: &AffectedPackage,
+        affected: &[AffectedPackage],
+        indexes: &HashMap<TriePath, Option<u32>>,
+    ) -> Result<(), DifferenceError> {
+        let recipe = &self.get_package(&package.id)?.recipe;
+        for (input, path) in recipe.dependencies.keys().zip(&package.dependencies) {
+            let id = match indexes.get(path) {
+                Some(Some(index)) => affected[*index as usize].id,
+                _ => MemberKey(channel.index, *path).require_row(&self.store)?.0,
+            };
+            check_output(recipe, input, &self.get_package(&id)?.recipe)?;
+        }
+        Ok(())
     }
 
     fn describe_unknown_dependency(

@@ -178,6 +178,9 @@ impl<S: Store> State<S> {
             .is_none_or(|previous| previous.derivation != derivation)
         {
             DerivationKey(id).write_row(&mut self.store, &derivation);
+            if let Some(action) = derivation.action.filter(|_| !derivation.outputs.is_empty()) {
+                self.index_final_action(action)?;
+            }
             self.events
                 .extend(previous.is_some().then_some(Event::DerivationChanged(id)));
         }

@@ -135,7 +135,7 @@ impl<S: Store> State<S> {
     }
 
     /// Writes the closure and the producer of each of `outputs`. A speculative output is only a
-    /// scheduler's claim, so it never replaces a row.
+    /// scheduler's claim, so it never replaces a row, and a bound one replaces only such a claim's producer.
     pub(crate) fn index_outputs(
         &mut self,
         id: ActionId,
@@ -158,7 +158,34 @@ impl<S: Store> State<S> {
                 key.write_row(&mut self.store, &(node, id));
             }
             if let Some(blob) = content.get_blob()
-                && (is_bound || self.find_producer(&blob.id)?.is_none())
+                && match self.find_producer(&blob.id)? {
+                    None => true,
+                    Some((other, _)) => {
+                        let row = ActionKey(other).require_row(&self.store)?;
+                        is_bound && !row.bound_outputs.values().any(|each| each == content)
+                    }
+                }
+            {
+                ProducerKey(blob.id).write_row(&mut self.store, &(id, level));
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a derivation's final action the producer of its blobs. A refuted action can have the same
+    /// outputs, but nothing rebuilds its inputs.
+    pub(crate) fn index_final_action(&mut self, id: ActionId) -> Result<(), StoreError> {
+        let action = ActionKey(id).require_row(&self.store)?;
+        let level = action.bindings.iter().map(|binding| binding.1).max();
+        for blob in action
+            .bound_outputs
+            .values()
+            .filter_map(|content| content.get_blob())
+        {
+            if let Some(level) = level
+                && self
+                    .find_producer(&blob.id)?
+                    .is_some_and(|(other, _)| other != id)
             {
                 ProducerKey(blob.id).write_row(&mut self.store, &(id, level));
             }

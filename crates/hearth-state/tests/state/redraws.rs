@@ -73,3 +73,18 @@ fn both_draws_together_stay_within_the_policy_risk() {
     assert_eq!(rule.threshold(), 9);
     assert!(2.0 * rule.forgery_risk() <= 1e-7);
 }
+
+#[test]
+fn a_refuted_action_does_not_replace_the_producer_of_a_release_output() {
+    let mut network = publish_chain();
+    network.build_package("b", 1);
+    let a = network.schedule_package("a").unwrap();
+    network.declare_outputs(a, create_outputs(5, 0));
+    let refuted_action = network.schedule_package("c").unwrap();
+    network.append_votes(a, Level::Base, 0..3, |_| Some((6, 0)));
+    let final_action = network.build_package("c", 7);
+    network.append_votes(refuted_action, Level::Base, 0..3, |_| Some((7, 0)));
+    let blob = create_outputs(7, 0).get_default().unwrap();
+    let producer = network.log.state.find_producer(&blob.id).unwrap();
+    assert_eq!(producer, Some((final_action, Level::Base)));
+}

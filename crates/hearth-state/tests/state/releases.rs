@@ -69,3 +69,24 @@ fn an_invalid_release_names_its_cause_and_does_not_affect_the_next() {
     );
     assert_eq!(network.log.state.list_open_derivations().len(), 4);
 }
+
+#[test]
+fn a_dependency_on_an_undeclared_output_invalidates_the_release() {
+    let mut network = Network::new(10);
+    let mut publish = |packages: &[Package]| {
+        network.publish(packages);
+        let release = network.log.state.get_release(&network.channel, None);
+        release.unwrap().unwrap().error
+    };
+    let mut packages = [
+        create_package("a", 1, &[]),
+        create_package("b", 1, &["a:doc"]),
+    ];
+    assert_eq!(publish(&packages), None);
+    let misspelled = [packages[0].clone(), create_package("b", 1, &["a:docs"])];
+    assert!(publish(&misspelled).unwrap().contains("output a:docs,"));
+    std::sync::Arc::make_mut(&mut packages[0].recipe)
+        .outputs
+        .clear();
+    assert!(publish(&packages).unwrap().contains("output a:doc,"));
+}
