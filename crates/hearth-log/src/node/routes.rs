@@ -21,6 +21,7 @@ use hearth_consensus::Role;
 use hearth_core::{ActionId, Object, ObjectId, TrieLink};
 use hearth_io::{Borsh, HttpError};
 use hearth_tlog::{SignedCheckpoint, TileId, TileKind, split_bundle};
+use hearth_verify::Verdict;
 use serde_json::json;
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
@@ -347,14 +348,22 @@ async fn get_action(
     Query(query): Query<ReadQuery>,
     headers: HeaderMap,
 ) -> Result<Response, NodeError> {
-    let size = node
-        .wait_for_checkpoint(query.min_size, CHECKPOINT_TIMEOUT)
-        .await?
-        .checkpoint
-        .size;
-    let (history, verdict) = node
-        .run_read(move |node| node.machine.read().read_action(action, size))
-        .await?;
+    let read_action = async |min_size| {
+        let signed = node
+            .wait_for_checkpoint(min_size, CHECKPOINT_TIMEOUT)
+            .await?;
+        node.run_read(move |node| {
+            node.machine
+                .read()
+                .read_action(action, signed.checkpoint.size)
+        })
+        .await
+    };
+    let (mut history, mut verdict) = read_action(query.min_size).await?;
+    // Only an acceptance holds however far this replica lags.
+    if query.min_size.is_some() && !matches!(verdict, Some(Verdict::Accepted { .. })) {
+        (history, verdict) = read_action(None).await?;
+    }
     let accept = headers
         .get(header::ACCEPT)
         .and_then(|value| value.to_str().ok());
@@ -367,7 +376,7 @@ async fn get_action(
             report["output"] = blob;
         }
         report["action"] = json!(action);
-        report["checkpoint_size"] = json!(size);
+        report["checkpoint_size"] = json!(history.checkpoint_size);
         report["entries"] = history
             .entries
             .iter()

@@ -252,8 +252,11 @@ async fn a_new_leader_continues_and_a_minority_never_answers_pending() {
     cluster.wait_for_verdict(survivor, 1, "accepted").await;
     assert_eq!(cluster.fetch_verdict(third, 0).await.unwrap(), "accepted");
     let size = cluster.fetch_checkpoint(survivor).await.checkpoint.size;
+    let unscheduled_path = format!("/v1/actions/{}?min_size=1", "0".repeat(64));
+    cluster.get(survivor, &unscheduled_path).await.unwrap();
     cluster.stop_replica(third).await;
     assert_eq!(cluster.fetch_verdict(survivor, 1).await, None);
+    assert!(cluster.get(survivor, &unscheduled_path).await.is_err());
     assert!(
         cluster
             .get(survivor, &format!("/checkpoint?min_size={size}"))
