@@ -11,6 +11,9 @@ silently lacked `_ctypes`. And with 2,500 inputs, GCC's copy of `LIBRARY_PATH` e
 | One merged tree of all inputs | `#include "version.h"` in one package's header would find another package's file. |
 | Directories of links; an input whose header names collide gets its own | Chosen. |
 
+That alone did not give CPython `_ctypes`. It now found the header, but its `setup.py` looks for the library only in the
+`-L` directories of `LDFLAGS`. So `LDFLAGS` names the directory of links too.
+
 ## An output that needs a build dependency
 
 | Option | Verdict |

@@ -11,14 +11,18 @@ pub(crate) fn compute_environment(
 ) -> Vec<String> {
     let defaults = hearth_core::SealParameters::default();
     let parameters = build.profile.get_seal_parameters().unwrap_or(&defaults);
+    let mut linker_flags = format!("-Wl,-rpath,{}", search_paths["LD_RUN_PATH"]);
+    // A build system that searches for libraries itself, as CPython's does, ignores `LIBRARY_PATH`.
+    linker_flags.extend(
+        search_paths
+            .get("LIBRARY_PATH")
+            .map(|directory| format!(" -L{directory}")),
+    );
     let mut variables: BTreeMap<&str, String> = BTreeMap::from([
         ("HOME", "/build".into()),
         ("JOBS", parameters.cpu_count.to_string()),
         ("LC_ALL", "C".into()),
-        (
-            "LDFLAGS",
-            format!("-Wl,-rpath,{}", search_paths["LD_RUN_PATH"]),
-        ),
+        ("LDFLAGS", linker_flags),
         ("LOGNAME", "builder".into()),
         ("SHELL", "/bin/sh".into()),
         ("SOURCE_DATE_EPOCH", parameters.epoch.to_string()),

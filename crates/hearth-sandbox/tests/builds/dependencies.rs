@@ -92,6 +92,13 @@ fn compiler_search_paths_are_not_the_directories_of_inputs() {
 }
 
 #[test]
+fn linker_flags_name_a_directory_with_the_libraries() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    build_library(&mut fixture, 1);
+    assert_eq!(fixture.read_log("ls ${LDFLAGS##* -L}"), "libfoo.so\n");
+}
+
+#[test]
 fn input_has_no_hard_link_and_no_hole() {
     let mut fixture = Fixture::new(SandboxProfile::ISOLATED);
     build_input(
