@@ -9,8 +9,8 @@ collection=${1:?usage: run-in-empty-root.sh COLLECTION [COMMAND...]}
 root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
 mkdir "$root/pkg"
-"${HEARTH:-hearth}" build "$collection" --json --quiet |
-  jq -r '.[] | select(.name | startswith("toolchain") | not) | "\(.name) \(.path)"' |
+report=$("${HEARTH:-hearth}" build "$collection" --json --quiet)
+jq -r '.[] | select(.name | startswith("toolchain") | not) | "\(.name) \(.path)"' <<< "$report" |
   while read -r name path; do cp -a "$path" "$root/pkg/$name"; done
 
 run_in_root() { unshare --map-root-user --root "$root" "$@"; }

@@ -93,4 +93,33 @@ unprivileged builders on separate 8-core machines agreed on all 32 outputs, 7 mi
   meanwhile, the main thread's exit is reported only after the others are reaped. It now collects every status.
 - **Directory cursors** were first 40-bit file offsets, which procfs refuses. They are now 31 bits.
 
-Not tried: masking `cpuid`, trapping `rdtsc`, virtual inode numbers, aarch64, Java, and the packages' own test suites.
+## Version 2
+
+[The logical clock](logical-clock.md) replaced the frozen one and the list of programs, and curl needs no override. It costs
+a stop for each open for writing, and `write` goes through the stub so that a full disk is noticed. The stub is now a valid
+vDSO with unwind information. A page of trampolines at a low address serves static executables, and the C library or Go's
+runtime is scanned for call sites before a process starts its second thread.
+
+That made about nine stops for each program in `configure`, and +17.4% over the examples. A profile put most of it in waking
+idle CPUs. A shell loop that runs 1,800 small programs, on an idle 4-core virtual machine, in seconds:
+
+| Variant | `isolated` | `sealed` without it | With it |
+|---|---|---|---|
+| the supervisor spins 0.3 ms before it sleeps | 4.9, 4.1, 3.9, 2.9 | 7.5, 6.8, 6.9, 6.9 | 7.4, 6.7, 5.4, 6.0 |
+| it spins 3 ms | the same runs | the same runs | 6.1, 6.1, 4.1, 5.4 |
+| it shares its CPU with a sequential build (**chosen**) | 5.1, 5.3, 4.7 | 7.8, 7.7, 6.5 | 5.6, 5.6, 5.9 |
+
+Spinning gains about as much, but takes a core from other builds. Sharing a CPU frees one.
+
+`examples/measure-overhead.sh` on eight such machines, three builds in each profile, alternately, as an ordinary user. The
+figures are sums of medians. In the second row the examples also have libffi, and link their own C library.
+
+| Build | `isolated`, s | `sealed`, s | Change | Fastest against slowest |
+|---|---|---|---|---|
+| 29 examples, without the shared CPU | 621 | 729 | +17.4% | +32% |
+| 30 examples | 597 | 640 | **+7.2%**; curl is the worst, at +19% | +17% |
+| Go's standard library and two tools | 25.4, 25.7, 26.5 | 29.0, 30.6, 29.9 | **+16%** | +20% |
+
+Each package gave one output in both profiles, and the same one on a ninth machine.
+
+Not tried: virtual inode numbers, and aarch64.
