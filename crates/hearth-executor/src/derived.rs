@@ -7,7 +7,7 @@
 //! <key>.lock            locked while a thread or a process builds the entry
 //! ```
 //!
-//! A shared lock on an entry's manifest keeps it from being removed. Nothing is synced, so each
+//! A shared lock on an entry's manifest keeps it from being removed. An entry need not be synced, so each
 //! process hashes an entry before its first use.
 
 use std::collections::HashSet;
@@ -42,6 +42,18 @@ pub struct DerivedTrees {
 impl DerivedTrees {
     pub(crate) fn get_inputs_path(&self) -> PathBuf {
         self.directory.join("inputs")
+    }
+
+    /// Flushes this entry alone, because `syncfs` also waits for the writes of every other program.
+    pub(crate) fn sync_entry(&self) -> io::Result<()> {
+        for entry in walkdir::WalkDir::new(&self.directory) {
+            let entry = entry?;
+            // A symbolic link cannot be opened. It is flushed with its directory.
+            if !entry.path_is_symlink() {
+                fs_err::File::open(entry.path())?.sync_all()?;
+            }
+        }
+        hearth_io::fs::sync_directory(&self.directory.join(".."))
     }
 
     /// Returns `None` for an empty output.

@@ -319,7 +319,7 @@ impl LocalStore {
             execution.build_own_copy(siblings)
         })?;
         fs_err::write(trees.get_inputs_path(), self.hash_local_inputs(task)?)?;
-        Ok(hearth_io::fs::sync_file_system(&self.directory)?)
+        Ok(trees.sync_entry()?)
     }
 
     fn hash_local_inputs(&self, task: &Task) -> io::Result<[u8; 32]> {
