@@ -61,7 +61,7 @@ struct AgeReport {
     /// By role: from killing all of its nodes until a one-package change is installable.
     restart_ms: BTreeMap<&'static str, f64>,
     mirror_budget_bytes: u64,
-    /// Until a mirror served an output of the first release again. `None` if it was not evicted.
+    /// Until a mirror served the oldest evicted output again. `None` if there was none.
     evicted_output_rebuild_ms: Option<f64>,
     #[serde(flatten)]
     violations: Violations,
@@ -190,7 +190,7 @@ impl AgeCommand {
             latency_ratio: last.change_p50_ms / first.change_p50_ms,
             restart_ms,
             mirror_budget_bytes: budget,
-            evicted_output_rebuild_ms: network.measure_rebuild_on_demand().await?,
+            evicted_output_rebuild_ms: network.measure_rebuild_on_demand(release_count).await?,
             samples,
             violations,
         })

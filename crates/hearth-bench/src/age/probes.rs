@@ -135,19 +135,33 @@ impl AgingNetwork {
             .with_context(|| format!("no mirror served blob {blob} within {MIRROR_TIMEOUT:?}"))
     }
 
-    /// Fetches the first release's large output. Returns `None` if a mirror still held it.
-    pub(super) async fn measure_rebuild_on_demand(&self) -> Result<Option<f64>> {
-        let recipe = &self.changes.change_package(LARGE_INDEX, 1).1.recipe;
-        let Job::Synthetic(job) = &recipe.job else {
-            anyhow::bail!("package {} is not synthetic", recipe.name);
+    /// Fetches the oldest large output that every mirror has evicted, if there is one.
+    pub(super) async fn measure_rebuild_on_demand(
+        &self,
+        release_count: u64,
+    ) -> Result<Option<f64>> {
+        let find_evicted_output = |release_number| {
+            let recipe = &self
+                .changes
+                .change_package(LARGE_INDEX, release_number)
+                .1
+                .recipe;
+            let Job::Synthetic(job) = &recipe.job else {
+                return None;
+            };
+            let nar = create_outputs(recipe, job, &[], CANONICAL_VARIANT)
+                .remove(OutputName::get_default())?;
+            let path = get_blob_path(BlobRef::from_nar(&nar).id);
+            let mut nodes = self.devnet.nodes.iter();
+            let is_stored = nodes.any(|node| {
+                node.role == Role::Mirror && node.get_data_directory().join(&path).exists()
+            });
+            (!is_stored).then_some(nar)
         };
-        let nar = &create_outputs(recipe, job, &[], CANONICAL_VARIANT)[OutputName::get_default()];
-        let (blob, start) = (BlobRef::from_nar(nar), Instant::now());
-        let is_evicted = !(self.devnet.nodes.iter()).any(|node| {
-            node.get_data_directory()
-                .join(get_blob_path(blob.id))
-                .exists()
-        });
+        let Some(nar) = (1..=release_count).find_map(find_evicted_output) else {
+            return Ok(None);
+        };
+        let (blob, start) = (BlobRef::from_nar(&nar), Instant::now());
         self.wait_for_mirror(1, blob.id).await?;
         let rebuild_ms = start.elapsed().as_secs_f64() * 1e3;
         let fetcher = Fetcher::new(
@@ -155,10 +169,10 @@ impl AgingNetwork {
             Source::list_nodes(&self.devnet.genesis, str::to_owned),
         );
         ensure!(
-            fetcher.fetch_nar(blob).await? == *nar,
+            fetcher.fetch_nar(blob).await? == nar,
             "blob {} has the wrong bytes",
             blob.id
         );
-        Ok(is_evicted.then_some(rebuild_ms))
+        Ok(Some(rebuild_ms))
     }
 }
