@@ -74,10 +74,8 @@ impl NetworkArguments {
         directory: &Path,
         context: &Context,
     ) -> anyhow::Result<Collection> {
-        let network = self
-            .is_configured(context)
-            .then(|| self.connect(context))
-            .transpose()?;
+        // A local build needs no network, so an unreadable trust file is no error here.
+        let network = self.connect(context).ok();
         let genesis = network.as_ref().map(|network| &network.genesis);
         Ok(
             load_collection_for_network(directory, &context.get_directories()?.cache, genesis)

@@ -283,3 +283,13 @@ fn review_fetches_accepted_dependencies_and_reports_only_new_failures() {
     let (exit_code, text) = run_failing(&network, "build recipes library --channel stable");
     assert!(exit_code == 0 && text.contains("Building tool"), "{text}");
 }
+
+#[test]
+fn build_succeeds_with_an_absent_trust_file() {
+    let workspace = create_workspace(&[
+        format_command("library", "", "", ""),
+        format_command("program", "build_dependencies = ['library']", "", ""),
+    ]);
+    let text = workspace.run("build recipes program --trust-file absent.toml");
+    assert!(text.contains("built in"), "{text}");
+}
