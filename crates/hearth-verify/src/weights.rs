@@ -84,10 +84,11 @@ pub fn list_weight_plans(capacities: &[f64], policy: &DrawPolicy) -> Vec<WeightP
 }
 
 /// Returns the plan with the most throughput for its threshold. Records, evidence and latency grow
-/// with the threshold, so a higher one must raise the throughput by at least the same factor.
+/// with the threshold, so a higher one must raise the throughput by more than the same factor.
+/// The margin is for the capacity above the cap, much of which the scheduler uses by skipping.
 pub fn choose_weights(capacities: &[f64], policy: &DrawPolicy) -> WeightPlan {
     let mut plans = list_weight_plans(capacities, policy);
-    let compute_score = |plan: &WeightPlan| plan.throughput / f64::from(plan.threshold);
+    let compute_score = |plan: &WeightPlan| plan.throughput / f64::from(plan.threshold).powf(1.5);
     let best_score = plans.iter().map(compute_score).fold(0.0, f64::max);
     plans.swap_remove(
         plans

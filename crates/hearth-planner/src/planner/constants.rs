@@ -26,13 +26,10 @@ pub(super) const MAX_POOL_FACTOR: f32 = 3.0;
 
 /// The share of a flow's work that is admitted by critical path and not by demand. Long chains then
 /// start before they are urgent, and do not all compete for fast machines at the end.
-pub(super) const CRITICAL_PATH_SHARE: f32 = 0.55;
+pub(super) const CRITICAL_PATH_SHARE: f32 = 0.65;
 /// An action is urgent once it is due within this multiple of its chain's duration: there is no
 /// time left to wait in a queue or to repeat a lost run.
 pub(super) const URGENCY_FACTOR: f32 = 1.4;
-/// The share of its slack that an action may use. The rest covers errors of the forecast.
-pub(super) const SLACK_SHARE: f32 = 0.9;
-
 /// A forecast is repeated after one millisecond for this many open derivations, which keeps it to
 /// about 1% of the planner's time.
 pub(super) const VERTICES_PER_FORECAST_MS: usize = 50;
@@ -72,7 +69,7 @@ pub(super) const GRACE_MS: Millis = 2_000;
 pub(super) const HEDGES_PER_DOUBLING: u32 = 3;
 /// A build that is too long to repeat starts with enough hedged runs for this multiple of its
 /// expected losses, because each lost run takes more than one to replace.
-pub(super) const LOSS_MARGIN: f32 = 2.4;
+pub(super) const LOSS_MARGIN: f32 = 1.2;
 /// Fetching counts toward a run's age only beyond the time that its inputs take at this rate. That
 /// is 4 Mbit/s: a slow home link that several slots share.
 pub(super) const MIN_LINK_BYTES_PER_MS: u64 = 500;
@@ -103,3 +100,12 @@ pub(super) const RUN_OVERHEAD_MS: f32 = 100.0;
 /// The shortest interval between two forecasts, or two selections for one action, when nothing has
 /// happened. Estimates barely change in less.
 pub(super) const REVIEW_INTERVAL_MS: Millis = 400;
+
+// Bounds on time and memory
+
+/// The most jobs that one flush admits, and the most derivations that one tick reads for a
+/// subscriber. The node answers no poll meanwhile.
+pub(super) const MAX_BATCH_LENGTH: usize = 500;
+/// The most closure nodes, and stored blobs, that are remembered while jobs wait for admission. It
+/// is above the size of the largest rebuild that the design allows.
+pub(super) const MAX_CACHED_INPUT_COUNT: usize = 1 << 20;

@@ -33,7 +33,10 @@ use std::collections::BTreeSet;
 use hearth_core::{BlobId, BlobRef, DerivationId, Level, Schedule};
 use hearth_state::{Event, Registry, State, Store, StoreError};
 
-use self::constants::{GRACE_MS, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS, VERTICES_PER_FORECAST_MS};
+use self::constants::{
+    GRACE_MS, MAX_BACKOFF_MS, MAX_BATCH_LENGTH, MAX_CACHED_INPUT_COUNT, REVIEW_INTERVAL_MS,
+    VERTICES_PER_FORECAST_MS,
+};
 pub use self::estimates::Estimates;
 use self::fleet::Fleet;
 use self::graph::Graph;
@@ -195,12 +198,7 @@ impl Planner {
 
     /// Reports the result of one of [`Effects::blob_queries`].
     pub fn confirm_blob(&mut self, blob: BlobRef, replication: Replication) {
-        let waiters = self.storage.confirm_blob(blob, replication);
-        self.wake_waiters(waiters);
-    }
-
-    fn wake_waiters(&mut self, waiters: Vec<Waiter>) {
-        for waiter in waiters {
+        for waiter in self.storage.confirm_blob(blob, replication) {
             match waiter {
                 Waiter::Derivation(id) => drop(self.dirty_derivations.insert(id)),
                 Waiter::Job(id) => drop(self.jobs.reselect_job(id)),
@@ -265,13 +263,17 @@ impl Planner {
         self.feed_subscribers(state)
     }
 
-    /// Drops every cache and repeats every request, so that neither grows stale.
+    /// Frees the memory of finished work, and repeats the requests for draws that the log skipped.
     fn sweep_state(&mut self) {
         self.estimates.decay_failure_rates();
-        self.tasks = TaskFactory::default();
+        let is_saturated = self.jobs.list_jobs().any(|job| job.stage == Stage::Waiting);
+        let max_count = usize::from(is_saturated) * MAX_CACHED_INPUT_COUNT;
+        self.tasks.trim(max_count);
         self.jobs.shrink();
-        let waiters = self.storage.clear_blobs();
-        self.wake_waiters(waiters);
+        self.storage.trim(max_count, |waiter| match waiter {
+            Waiter::Derivation(id) => self.graph.get_index(id).is_some(),
+            Waiter::Job(id) => self.jobs.get_job(id).is_some(),
+        });
         for vertex in self.graph.vertices.iter_mut().flatten() {
             if vertex.requested_action.take().is_some() {
                 self.dirty_derivations.insert(vertex.id);
@@ -295,8 +297,10 @@ impl Planner {
             self.update_forecast(now);
             self.reorder_queues(now);
         }
+        let mut admissions = 0..MAX_BATCH_LENGTH;
         while self.warm_up_deadline.is_none()
-            && let Some(id) = self.jobs.pop_dirty_id().or_else(|| self.admit_job(now))
+            && let Some(id) = (self.jobs.pop_dirty_id())
+                .or_else(|| admissions.next().and_then(|_| self.admit_job(now)))
         {
             self.plan_job(now, state, id)?;
         }

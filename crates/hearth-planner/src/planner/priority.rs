@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::admission::Flow;
-use super::constants::{GRACE_MS, LATENESS_COST, SLACK_SHARE, URGENCY_FACTOR};
+use super::constants::{GRACE_MS, LATENESS_COST, URGENCY_FACTOR};
 use super::estimates::Agreement;
 use super::graph::{ReleaseIndex, Vertex};
 use super::job::{Job, Stage};
@@ -177,7 +177,7 @@ impl Planner {
         };
         let (release, forecast) = (&self.graph.releases[&vertex.release], vertex.forecast);
         let height_ms = build_ms + forecast.chain_ms;
-        let available_ms = SLACK_SHARE * forecast.due_at.saturating_sub(now) as f32;
+        let available_ms = forecast.due_at.saturating_sub(now) as f32;
         // While machines are idle, any delay wastes capacity, so nothing has slack.
         let fill = fleet.get_queue_fill(if forecast.is_deferred {
             Class::Idle

@@ -75,13 +75,13 @@ impl Storage {
         self.new_queries = self.awaited_blobs.keys().copied().collect();
     }
 
-    /// Forgets every blob, and returns the waiters. Those that still need a blob ask again.
-    pub(super) fn clear_blobs(&mut self) -> Vec<Waiter> {
-        self.confirmed_blobs = HashMap::new();
-        std::mem::take(&mut self.awaited_blobs)
-            .into_values()
-            .flatten()
-            .collect()
+    /// Drops the waiters that are gone, and the confirmed blobs if there are over `max_count`.
+    pub(super) fn trim(&mut self, max_count: usize, is_alive: impl Fn(&Waiter) -> bool) {
+        self.awaited_blobs
+            .retain(|_, waiters| waiters.iter().any(&is_alive));
+        if self.confirmed_blobs.len() > max_count {
+            self.confirmed_blobs = HashMap::new();
+        }
     }
 
     pub(super) fn get_repair_index(&self, id: &JobId) -> Option<usize> {

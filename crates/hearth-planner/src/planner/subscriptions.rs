@@ -7,13 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_core::{ChannelName, DerivationId, OperatorId};
 use hearth_state::{State, Store};
 
-use super::constants::QUEUED_RUNS_PER_SLOT;
+use super::constants::{MAX_BATCH_LENGTH, QUEUED_RUNS_PER_SLOT};
 use super::tally::list_votes;
 use super::{LEVELS, Planner, Result};
 use crate::protocol::JobId;
-
-/// How many derivations a subscription reads at each tick, which bounds the pause of the planner.
-const SCANNED_DERIVATION_COUNT: usize = 1_000;
 
 /// What one operator has yet to build of one channel's latest release.
 #[derive(Debug, Default)]
@@ -117,11 +114,11 @@ impl Planner {
         let start = cursor.take().unwrap_or(DerivationId([0; 32]));
         let ids: Vec<_> = derivations
             .range(start..)
-            .take(SCANNED_DERIVATION_COUNT + 1)
+            .take(MAX_BATCH_LENGTH + 1)
             .copied()
             .collect();
         for (index, id) in ids.into_iter().enumerate() {
-            if index == SCANNED_DERIVATION_COUNT || requested_jobs.len() as f32 >= max_job_count {
+            if index == MAX_BATCH_LENGTH || requested_jobs.len() as f32 >= max_job_count {
                 *cursor = Some(id);
                 break;
             }

@@ -70,6 +70,12 @@ pub(super) fn compute_requirements(task: &Task) -> Requirements {
 }
 
 impl TaskFactory {
+    pub(super) fn trim(&mut self, max_count: usize) {
+        if self.0.len() > max_count {
+            self.0 = HashMap::new();
+        }
+    }
+
     pub(super) fn get_closure(
         &mut self,
         state: &State<impl Store>,
