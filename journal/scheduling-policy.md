@@ -1,5 +1,7 @@
 # Scheduling policy
 
+This describes the planner up to cda7f3b. [planner.md](planner.md) describes its replacement.
+
 **Problem.** With runs queued first in, first out in draw order, and dependents waiting for acceptance, `deep` took 3.1
 times its lower bound under `default` and 3.7 times under `three`. The simulator's trace showed why: fewer than half of
 the slots were busy, because every level waited for its slowest drawn operator.

@@ -144,9 +144,10 @@ fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
             },
         );
         assert_eq!(report.rollout.disputed_count, 1);
+        let run_count = report.details.max_action_run_count;
         assert!(
-            report.details.max_action_run_count <= 20,
-            "a hopeless action stops early"
+            run_count <= 20,
+            "a hopeless action took {run_count} runs with {operator_count} operators"
         );
     }
 }
