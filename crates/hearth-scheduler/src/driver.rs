@@ -254,13 +254,18 @@ impl Driver {
         self.node_status.1.clone()
     }
 
-    /// Moves messages between the state machines until neither has any.
-    pub(crate) fn flush(&mut self) -> Result<(), StoreError> {
+    /// Moves messages between the state machines until neither has any, or until the planner has
+    /// used up a batch. Returns whether it has more work.
+    pub(crate) fn flush(&mut self) -> Result<bool, StoreError> {
+        let mut has_more_work = false;
         loop {
             for (key, response) in self.dispatcher.flush(self.now) {
                 if let Some((_, sender)) = self.held_polls.remove(&key) {
                     let _ = sender.send(Ok(response));
                 }
+            }
+            if has_more_work {
+                return Ok(true);
             }
             let reports = self.dispatcher.take_reports();
             self.metrics
@@ -270,13 +275,14 @@ impl Driver {
                 if let Some(sender) = self.report_sender.as_ref().filter(|_| !reports.is_empty()) {
                     let _ = sender.send(reports);
                 }
-                return Ok(());
+                return Ok(has_more_work);
             };
             let reports = reports.into_iter().map(|report| (own_node, report));
             for (node, report) in self.sessions.take_reports().chain(reports) {
                 planner.handle_report(self.now, &self.state, node, report)?;
             }
             let effects = planner.flush(self.now, &self.state)?;
+            has_more_work = effects.has_more_work;
             // The receivers end only with the node.
             if effects.schedule.count_items() > 0 {
                 let _ = self.effect_senders.schedules.send(effects.schedule);
@@ -296,7 +302,7 @@ impl Driver {
             }
             self.sessions.send_orders();
             if !has_own_orders {
-                return Ok(());
+                return Ok(has_more_work);
             }
         }
     }

@@ -161,10 +161,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
 
 fn run_commands(mut driver: Driver, receiver: &Receiver<Command>) -> Result<(), StoreError> {
     let interval = Duration::from_millis(TICK_INTERVAL_MS);
-    let mut next_tick = Instant::now();
+    let (mut next_tick, mut has_more_work) = (Instant::now(), false);
     loop {
-        let first = match receiver.recv_timeout(next_tick.saturating_duration_since(Instant::now()))
-        {
+        let timeout = match has_more_work {
+            true => Duration::ZERO,
+            false => next_tick.saturating_duration_since(Instant::now()),
+        };
+        let first = match receiver.recv_timeout(timeout) {
             Ok(command) => Some(command),
             Err(RecvTimeoutError::Timeout) => None,
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -186,7 +189,7 @@ fn run_commands(mut driver: Driver, receiver: &Receiver<Command>) -> Result<(), 
             next_tick = started_at + interval;
             driver.handle_tick()?;
         }
-        driver.flush()?;
+        has_more_work = driver.flush()?;
         driver
             .metrics
             .busy_seconds

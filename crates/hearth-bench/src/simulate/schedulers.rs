@@ -153,6 +153,12 @@ impl World<'_> {
 
     /// Turns what the state machines have produced into events.
     pub(super) fn flush_schedulers(&mut self) -> Result<()> {
+        while self.flush_batch()? {}
+        Ok(())
+    }
+
+    /// Returns whether the planner has more work.
+    fn flush_batch(&mut self) -> Result<bool> {
         let planner_node = self.planner.as_ref().map(|(node, _)| *node);
         let get_delay = |node| {
             if Some(node) == planner_node {
@@ -217,7 +223,7 @@ impl World<'_> {
                 );
             }
         }
-        Ok(())
+        Ok(effects.has_more_work)
     }
 
     /// Takes the planner's node down. After `duration_ms` it returns with empty state from a

@@ -103,9 +103,11 @@ pub(super) const REVIEW_INTERVAL_MS: Millis = 400;
 
 // Bounds on time and memory
 
-/// The most jobs that one flush admits, and the most derivations that one tick reads for a
-/// subscriber. The node answers no poll meanwhile.
+/// The most jobs and derivations that one flush plans, or that one tick reads for a subscriber.
+/// The node answers no poll meanwhile.
 pub(super) const MAX_BATCH_LENGTH: usize = 500;
+/// A flush also ends once its new tasks hold this many closure nodes, which take about as long.
+pub(super) const MAX_BATCH_NODE_COUNT: usize = 50_000;
 /// The most closure nodes, and stored blobs, that are remembered while jobs wait for admission. It
 /// is above the size of the largest rebuild that the design allows.
 pub(super) const MAX_CACHED_INPUT_COUNT: usize = 1 << 20;

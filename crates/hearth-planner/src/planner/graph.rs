@@ -1,7 +1,8 @@
 //! The open derivations: those that a live release needs and that have no verdict.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use hearth_core::{ActionId, ChannelName, DerivationId, OperatorId};
 
 use super::constants::MAX_EXPRESS_PACKAGE_COUNT;
@@ -125,7 +126,7 @@ impl Graph {
             return;
         }
         let mut new_indexes = Vec::with_capacity(self.vertices.len());
-        self.indexes = HashMap::new();
+        self.indexes = HashMap::default();
         for vertex in std::mem::take(&mut self.vertices) {
             new_indexes.push(vertex.is_some().then_some(self.vertices.len() as u32));
             if let Some(vertex) = vertex {

@@ -1,8 +1,9 @@
 //! The open jobs, and when each is planned next.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 
+use foldhash::HashMap;
 use hearth_core::ActionId;
 
 use super::LEVELS;

@@ -34,8 +34,8 @@ use hearth_core::{BlobId, BlobRef, DerivationId, Level, Schedule};
 use hearth_state::{Event, Registry, State, Store, StoreError};
 
 use self::constants::{
-    GRACE_MS, MAX_BACKOFF_MS, MAX_BATCH_LENGTH, MAX_CACHED_INPUT_COUNT, REVIEW_INTERVAL_MS,
-    VERTICES_PER_FORECAST_MS,
+    GRACE_MS, MAX_BACKOFF_MS, MAX_BATCH_LENGTH, MAX_BATCH_NODE_COUNT, MAX_CACHED_INPUT_COUNT,
+    REVIEW_INTERVAL_MS, VERTICES_PER_FORECAST_MS,
 };
 pub use self::estimates::Estimates;
 use self::fleet::Fleet;
@@ -63,6 +63,8 @@ pub struct Effects {
     pub schedule: Schedule,
     /// Ask the mirrors for these blobs, and call [`Planner::confirm_blob`] for those that they hold.
     pub blob_queries: Vec<(BlobRef, Replication)>,
+    /// Answer the waiting requests, then flush again without a delay.
+    pub has_more_work: bool,
 }
 
 #[derive(Debug, Default)]
@@ -160,6 +162,7 @@ impl Planner {
         state: &State<impl Store>,
         event: &Event,
     ) -> Result {
+        self.tasks.handle_event(event);
         match *event {
             Event::Charter | Event::Roster => {
                 self.update_thresholds(state.get_registry());
@@ -281,11 +284,15 @@ impl Planner {
         }
     }
 
-    /// Plans whatever the events since the last call affect.
+    /// Plans one batch of what the events so far affect.
     pub fn flush(&mut self, now: Millis, state: &State<impl Store>) -> Result<Effects> {
         self.refresh_pools(now);
-        while let Some(id) = self.dirty_derivations.pop_first() {
+        let mut step_count = 0;
+        while step_count < MAX_BATCH_LENGTH
+            && let Some(id) = self.dirty_derivations.pop_first()
+        {
             self.update_derivation(state, id)?;
+            step_count += 1;
         }
         // A new release has no priorities yet. It waits for them only if the graph is much larger.
         if now >= self.next_forecast_at
@@ -297,18 +304,28 @@ impl Planner {
             self.update_forecast(now);
             self.reorder_queues(now);
         }
-        let mut admissions = 0..MAX_BATCH_LENGTH;
-        while self.warm_up_deadline.is_none()
-            && let Some(id) = (self.jobs.pop_dirty_id())
-                .or_else(|| admissions.next().and_then(|_| self.admit_job(now)))
-        {
-            self.plan_job(now, state, id)?;
-        }
+        self.tasks.visited_node_count = 0;
+        let has_more_work = loop {
+            // No job is planned while its derivation may be outdated.
+            if step_count >= MAX_BATCH_LENGTH
+                || self.tasks.visited_node_count >= MAX_BATCH_NODE_COUNT
+            {
+                break true;
+            }
+            let is_ready = self.warm_up_deadline.is_none();
+            if is_ready && let Some(id) = self.jobs.pop_dirty_id().or_else(|| self.admit_job(now)) {
+                self.plan_job(now, state, id)?;
+                step_count += 1;
+            } else {
+                break false;
+            }
+        };
         self.schedule.log_size = state.get_size();
         Ok(Effects {
             orders: std::mem::take(&mut self.fleet.orders),
             schedule: std::mem::take(&mut self.schedule),
             blob_queries: std::mem::take(&mut self.storage.new_queries),
+            has_more_work,
         })
     }
 }

@@ -1,7 +1,8 @@
 //! Which blobs the mirrors hold, which the planner waits for, and which outputs it rebuilds.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashMap;
 use hearth_core::{BlobId, BlobRef, DerivationId};
 
 use crate::protocol::JobId;
@@ -80,7 +81,7 @@ impl Storage {
         self.awaited_blobs
             .retain(|_, waiters| waiters.iter().any(&is_alive));
         if self.confirmed_blobs.len() > max_count {
-            self.confirmed_blobs = HashMap::new();
+            self.confirmed_blobs = HashMap::default();
         }
     }
 

@@ -1,18 +1,24 @@
 //! Collects what a builder needs to run a job, and what that requires of its machine.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use hearth_api::scheduler::{Build, LocalBuild, Task};
 use hearth_core::{ActionId, ClosureId, ClosureNode, Content, Job, Level};
-use hearth_state::{Action, State, Store, StoreError};
+use hearth_state::{Action, Event, State, Store, StoreError};
 
 use super::Result;
 use crate::protocol::{JobId, Requirements};
 
-/// Caches closure nodes, which most tasks of a release share.
+/// Caches the parts that most tasks of a release share.
 #[derive(Debug, Default)]
-pub(super) struct TaskFactory(HashMap<ClosureId, Arc<ClosureNode>>);
+pub(super) struct TaskFactory {
+    closures: HashMap<ClosureId, Arc<ClosureNode>>,
+    /// Each has the index of the entry that scheduled its action.
+    local_builds: HashMap<ActionId, (u64, LocalBuild)>,
+    /// The closure nodes of the tasks that the current flush created.
+    pub visited_node_count: usize,
+}
 
 fn create_missing_error(action: &ActionId) -> StoreError {
     StoreError::Corrupt(format!("a row of action {action} is missing"))
@@ -71,9 +77,40 @@ pub(super) fn compute_requirements(task: &Task) -> Requirements {
 
 impl TaskFactory {
     pub(super) fn trim(&mut self, max_count: usize) {
-        if self.0.len() > max_count {
-            self.0 = HashMap::new();
+        if self.closures.len() > max_count {
+            *self = Self::default();
         }
+    }
+
+    /// Drops the local builds whose resource needs or bindings `event` may change.
+    pub(super) fn handle_event(&mut self, event: &Event) {
+        match event {
+            Event::Release { .. } => self.local_builds.clear(),
+            Event::Bound(action) | Event::StatusChanged(action, _) => {
+                drop(self.local_builds.remove(action))
+            }
+            _ => {}
+        }
+    }
+
+    fn get_local_build(
+        &mut self,
+        state: &State<impl Store>,
+        action: ActionId,
+    ) -> Result<(u64, LocalBuild)> {
+        if let Some(entry) = self.local_builds.get(&action) {
+            return Ok(entry.clone());
+        }
+        let row = (state.get_action(&action)?).ok_or_else(|| create_missing_error(&action))?;
+        // Only the level that bound the other outputs reproduces them.
+        let levels = row.bindings.iter().map(|binding| binding.1);
+        let id = JobId::new(action, levels.max().unwrap_or(Level::Base));
+        let local = LocalBuild {
+            build: create_build(state, id, &row)?,
+            bound_outputs: row.bound_outputs,
+        };
+        let entry = self.local_builds.entry(action);
+        Ok(entry.or_insert((row.schedule_index, local)).clone())
     }
 
     pub(super) fn get_closure(
@@ -81,13 +118,13 @@ impl TaskFactory {
         state: &State<impl Store>,
         id: &ClosureId,
     ) -> Result<Arc<ClosureNode>> {
-        if let Some(node) = self.0.get(id) {
+        if let Some(node) = self.closures.get(id) {
             return Ok(node.clone());
         }
         let (node, _) = state
             .get_closure(id)?
             .ok_or_else(|| StoreError::Corrupt(format!("closure {id} is missing")))?;
-        Ok(self.0.entry(*id).or_insert(Arc::new(node)).clone())
+        Ok(self.closures.entry(*id).or_insert(Arc::new(node)).clone())
     }
 
     pub(super) fn create_task(
@@ -99,7 +136,7 @@ impl TaskFactory {
         let build = create_build(state, id, action)?;
         let (mut closure, mut local_builds) = (Vec::new(), Vec::new());
         let (mut stack, mut visited_closures, mut visited_actions) =
-            (build.inputs.clone(), HashSet::new(), HashSet::new());
+            (build.inputs.clone(), HashSet::default(), HashSet::default());
         while let Some(closure_id) = stack.pop() {
             if !visited_closures.insert(closure_id) {
                 continue;
@@ -109,28 +146,11 @@ impl TaskFactory {
             if let Content::Local(action) = node.content
                 && visited_actions.insert(action)
             {
-                let row = state
-                    .get_action(&action)?
-                    .ok_or_else(|| create_missing_error(&action))?;
-                // Only the level that bound the other outputs reproduces them.
-                let level = row
-                    .bindings
-                    .iter()
-                    .map(|binding| binding.1)
-                    .max()
-                    .unwrap_or(Level::Base);
-                let build = create_build(state, JobId { action, level }, &row)?;
-                stack.extend(&build.inputs);
-                local_builds.push((
-                    row.schedule_index,
-                    LocalBuild {
-                        build,
-                        bound_outputs: row.bound_outputs,
-                    },
-                ));
+                local_builds.push(self.get_local_build(state, action)?);
             }
             closure.push(node);
         }
+        self.visited_node_count += closure.len();
         // An action is scheduled after each action that it names as local.
         local_builds.sort_by_key(|(schedule_index, _)| *schedule_index);
         Ok(Task {
