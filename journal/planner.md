@@ -17,9 +17,6 @@ The replacement is `hearth-planner`: fair queueing, priority, selection, hedging
 4,720 lines and 30 constants, against 5,634 and 113. The aim was a third fewer lines. Levels, local inputs, storage,
 resource limits and the reasons in `status` are new, and took up much of the saving.
 
-## Result
-
-RESULT
 
 ## Priority
 
