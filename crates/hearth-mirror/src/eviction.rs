@@ -146,6 +146,28 @@ impl Mirror {
                 Ok(())
             })?;
         }
+        blob_ids.extend(self.list_open_inputs()?);
+        Ok(blob_ids)
+    }
+
+    /// Returns the input closures of every action without a verdict, also of refuted speculative ones.
+    fn list_open_inputs(&self) -> io::Result<Vec<BlobId>> {
+        let actions = self
+            .state
+            .read(|state| Ok(Vec::from_iter(state.list_open_actions().copied())))?;
+        let (mut visited_ids, mut blob_ids) = (HashSet::new(), Vec::new());
+        for action in actions {
+            let spec = self.state.read(|state| state.get_spec(&action))?;
+            let mut stack = spec.map(|spec| spec.inputs).unwrap_or_default();
+            while let Some(id) = stack.pop() {
+                if visited_ids.insert(id)
+                    && let Some((node, _)) = self.state.read(|state| state.get_closure(&id))?
+                {
+                    blob_ids.extend(node.content.get_blob().map(|blob| blob.id));
+                    stack.extend(node.runtime_dependencies);
+                }
+            }
+        }
         Ok(blob_ids)
     }
 

@@ -16,10 +16,12 @@ use crate::store::{BlobRow, Retention, Update, VariantGroup};
 pub(super) enum Change {
     /// Raises the blob's retention.
     Retain(BlobRef, Retention),
-    /// Replaces the retention of a blob that is not bound.
+    /// Replaces the retention of a blob that is not required.
     Reclassify(BlobRef, Retention),
     Claim(OperatorId, BlobId),
     CloseGroup(VariantGroup),
+    /// Another output was bound in place of this speculative one.
+    Refute(BlobId),
 }
 
 impl Change {
@@ -38,6 +40,7 @@ impl Change {
             Self::Claim(operator, id) => {
                 return update.add_claim(Some(operator), id).map(|()| None);
             }
+            Self::Refute(id) => return update.refute_output(id).map(|()| None),
             Self::CloseGroup(group) => return update.close_group(group).map(|()| None),
         };
         Ok(row
@@ -186,17 +189,6 @@ fn derive_binding_changes(
             create_group(id, name, None),
             Vec::from_iter(list_variants(&action, name)),
         );
-        let speculative_blob =
-            (action.speculative_outputs.as_ref()).and_then(|outputs| outputs.get(name));
-        if let Some(&blob) = speculative_blob.filter(|&&blob| Content::Blob(blob) != content) {
-            let voucher = variants
-                .iter()
-                .find(|variant| variant.1 == Content::Blob(blob));
-            let retention = voucher.map_or(Retention::Unbound, |voucher| {
-                Retention::Variant(group, voucher.0)
-            });
-            changes.push(Change::Reclassify(blob, retention));
-        }
         if content.is_local() {
             changes.extend(
                 variants
@@ -204,6 +196,11 @@ fn derive_binding_changes(
                     .filter_map(|&variant| retain_waivable_variant(state, id, name, variant)),
             );
             continue;
+        }
+        let speculative_blob =
+            (action.speculative_outputs.as_ref()).and_then(|outputs| outputs.get(name));
+        if let Some(blob) = speculative_blob.filter(|&&blob| Content::Blob(blob) != content) {
+            changes.push(Change::Refute(blob.id));
         }
         let is_recomputable = action.get_format() == Format::V2
             && variants.iter().all(|variant| variant.1 == content);

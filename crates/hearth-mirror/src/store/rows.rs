@@ -153,14 +153,14 @@ impl Update<'_, '_> {
         Ok(Some(row))
     }
 
-    /// Gives `blob` a `retention` that is not bound, and returns its row. A bound blob is unchanged.
+    /// Gives `blob` a `retention` that is not required, and returns its row. A required blob is unchanged.
     pub(crate) fn reclassify_blob(
         &mut self,
         blob: BlobRef,
         retention: Retention,
     ) -> io::Result<Option<BlobRow>> {
         let previous = self.writer.get(BLOBS, &blob.id)?;
-        if previous.is_some_and(|row| row.retention.is_bound()) {
+        if previous.is_some_and(|row| row.retention.is_required()) {
             return Ok(None);
         }
         let row = BlobRow {
@@ -172,7 +172,19 @@ impl Update<'_, '_> {
         Ok(Some(row))
     }
 
-    /// Deletes the recomputable output `id`, and stops expecting it.
+    /// Lets the speculative output `id` be evicted once no unfinished action has it as an input.
+    pub(crate) fn refute_output(&mut self, id: BlobId) -> io::Result<()> {
+        match self.writer.get(BLOBS, &id)? {
+            Some(BlobRow {
+                retention: Retention::Speculative(_),
+                file,
+                ..
+            }) => budget::charge_blob(self.writer, id, file.map_or(0, |file| file.size), true),
+            _ => Ok(()),
+        }
+    }
+
+    /// Deletes the output `id`, and stops expecting it.
     pub(crate) fn evict_output(&mut self, id: BlobId) -> io::Result<()> {
         budget::release_blob(self.writer, id)?;
         self.writer.remove(BLOBS, &id)?;
@@ -230,6 +242,7 @@ impl Update<'_, '_> {
     pub(crate) fn forget_blob(&mut self, id: BlobId) -> io::Result<()> {
         let row = self.writer.get(BLOBS, &id)?;
         if row.is_some_and(|row| row.file.is_none() && !row.retention.is_bound()) {
+            budget::release_blob(self.writer, id)?;
             self.writer.remove(BLOBS, &id)?;
         }
         Ok(())

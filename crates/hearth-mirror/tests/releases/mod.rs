@@ -74,6 +74,50 @@ async fn only_recomputable_outputs_of_old_releases_are_evicted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_refuted_speculative_closure_is_kept_until_its_dependent_has_a_verdict() {
+    let network = Network::start_with(1, |config| {
+        (config.max_bound_bytes, config.max_variant_bytes) = (Some(1), Some(1))
+    })
+    .await;
+    let outputs @ [base, refuted, bound] = upload_outputs(&network, 100).await;
+    let dependent = network
+        .update_log(|log| {
+            let recipes = [
+                create_recipe("base", &[]),
+                create_recipe("library", &["base"]),
+                create_recipe("dependent", &["library"]),
+            ];
+            log.publish_release(&recipes);
+            bind_outputs(log, &recipes[0], base.into());
+            let library = log.schedule_recipe(&recipes[1]);
+            append_vote(log, 4, library, refuted.into());
+            log.append_schedule(Schedule {
+                speculative_outputs: vec![(library, refuted.into())],
+                ..Schedule::default()
+            });
+            let dependent = log.schedule_recipe(&recipes[2]);
+            (0..4).for_each(|number| append_vote(log, number, library, bound.into()));
+            log.publish_release(&[create_recipe("other", &[])]);
+            dependent
+        })
+        .await;
+    wait_until(async || !network.directories[0].contains(bound.id)).await;
+    assert_eq!(
+        check_blobs(&network, 0, &outputs).await,
+        [true, true, false]
+    );
+    let outputs_of_dependent = Outputs::from(create_nar(0).0);
+    network
+        .update_log(|log| {
+            (0..4).for_each(|number| {
+                append_vote(log, number, dependent, outputs_of_dependent.clone())
+            })
+        })
+        .await;
+    wait_until(async || check_blobs(&network, 0, &outputs).await == [false; 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_evicted_output_is_rebuilt_only_for_a_reader_or_a_new_release() {
     let network = Network::start_with(1, |config| config.max_bound_bytes = Some(350_000)).await;
     let outputs: [_; 6] = upload_outputs(&network, 100_000).await;
