@@ -42,3 +42,21 @@ neither fault. Dissent from an accepted output goes before any variant of a disp
 
 The first scan recorded each deleted file in a transaction of its own, and counted about 900 a second on a loaded machine. One
 transaction now covers a step.
+
+A mirror that started on an empty disk answered 404 until it had asked the builders for a blob, so installs failed for about 9 s. It now
+answers 202 from the start of the replay.
+
+Each upload waited for the table's one writer on a thread of its own. On a slow disk that made 512 threads, so at most 24 now wait.
+
+## Result
+
+`benchmarks/mirror_faults.py` on 11 machines, one run. Each fault hit all three mirrors at once.
+
+| Fault | Outputs lost | Healthy again after | Rebuilds | Slowest release (usually 1.6 s) |
+|---|---|---|---|---|
+| Power loss | no empty file | 2.0 s from the restart | not counted apart | 14 s, of which 10 s without mirrors |
+| Empty disks at a restart | about 10,000 | 56 s | 1,067, with the row above | 12.8 s |
+| Disks emptied during the run, the builders' too | about 18,000 | 172 s | 17,642 | 34.6 s |
+
+An output that a reader has requested is rebuilt after 5 s, even if it waits in a builder's queue of uploads. All 26,733 outputs ended with
+three copies, and installs failed only while no mirror ran.
