@@ -32,6 +32,8 @@ pub enum Command {
     Crowd(crate::crowd::CrowdCommand),
     /// Fetch every blob of a mirror once, without evidence.
     Fetch(crate::fetch::FetchCommand),
+    /// Measure the deltas between versions of packages.
+    Upgrade(crate::upgrade::UpgradeCommand),
     /// Compare one core of a mirror with one core of nginx.
     Serve(crate::serve::ServeCommand),
     /// Serve a finished mirror directory, without a log.
@@ -60,6 +62,7 @@ impl Command {
             Self::Age(command) => command.run(),
             Self::Crowd(command) => command.run(),
             Self::Fetch(command) => command.run(),
+            Self::Upgrade(command) => command.run(),
             Self::Serve(command) => command.run(),
             Self::Mirror(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Hearth { arguments } => {

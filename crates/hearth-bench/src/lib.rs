@@ -27,4 +27,5 @@ pub mod serve;
 pub mod simulate;
 pub mod source;
 pub mod static_mirror;
+mod upgrade;
 pub mod workload;

@@ -75,7 +75,7 @@ fn a_rollout_is_no_faster_than_the_mirror_links_allow() {
     workload
         .packages
         .iter_mut()
-        .for_each(|package| package.output_bytes = 20_000);
+        .for_each(|package| package.output_bytes = 160_000);
     workload.fleet.mirror_mbit_s = Some(1.6);
     let (status, report) = run_workload(&workload);
     assert_eq!(status, Some(0), "{report:#}");

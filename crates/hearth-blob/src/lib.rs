@@ -14,11 +14,11 @@ pub use diff::{ByteRange, FileDifference, Node, TreeDifference, diff_trees};
 pub use directory::{BlobDirectory, Durability, PendingBlob, PendingCopy, get_blob_path};
 pub use error::BlobError;
 pub use nar::{
-    MAX_DEPTH, NarParser, NarVisitor, Tree, Unpacker, hash_path, unpack_nar, write_file_nar,
-    write_nar,
+    MAX_DEPTH, NarParser, NarVisitor, Tree, TreeReader, Unpacker, hash_path, unpack_nar,
+    write_file_nar, write_nar,
 };
 pub use stored::{
-    Decoder, Encoder, FRAME_BYTES, FrameBuffer, FrameIndex, MAX_BLOB_BYTES, PREAMBLE_BYTES,
-    VerifiedFrame, decode_nar, encode_nar, encode_path, get_header_size, get_max_stored_size,
-    parse_preamble, release_cached_memory,
+    BaseIndex, Decoder, Encoder, FRAME_BYTES, FrameBuffer, FrameIndex, MAX_BLOB_BYTES, NarReader,
+    PREAMBLE_BYTES, VerifiedFrame, decode_nar, encode_nar, encode_path, get_header_size,
+    get_max_stored_size, parse_preamble, release_cached_memory,
 };

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
 use hearth_core::{Outcome, Resources};
 use hearth_executor::{DerivedCache, Execution, JobOutcome, Options, Plan};
 use hearth_io::{CancellationToken, remove_tree};
@@ -14,9 +13,6 @@ use hearth_transfer::run_blocking;
 use crate::input_cache::{CachedInput, InputCache};
 use crate::reservation::{Reservation, ResourcePool};
 use crate::{BuildResult, Content, Executor, Run, RunError};
-
-/// The most inputs that one run downloads at once.
-pub(crate) const FETCH_CONCURRENCY: usize = 8;
 
 pub(crate) struct HostExecutor(Arc<Machine>);
 
@@ -73,11 +69,7 @@ impl HostExecutor {
     async fn fetch_run(&self, run: &Run) -> Result<Arc<FetchedRun>, RunError> {
         let (machine, task) = (self.0.clone(), run.assignment.task.clone());
         let plan = run_blocking(move || Plan::new(&task, &machine.derived)).await?;
-        let inputs = futures::stream::iter(plan.list_blobs())
-            .map(|blob| self.0.inputs.fetch_input(&run.builder.fetcher, blob))
-            .buffered(FETCH_CONCURRENCY)
-            .try_collect()
-            .await?;
+        let inputs = self.0.inputs.fetch_inputs(run, plan.list_blobs()).await?;
         let machine = self.0.clone();
         run_blocking(move || machine.inputs.evict_inputs()).await?;
         Ok(Arc::new(FetchedRun {

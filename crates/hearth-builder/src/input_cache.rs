@@ -1,24 +1,33 @@
 //! Unpacked inputs and sources, shared by runs and evicted least recently used first.
+//!
+//! The latest tree of each package output is the delta base of the next one.
 
+use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt};
-use hearth_core::BlobRef;
+use hearth_core::{BlobRef, OutputRef};
+use hearth_io::fs::ignore_not_found;
 use hearth_io::{SizedLru, remove_tree};
 use hearth_sandbox::normalize_tree;
-use hearth_transfer::{Destination, Fetcher, run_blocking};
+use hearth_transfer::{DeltaBase, Destination, Fetcher, run_blocking};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::executor::FETCH_CONCURRENCY;
 use crate::{Run, RunError};
+
+/// The most inputs that one run downloads at once.
+const FETCH_CONCURRENCY: usize = 8;
+/// A symlink with this extension, beside a tree, has the name of its package output as the target.
+const NAME_EXTENSION: &str = "name";
 
 /// A tree in the cache. It is not evicted while any other reference to it exists.
 #[derive(Debug)]
 pub struct CachedInput {
     pub path: PathBuf,
+    blob: BlobRef,
     /// Set once this process has checked the tree. Trees are not synced, so one from an earlier
     /// process may be damaged.
     is_verified: OnceCell<()>,
@@ -32,6 +41,13 @@ pub struct InputCache {
     /// See [`Self::open_deduplicated`].
     is_deduplicated: bool,
     inputs: Mutex<SizedLru<BlobRef, Arc<CachedInput>>>,
+    /// Lock `inputs` first, and hold it to upgrade an entry, so that no eviction is in progress.
+    bases: Mutex<HashMap<OutputRef, Weak<CachedInput>>>,
+}
+
+fn read_output_name(tree: &Path) -> Option<OutputRef> {
+    let target = std::fs::read_link(tree.with_extension(NAME_EXTENSION)).ok()?;
+    target.to_str()?.parse().ok()
 }
 
 fn parse_file_name(path: &Path) -> Option<BlobRef> {
@@ -56,12 +72,21 @@ impl InputCache {
             max_bytes,
             is_deduplicated: false,
             inputs: Mutex::default(),
+            bases: Mutex::default(),
         };
-        for entry in fs_err::read_dir(&cache.directory)? {
-            let path = entry?.path();
-            match parse_file_name(&path) {
-                Some(blob) => drop(cache.pin_input(blob)),
-                None => remove_tree(&path)?,
+        let entries = fs_err::read_dir(&cache.directory)?.map(|entry| Ok(entry?.path()));
+        let mut paths = entries.collect::<io::Result<Vec<_>>>()?;
+        paths.sort_by_cached_key(|path| {
+            let name_metadata = path.with_extension(NAME_EXTENSION).symlink_metadata();
+            name_metadata.and_then(|metadata| metadata.modified()).ok()
+        });
+        for path in paths {
+            let tree = path.with_extension("");
+            if let Some(blob) = parse_file_name(&path) {
+                let input = Arc::downgrade(&cache.pin_input(blob));
+                (cache.bases.lock()).extend(read_output_name(&path).map(|name| (name, input)));
+            } else if path != tree.with_extension(NAME_EXTENSION) || !tree.exists() {
+                remove_tree(&path)?;
             }
         }
         Ok(cache)
@@ -69,7 +94,7 @@ impl InputCache {
 
     /// Opens an empty cache that stores each tree once for all caches in `directory`, so that a
     /// benchmark's fleet fits on one disk. Each cache still downloads and verifies every input that
-    /// it lacks. Eviction removes no files.
+    /// it lacks, and its delta bases are only its own inputs. Eviction removes no files.
     pub fn open_deduplicated(directory: &Path, max_bytes: u64) -> io::Result<Self> {
         fs_err::create_dir_all(directory)?;
         Ok(Self {
@@ -78,16 +103,50 @@ impl InputCache {
             max_bytes,
             is_deduplicated: true,
             inputs: Mutex::default(),
+            bases: Mutex::default(),
         })
     }
 
     /// Fetches every blob in the closure of `run`, outside its lease.
     pub async fn fetch_closure(&self, run: &Run) -> Result<Vec<Arc<CachedInput>>, RunError> {
-        let fetch = futures::stream::iter(Vec::from_iter(run.assignment.task.list_input_blobs()))
-            .map(|blob| self.fetch_input(run.get_fetcher(), blob))
+        let blobs = run.assignment.task.list_input_blobs().collect();
+        run.run_fetch_phase(self.fetch_inputs(run, blobs)).await
+    }
+
+    /// Returns the tree of each of `blobs`, which are inputs and sources of `run`.
+    pub(crate) async fn fetch_inputs(
+        &self,
+        run: &Run,
+        blobs: Vec<BlobRef>,
+    ) -> Result<Vec<Arc<CachedInput>>, RunError> {
+        let nodes: HashMap<_, _> = (run.assignment.task.closure.iter())
+            .filter_map(|node| Some((node.content.get_blob()?, node)))
+            .collect();
+        let find_name = |blob| {
+            nodes.get(&blob).map(|node| OutputRef {
+                package: node.name.clone(),
+                output: node.output.clone(),
+            })
+        };
+        futures::stream::iter(blobs)
+            .map(|blob| self.fetch_input(run.get_fetcher(), blob, find_name(blob)))
             .buffered(FETCH_CONCURRENCY)
-            .try_collect();
-        run.run_fetch_phase(fetch).await
+            .try_collect()
+            .await
+    }
+
+    fn pin_base(&self, name: &OutputRef) -> Option<Arc<CachedInput>> {
+        let _inputs = self.inputs.lock();
+        self.bases.lock().get(name)?.upgrade()
+    }
+
+    fn record_base(&self, name: OutputRef, input: &Arc<CachedInput>) {
+        if !self.is_deduplicated {
+            // The symlink may exist already. Without it, the tree is no base after a restart.
+            let path = input.path.with_extension(NAME_EXTENSION);
+            let _ = std::os::unix::fs::symlink(name.to_string(), path);
+        }
+        self.bases.lock().insert(name, Arc::downgrade(input));
     }
 
     fn pin_input(&self, blob: BlobRef) -> Arc<CachedInput> {
@@ -95,6 +154,7 @@ impl InputCache {
         inputs.get(&blob).cloned().unwrap_or_else(|| {
             let input = Arc::new(CachedInput {
                 path: self.directory.join(format!("{}-{}", blob.id, blob.size)),
+                blob,
                 is_verified: OnceCell::new(),
             });
             inputs.insert(blob, input.clone(), blob.size);
@@ -102,17 +162,29 @@ impl InputCache {
         })
     }
 
-    /// Returns the verified tree of `blob`. Concurrent calls share one download.
-    pub(crate) async fn fetch_input(
+    /// Returns the verified tree of `blob`, whose `name` is `None` if it is a source. Concurrent
+    /// calls share one download.
+    async fn fetch_input(
         &self,
         fetcher: &Fetcher,
         blob: BlobRef,
+        name: Option<OutputRef>,
     ) -> Result<Arc<CachedInput>, RunError> {
         let input = self.pin_input(blob);
-        input
-            .is_verified
-            .get_or_try_init(|| self.fill_tree(fetcher, blob, &input.path))
-            .await?;
+        let fill_input = || async {
+            let pinned_base = name.as_ref().and_then(|name| self.pin_base(name));
+            let base =
+                (pinned_base.as_ref().filter(|base| base.blob != blob)).map(|base| DeltaBase {
+                    blob: base.blob,
+                    path: base.path.clone(),
+                });
+            self.fill_tree(fetcher, blob, base, &input.path).await?;
+            if let Some(name) = name {
+                self.record_base(name, &input);
+            }
+            Ok::<_, RunError>(())
+        };
+        input.is_verified.get_or_try_init(fill_input).await?;
         Ok(input)
     }
 
@@ -122,10 +194,13 @@ impl InputCache {
         &self,
         fetcher: &Fetcher,
         blob: BlobRef,
+        base: Option<DeltaBase>,
         path: &Path,
     ) -> Result<(), RunError> {
         if self.is_deduplicated && path.exists() {
-            return Ok(fetcher.fetch(blob, Destination::Discard).await?);
+            return Ok(fetcher
+                .fetch_with_base(blob, Destination::Discard, base)
+                .await?);
         }
         let existing = path.to_owned();
         let is_intact = run_blocking(move || {
@@ -137,13 +212,11 @@ impl InputCache {
         }
         let temporary = tempfile::tempdir_in(&self.scratch_directory)?;
         if !self.is_deduplicated {
-            hearth_io::fs::ignore_not_found(fs_err::rename(
-                path,
-                temporary.path().join("damaged"),
-            ))?;
+            ignore_not_found(fs_err::rename(path, temporary.path().join("damaged")))?;
         }
         let download = temporary.path().join("download");
-        fetcher.fetch_to_path(blob, &download).await?;
+        let destination = Destination::Path(download.clone());
+        fetcher.fetch_with_base(blob, destination, base).await?;
         let download = run_blocking(move || normalize_tree(&download).map(|()| download)).await?;
         match fs_err::rename(download, path) {
             Err(_) if self.is_deduplicated && path.exists() => Ok(()),
@@ -166,8 +239,12 @@ impl InputCache {
         {
             // Under the lock, so that no run pins the path while it moves.
             let destination = trash.path().join(index.to_string());
-            hearth_io::fs::ignore_not_found(fs_err::rename(&input.path, destination))?;
+            ignore_not_found(fs_err::rename(&input.path, destination))?;
+            ignore_not_found(fs_err::remove_file(
+                input.path.with_extension(NAME_EXTENSION),
+            ))?;
         }
+        self.bases.lock().retain(|_, base| base.strong_count() > 0);
         drop(inputs);
         remove_tree(trash.path())
     }
@@ -176,7 +253,9 @@ impl InputCache {
 #[cfg(test)]
 mod tests {
     use hearth_blob::{BlobDirectory, Durability, Tree};
+    use hearth_io::{CancellationToken, Listener};
     use hearth_transfer::Source;
+    use hearth_transfer::server::BlobServer;
 
     use super::*;
 
@@ -197,16 +276,16 @@ mod tests {
         };
 
         let first_path = open_cache()
-            .fetch_input(&fetcher, first)
+            .fetch_input(&fetcher, first, None)
             .await
             .unwrap()
             .path
             .clone();
         fs_err::write(&first_path, "fir5t").unwrap();
         let cache = open_cache();
-        let pinned = cache.fetch_input(&fetcher, first).await.unwrap();
+        let pinned = cache.fetch_input(&fetcher, first, None).await.unwrap();
         let second_path = cache
-            .fetch_input(&fetcher, second)
+            .fetch_input(&fetcher, second, None)
             .await
             .unwrap()
             .path
@@ -214,5 +293,39 @@ mod tests {
         cache.evict_inputs().unwrap();
         assert_eq!(fs_err::read_to_string(&pinned.path).unwrap(), "first");
         assert!(!second_path.exists());
+    }
+
+    #[tokio::test]
+    async fn previous_output_is_the_delta_base_across_restarts_until_it_is_evicted() {
+        let directory = tempfile::tempdir().unwrap();
+        let source =
+            BlobDirectory::open(directory.path().join("source"), Durability::Unsynced).unwrap();
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let sources = vec![Source::parse(&listener.get_url())];
+        let router = BlobServer::with_deltas(source.clone(), 0, Arc::new(())).create_router();
+        tokio::spawn(listener.serve(router, CancellationToken::new()));
+        let measure_download = async |cache: &InputCache, name: &str, version: u8| {
+            let hashes = (0..=u8::MAX).flat_map(|index| BlobRef::from_nar(&[index]).id.0);
+            let nar = Tree::from_contents(Vec::from_iter(hashes.chain([version]))).to_nar();
+            let blob = source.insert_nar(&nar).unwrap();
+            let http = hearth_io::build_client(&Default::default()).unwrap();
+            let fetcher = Fetcher::new(http, sources.clone());
+            let input = cache.fetch_input(&fetcher, blob, name.parse().ok()).await;
+            assert_eq!(hearth_blob::hash_path(&input.unwrap().path).unwrap(), blob);
+            fetcher.get_source_reports()[0].byte_count
+        };
+        let inputs_path = directory.path().join("inputs");
+        let open_cache =
+            || InputCache::open(inputs_path.clone(), directory.path().into(), 0).unwrap();
+
+        let cache = open_cache();
+        assert!(measure_download(&cache, "zlib", 1).await > 8192);
+        assert!(measure_download(&cache, "zlib", 2).await < 100);
+        assert!(measure_download(&cache, "zlib:doc", 3).await > 8192);
+        let cache = open_cache();
+        assert!(measure_download(&cache, "zlib:doc", 4).await < 100);
+        cache.evict_inputs().unwrap();
+        assert_eq!(fs_err::read_dir(&inputs_path).unwrap().count(), 0);
+        assert!(measure_download(&cache, "zlib", 5).await > 8192);
     }
 }

@@ -1,18 +1,18 @@
 //! Fills the staging directory with the trees that an install lacks.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::{BlobId, BlobRef, Charter};
 use hearth_io::SourceLocation;
 use hearth_transfer::{
-    Destination, FetchOptions, Fetcher, Source, SourceReport, SourceRole, run_blocking,
+    DeltaBase, Destination, FetchOptions, Fetcher, Source, SourceReport, SourceRole, run_blocking,
 };
 use hearth_verify::ClosurePackage;
 
 use crate::store::StoreWriter;
-use crate::{Client, ClientError, Reporter, Store};
+use crate::{Client, ClientError, Manifest, Reporter, Store};
 
 /// How long an install waits for an output that no source holds and a mirror is restoring. It covers
 /// the rebuild of a typical package.
@@ -25,6 +25,8 @@ const MIN_WRITEBACK_BYTES: u64 = 64 << 20;
 pub(crate) struct Downloader<'a> {
     client: &'a Client,
     writer: Arc<StoreWriter>,
+    /// The current generation, whose outputs are the delta bases.
+    installed: &'a Manifest,
     fetcher: Fetcher,
     /// The trees that are complete in the staging directory.
     staged_ids: HashSet<BlobId>,
@@ -83,11 +85,16 @@ fn add_new_sources(sources: &mut Vec<Source>, candidates: impl IntoIterator<Item
 }
 
 impl<'a> Downloader<'a> {
-    pub(crate) fn new(client: &'a Client, writer: Arc<StoreWriter>) -> Self {
+    pub(crate) fn new(
+        client: &'a Client,
+        writer: Arc<StoreWriter>,
+        installed: &'a Manifest,
+    ) -> Self {
         let fetcher = client.create_fetcher(Vec::new());
         Self {
             client,
             writer,
+            installed,
             fetcher,
             staged_ids: HashSet::new(),
             is_staging_known: false,
@@ -138,7 +145,8 @@ impl<'a> Downloader<'a> {
         for source in self.slow_sources.drain(..) {
             self.fetcher.demote_source(&source);
         }
-        let result = self.fetch_blobs(&blobs, reporter).await;
+        let bases = self.find_bases(&store, closure);
+        let result = self.fetch_blobs(&blobs, bases, reporter).await;
         // A failed fetch may have completed trees that it did not report.
         self.is_staging_known = result.is_ok();
         // An upgrade continues with its other roots, and must not wait again for each of them.
@@ -157,9 +165,26 @@ impl<'a> Downloader<'a> {
         Ok(missing_blobs)
     }
 
+    /// Maps each output of `closure` to the installed output of the same name, if there is one.
+    fn find_bases(&self, store: &Store, closure: &[ClosurePackage]) -> HashMap<BlobRef, DeltaBase> {
+        let installed_blobs: HashMap<_, _> = (self.installed.packages.values())
+            .filter(|package| package.local_run.is_none())
+            .filter_map(|package| Some(((&package.name, &package.output_name), package.output?)))
+            .collect();
+        let find_base = |package: &ClosurePackage| {
+            let blob = *installed_blobs.get(&(&package.name, &package.output_name))?;
+            let path = store.get_path(blob.id);
+            Some((package.output?, DeltaBase { blob, path }))
+        };
+        (closure.iter().filter_map(find_base))
+            .filter(|(blob, base)| *blob != base.blob)
+            .collect()
+    }
+
     async fn fetch_blobs(
         &mut self,
         blobs: &[BlobRef],
+        bases: HashMap<BlobRef, DeltaBase>,
         reporter: &dyn Reporter,
     ) -> Result<(), hearth_transfer::FetchError> {
         let create_job = |blob: &BlobRef| {
@@ -188,7 +213,7 @@ impl<'a> Downloader<'a> {
             self.staged_ids.insert(blobs[index].id);
         };
         tokio::select! {
-            result = self.fetcher.fetch_many(jobs, record_blob) => result,
+            result = self.fetcher.fetch_many_with_bases(jobs, bases, record_blob) => result,
             never = report_progress => never,
         }
     }

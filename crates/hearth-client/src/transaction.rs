@@ -96,7 +96,7 @@ impl<'a> Transaction<'a> {
             reporter,
             profile,
             manifest: Cow::Borrowed(&profile.current.manifest),
-            downloader: Downloader::new(client, profile.writer.clone()),
+            downloader: Downloader::new(client, profile.writer.clone(), &profile.current.manifest),
             allows_yanked: options.allows_yanked,
             local_builder: LocalBuilder::new(client, profile.writer.clone(), reporter, has_consent),
             yanks: profile.yanks.clone(),

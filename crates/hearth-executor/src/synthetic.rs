@@ -27,7 +27,7 @@ const INTERFACE_BYTES: usize = 32;
 const VARIANT_BYTES: usize = 8;
 /// A rebuild changes this share of each block, as it does in real packages. The rest of `data`
 /// depends only on the package's name.
-const CHANGED_PERCENT: usize = 12;
+pub const CHANGED_PERCENT: usize = 12;
 const BLOCK_BYTES: usize = 64 << 10;
 
 /// What a job reads from one output of a direct dependency.

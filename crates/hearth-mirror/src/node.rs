@@ -126,7 +126,7 @@ impl Mirror {
         let mirror = Arc::new_cyclic(|mirror| Self {
             network: genesis.compute_network_id(),
             placement: RwLock::new(placement),
-            server: BlobServer::new(
+            server: BlobServer::with_deltas(
                 store.directory.clone(),
                 config.memory_cache_bytes,
                 Arc::new(RepairHooks(mirror.clone())),

@@ -127,7 +127,7 @@ pub(crate) async fn fetch_batch(
             for job in std::mem::take(&mut group.jobs) {
                 match entries.next().map(|stored| verify_entry(job.blob, stored)) {
                     Some(Ok(frame)) => {
-                        engine.record_delivery(&source, &frame);
+                        engine.record_delivery(&source, &frame, frame.get_stored_size());
                         (DestinationSink::Unopened(job.blob, job.destination).finish(&frame))
                             .map_err(|source| FetchError::Destination {
                                 blob: job.blob,

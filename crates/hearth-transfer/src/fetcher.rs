@@ -1,5 +1,6 @@
 //! The public fetch interface.
 
+use std::collections::HashMap;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,16 +15,12 @@ use tokio::sync::Semaphore;
 
 use crate::frame_reader::BlobContext;
 use crate::planner::{Job, fetch_jobs};
-use crate::ranking::{SourceList, SourceState, Speed};
+use crate::ranking::{MIN_RATE_SAMPLE_BYTES, SourceList, SourceState, Speed};
 use crate::segments::{MAX_BUFFERED_SEGMENT_COUNT, SegmentReader};
 use crate::sink::{DestinationSink, Sink, WriterSink};
 use crate::tasks::Workload;
 use crate::transfer::Transfer;
-use crate::{Destination, FetchError, Source, SourceReport};
-
-/// A transfer that is both smaller and shorter than these measures buffering, not throughput.
-const MIN_RATE_SAMPLE_BYTES: usize = 64 << 10;
-const MIN_RATE_SAMPLE_DURATION: Duration = Duration::from_millis(100);
+use crate::{DeltaBase, Destination, FetchError, Source, SourceReport};
 
 #[derive(Debug, Clone, Copy)]
 pub struct FetchOptions {
@@ -116,19 +113,22 @@ impl Engine {
         byte_count: usize,
         elapsed: Duration,
     ) {
-        let is_large = byte_count >= MIN_RATE_SAMPLE_BYTES;
-        if is_large || elapsed >= MIN_RATE_SAMPLE_DURATION {
-            (source.health.lock().speed).record_transfer(byte_count, elapsed);
-        }
+        source.record_transfer(byte_count, elapsed);
         // Only slow sources yield samples from small blobs. If those counted here, one such source
         // would define the typical rate, and its requests would never be hedged.
-        if is_large {
+        if byte_count >= MIN_RATE_SAMPLE_BYTES {
             (self.typical_speed.lock()).record_transfer(byte_count, elapsed);
         }
     }
 
-    pub(crate) fn record_delivery(&self, source: &SourceState, frame: &VerifiedFrame) {
-        source.record_delivery(frame.get_stored_size());
+    /// `byte_count` is the size of the stored frame or the delta that `source` sent.
+    pub(crate) fn record_delivery(
+        &self,
+        source: &SourceState,
+        frame: &VerifiedFrame,
+        byte_count: usize,
+    ) {
+        source.record_delivery(byte_count);
         self.verified_bytes
             .fetch_add(frame.get_nar().len() as u64, Relaxed);
     }
@@ -198,8 +198,21 @@ impl Fetcher {
     }
 
     pub async fn fetch(&self, blob: BlobRef, destination: Destination) -> Result<(), FetchError> {
-        self.fetch_to_sink(blob, DestinationSink::Unopened(blob, destination))
-            .await
+        self.fetch_with_base(blob, destination, None).await
+    }
+
+    /// As [`Self::fetch`], but sources may send deltas against `base`. A [`Destination::Directory`]
+    /// needs the stored form, and ignores `base`.
+    pub async fn fetch_with_base(
+        &self,
+        blob: BlobRef,
+        destination: Destination,
+        base: Option<DeltaBase>,
+    ) -> Result<(), FetchError> {
+        let base = base.filter(|_| destination.accepts_deltas());
+        let context = BlobContext::new(blob, self.engine.get_sources(), Vec::new(), base);
+        let sink = DestinationSink::Unopened(blob, destination);
+        self.engine.clone().fetch_to_sink(context, sink).await
     }
 
     /// [`Self::fetch`] to a [`Destination::Path`].
@@ -253,9 +266,21 @@ impl Fetcher {
         jobs: Vec<(BlobRef, Destination)>,
         on_complete: impl FnMut(usize),
     ) -> Result<(), FetchError> {
-        let create_job = |(index, (blob, destination))| Job {
+        self.fetch_many_with_bases(jobs, HashMap::new(), on_complete)
+            .await
+    }
+
+    /// As [`Self::fetch_many`], with deltas for the blobs that are keys of `bases`.
+    pub async fn fetch_many_with_bases(
+        &self,
+        jobs: Vec<(BlobRef, Destination)>,
+        mut bases: HashMap<BlobRef, DeltaBase>,
+        on_complete: impl FnMut(usize),
+    ) -> Result<(), FetchError> {
+        let create_job = |(index, (blob, destination)): (_, (_, Destination))| Job {
             index,
             blob,
+            base: bases.remove(&blob).filter(|_| destination.accepts_deltas()),
             destination,
         };
         let jobs = jobs.into_iter().enumerate().map(create_job).collect();
@@ -267,7 +292,7 @@ impl Fetcher {
         blob: BlobRef,
         sink: S,
     ) -> Result<S::Output, FetchError> {
-        let context = BlobContext::new(blob, self.engine.get_sources(), Vec::new());
+        let context = BlobContext::new(blob, self.engine.get_sources(), Vec::new(), None);
         self.engine.clone().fetch_to_sink(context, sink).await
     }
 }

@@ -5,15 +5,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use bytes::Bytes;
-use hearth_blob::{FRAME_BYTES, FrameIndex, get_header_size};
+use bytes::{Buf, Bytes};
+use hearth_blob::{FRAME_BYTES, FrameIndex, VerifiedFrame, get_header_size};
 use hearth_core::BlobRef;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::Failure;
+use crate::delta::{BaseState, FrameError};
 use crate::ranking::{SourceLease, SourceList};
 use crate::stream::{ByteStream, RequestContext};
+use crate::tasks::Workload;
+use crate::{DeltaBase, Failure, MIN_DELTA_BLOB_BYTES};
 
 /// The state that all transfers of one blob share.
 pub(crate) struct BlobContext {
@@ -26,6 +28,7 @@ pub(crate) struct BlobContext {
     has_ignored_range: AtomicBool,
     /// The sources that did not deliver this blob in a batch, which are asked last.
     pub(crate) deferred_indexes: Vec<usize>,
+    base: Option<Arc<BaseState>>,
 }
 
 impl BlobContext {
@@ -33,14 +36,24 @@ impl BlobContext {
         blob: BlobRef,
         sources: Arc<SourceList>,
         deferred_indexes: Vec<usize>,
+        base: Option<DeltaBase>,
     ) -> Arc<Self> {
+        let base = base.filter(|_| blob.size >= MIN_DELTA_BLOB_BYTES);
         Arc::new(Self {
             blob,
             sources,
             indexes: Mutex::default(),
             has_ignored_range: AtomicBool::new(false),
             deferred_indexes,
+            base: base.map(|base| Arc::new(BaseState::new(base))),
         })
+    }
+
+    /// Makes all further requests for this blob ask for stored frames.
+    pub(crate) fn disable_deltas(&self) {
+        if let Some(base) = &self.base {
+            base.disable_deltas();
+        }
     }
 
     /// Returns false if the only sources that have answered so far ignore ranges.
@@ -58,6 +71,8 @@ pub(crate) struct FrameReader {
     pub(crate) index: Arc<FrameIndex>,
     context: RequestContext,
     stream: ByteStream,
+    /// Set if `stream` has deltas.
+    base: Option<Arc<BaseState>>,
     next_frame_index: usize,
 }
 
@@ -70,14 +85,20 @@ impl FrameReader {
         frames: Range<usize>,
     ) -> Result<Self, Failure> {
         let blob = blob_context.blob;
-        let open_stream = |range| ByteStream::open(context.clone(), &lease.state, blob, range);
+        let base_id = (blob_context.base.as_deref()).and_then(BaseState::get_enabled_id);
+        let open_stream =
+            |range, base_id| ByteStream::open(context.clone(), &lease.state, blob, range, base_id);
         let known_index = blob_context.indexes.lock().get(&lease.index).cloned();
         let (index, whole_stream) = match known_index {
             Some(index) => (index, None),
             None => {
                 let header_size = get_header_size(blob.size);
                 let is_whole = frames.len() == blob_context.get_frame_count();
-                let mut stream = open_stream((!is_whole).then_some(0..header_size as u64)).await?;
+                let mut stream = if is_whole {
+                    open_stream(None, base_id).await?
+                } else {
+                    open_stream(Some(0..header_size as u64), None).await?
+                };
                 let header = stream.read_exact(header_size).await?;
                 let index = Arc::new(FrameIndex::parse(blob, &header)?);
                 if stream.is_partial {
@@ -95,20 +116,67 @@ impl FrameReader {
         let end = index.get_stored_range(frames.end - 1).end;
         let mut stream = match whole_stream {
             Some(stream) => stream,
-            None => open_stream(Some(start..end)).await?,
+            None => open_stream(Some(start..end), base_id).await?,
         };
         stream.skip_to(start).await?;
         Ok(Self {
             lease,
             index,
             context,
+            base: blob_context.base.clone().filter(|_| stream.has_deltas),
             stream,
             next_frame_index: frames.start,
         })
     }
 
-    /// Returns the stored bytes of the next frame, which the caller verifies.
-    pub(crate) async fn read_frame(&mut self) -> Result<Bytes, Failure> {
+    /// Returns the stored bytes or the delta of the next frame, for [`Self::verify_frame`].
+    pub(crate) async fn read_frame(&mut self) -> Result<Bytes, FrameError> {
+        if self.base.is_none() {
+            return Ok(self.read_stored_frame().await?);
+        }
+        self.read_delta().await.map_err(|failure| match failure {
+            Failure::Corrupt(_) => FrameError::Delta(Some(failure)),
+            _ => FrameError::Source(failure),
+        })
+    }
+
+    /// Authenticates `bytes`, the latest result of [`Self::read_frame`].
+    pub(crate) fn verify_frame(
+        &self,
+        bytes: Bytes,
+    ) -> impl Future<Output = Result<VerifiedFrame, FrameError>> + use<> {
+        let (index, base) = (self.index.clone(), self.base.clone());
+        let frame_index = self.next_frame_index - 1;
+        let workload = match base {
+            Some(_) => Workload::Compute,
+            None => Workload::from_size(index.get_blob().size),
+        };
+        workload.run(move || match base {
+            Some(base) => base.verify_delta(&index, frame_index, &bytes),
+            None => Ok((index.verify_frame(frame_index, bytes)).map_err(Failure::from)?),
+        })
+    }
+
+    async fn read_delta(&mut self) -> Result<Bytes, Failure> {
+        let (frame_index, started_at) = (self.next_frame_index, Instant::now());
+        let size = self.stream.read_exact(4).await?.get_u32_le() as usize;
+        let max_size = self.index.get_max_delta_size(frame_index);
+        if size > max_size {
+            return Err(Failure::Corrupt(format!(
+                "the delta of frame {frame_index} has {size} bytes, over the maximum of {max_size}"
+            )));
+        }
+        let delta = self.stream.read_exact(size).await?;
+        self.next_frame_index += 1;
+        self.stream.reset_stall_allowance();
+        // The source is ranked by the stored bytes that it replaced. That is no rate of the link, so
+        // it stays out of the typical speed, which decides hedges.
+        let Range { start, end } = self.index.get_stored_range(frame_index);
+        (self.lease.state).record_transfer((end - start) as usize, started_at.elapsed());
+        Ok(delta)
+    }
+
+    async fn read_stored_frame(&mut self) -> Result<Bytes, Failure> {
         let (range, started_at) = (
             self.index.get_stored_range(self.next_frame_index),
             Instant::now(),

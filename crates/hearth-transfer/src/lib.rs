@@ -6,6 +6,7 @@
 mod authorization;
 mod batch;
 mod chunk;
+mod delta;
 mod error;
 mod fetcher;
 mod frame_reader;
@@ -26,6 +27,7 @@ pub mod server;
 pub use authorization::UploadAuthorization;
 pub use batch::{BATCH_PATH, MAX_BATCH_LENGTH, format_batch_query};
 pub use chunk::{ChunkRequest, ChunkResponse, Encoding};
+pub use delta::{BASE_HEADER, DeltaBase, MIN_DELTA_BLOB_BYTES};
 pub use error::{Failure, FetchError, SourceFailure};
 pub use fetcher::{FetchOptions, Fetcher};
 pub use ranking::SourceReport;

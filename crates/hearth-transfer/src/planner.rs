@@ -18,12 +18,14 @@ use crate::progress::{BYTES_PER_EXTRA_REQUEST, MIN_CONCURRENCY};
 use crate::ranking::SourceList;
 use crate::sink::DestinationSink;
 use crate::tasks::join_task;
-use crate::{Destination, FetchError};
+use crate::{DeltaBase, Destination, FetchError};
 
 /// Bounds the buffers of all requests in flight, apart from read-ahead segments.
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 /// A large blob holds a frame in its sink, one in verification and one in the connection.
 const MAX_BUFFERED_BYTES_PER_BLOB: u64 = 4 * FRAME_BYTES as u64;
+/// A smaller blob stays in a batch even if it has a base. Its delta is not worth a request.
+const MIN_UNBATCHED_DELTA_BYTES: u64 = 16 << 10;
 const THROUGHPUT_WINDOW: Duration = Duration::from_secs(1);
 /// How soon a higher throughput is noticed when no request finishes.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(10);
@@ -33,6 +35,7 @@ pub(crate) struct Job {
     pub(crate) index: usize,
     pub(crate) blob: BlobRef,
     pub(crate) destination: Destination,
+    pub(crate) base: Option<DeltaBase>,
 }
 
 /// Small blobs that the same sources have failed to deliver in a batch.
@@ -103,7 +106,10 @@ pub(crate) async fn fetch_jobs(
     } else {
         0
     };
-    let small_jobs = jobs.extract_if(.., |job| (1..=max_small_size).contains(&job.blob.size));
+    let small_jobs = jobs.extract_if(.., |job| {
+        (1..=max_small_size).contains(&job.blob.size)
+            && (job.base.is_none() || job.blob.size < MIN_UNBATCHED_DELTA_BYTES)
+    });
     let mut group = Group {
         jobs: small_jobs.collect(),
         ..Group::default()
@@ -223,7 +229,7 @@ impl Planner {
     }
 
     fn start_single(&mut self, job: Job, asked_indexes: Vec<usize>) {
-        let context = BlobContext::new(job.blob, self.sources.clone(), asked_indexes);
+        let context = BlobContext::new(job.blob, self.sources.clone(), asked_indexes, job.base);
         let sink = DestinationSink::Unopened(job.blob, job.destination);
         let engine = self.engine.clone();
         self.spawn_task(job.blob.size.min(MAX_BUFFERED_BYTES_PER_BLOB), async move {

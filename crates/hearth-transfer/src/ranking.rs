@@ -24,6 +24,9 @@ const DEFAULT_LATENCY_SECONDS: f64 = 0.02;
 const DEFAULT_BYTES_PER_SECOND: f64 = 512e3;
 /// Bounds the penalty for missing blobs, so that a source that fills up is tried again.
 const MIN_HIT_RATIO: f64 = 0.02;
+/// A transfer that is both smaller and shorter than these measures buffering, not throughput.
+pub(crate) const MIN_RATE_SAMPLE_BYTES: usize = 64 << 10;
+const MIN_RATE_SAMPLE_DURATION: Duration = Duration::from_millis(100);
 
 /// What one source has delivered and how it has failed.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
@@ -127,6 +130,12 @@ pub(crate) struct SourceState {
 impl SourceState {
     pub(crate) fn get_location(&self) -> &SourceLocation {
         &self.source.location
+    }
+
+    pub(crate) fn record_transfer(&self, byte_count: usize, elapsed: Duration) {
+        if byte_count >= MIN_RATE_SAMPLE_BYTES || elapsed >= MIN_RATE_SAMPLE_DURATION {
+            (self.health.lock().speed).record_transfer(byte_count, elapsed);
+        }
     }
 
     pub(crate) fn record_delivery(&self, byte_count: usize) {

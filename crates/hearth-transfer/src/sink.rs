@@ -23,6 +23,12 @@ pub enum Destination {
     Discard,
 }
 
+impl Destination {
+    pub(crate) fn accepts_deltas(&self) -> bool {
+        !matches!(self, Self::Directory(_))
+    }
+}
+
 /// Consumes the frames of one blob in order. Its methods may block.
 pub(crate) trait Sink: Send + 'static {
     type Output: Send + 'static;

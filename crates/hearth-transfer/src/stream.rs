@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use hearth_blob::{FRAME_BYTES, FrameBuffer, get_blob_path, get_max_stored_size};
-use hearth_core::BlobRef;
+use hearth_core::{BlobId, BlobRef};
 use hearth_io::SourceLocation;
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, Response, StatusCode, header};
@@ -19,7 +19,7 @@ use crate::fetcher::Engine;
 use crate::progress::ByteCounts;
 use crate::ranking::SourceState;
 use crate::server::SIZE_HEADER;
-use crate::{Failure, run_blocking};
+use crate::{BASE_HEADER, Failure, run_blocking};
 
 /// A request that stays below this rate uses up its stall timeout.
 pub(crate) const MIN_BYTES_PER_SECOND: f64 = 2048.0;
@@ -95,17 +95,20 @@ pub(crate) struct ByteStream {
     pub(crate) offset: u64,
     /// False if the body is the whole file, whatever range was requested.
     pub(crate) is_partial: bool,
+    /// Whether the body has deltas instead of stored frames.
+    pub(crate) has_deltas: bool,
     /// How long the source may still send nothing. Received bytes extend it.
     stall_allowance: Duration,
 }
 
 impl ByteStream {
-    /// Requests `range` of a stored blob, or all of it.
+    /// Requests `range` of a stored blob, or all of it, as deltas against `base_id` if possible.
     pub(crate) async fn open(
         context: RequestContext,
         source: &SourceState,
         blob: BlobRef,
         range: Option<Range<u64>>,
+        base_id: Option<BlobId>,
     ) -> Result<Self, Failure> {
         let max_size = get_max_stored_size(blob.size);
         match source.get_location() {
@@ -115,8 +118,18 @@ impl ByteStream {
                 if let Some(Range { start, end }) = range {
                     request = request.header(header::RANGE, format!("bytes={start}-{}", end - 1));
                 }
+                if let Some(base_id) = base_id {
+                    request = request.header(BASE_HEADER, base_id.to_string());
+                }
                 let response = context.send(source, request).await?;
-                let mut stream = Self::from_response(context, response, max_size)?;
+                let mut stream = if base_id.is_some() && response.status() == StatusCode::IM_USED {
+                    Self {
+                        has_deltas: true,
+                        ..Self::new(context, Body::Http(response), range.is_some())
+                    }
+                } else {
+                    Self::from_response(context, response, max_size)?
+                };
                 if stream.is_partial {
                     stream.offset = range.map_or(0, |range| range.start);
                 }
@@ -176,7 +189,13 @@ impl ByteStream {
             pending: Bytes::new(),
             offset: 0,
             is_partial,
+            has_deltas: false,
         }
+    }
+
+    /// Restarts the stall timeout. A delta of a few bytes is as much progress as its whole frame.
+    pub(crate) fn reset_stall_allowance(&mut self) {
+        self.stall_allowance = self.context.stall_timeout;
     }
 
     pub(crate) async fn read_exact(&mut self, size: usize) -> Result<Bytes, Failure> {

@@ -17,11 +17,11 @@ use hearth_api::Backoff;
 use hearth_blob::VerifiedFrame;
 use tokio::time::Instant;
 
+use crate::delta::FrameError;
 use crate::fetcher::Engine;
 use crate::frame_reader::{BlobContext, FrameReader};
 use crate::progress::{Progress, ProgressCheck};
 use crate::stream::RequestContext;
-use crate::tasks::Workload;
 use crate::{Failure, FetchError, SourceFailure, SourceRole};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -32,7 +32,7 @@ const REPEATED_HEDGE_INTERVAL: Duration = Duration::from_secs(4);
 /// The slowest upstream rate for which a client waits for a cache to fill.
 const MIN_FILL_BYTES_PER_SECOND: u64 = 1 << 20;
 
-type Attempt = BoxFuture<'static, (usize, Result<(FrameReader, Bytes), Failure>)>;
+type Attempt = BoxFuture<'static, (usize, Result<(FrameReader, Bytes), FrameError>)>;
 
 pub(crate) struct Transfer {
     context: RequestContext,
@@ -65,8 +65,8 @@ impl Race {
         self.attempts.push(Box::pin(async move {
             let read = async {
                 let mut reader = open.await?;
-                let stored = reader.read_frame().await?;
-                Ok((reader, stored))
+                let bytes = reader.read_frame().await?;
+                Ok((reader, bytes))
             };
             (source_index, read.await)
         }));
@@ -104,6 +104,10 @@ impl Transfer {
                     self.reader = None;
                 }
                 return Ok(frame);
+            }
+            if !(self.failures.values()).any(|failure| *failure == Failure::Pending) {
+                // Every source failed, possibly because a proxy does not pass deltas.
+                self.blob_context.disable_deltas();
             }
             let retry_delay = backoff.get_next_delay();
             let elapsed = started_at.elapsed() + retry_delay;
@@ -167,7 +171,18 @@ impl Transfer {
                     overtaken.for_each(|&index| self.record_failure(index, Failure::Slow));
                     return Some(frame);
                 }
-                Err(failure) => {
+                Err(FrameError::Delta(failure)) => {
+                    self.blob_context.disable_deltas();
+                    if let Some(failure) = failure {
+                        self.blob_context.sources.states[source_index].record_failure(&failure);
+                    }
+                    // The source stays eligible for the stored frame.
+                    race.active_indexes.retain(|&index| index != source_index);
+                    race.asked_indexes.retain(|&index| index != source_index);
+                    self.ask_next_source(&mut race);
+                    check = ProgressCheck::start(&self.context);
+                }
+                Err(FrameError::Source(failure)) => {
                     race.active_indexes.retain(|&index| index != source_index);
                     let is_filling = failure == Failure::Pending && self.is_cache(source_index);
                     self.record_failure(source_index, failure);
@@ -211,17 +226,14 @@ impl Transfer {
 
     async fn verify_result(
         &mut self,
-        result: Result<(FrameReader, Bytes), Failure>,
-    ) -> Result<VerifiedFrame, Failure> {
-        let (reader, stored) = result?;
-        let (index, frame_index) = (reader.index.clone(), self.frames.start);
-        let workload = Workload::from_size(index.get_blob().size);
-        let frame = workload
-            .run(move || index.verify_frame(frame_index, stored))
-            .await?;
+        result: Result<(FrameReader, Bytes), FrameError>,
+    ) -> Result<VerifiedFrame, FrameError> {
+        let (reader, bytes) = result?;
+        let byte_count = bytes.len();
+        let frame = reader.verify_frame(bytes).await?;
         self.context
             .engine
-            .record_delivery(&reader.lease.state, &frame);
+            .record_delivery(&reader.lease.state, &frame, byte_count);
         self.failures.remove(&reader.lease.index);
         self.reader = Some(reader);
         Ok(frame)

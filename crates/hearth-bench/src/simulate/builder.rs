@@ -382,7 +382,7 @@ impl World<'_> {
             return;
         };
         let run = builder.runs.swap_remove(index);
-        let missing_input = run.fetch.pending_inputs.last().map(|blob| blob.id);
+        let missing_input = run.fetch.pending_inputs.last().map(|input| input.blob.id);
         let mut succeed = |variant| Outcome::Success {
             outputs: self.compute_run_outputs(&run, variant),
         };

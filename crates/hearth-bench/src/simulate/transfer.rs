@@ -1,11 +1,15 @@
 //! The model of a builder's input cache and downloads.
 
 use std::cmp::Reverse;
+use std::hash::BuildHasher;
 
 use foldhash::HashMap;
+use foldhash::quality::FixedState;
 use hearth_api::scheduler::{Assignment, LeaseId};
 use hearth_core::{BlobRef, KeyIndex};
+use hearth_executor::synthetic::CHANGED_PERCENT;
 use hearth_planner::Millis;
+use hearth_transfer::MIN_DELTA_BLOB_BYTES;
 
 use super::builder::truncate_id;
 use super::world::{Event, World};
@@ -19,6 +23,15 @@ const FETCH_CONCURRENCY: usize = 8;
 /// How long a fetch looks for a blob that no mirror has.
 const FETCH_FAILURE_MS: Millis = 1_000;
 const FETCH_RETRY_DELAY_MS: Millis = 50;
+/// What a real delta takes besides the changed bytes: the blob's header, framing and the interface.
+const DELTA_OVERHEAD_BYTES: u64 = 128;
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct PendingInput {
+    pub blob: BlobRef,
+    /// A hash of the names of its package and output.
+    name_hash: u64,
+}
 
 /// Blobs are keyed by [`truncate_id`].
 /// It evicts the least recently used. A lookup writes only a use
@@ -31,8 +44,10 @@ pub(super) struct InputCache {
     /// Blobs by their last use at some earlier time, the oldest last.
     eviction_order: Vec<Reverse<(u64, u64)>>,
     total_bytes: u64,
-    /// The bytes received of each incomplete blob. The runs of one machine share a download.
+    /// The remaining bytes of each incomplete download. The runs of one machine share it.
     partial_downloads: HashMap<u64, u64>,
+    /// The latest download for each [`PendingInput::name_hash`].
+    bases: HashMap<u64, u64>,
 }
 
 impl InputCache {
@@ -61,20 +76,38 @@ impl InputCache {
         &mut self,
         fetches: impl Iterator<Item = &'a Fetch> + Clone,
     ) {
-        let blobs = fetches.filter_map(|fetch| fetch.pending_inputs.last());
-        self.partial_downloads
-            .retain(|id, _| blobs.clone().any(|blob| truncate_id(&blob.id) == *id));
+        let inputs = fetches.filter_map(|fetch| fetch.pending_inputs.last());
+        self.partial_downloads.retain(|id, _| {
+            inputs
+                .clone()
+                .any(|input| truncate_id(&input.blob.id) == *id)
+        });
     }
 
-    /// Receives up to `max_bytes` more of `blob`, and returns their number.
-    fn receive_bytes(&mut self, blob: BlobRef, max_bytes: u64) -> u64 {
-        let id = truncate_id(&blob.id);
-        let offset = self.partial_downloads.remove(&id).unwrap_or(0);
-        let byte_count = max_bytes.min(blob.size - offset);
-        if offset + byte_count == blob.size {
-            self.insert_blob(blob);
+    /// Returns the size of a delta if the cache still has a base, and otherwise that of the blob. A
+    /// base of another size is a forgery, which shares no content.
+    fn compute_download_size(&self, input: PendingInput) -> u64 {
+        let size = input.blob.size;
+        let base = (self.bases.get(&input.name_hash)).and_then(|id| self.blobs.get(id));
+        if size >= MIN_DELTA_BLOB_BYTES && base.is_some_and(|base| base.0 == size) {
+            size * CHANGED_PERCENT as u64 / 100 + DELTA_OVERHEAD_BYTES
         } else {
-            self.partial_downloads.insert(id, offset + byte_count);
+            size
+        }
+    }
+
+    /// Receives up to `max_bytes` more of `input`, and returns their number.
+    fn receive_bytes(&mut self, input: PendingInput, max_bytes: u64) -> u64 {
+        let id = truncate_id(&input.blob.id);
+        let remaining_bytes = (self.partial_downloads.remove(&id))
+            .unwrap_or_else(|| self.compute_download_size(input));
+        let byte_count = max_bytes.min(remaining_bytes);
+        if byte_count == remaining_bytes {
+            self.insert_blob(input.blob);
+            self.bases.insert(input.name_hash, id);
+        } else {
+            self.partial_downloads
+                .insert(id, remaining_bytes - byte_count);
         }
         byte_count
     }
@@ -98,7 +131,7 @@ impl InputCache {
 #[derive(Debug, Default)]
 pub(super) struct Fetch {
     /// Downloaded from last to first. If any remain when the run ends, the last was unavailable.
-    pub pending_inputs: Vec<BlobRef>,
+    pub pending_inputs: Vec<PendingInput>,
     closure_bytes: u64,
     retry_ms: Millis,
 }
@@ -140,8 +173,13 @@ impl World<'_> {
     pub(super) fn start_fetch(&mut self, key: KeyIndex, assignment: &Assignment) -> Fetch {
         let builder = &mut self.builders[key.0 as usize];
 
-        let pending_inputs: Vec<_> = (assignment.task.list_input_blobs())
-            .filter(|blob| !builder.cache.use_blob(blob))
+        let pending_inputs: Vec<_> = (assignment.task.closure.iter())
+            .filter_map(|node| {
+                let blob =
+                    (node.content.get_blob()).filter(|blob| !builder.cache.use_blob(blob))?;
+                let name_hash = FixedState::default().hash_one((&node.name, &node.output));
+                Some(PendingInput { blob, name_hash })
+            })
             .collect();
         let assignment_bytes = borsh::object_length(assignment).expect("it fits in memory");
         let assignment_ms = builder.links[Direction::Download as usize]
@@ -173,16 +211,16 @@ impl World<'_> {
                 return;
             };
             let (fetch, cache, mut byte_count) = (&mut run.fetch, &mut builder.cache, 0);
-            while let Some(&blob) = fetch.pending_inputs.last() {
-                let id = truncate_id(&blob.id);
+            while let Some(&input) = fetch.pending_inputs.last() {
+                let id = truncate_id(&input.blob.id);
                 if cache.blobs.contains_key(&id) {
                     fetch.pending_inputs.pop();
                     fetch.retry_ms = 0;
                 } else if byte_count < CHUNK_BYTES
                     && outage_ms == 0
-                    && self.mirrors.has_blob(&blob.id)
+                    && self.mirrors.has_blob(&input.blob.id)
                 {
-                    byte_count += cache.receive_bytes(blob, CHUNK_BYTES - byte_count);
+                    byte_count += cache.receive_bytes(input, CHUNK_BYTES - byte_count);
                 } else {
                     break;
                 }
@@ -201,5 +239,29 @@ impl World<'_> {
             };
         }
         self.push_event(delay_ms, Event::Fetch { key, lease });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::BlobId;
+
+    use super::*;
+
+    #[test]
+    fn delta_needs_a_cached_download_of_the_same_name() {
+        let download_input = |cache: &mut InputCache, id_byte, name_hash| {
+            let blob = BlobRef {
+                id: BlobId([id_byte; 32]),
+                size: 100_000,
+            };
+            cache.receive_bytes(PendingInput { blob, name_hash }, u64::MAX)
+        };
+        let mut cache = InputCache::default();
+        assert_eq!(download_input(&mut cache, 1, 7), 100_000);
+        assert_eq!(download_input(&mut cache, 2, 7), 12_128);
+        assert_eq!(download_input(&mut cache, 3, 8), 100_000);
+        cache.evict_blobs(100_000);
+        assert_eq!(download_input(&mut cache, 4, 7), 100_000);
     }
 }

@@ -5,11 +5,13 @@
 
 mod parse;
 mod tree;
+mod tree_reader;
 mod unpack;
 mod write;
 
 pub use parse::{NarParser, NarVisitor};
 pub use tree::Tree;
+pub use tree_reader::TreeReader;
 pub use unpack::{Unpacker, unpack_nar};
 pub use write::{hash_path, write_file_nar, write_nar};
 

@@ -18,7 +18,9 @@ const OWNER_EXECUTE_BIT: u32 = 0o100;
 /// Writes the archive of the file, symlink or directory at `path`. Symlinks are never followed.
 pub fn write_nar(path: &Path, output: impl Write) -> Result<(), BlobError> {
     let mut writer = TokenWriter::new(BufWriter::with_capacity(BUFFER_BYTES, output))?;
-    write_node(&mut writer, path, 0, &mut 0)?;
+    write_node(&mut writer, path, 0, &mut 0, &|output, path, size| {
+        copy_contents(open_file(path)?, size, output)
+    })?;
     Ok(writer.output.flush()?)
 }
 
@@ -37,11 +39,29 @@ pub fn hash_path(path: &Path) -> Result<BlobRef, BlobError> {
     })
 }
 
-fn write_node<W: Write>(
+pub(super) fn open_file(path: &Path) -> io::Result<fs_err::File> {
+    fs_err::OpenOptions::new()
+        .read(true)
+        .custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32)
+        .open(path)
+}
+
+fn copy_contents(contents: impl Read, size: u64, output: &mut impl Write) -> io::Result<()> {
+    let copied_size = io::copy(&mut contents.take(size), output)?;
+    if copied_size != size {
+        let message = format!("file contents ended after {copied_size} of {size} bytes");
+        return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+    }
+    Ok(())
+}
+
+/// `write_contents` receives the output, and the path and size of each regular file.
+pub(super) fn write_node<W: Write>(
     writer: &mut TokenWriter<W>,
     path: &Path,
     depth: usize,
     entry_count: &mut u64,
+    write_contents: &impl Fn(&mut W, &Path, u64) -> io::Result<()>,
 ) -> Result<(), BlobError> {
     let refuse = |reason: String| {
         Err(BlobError::Unarchivable {
@@ -54,12 +74,10 @@ fn write_node<W: Write>(
         if metadata.len() > MAX_BLOB_BYTES {
             return refuse(format!("its size exceeds {MAX_BLOB_BYTES} bytes"));
         }
-        let file = fs_err::OpenOptions::new()
-            .read(true)
-            .custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32)
-            .open(path)?;
         let executable = metadata.permissions().mode() & OWNER_EXECUTE_BIT != 0;
-        writer.write_file(executable, metadata.len(), file)?;
+        writer.write_file_with(executable, metadata.len(), |output| {
+            write_contents(output, path, metadata.len())
+        })?;
     } else if metadata.is_symlink() {
         writer.write_symlink(fs_err::read_link(path)?.as_os_str().as_bytes())?;
     } else if !metadata.is_dir() {
@@ -78,7 +96,13 @@ fn write_node<W: Write>(
         writer.begin_directory()?;
         for name in names {
             writer.begin_entry(name.as_bytes())?;
-            write_node(writer, &path.join(name), depth + 1, entry_count)?;
+            write_node(
+                writer,
+                &path.join(name),
+                depth + 1,
+                entry_count,
+                write_contents,
+            )?;
             writer.write_close()?;
         }
         writer.write_close()?;
@@ -104,17 +128,24 @@ impl<W: Write> TokenWriter<W> {
         size: u64,
         contents: impl Read,
     ) -> io::Result<()> {
+        self.write_file_with(executable, size, |output| {
+            copy_contents(contents, size, output)
+        })
+    }
+
+    fn write_file_with(
+        &mut self,
+        executable: bool,
+        size: u64,
+        write_contents: impl FnOnce(&mut W) -> io::Result<()>,
+    ) -> io::Result<()> {
         self.write_tokens(&[b"(", b"type", b"regular"])?;
         if executable {
             self.write_tokens(&[b"executable", b""])?;
         }
         self.write_tokens(&[b"contents"])?;
         self.output.write_all(&size.to_le_bytes())?;
-        let copied_size = io::copy(&mut contents.take(size), &mut self.output)?;
-        if copied_size != size {
-            let message = format!("file contents ended after {copied_size} of {size} bytes");
-            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
-        }
+        write_contents(&mut self.output)?;
         self.write_padding(size)?;
         self.write_close()
     }

@@ -45,7 +45,7 @@ pub struct VerifiedFrame {
     pub(super) stored: Bytes,
     pub(super) checksum: u32,
     pub(super) hash: ChainingValue,
-    nar: FrameBuffer,
+    pub(super) nar: FrameBuffer,
 }
 
 impl VerifiedFrame {
@@ -183,12 +183,22 @@ impl FrameIndex {
                 let cause = zstd_safe::get_error_name(code);
                 self.create_error(format!("frame {frame_index} does not decompress: {cause}"))
             })?;
-        if nar.len() != nar_size
-            || self.hash_frame(frame_index, &nar) != self.frames[frame_index].hash
+        self.check_hash(frame_index, &nar)?;
+        Ok(nar)
+    }
+
+    /// Authenticates `nar` as the bytes of a frame, and returns their hash.
+    pub(super) fn check_hash(
+        &self,
+        frame_index: usize,
+        nar: &[u8],
+    ) -> Result<ChainingValue, BlobError> {
+        let hash = self.frames[frame_index].hash;
+        if nar.len() != self.get_nar_size(frame_index) || self.hash_frame(frame_index, nar) != hash
         {
             return Err(self.create_error(format!("frame {frame_index} does not match its hash")));
         }
-        Ok(nar)
+        Ok(hash)
     }
 
     /// [`Self::decode_frame`], keeping the stored bytes for a copy that needs no recompression.

@@ -15,11 +15,13 @@
 
 mod buffer;
 mod decode;
+mod delta;
 mod encode;
 mod index;
 
 pub use buffer::FrameBuffer;
 pub use decode::{Decoder, decode_nar};
+pub use delta::{BaseIndex, NarReader};
 pub use encode::{Encoder, encode_nar, encode_path};
 pub use index::{
     FrameIndex, PREAMBLE_BYTES, VerifiedFrame, get_header_size, get_max_stored_size, parse_preamble,

@@ -99,7 +99,7 @@ pub async fn serve(
     };
     let fetcher = Fetcher::new(http, sources);
     let store = CacheStore::open(directory.clone(), fetcher, upstream, config.max_bytes)?;
-    let server = BlobServer::new(
+    let server = BlobServer::with_deltas(
         directory,
         config.memory_cache_bytes,
         Arc::new(CacheHooks(store.clone())),

@@ -6,8 +6,11 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use hearth_blob::{BlobDirectory, BlobError, FrameIndex, get_header_size, parse_preamble};
-use hearth_core::BlobId;
+use hearth_blob::{
+    BlobDirectory, BlobError, FRAME_BYTES, FrameBuffer, FrameIndex, NarReader, get_header_size,
+    parse_preamble,
+};
+use hearth_core::{BlobId, BlobRef};
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::CacheKey;
@@ -17,7 +20,7 @@ const FIRST_READ_BYTES: u64 = 16 << 10;
 
 /// A piece of the header or of one frame.
 pub(super) struct Part {
-    frame_index: Option<usize>,
+    pub(super) frame_index: Option<usize>,
     /// Relative to the start of the header or frame.
     pub(super) range: Range<usize>,
 }
@@ -58,6 +61,28 @@ impl LocalCopy {
 
     pub(super) fn get_size(&self) -> u64 {
         self.index.get_stored_size()
+    }
+
+    pub(super) fn get_blob(&self) -> BlobRef {
+        self.index.get_blob()
+    }
+
+    /// Returns the stored size of a frame.
+    pub(super) fn get_frame_size(&self, frame_index: usize) -> usize {
+        let Range { start, end } = self.index.get_stored_range(frame_index);
+        (end - start) as usize
+    }
+
+    /// Returns the NAR bytes of a frame. This blocks.
+    pub(super) fn decode_frame(&self, frame_index: usize) -> Result<FrameBuffer, BlobError> {
+        let range = self.index.get_stored_range(frame_index);
+        let stored = ReadMode::Blocking.read_range(&self.file, range)?;
+        self.index.decode_frame(frame_index, &stored)
+    }
+
+    /// Returns whether `part` has only some of the bytes of a frame.
+    pub(super) fn is_partial_frame(&self, part: &Part) -> bool {
+        (part.frame_index).is_some_and(|index| part.range.len() < self.get_frame_size(index))
     }
 
     pub(super) fn read_all(&self, mode: ReadMode) -> Result<Bytes, BlobError> {
@@ -117,6 +142,25 @@ impl LocalCopy {
             Some(frame_index) => self.index.get_stored_range(frame_index),
             None => 0..self.index.get_stored_range(0).start,
         }
+    }
+}
+
+impl NarReader for LocalCopy {
+    fn get_nar_size(&self) -> u64 {
+        self.get_blob().size
+    }
+
+    fn read_range(&self, range: Range<u64>, output: &mut Vec<u8>) -> Result<(), BlobError> {
+        let frame_bytes = FRAME_BYTES as u64;
+        for frame_index in range.start / frame_bytes..range.end.div_ceil(frame_bytes) {
+            let (nar, start) = (
+                self.decode_frame(frame_index as usize)?,
+                frame_index * frame_bytes,
+            );
+            let end = (range.end - start).min(nar.len() as u64);
+            output.extend(&nar[range.start.saturating_sub(start) as usize..end as usize]);
+        }
+        Ok(())
     }
 }
 

@@ -1,6 +1,7 @@
 //! The blob routes that mirrors, caches, peers and log replicas share.
 
 mod assignment;
+mod deltas;
 mod local_copy;
 mod receiver;
 mod routes;
@@ -26,6 +27,7 @@ use tokio::sync::Semaphore;
 
 use crate::BATCH_PATH;
 use crate::tasks::Workload;
+use deltas::DeltaEncoder;
 use local_copy::{LocalCopy, Part, ReadMode};
 pub use receiver::{BlobReceiver, ChunkedUpload};
 pub use routes::{BlobPath, forbid_caching_by_default};
@@ -112,6 +114,8 @@ pub struct BlobServer {
     cache: Cache<CacheKey, Bytes, StoredSizeWeighter>,
     /// One permit for each byte of the batch responses that are being assembled or sent.
     batch_memory: Arc<Semaphore>,
+    deltas: Option<Arc<DeltaEncoder>>,
+    delta_saved_bytes: Counter,
     served_count: Counter,
     served_bytes: Counter,
     missing_count: Counter,
@@ -126,12 +130,34 @@ impl BlobServer {
         cache_bytes: u64,
         hooks: Arc<dyn ServerHooks>,
     ) -> Arc<Self> {
+        Self::with_encoder(directory, cache_bytes, hooks, None)
+    }
+
+    /// As [`Self::new`], for a server that also computes deltas, on up to half of the cores. Their
+    /// cache takes a quarter of `cache_bytes` in addition.
+    pub fn with_deltas(
+        directory: BlobDirectory,
+        cache_bytes: u64,
+        hooks: Arc<dyn ServerHooks>,
+    ) -> Arc<Self> {
+        let encoder = Arc::new(DeltaEncoder::new(cache_bytes / 4));
+        Self::with_encoder(directory, cache_bytes, hooks, Some(encoder))
+    }
+
+    fn with_encoder(
+        directory: BlobDirectory,
+        cache_bytes: u64,
+        hooks: Arc<dyn ServerHooks>,
+        deltas: Option<Arc<DeltaEncoder>>,
+    ) -> Arc<Self> {
         let estimated_count = (cache_bytes / (32 << 10)) as usize + 1;
         Arc::new(Self {
             directory,
             hooks,
             cache: Cache::with_weighter(estimated_count, cache_bytes, StoredSizeWeighter),
             batch_memory: Arc::new(Semaphore::new(MAX_BATCH_MEMORY_BYTES)),
+            deltas,
+            delta_saved_bytes: Counter::default(),
             served_count: Counter::default(),
             served_bytes: Counter::default(),
             missing_count: Counter::default(),
@@ -161,6 +187,11 @@ impl BlobServer {
                 &self.served_bytes,
             ),
             (
+                "delta_saved_bytes",
+                "Stored bytes of the frames sent as deltas, less the deltas' bytes",
+                &self.delta_saved_bytes,
+            ),
+            (
                 "blobs_missing",
                 "Requests for blobs that are not held",
                 &self.missing_count,
@@ -175,13 +206,18 @@ impl BlobServer {
         }
     }
 
-    /// The memory that recently served blobs take.
+    /// The memory that recently served blobs and deltas take.
     pub fn get_cache_bytes(&self) -> u64 {
-        self.cache.weight()
+        let delta_bytes = self.deltas.as_deref().map(DeltaEncoder::get_cache_bytes);
+        self.cache.weight() + delta_bytes.unwrap_or(0)
     }
 
+    /// Frees the cached blobs, and the deltas if none was requested since the previous call.
     pub fn clear_cache(&self) {
         self.cache.clear();
+        if let Some(encoder) = &self.deltas {
+            encoder.clear_idle_caches();
+        }
     }
 
     /// Returns whether the copy on disk looks intact, as a `HEAD` request does.

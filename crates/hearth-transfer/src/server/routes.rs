@@ -15,7 +15,10 @@ use hearth_io::HttpError;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{BlobServer, OpenBlob, SIZE_HEADER};
+use crate::BASE_HEADER;
 use crate::batch::{BATCH_CONTENT_TYPE, MAX_BATCH_BYTES, MAX_BATCH_LENGTH, parse_batch_query};
+
+const DELTA_CONTENT_TYPE: &str = "application/vnd.hearth.delta";
 
 /// Extracts the id from a path that matches [`super::BLOB_ROUTE`].
 #[derive(Debug, Clone, Copy)]
@@ -46,6 +49,16 @@ pub(super) async fn get_blob(
         return Ok((StatusCode::RANGE_NOT_SATISFIABLE, content_range).into_response());
     }
     server.served_count.inc();
+    if let Some(base_id) = get_text(BASE_HEADER).and_then(|text| text.parse().ok())
+        && let Some(encoder) = server.deltas.clone()
+        && let Some(pair) = server.open_pair(id, base_id).await
+        && let parts = pair.target.list_parts(range.clone())
+        && !parts.iter().any(|part| pair.target.is_partial_frame(part))
+    {
+        let headers = [(header::CONTENT_TYPE, DELTA_CONTENT_TYPE)];
+        let body = server.stream_deltas(encoder, pair, parts);
+        return Ok((StatusCode::IM_USED, headers, body).into_response());
+    }
     server.served_bytes.inc_by(range.end - range.start);
     let mut response = create_response(
         range.end - range.start,

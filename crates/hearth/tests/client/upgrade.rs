@@ -47,6 +47,25 @@ fn unavailable_output_stops_only_the_packages_that_need_it() {
 }
 
 #[test]
+fn upgrade_downloads_deltas_of_roots_and_dependencies() {
+    let network = TestNetwork::start();
+    let measure_download = |libc_version, command| {
+        network.publish(&[
+            format_recipe("libc", libc_version, &[], "output_bytes = 1500000"),
+            format_recipe("lua", "5.4", &["libc"], "output_bytes = 400000"),
+        ]);
+        let report = network.run_json(command);
+        (report["sources"].as_array().unwrap().iter())
+            .map(|source| source["byte_count"].as_u64().unwrap())
+            .sum::<u64>()
+    };
+    let install_bytes = measure_download("2.36", "install lua");
+    let upgrade_bytes = measure_download("2.37", "upgrade");
+    assert_eq!(upgrade_bytes * 100 / install_bytes, 12);
+    network.assert_valid_store();
+}
+
+#[test]
 fn pinned_package_moves_only_to_a_named_release() {
     let network = TestNetwork::start();
     network.publish(&list_sample_recipes("2.36"));
