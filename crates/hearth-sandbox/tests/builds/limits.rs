@@ -144,6 +144,14 @@ fn deep_tree_is_refused_and_removable() {
 }
 
 #[test]
+fn tree_as_deep_as_the_longest_path_is_allowed() {
+    for profile in list_profiles() {
+        let script = "mkdir -p $(yes d/ | head -n 2047 | tr -d '\\n'); find d | wc -l";
+        assert_eq!(Fixture::new(profile).read_log(script), "2047\n");
+    }
+}
+
+#[test]
 fn long_log_keeps_its_tail() {
     for profile in list_profiles() {
         let mut fixture = Fixture::new(profile);
