@@ -33,24 +33,42 @@ pub struct PackageSummary {
     pub description: String,
 }
 
-/// Returns the first source's answer to `request`. It is not verified; an install verifies the
-/// package that it names.
+/// Returns the first answer to `request` that has a match, so no single source decides that there is
+/// none. It is not verified; an install verifies the package that it names.
 pub async fn search_packages(
     http: &reqwest::Client,
     sources: &[SourceLocation],
     request: SearchRequest,
 ) -> Result<Vec<PackageSummary>, FetchError> {
+    let text = request.text.trim().to_ascii_lowercase();
+    let can_match = |summary: &PackageSummary| {
+        summary.description.chars().count() == MAX_SUMMARY_LENGTH
+            || format_searched_text(&summary.name, &summary.description).contains(&text)
+    };
+    let mut has_answer = false;
     let (mut race, mut failures) = (
         Race::new(http, sources.iter().collect(), request),
         Vec::new(),
     );
     while let Some((source, result)) = race.receive_response().await {
         match result {
-            Ok(summaries) => return Ok(summaries),
+            Ok(mut summaries) => {
+                summaries.retain(can_match);
+                if !summaries.is_empty() {
+                    return Ok(summaries);
+                }
+                has_answer = true;
+            }
             Err(error) => failures.push(describe_failure(source, &error)),
         }
     }
-    Err(FetchError::Unavailable(failures))
+    has_answer
+        .then(Vec::new)
+        .ok_or(FetchError::Unavailable(failures))
+}
+
+fn format_searched_text(name: &PackageName, description: &str) -> String {
+    format!("{name}\n{description}").to_ascii_lowercase()
 }
 
 /// Every package of the release with `root`.
@@ -92,7 +110,7 @@ impl Snapshot {
         let (mut packages, mut byte_count) = (Vec::new(), 0);
         for (_, package) in self.read_all_packages(root)? {
             let (recipe, description) = (&package.recipe, &package.metadata.description);
-            let text = format!("{}\n{}", recipe.name, description).to_ascii_lowercase();
+            let text = format_searched_text(&recipe.name, description);
             let summary = PackageSummary {
                 name: recipe.name.clone(),
                 version: truncate(&recipe.version),

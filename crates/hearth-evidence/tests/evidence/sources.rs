@@ -377,3 +377,32 @@ async fn an_overloaded_source_is_asked_once_more() {
         assert_eq!(result.is_ok(), expected_success);
     }
 }
+
+#[tokio::test]
+async fn a_source_cannot_hide_all_matches_of_a_search() {
+    let (log, _) = build_pair(4);
+    let directory = write_mirror(&log);
+    let unrelated = hearth_evidence::PackageSummary {
+        name: "unrelated".parse().unwrap(),
+        version: "1".into(),
+        description: String::new(),
+    };
+    for summaries in [Vec::new(), vec![unrelated]] {
+        let body = hearth_core::encode(&Ok::<_, LookupError>(summaries));
+        let router = axum::Router::new().fallback(async move || body);
+        let sources = [
+            serve_router(router).await,
+            SourceLocation::Directory(directory.path().into()),
+        ];
+        let request = SearchRequest {
+            channel: get_channel(),
+            release_sequence: Some(1),
+            platform: hearth_core::Platform::get_host(),
+            text: "lib".into(),
+        };
+        let matches = search_packages(&create_client(), &sources, request)
+            .await
+            .unwrap();
+        assert_eq!(matches[0].name.as_str(), "lib");
+    }
+}
