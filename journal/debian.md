@@ -26,8 +26,8 @@ pinned: zlib and libxml2 are in it, so a rebuilt base would make each of them an
 
 `apt-get satisfy` took 4.7 s for each root. The importer parses with `deb822-fast`, `debian-control` and `debversion`, turns
 each relation into a list of indexes once, and propagates forced dependencies before it chooses alternatives. `--all` takes
-24 s and resolves 37,473 of 37,478 sources. Four of the rest exceed a limit of the format, and one has a conflict. A SAT solver
-could gain at most that one, so none was tried.
+24 s and resolves 37,473 of 37,478 sources. Of the rest, two have too many binaries, two exceed the recipe size limit by an
+upper bound, and one has a conflict. A SAT solver could gain at most that one, so none was tried.
 
 `gpgv` checks the signature, as it does for apt on Debian 12. An OpenPGP crate was not tried: it would add a second set of
 cryptographic libraries to the binary for one call.
@@ -50,3 +50,14 @@ different dates give different action ids.
 
 The names come from a mirror's listing, which is not signed. A mirror could omit a security update from it, so the method
 rebuilds the release's trie from the verified packages and compares the root.
+
+## Results
+
+- zlib's seven `.deb` files are bit-identical to the archive's, from `hearth build` and from a network of three operators.
+- Fifteen random sources under 300 kB, with at most 90 binaries besides the base, all built sealed. Seven of the 14 that were
+  compared equal the archive's files. The others show newer packaging tools, or other machine code.
+- A cached root was ready 1 to 2 s after the build started. Twelve new layers took 3 to 32 s, with a median of 10 s. The three
+  nearest to the archive's median size, of 55 to 76 binaries, took 20 to 31 s. Each layer is a full copy of the base.
+- A changelog patch to zlib was rebuilt with its dependent pigz in 80 s, and `apt upgrade` fetched 88.8 kB.
+- man-db failed on the sandbox's limit of 512 directory levels at that time: gnulib's test of `getcwd` nests more.
+- apt 2.6.1 and 3.0.4 both work with the method.

@@ -7,10 +7,11 @@ source "$(dirname "$0")/lib/client.sh"
 
 require_program jq jq
 require_program gpgv gpgv
+require_program curl curl
 HEARTH=$(realpath "$HEARTH")
 work_directory=$(mktemp -d)
 cd "$work_directory"
-trap '"$HEARTH" devnet down --directory network >/dev/null || true; rm -rf "$work_directory"' EXIT
+trap 'jobs -p | xargs -r kill; "$HEARTH" devnet down --directory network >/dev/null || true; rm -rf "$work_directory"' EXIT
 export HEARTH_HOME=$PWD/home
 # shellcheck disable=SC2016
 mirror_url=$(apt-get indextargets --no-release-info --format '$(REPO_URI)' | grep '/debian/$' | sed -n 1p)
@@ -26,6 +27,36 @@ expect_stderr() { grep -q "$1" stderr.txt || report_failure "expected ${1@Q} in:
 : >empty.gpg
 expect_status 1 import_sources --keyring empty.gpg sl
 expect_stderr 'no valid signature'
+
+# A mirror on loopback serves the real InRelease with other indexes, and then a changed InRelease.
+mkdir -p forged/dists/trixie/main/{source,binary-amd64}
+curl --fail --silent --show-error --location "${mirror_url}dists/trixie/InRelease" >forged/dists/trixie/InRelease
+touch forged/dists/trixie/main/{source/Sources,binary-amd64/Packages}.xz
+env --chdir forged python3 - >forged-url <<'PYTHON' &
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+
+class Handler(SimpleHTTPRequestHandler):
+    def do_POST(self) -> None:
+        """Answers a Hearth client's search with an empty list."""
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_response(200 if self.path.endswith("/search") else 404)
+        self.end_headers()
+        self.wfile.write(bytes([1, 1, 0, 0, 0, 0]))
+
+server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+print(f"http://127.0.0.1:{server.server_port}", flush=True)
+server.serve_forever()
+PYTHON
+wait_until test -s forged-url
+import_from_forged_mirror() {
+  "$HEARTH" import debian --suite trixie --mirror "$(<forged-url)" --output-directory collection sl
+}
+expect_status 1 import_from_forged_mirror
+expect_stderr 'but the archive signed'
+sed -i 's/^Label: .*/Label: Forged/' forged/dists/trixie/InRelease
+expect_status 1 import_from_forged_mirror
+expect_stderr 'no valid signature'
+
 import_sources sl
 [ "$(import_sources --json | jq '.written_file_count + .removed_file_count')" = 0 ] ||
   report_failure "a second import changed files"
@@ -76,7 +107,10 @@ Maintainer: m
 Description: satisfies the dependencies of sl
 Provides: libc6 (= 99), libncurses6 (= 99), libtinfo6 (= 99)
 END
-create_apt_client
+# The first source hides every package, so the method must take another one's listing.
+create_apt_client --source "$(<forged-url)"
+is_listing_empty() { [ "$("$HEARTH" --home apt-home search --json)" = '[]' ]; }
+wait_until is_listing_empty
 expect_status 0 run_apt update
 expect_stderr 'not offered: mixed:random is disputed'
 expect_status 100 run_apt install random
