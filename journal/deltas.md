@@ -32,3 +32,21 @@ The rejected options were estimated, not built.
 | The request | a header on the ordinary `GET`, so other servers cost no extra round trip | a route of its own, which needs a second implementation of hedging and resuming |
 | Overload | the server sends the stored frame | an error or a long queue, which causes retries and hedges |
 | The receiver's base | read in place, through an index of the tree's files, and hashed only after a failure | a temporary NAR, which writes the whole base again |
+
+## Results
+
+On 32 Debian security updates (221 MB of archives), deltas take 10.99 of 76.80 MB: 14.3%, with a median of 11.9%. That
+misses the goal of an eighth. Computing them costs 53 CPU-s/GB, once. On four of their executables, zstd level 12 saved
+another 4%, and its optimal parser 9% for 8 times the CPU time. A minimum match of 4 bytes was 3% worse. Level 9 stayed.
+
+## Identical files
+
+Debian's git programs, with a hard link for each built-in command, make an archive of 558 MB. Changing the archive
+format would change blob ids, and frames that refer to earlier ones could not be verified or fetched in parallel.
+
+So the server lists the frames that hold the first copies, and the receiver fetches those before the rest and uses them
+as an ordinary base. The download fell from 287 to 9.4 MB. Hard links by themselves cut the client's directory to 24 MB.
+
+A request never waits for the scan, because that would slow the first install of every large output. The cost is that a
+mirror's first download of such a blob can be whole. On loopback with debug builds, the install that had the deltas
+computed took 11.7 s against 5.3 s, so the gain is for links slower than the encoder.

@@ -18,7 +18,8 @@ pub use nar::{
     write_file_nar, write_nar,
 };
 pub use stored::{
-    BaseIndex, Decoder, Encoder, FRAME_BYTES, FrameBuffer, FrameIndex, MAX_BLOB_BYTES, NarReader,
-    PREAMBLE_BYTES, VerifiedFrame, decode_nar, encode_nar, encode_path, get_header_size,
-    get_max_stored_size, parse_preamble, release_cached_memory,
+    BaseIndex, Decoder, Encoder, FRAME_BYTES, FrameBuffer, FrameIndex, MAX_BLOB_BYTES,
+    MAX_REPEATED_FRAME_COUNT, NarReader, PREAMBLE_BYTES, PartialNar, VerifiedFrame, decode_nar,
+    encode_nar, encode_path, get_header_size, get_max_stored_size, parse_preamble,
+    release_cached_memory, split_at_frames,
 };

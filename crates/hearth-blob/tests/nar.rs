@@ -178,3 +178,41 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn only_large_files_with_equal_contents_and_mode_become_hard_links() {
+    use std::os::unix::fs::MetadataExt;
+    let create_file = |byte, size, executable| Tree::File {
+        executable,
+        contents: vec![byte; size],
+    };
+    let original = create_file(1, 100_000, false);
+    let occupied = Tree::from_entries([
+        (".hearth-link", create_file(3, 1, false)),
+        ("copy", original.clone()),
+    ]);
+    let nar = Tree::from_entries([
+        ("a", original.clone()),
+        ("b", create_file(2, 100_000, false)),
+        ("c", create_file(1, 100_000, true)),
+        ("d", Tree::from_entries([("copy", original.clone())])),
+        ("e", occupied),
+        ("f", original),
+        ("g", create_file(3, 1, false)),
+    ])
+    .to_nar();
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("tree");
+    let mut parser = hearth_blob::Unpacker::create_with_links(&root);
+    parser.push(&nar).unwrap();
+    parser.finish().unwrap();
+    assert_eq!(
+        hearth_blob::hash_path(&root).unwrap(),
+        hearth_core::BlobRef::from_nar(&nar)
+    );
+    let count_links = |name| root.join(name).metadata().unwrap().nlink();
+    assert_eq!(
+        ["a", "b", "c", "d/copy", "e/copy", "f", "g"].map(count_links),
+        [3, 1, 1, 3, 1, 3, 1]
+    );
+}

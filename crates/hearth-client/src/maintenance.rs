@@ -154,8 +154,11 @@ pub fn collect_garbage(
             .follow_root_links(false)
             .into_iter()
             .flatten();
+        let mut inodes = std::collections::HashSet::new();
         entries
-            .filter(|entry| entry.file_type().is_file())
+            .filter(|entry| {
+                entry.file_type().is_file() && inodes.insert(walkdir::DirEntryExt::ino(entry))
+            })
             .filter_map(|entry| Some(entry.metadata().ok()?.len()))
             .sum()
     };

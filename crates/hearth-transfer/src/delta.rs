@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use hearth_blob::{FrameIndex, TreeReader, VerifiedFrame, hash_path};
+use hearth_blob::{FrameIndex, PartialNar, TreeReader, VerifiedFrame, hash_path};
 use hearth_core::{BlobId, BlobRef};
 
 use crate::Failure;
@@ -27,12 +27,21 @@ pub struct DeltaBase {
 
 /// The base of one fetch.
 pub(crate) struct BaseState {
-    base: DeltaBase,
-    /// Opened for the first delta. `None` if the tree cannot be read.
-    reader: OnceLock<Option<TreeReader>>,
-    /// Computed for the first delta that fails.
-    is_intact: OnceLock<bool>,
+    blob: BlobRef,
+    content: BaseContent,
     is_disabled: AtomicBool,
+}
+
+enum BaseContent {
+    Tree {
+        path: PathBuf,
+        /// Opened for the first delta. `None` if the tree cannot be read.
+        reader: OnceLock<Option<TreeReader>>,
+        /// Computed for the first delta that fails.
+        is_intact: OnceLock<bool>,
+    },
+    /// The repeated frames of the blob that is being fetched.
+    Frames(PartialNar),
 }
 
 /// Why a request did not yield a frame.
@@ -50,18 +59,29 @@ impl From<Failure> for FrameError {
 }
 
 impl BaseState {
-    pub(crate) fn new(base: DeltaBase) -> Self {
+    pub(crate) fn from_tree(base: DeltaBase) -> Self {
         Self {
-            base,
-            reader: OnceLock::new(),
-            is_intact: OnceLock::new(),
+            blob: base.blob,
+            content: BaseContent::Tree {
+                path: base.path,
+                reader: OnceLock::new(),
+                is_intact: OnceLock::new(),
+            },
+            is_disabled: AtomicBool::new(false),
+        }
+    }
+
+    pub(crate) fn from_frames(blob: BlobRef, frames: PartialNar) -> Self {
+        Self {
+            blob,
+            content: BaseContent::Frames(frames),
             is_disabled: AtomicBool::new(false),
         }
     }
 
     /// Returns the id that a new request names, or `None` after [`Self::disable_deltas`].
     pub(crate) fn get_enabled_id(&self) -> Option<BlobId> {
-        (!self.is_disabled.load(Relaxed)).then_some(self.base.blob.id)
+        (!self.is_disabled.load(Relaxed)).then_some(self.blob.id)
     }
 
     pub(crate) fn disable_deltas(&self) {
@@ -75,12 +95,23 @@ impl BaseState {
         frame_index: usize,
         delta: &[u8],
     ) -> Result<VerifiedFrame, FrameError> {
-        let DeltaBase { blob, path } = &self.base;
-        let reader = self.reader.get_or_init(|| TreeReader::open(path).ok());
+        let (path, reader, is_intact) = match &self.content {
+            BaseContent::Tree {
+                path,
+                reader,
+                is_intact,
+            } => (path, reader, is_intact),
+            // Another source may have listed the wrong frames, so this one is not blamed.
+            BaseContent::Frames(frames) => {
+                return (index.verify_delta(frame_index, delta, frames))
+                    .map_err(|_| FrameError::Delta(None));
+            }
+        };
+        let reader = reader.get_or_init(|| TreeReader::open(path).ok());
         let reader = reader.as_ref().ok_or(FrameError::Delta(None))?;
         (index.verify_delta(frame_index, delta, reader)).map_err(|error| {
-            let check_base = || hash_path(path).is_ok_and(|found| found == *blob);
-            let is_intact = *self.is_intact.get_or_init(check_base);
+            let check_base = || hash_path(path).is_ok_and(|found| found == self.blob);
+            let is_intact = *is_intact.get_or_init(check_base);
             FrameError::Delta(is_intact.then(|| error.into()))
         })
     }

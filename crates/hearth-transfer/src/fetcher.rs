@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use hearth_blob::{BlobDirectory, BlobError, MAX_BLOB_BYTES, VerifiedFrame};
+use hearth_blob::{
+    BlobDirectory, BlobError, MAX_BLOB_BYTES, MAX_REPEATED_FRAME_COUNT, VerifiedFrame,
+};
 use hearth_core::BlobRef;
 use hearth_io::SourceLocation;
 use parking_lot::{Mutex, RwLock};
@@ -59,6 +61,8 @@ pub(crate) struct Engine {
     pub(crate) options: FetchOptions,
     pub(crate) received_bytes: AtomicU64,
     pub(crate) segment_buffers: Arc<Semaphore>,
+    /// One permit for each repeated frame that any fetch holds as its base.
+    pub(crate) repeat_buffers: Arc<Semaphore>,
     verified_bytes: AtomicU64,
     sources: RwLock<Arc<SourceList>>,
     /// The speed over all sources.
@@ -121,6 +125,11 @@ impl Engine {
         }
     }
 
+    /// Subtracts a delivered `frame` from the verified bytes, because it will be delivered again.
+    pub(crate) fn exclude_from_progress(&self, frame: &VerifiedFrame) {
+        (self.verified_bytes).fetch_sub(frame.get_nar().len() as u64, Relaxed);
+    }
+
     /// `byte_count` is the size of the stored frame or the delta that `source` sent.
     pub(crate) fn record_delivery(
         &self,
@@ -156,6 +165,7 @@ impl Fetcher {
             options,
             received_bytes: AtomicU64::new(0),
             segment_buffers: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENT_COUNT)),
+            repeat_buffers: Arc::new(Semaphore::new(MAX_REPEATED_FRAME_COUNT)),
             verified_bytes: AtomicU64::new(0),
             sources: RwLock::new(Arc::new(SourceList::new(sources, &SourceList::default()))),
             typical_speed: Mutex::default(),

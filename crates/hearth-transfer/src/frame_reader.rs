@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, Bytes};
 use hearth_blob::{FRAME_BYTES, FrameIndex, VerifiedFrame, get_header_size};
@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::delta::{BaseState, FrameError};
 use crate::ranking::{SourceLease, SourceList};
+use crate::repeats::{REPEATS_HEADER, parse_repeats};
 use crate::stream::{ByteStream, RequestContext};
 use crate::tasks::Workload;
 use crate::{DeltaBase, Failure, MIN_DELTA_BLOB_BYTES};
@@ -28,7 +29,9 @@ pub(crate) struct BlobContext {
     has_ignored_range: AtomicBool,
     /// The sources that did not deliver this blob in a batch, which are asked last.
     pub(crate) deferred_indexes: Vec<usize>,
-    base: Option<Arc<BaseState>>,
+    base: OnceLock<Arc<BaseState>>,
+    /// The first valid [`REPEATS_HEADER`].
+    repeated_frame_indexes: OnceLock<Vec<usize>>,
 }
 
 impl BlobContext {
@@ -45,13 +48,26 @@ impl BlobContext {
             indexes: Mutex::default(),
             has_ignored_range: AtomicBool::new(false),
             deferred_indexes,
-            base: base.map(|base| Arc::new(BaseState::new(base))),
+            base: base.map_or_else(OnceLock::new, |base| {
+                Arc::new(BaseState::from_tree(base)).into()
+            }),
+            repeated_frame_indexes: OnceLock::new(),
         })
+    }
+
+    /// Returns the frames that a source has listed as repeated, unless the fetch has a base.
+    pub(crate) fn get_unused_repeats(&self) -> Option<&Vec<usize>> {
+        (self.repeated_frame_indexes.get()).filter(|_| self.base.get().is_none())
+    }
+
+    /// Has no effect if the fetch has a base.
+    pub(crate) fn set_base(&self, base: BaseState) {
+        let _ = self.base.set(Arc::new(base));
     }
 
     /// Makes all further requests for this blob ask for stored frames.
     pub(crate) fn disable_deltas(&self) {
-        if let Some(base) = &self.base {
+        if let Some(base) = self.base.get() {
             base.disable_deltas();
         }
     }
@@ -85,7 +101,7 @@ impl FrameReader {
         frames: Range<usize>,
     ) -> Result<Self, Failure> {
         let blob = blob_context.blob;
-        let base_id = (blob_context.base.as_deref()).and_then(BaseState::get_enabled_id);
+        let base_id = (blob_context.base.get()).and_then(|base| base.get_enabled_id());
         let open_stream =
             |range, base_id| ByteStream::open(context.clone(), &lease.state, blob, range, base_id);
         let known_index = blob_context.indexes.lock().get(&lease.index).cloned();
@@ -118,12 +134,21 @@ impl FrameReader {
             Some(stream) => stream,
             None => open_stream(Some(start..end), base_id).await?,
         };
+        if let Some(text) = stream.get_header(REPEATS_HEADER)
+            && let Some(indexes) = parse_repeats(text, blob_context.get_frame_count())
+        {
+            let _ = blob_context.repeated_frame_indexes.set(indexes);
+        }
         stream.skip_to(start).await?;
         Ok(Self {
             lease,
             index,
             context,
-            base: blob_context.base.clone().filter(|_| stream.has_deltas),
+            base: blob_context
+                .base
+                .get()
+                .cloned()
+                .filter(|_| stream.has_deltas),
             stream,
             next_frame_index: frames.start,
         })

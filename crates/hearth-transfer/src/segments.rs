@@ -10,13 +10,14 @@ use tokio::task::JoinSet;
 use crate::FetchError;
 use crate::fetcher::Engine;
 use crate::frame_reader::BlobContext;
+use crate::repeats::fetch_repeated_frames;
 use crate::tasks::join_task;
 use crate::transfer::Transfer;
 
 /// The frames in one range request.
 const SEGMENT_FRAME_COUNT: usize = 16;
 /// A blob with more frames is split. Splitting costs a round trip for the header.
-const MAX_UNSPLIT_FRAME_COUNT: usize = 32;
+pub(crate) const MAX_UNSPLIT_FRAME_COUNT: usize = 32;
 const MAX_SEGMENTS_PER_BLOB: usize = 4;
 /// The segments that all blobs of a fetcher may buffer in full. Each takes 8 MiB.
 pub(crate) const MAX_BUFFERED_SEGMENT_COUNT: usize = 6;
@@ -40,6 +41,7 @@ pub(crate) struct SegmentReader {
     next_frame_index: usize,
     segments: VecDeque<Segment>,
     tasks: JoinSet<()>,
+    _repeat_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl SegmentReader {
@@ -51,11 +53,13 @@ impl SegmentReader {
             next_frame_index: 0,
             segments: VecDeque::new(),
             tasks: JoinSet::new(),
+            _repeat_permit: None,
         }
     }
 
     /// Call this once for each frame of the blob.
     pub(crate) async fn read_frame(&mut self) -> Result<VerifiedFrame, FetchError> {
+        self.switch_to_repeats().await?;
         self.start_segments();
         if let Some(segment) = self.segments.front_mut()
             && let Some(result) = segment.frames.recv().await
@@ -75,6 +79,27 @@ impl SegmentReader {
             blob: self.context.blob,
             failures: Vec::new(),
         })
+    }
+
+    /// Once a source has listed repeated frames and there is memory for them, cancels the read-ahead
+    /// and fetches those frames as the base of the rest.
+    async fn switch_to_repeats(&mut self) -> Result<(), FetchError> {
+        if !self.needs_stored
+            && let Some(indexes) = self.context.get_unused_repeats()
+            && let Ok(permit) =
+                (self.engine.repeat_buffers.clone()).try_acquire_many_owned(indexes.len() as u32)
+        {
+            self._repeat_permit = Some(permit);
+            self.tasks.shutdown().await;
+            for mut segment in self.segments.drain(..) {
+                self.next_frame_index -= segment.remaining_count;
+                while let Ok(Ok(frame)) = segment.frames.try_recv() {
+                    self.engine.exclude_from_progress(&frame);
+                }
+            }
+            fetch_repeated_frames(&self.engine, &self.context, indexes.clone()).await?;
+        }
+        Ok(())
     }
 
     fn start_segments(&mut self) {

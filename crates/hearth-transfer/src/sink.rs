@@ -15,7 +15,8 @@ use crate::tasks::Workload;
 #[derive(Debug, Clone)]
 pub enum Destination {
     /// Unpack beside this path, which must not exist, and then rename the tree to it. Nothing is
-    /// synced. A killed process leaves a name that starts with [`TEMPORARY_PREFIX`].
+    /// synced. A killed process leaves a name that starts with [`TEMPORARY_PREFIX`]. Identical large
+    /// files become hard links.
     Path(PathBuf),
     /// Insert the stored form.
     Directory(BlobDirectory),
@@ -68,7 +69,7 @@ impl<W: Write + Send + 'static> Sink for WriterSink<W> {
 /// Touches the disk only when the first frame arrives.
 pub(crate) enum DestinationSink {
     Unopened(BlobRef, Destination),
-    Unpacking(NarParser<Unpacker>, TemporaryTree),
+    Unpacking(Box<NarParser<Unpacker>>, TemporaryTree),
     Copying(PendingCopy),
 }
 
@@ -92,7 +93,7 @@ impl Sink for DestinationSink {
             }
             Self::Unopened(_, Destination::Path(destination)) => {
                 let tree = TemporaryTree::new(destination);
-                Self::Unpacking(Unpacker::create(&tree.path), tree)
+                Self::Unpacking(Box::new(Unpacker::create_with_links(&tree.path)), tree)
             }
         };
         self.write_frame(frame)

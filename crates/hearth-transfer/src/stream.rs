@@ -193,6 +193,13 @@ impl ByteStream {
         }
     }
 
+    pub(crate) fn get_header(&self, name: &str) -> Option<&str> {
+        match &self.body {
+            Body::Http(response) => response.headers().get(name)?.to_str().ok(),
+            Body::File { .. } => None,
+        }
+    }
+
     /// Restarts the stall timeout. A delta of a few bytes is as much progress as its whole frame.
     pub(crate) fn reset_stall_allowance(&mut self) {
         self.stall_allowance = self.context.stall_timeout;

@@ -17,7 +17,8 @@ use hearth_core::{BlobId, BlobRef};
 use hearth_io::{CancellationToken, Listener, build_client, remove_tree};
 use hearth_transfer::server::BlobServer;
 use hearth_transfer::{
-    BASE_HEADER, DeltaBase, Destination, FetchOptions, Fetcher, Source, SourceReport,
+    BASE_HEADER, DeltaBase, Destination, FetchOptions, Fetcher, REPEATS_HEADER, Source,
+    SourceReport,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,6 +33,7 @@ enum Fault {
     DeclaresOversizedDelta,
     SendsDecompressionBomb,
     NamesBlockPastBase,
+    ListsWrongRepeats,
 }
 
 async fn apply_fault(
@@ -47,7 +49,12 @@ async fn apply_fault(
         _ => {}
     }
     let response = next.run(request).await;
-    if response.status() != StatusCode::IM_USED || fault == Fault::None {
+    if fault == Fault::ListsWrongRepeats && response.headers().contains_key(REPEATS_HEADER) {
+        return ([(REPEATS_HEADER, "50,51")], response).into_response();
+    }
+    if response.status() != StatusCode::IM_USED
+        || matches!(fault, Fault::None | Fault::ListsWrongRepeats)
+    {
         return response;
     }
     let body = axum::body::to_bytes(response.into_body(), usize::MAX).await;
@@ -193,8 +200,12 @@ async fn moved_content_is_not_sent_for_one_frame_several_frames_or_ranges() {
 #[tokio::test]
 async fn invalid_delta_is_reported_and_the_same_source_sends_stored_frames() {
     let fixture = Fixture::new(3 * FRAME_BYTES);
+    // The content of the base, at other offsets.
+    let base_nar = fixture.directory.read_nar(fixture.base.blob, Vec::new());
+    let other_nar = Tree::from_contents(base_nar.unwrap()).to_nar();
+    let other_base = fixture.directory.insert_nar(&other_nar).unwrap();
     for fault in [
-        Fault::UsesOtherBase(fixture.target.id),
+        Fault::UsesOtherBase(other_base.id),
         Fault::FlipsMiddleByte,
         Fault::Truncates,
         Fault::DeclaresOversizedDelta,
@@ -248,6 +259,37 @@ async fn source_without_deltas_or_without_the_base_sends_the_whole_blob() {
     check_source(&fixture.start_server(Fault::None)).await;
     fs_err::remove_file(base_path).unwrap();
     check_source(&fixture.start_server(Fault::None)).await;
+}
+
+#[tokio::test]
+async fn identical_files_are_sent_once_unless_the_source_lists_wrong_frames() {
+    let mut fixture = Fixture::new(1000);
+    let file = Tree::from_contents(create_random_bytes(0, 1_000_000));
+    let tree = Tree::from_entries((0..80).map(|index| (index.to_string(), file.clone())));
+    fixture.target = fixture.directory.insert_nar(&tree.to_nar()).unwrap();
+    let http = build_client(&Default::default()).unwrap();
+    // The cancelled read-ahead can have up to 32 MiB.
+    for (fault, expected_range) in [(Fault::None, 1..45), (Fault::ListsWrongRepeats, 100..145)] {
+        let url = fixture.start_server(fault);
+        let blob_url = format!("{url}/{}", get_blob_path(fixture.target.id));
+        let wait_for_scan = async {
+            let send_request = || http.get(&blob_url).header("range", "bytes=0-0").send();
+            while !(send_request().await.unwrap().headers()).contains_key(REPEATS_HEADER) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        (tokio::time::timeout(Duration::from_secs(120), wait_for_scan).await).unwrap();
+        let fetcher = create_fetcher(&url);
+        let nar = fetcher.fetch_nar(fixture.target).await.unwrap();
+        assert_eq!(BlobRef::from_nar(&nar), fixture.target);
+        assert_eq!(fetcher.get_verified_bytes(), fixture.target.size);
+        let report = fetcher.get_source_reports().remove(0);
+        assert!(
+            expected_range.contains(&fixture.compute_percent(&report)),
+            "{report:?}"
+        );
+        assert_eq!(report.failure, None);
+    }
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 //! An archive is a sequence of tokens. A token is a little-endian `u64` length, that many bytes,
 //! and zeros up to a multiple of eight.
 
+mod duplicates;
 mod parse;
 mod tree;
 mod tree_reader;

@@ -1,5 +1,6 @@
 //! Creates the files of an archive on disk.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -8,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Timespec, Timestamps};
 
+use super::duplicates::{DuplicateLinker, FileMetadata, MIN_LINKED_FILE_BYTES};
 use super::{NarParser, NarVisitor};
 use crate::BlobError;
 
@@ -32,6 +34,10 @@ pub struct Unpacker {
     destination: PathBuf,
     directories: Vec<OwnedFd>,
     file: Option<File>,
+    file_metadata: FileMetadata,
+    /// The path of the innermost open node.
+    node_path: PathBuf,
+    duplicates: Option<DuplicateLinker>,
     /// False once the root directory has shown that the umask does not change these modes.
     needs_chmod: bool,
 }
@@ -39,8 +45,20 @@ pub struct Unpacker {
 impl Unpacker {
     /// Returns a parser that unpacks the bytes pushed into it to `destination`.
     pub fn create(destination: impl Into<PathBuf>) -> NarParser<Self> {
+        Self::create_parser(destination.into(), None)
+    }
+
+    /// As [`Self::create`], but identical large files become hard links.
+    pub fn create_with_links(destination: impl Into<PathBuf>) -> NarParser<Self> {
+        Self::create_parser(destination.into(), Some(DuplicateLinker::default()))
+    }
+
+    fn create_parser(destination: PathBuf, duplicates: Option<DuplicateLinker>) -> NarParser<Self> {
         NarParser::new(Self {
-            destination: destination.into(),
+            node_path: destination.clone(),
+            destination,
+            file_metadata: FileMetadata::default(),
+            duplicates,
             directories: Vec::new(),
             file: None,
             needs_chmod: true,
@@ -58,6 +76,12 @@ impl Unpacker {
             None => create(CWD, self.destination.as_os_str().as_bytes()),
         };
         result.map_err(|errno| self.add_context(errno.into()))
+    }
+
+    fn push_node_name(&mut self, name: &[u8]) {
+        if !name.is_empty() {
+            self.node_path.push(OsStr::from_bytes(name));
+        }
     }
 
     fn add_context(&self, error: io::Error) -> io::Error {
@@ -81,12 +105,14 @@ impl NarVisitor for Unpacker {
             rustix::fs::fchmod(&directory, DIRECTORY_MODE)?;
         }
         self.directories.push(directory);
+        self.push_node_name(name);
         Ok(())
     }
 
     fn end_directory(&mut self) -> io::Result<()> {
         if let Some(directory) = self.directories.pop() {
             rustix::fs::futimens(directory, &FIXED_TIMES)?;
+            self.node_path.pop();
         }
         Ok(())
     }
@@ -105,10 +131,16 @@ impl NarVisitor for Unpacker {
             rustix::fs::fchmod(&file, mode)?;
         }
         self.file = Some(file.into());
+        self.file_metadata = FileMetadata {
+            size: 0,
+            executable,
+        };
+        self.push_node_name(name);
         Ok(())
     }
 
     fn write_contents(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file_metadata.size += bytes.len() as u64;
         let mut file = self.file.as_ref().ok_or(io::ErrorKind::InvalidInput)?;
         file.write_all(bytes)
             .map_err(|error| self.add_context(error))
@@ -117,6 +149,12 @@ impl NarVisitor for Unpacker {
     fn end_file(&mut self) -> io::Result<()> {
         if let Some(file) = self.file.take() {
             rustix::fs::futimens(file, &FIXED_TIMES)?;
+            if self.file_metadata.size >= MIN_LINKED_FILE_BYTES
+                && let Some(duplicates) = &mut self.duplicates
+            {
+                duplicates.add_file(self.node_path.clone(), self.file_metadata)?;
+            }
+            self.node_path.pop();
         }
         Ok(())
     }

@@ -29,7 +29,7 @@ const COMPRESSION_LEVEL: i32 = 9;
 const MAX_UNSAMPLED_BYTES: u64 = FRAME_BYTES as u64;
 /// The mean distance between anchors, unless that would exceed [`MAX_ANCHOR_COUNT`].
 const MIN_ANCHOR_SPACING_BYTES: u64 = 256;
-const MAX_ANCHOR_COUNT: u64 = 1 << 20;
+pub(super) const MAX_ANCHOR_COUNT: u64 = 1 << 20;
 
 /// Random access to a NAR.
 pub trait NarReader {
@@ -48,15 +48,15 @@ pub struct BaseIndex {
 }
 
 impl BaseIndex {
-    /// Reads all of `base`, one frame at a time.
-    pub fn build(base: &impl NarReader) -> Result<Self, BlobError> {
+    /// Reads the frames `frame_indexes` of `base`, which are those that the receiver has.
+    pub fn build(base: &impl NarReader, frame_indexes: &[usize]) -> Result<Self, BlobError> {
         let size = base.get_nar_size();
         let anchor_spacing = (size / MAX_ANCHOR_COUNT).max(MIN_ANCHOR_SPACING_BYTES) as u32;
         let (mut anchors, mut frame) = (Vec::new(), Vec::new());
         if size > MAX_UNSAMPLED_BYTES {
-            for start in (0..size).step_by(FRAME_BYTES) {
-                frame.clear();
-                base.read_range(start..size.min(start + FRAME_BYTES as u64), &mut frame)?;
+            for &frame_index in frame_indexes {
+                read_frame(base, frame_index, &mut frame)?;
+                let start = frame_index as u64 * FRAME_BYTES as u64;
                 visit_anchors(&frame, anchor_spacing, |hash, offset| {
                     anchors.push((hash, ((start + offset as u64) / BLOCK_BYTES) as u32));
                 });
@@ -127,7 +127,7 @@ impl BaseIndex {
 
 /// Calls `visit` with the hash and the offset of each anchor: a position that the 32 bytes before
 /// it select, about once in `spacing` bytes and at most once in a quarter of that.
-fn visit_anchors(bytes: &[u8], spacing: u32, mut visit: impl FnMut(u32, usize)) {
+pub(super) fn visit_anchors(bytes: &[u8], spacing: u32, mut visit: impl FnMut(u32, usize)) {
     const MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
     let threshold = u64::MAX / u64::from(spacing);
     let (mut state, mut min_offset) = (0u64, 0);
@@ -140,6 +140,20 @@ fn visit_anchors(bytes: &[u8], spacing: u32, mut visit: impl FnMut(u32, usize)) 
             visit((hash >> 16) as u32, offset);
         }
     }
+}
+
+/// Replaces the contents of `frame` with the frame `frame_index` of `nar`.
+pub(super) fn read_frame(
+    nar: &impl NarReader,
+    frame_index: usize,
+    frame: &mut Vec<u8>,
+) -> Result<(), BlobError> {
+    let start = frame_index as u64 * FRAME_BYTES as u64;
+    frame.clear();
+    nar.read_range(
+        start..nar.get_nar_size().min(start + FRAME_BYTES as u64),
+        frame,
+    )
 }
 
 /// `block_indexes` are increasing, and each block starts within `base`.

@@ -146,6 +146,12 @@ impl FrameIndex {
         self.frames[frame_index].stored_range.clone()
     }
 
+    /// Returns the stored size of a frame.
+    pub fn get_frame_size(&self, frame_index: usize) -> usize {
+        let Range { start, end } = self.get_stored_range(frame_index);
+        (end - start) as usize
+    }
+
     pub fn get_checksum(&self, frame_index: usize) -> u32 {
         self.frames[frame_index].checksum
     }

@@ -18,6 +18,7 @@ mod decode;
 mod delta;
 mod encode;
 mod index;
+mod repeats;
 
 pub use buffer::FrameBuffer;
 pub use decode::{Decoder, decode_nar};
@@ -26,6 +27,7 @@ pub use encode::{Encoder, encode_nar, encode_path};
 pub use index::{
     FrameIndex, PREAMBLE_BYTES, VerifiedFrame, get_header_size, get_max_stored_size, parse_preamble,
 };
+pub use repeats::{MAX_REPEATED_FRAME_COUNT, PartialNar, split_at_frames};
 
 /// The NAR bytes in every frame but the last. It must be a power of two of at least 1,024.
 pub const FRAME_BYTES: usize = 512 << 10;

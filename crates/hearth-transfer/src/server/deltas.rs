@@ -14,6 +14,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 
 use super::local_copy::{LocalCopy, Part, ReadMode};
+use super::repeats::RepeatScanner;
 use super::{BlobServer, CACHE_ENTRY_OVERHEAD_BYTES};
 use crate::run_blocking;
 use crate::tasks::{Workload, join_task};
@@ -37,6 +38,13 @@ struct DeltaKey {
     frame_index: usize,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct BaseKey {
+    id: BlobId,
+    /// Whether the index covers only the repeated frames.
+    is_partial: bool,
+}
+
 #[derive(Clone)]
 struct MemoryWeighter;
 
@@ -46,8 +54,8 @@ impl Weighter<DeltaKey, Option<Bytes>> for MemoryWeighter {
     }
 }
 
-impl Weighter<BlobId, Arc<BaseIndex>> for MemoryWeighter {
-    fn weight(&self, _: &BlobId, index: &Arc<BaseIndex>) -> u64 {
+impl Weighter<BaseKey, Arc<BaseIndex>> for MemoryWeighter {
+    fn weight(&self, _: &BaseKey, index: &Arc<BaseIndex>) -> u64 {
         index.get_memory_bytes() as u64 + CACHE_ENTRY_OVERHEAD_BYTES
     }
 }
@@ -55,12 +63,15 @@ impl Weighter<BlobId, Arc<BaseIndex>> for MemoryWeighter {
 pub(super) struct BlobPair {
     pub(super) target: Arc<LocalCopy>,
     base: LocalCopy,
+    /// The frames of `base` that the receiver has.
+    base_frame_indexes: Arc<[usize]>,
 }
 
 pub(super) struct DeltaEncoder {
     /// Each delta with its length prefix, or `None` if the stored frame is at least as small.
     entries: Cache<DeltaKey, Option<Bytes>, MemoryWeighter>,
-    base_indexes: Cache<BlobId, Arc<BaseIndex>, MemoryWeighter>,
+    base_indexes: Cache<BaseKey, Arc<BaseIndex>, MemoryWeighter>,
+    pub(super) repeats: RepeatScanner,
     thread_slots: Semaphore,
     queue_slots: Arc<Semaphore>,
     is_recently_used: AtomicBool,
@@ -75,6 +86,7 @@ impl DeltaEncoder {
             entries: Cache::with_weighter(estimated_count, cache_bytes, MemoryWeighter),
             // An estimate of one item gives one shard, which admits the largest index.
             base_indexes: Cache::with_weighter(1, BASE_INDEX_CACHE_BYTES, MemoryWeighter),
+            repeats: RepeatScanner::new(),
             thread_slots: Semaphore::new(thread_count),
             queue_slots: Arc::new(Semaphore::new(thread_count * QUEUED_FRAMES_PER_THREAD)),
             is_recently_used: AtomicBool::new(false),
@@ -121,14 +133,20 @@ impl DeltaEncoder {
         pair: Arc<BlobPair>,
         frame_index: usize,
     ) -> Result<Option<Bytes>, BlobError> {
-        let (base_id, indexed_pair) = (pair.base.get_blob().id, pair.clone());
-        let build = self.run_step(move || BaseIndex::build(&indexed_pair.base).map(Arc::new));
-        let base_index = (self.base_indexes.get_or_insert_async(&base_id, build)).await?;
+        let base_key = BaseKey {
+            id: pair.base.get_blob().id,
+            is_partial: pair.base.get_blob() == pair.target.get_blob(),
+        };
+        let indexed_pair = pair.clone();
+        let build = self.run_step(move || {
+            BaseIndex::build(&indexed_pair.base, &indexed_pair.base_frame_indexes).map(Arc::new)
+        });
+        let base_index = (self.base_indexes.get_or_insert_async(&base_key, build)).await?;
         self.run_step(move || {
             let nar = pair.target.decode_frame(frame_index)?;
             let delta = base_index.encode_delta(&pair.base, frame_index, &nar)?;
             Ok(delta
-                .filter(|delta| delta.len() < pair.target.get_frame_size(frame_index))
+                .filter(|delta| delta.len() < pair.target.index.get_frame_size(frame_index))
                 .map(|delta| encode_entry(&[], &delta)))
         })
         .await
@@ -151,10 +169,11 @@ impl BlobServer {
     pub(super) async fn open_pair(&self, target_id: BlobId, base_id: BlobId) -> Option<BlobPair> {
         let directory = self.directory.clone();
         let open = move |mode| -> Result<_, BlobError> {
-            Ok(BlobPair {
-                base: LocalCopy::open(&directory, base_id, mode)?,
-                target: Arc::new(LocalCopy::open(&directory, target_id, mode)?),
-            })
+            let base = LocalCopy::open(&directory, base_id, mode)?;
+            Ok((
+                base,
+                Arc::new(LocalCopy::open(&directory, target_id, mode)?),
+            ))
         };
         let result = match open(ReadMode::PageCacheOnly) {
             Err(error) if !error.is_not_found() => {
@@ -162,7 +181,19 @@ impl BlobServer {
             }
             result => result,
         };
-        (result.ok()).filter(|pair| pair.base.get_blob().size <= MAX_BASE_BYTES)
+        let (base, target) = result.ok()?;
+        let base_frame_indexes = if base_id == target_id {
+            self.deltas.as_ref()?.repeats.find_frame_indexes(&target)?
+        } else if base.get_blob().size <= MAX_BASE_BYTES {
+            (0..base.index.get_frame_count()).collect()
+        } else {
+            return None;
+        };
+        Some(BlobPair {
+            target,
+            base,
+            base_frame_indexes,
+        })
     }
 
     /// Streams `parts` of the target, with a delta in place of each frame.

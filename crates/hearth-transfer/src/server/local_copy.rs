@@ -7,8 +7,8 @@ use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use hearth_blob::{
-    BlobDirectory, BlobError, FRAME_BYTES, FrameBuffer, FrameIndex, NarReader, get_header_size,
-    parse_preamble,
+    BlobDirectory, BlobError, FrameBuffer, FrameIndex, NarReader, get_header_size, parse_preamble,
+    split_at_frames,
 };
 use hearth_core::{BlobId, BlobRef};
 use rustix::io::{ReadWriteFlags, preadv2};
@@ -30,7 +30,7 @@ pub(super) struct LocalCopy {
     file: File,
     /// The start of the file, including all of the header.
     prefix: Bytes,
-    index: FrameIndex,
+    pub(super) index: FrameIndex,
 }
 
 impl LocalCopy {
@@ -67,12 +67,6 @@ impl LocalCopy {
         self.index.get_blob()
     }
 
-    /// Returns the stored size of a frame.
-    pub(super) fn get_frame_size(&self, frame_index: usize) -> usize {
-        let Range { start, end } = self.index.get_stored_range(frame_index);
-        (end - start) as usize
-    }
-
     /// Returns the NAR bytes of a frame. This blocks.
     pub(super) fn decode_frame(&self, frame_index: usize) -> Result<FrameBuffer, BlobError> {
         let range = self.index.get_stored_range(frame_index);
@@ -82,7 +76,7 @@ impl LocalCopy {
 
     /// Returns whether `part` has only some of the bytes of a frame.
     pub(super) fn is_partial_frame(&self, part: &Part) -> bool {
-        (part.frame_index).is_some_and(|index| part.range.len() < self.get_frame_size(index))
+        (part.frame_index).is_some_and(|index| part.range.len() < self.index.get_frame_size(index))
     }
 
     pub(super) fn read_all(&self, mode: ReadMode) -> Result<Bytes, BlobError> {
@@ -151,14 +145,8 @@ impl NarReader for LocalCopy {
     }
 
     fn read_range(&self, range: Range<u64>, output: &mut Vec<u8>) -> Result<(), BlobError> {
-        let frame_bytes = FRAME_BYTES as u64;
-        for frame_index in range.start / frame_bytes..range.end.div_ceil(frame_bytes) {
-            let (nar, start) = (
-                self.decode_frame(frame_index as usize)?,
-                frame_index * frame_bytes,
-            );
-            let end = (range.end - start).min(nar.len() as u64);
-            output.extend(&nar[range.start.saturating_sub(start) as usize..end as usize]);
+        for (frame_index, range) in split_at_frames(range) {
+            output.extend(&self.decode_frame(frame_index)?[range]);
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ mod assignment;
 mod deltas;
 mod local_copy;
 mod receiver;
+mod repeats;
 mod routes;
 mod single_request;
 

@@ -15,8 +15,9 @@ use hearth_io::HttpError;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{BlobServer, OpenBlob, SIZE_HEADER};
-use crate::BASE_HEADER;
 use crate::batch::{BATCH_CONTENT_TYPE, MAX_BATCH_BYTES, MAX_BATCH_LENGTH, parse_batch_query};
+use crate::segments::MAX_UNSPLIT_FRAME_COUNT;
+use crate::{BASE_HEADER, REPEATS_HEADER};
 
 const DELTA_CONTENT_TYPE: &str = "application/vnd.hearth.delta";
 
@@ -60,6 +61,7 @@ pub(super) async fn get_blob(
         return Ok((StatusCode::IM_USED, headers, body).into_response());
     }
     server.served_bytes.inc_by(range.end - range.start);
+    let repeats = format_repeats(&server, &blob);
     let mut response = create_response(
         range.end - range.start,
         match blob {
@@ -69,6 +71,9 @@ pub(super) async fn get_blob(
             OpenBlob::Disk(copy) => server.stream_range(id, copy, range),
         },
     );
+    if let Some(repeats) = repeats {
+        response.headers_mut().insert(REPEATS_HEADER, repeats);
+    }
     if let Some(Range { start, end }) = requested_range {
         let content_range = [(
             header::CONTENT_RANGE,
@@ -77,6 +82,18 @@ pub(super) async fn get_blob(
         response = (StatusCode::PARTIAL_CONTENT, content_range, response).into_response();
     }
     Ok(response)
+}
+
+/// Returns the value of [`REPEATS_HEADER`] for a blob that clients read in ranges.
+fn format_repeats(server: &BlobServer, blob: &OpenBlob) -> Option<HeaderValue> {
+    match blob {
+        OpenBlob::Disk(copy) if copy.index.get_frame_count() > MAX_UNSPLIT_FRAME_COUNT => {
+            let indexes = server.deltas.as_ref()?.repeats.find_frame_indexes(copy)?;
+            let text = Vec::from_iter(indexes.iter().map(usize::to_string)).join(",");
+            text.parse().ok().filter(|_| !indexes.is_empty())
+        }
+        _ => None,
+    }
 }
 
 /// Answers from the disk and never from memory, because an uploader skips a blob that is present.
