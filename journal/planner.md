@@ -14,14 +14,53 @@ kept whole releases in memory, and had a separate rule for each kind of extra ru
 | A mostly reproducible package stayed disputed | The planner stopped after nine different outputs | A sequential test, then the serial level |
 
 The replacement is `hearth-planner`: fair queueing, priority, selection, hedging and speculation. Without tests it has
-4,720 lines and 30 constants, against 5,634 and 113. The aim was a third fewer lines. Levels, local inputs, storage,
+4,762 lines and 31 constants, against 5,634 and 113. The aim was a third fewer lines. Levels, local inputs, storage,
 resource limits and the reasons in `status` are new, and took up much of the saving.
 
 
-## Priority
+## Result
 
-The remaining figures are p99 in seconds on the tuning seeds 1, 2 and 3 of `deep` without links. To save time, runs
-fetched only their direct inputs. Differences under 5 s are noise.
+```sh
+hearth-bench generate deep --seed N --unlimited-links --output-directory workload
+hearth-bench simulate workload    # at cda7f3b, with --set tail_share=0
+```
+
+Each cell has the simulated seconds of cda7f3b, then of b9f5917, from one run each. These seeds were not used for tuning.
+The new planner also builds the serial level and the dependents of local outputs, which the old one left blocked.
+
+| Seed | p99 | p100 | Demand p90 |
+|---|---|---|---|
+| 11 | 404, 409 | 788, 775 | 364, 271 |
+| 12 | 440, 445 | 1,083, 1,577 | 412, 283 |
+| 13 | 542, 703 | 630, 714 | 431, 346 |
+| 21 | 388, 385 | 749, 741 | 355, 260 |
+| 22 | 523, 477 | 603, 1,041 | 397, 279 |
+| 23 | 451, 436 | 845, 1,323 | 417, 293 |
+| 24 | 509, 442 | 584, 600 | 409, 303 |
+| Mean | 465, 471 | 755, 967 | 398, 291 |
+
+So p99 is equal within the noise, demand is served 27% sooner, and p100 is 28% worse. Seeds 13 and 22 are noisy: a
+prototype of the simulator, with the same constants, gave 593 and 697 s for them and a mean of 489 s. It also gave these:
+
+| Workload | Seeds | Old p99 | New p99 |
+|---|---|---|---|
+| `deep` with links | 11, 12, 13 | 1,980, 1,693, 1,932 | 1,682, 1,444, 1,584 |
+| `deep` under `three` | 1, 2, 21, 22 | 233, 214, 183, 359 | 201, 200, 189, 456 (273 at b9f5917) |
+| `flat` | 21 | 451 | 453 |
+
+## Each mechanism by itself
+
+The remaining figures are in seconds, on the tuning seeds 1, 2 and 3 of `deep` without links. To save time, runs fetched
+only their direct inputs. Differences under 5 s are noise.
+
+| Without | p99 | Builds for each action | A small job's time over its `cpu_ms`, p99 |
+|---|---|---|---|
+| Nothing | 413, 419, 430 | 12.7 | 1.9 to 2.2 |
+| Speculation | 476, 471, 503 | 13.2 | 2.5 to 4.1 |
+| The congestion cost | 626, 573, 660 | 11.0 | 2.1 to 2.3 |
+| The lateness cost | 409, 415, 434 | 12.6 | 3.0 to 5.1 |
+
+## Priority
 
 | Share of work admitted by critical path, the rest by demand | p99 | Demand p90 |
 |---|---|---|
@@ -60,6 +99,10 @@ A hung build looks like a long one, so no timeout is right. The rule instead bou
 | Demote an action as soon as it is overdue | Its queued first runs were demoted too, and a long build lost its quorum. |
 | Protect one run of each such action from preemption, so that a long build finishes | Several hung recipes filled a small fleet. The fleet now has one protected run. |
 
+Adding an action's observed rate of dissent to its margin of extra runs, on the seeds of the first table, gave means of
+485 s at p99 and 783 s at p100. One run each cannot separate that from noise, so it was not kept. It is the first thing
+to try for p100.
+
 ## Speculation
 
 Using the two fastest operators as leads repeated an old mistake: colluders won both, and 36% of all runs had a forged
@@ -73,11 +116,19 @@ is 3.75 standard deviations below half of the votes. An always-differing recipe 
 
 ## Other bugs that simulation found
 
-- Many urgent actions starved the rebuild of a lost output. Urgency now orders work only within a flow.
+- Many small, urgent releases starved a large one. A flow now goes ahead of the queues only up to its share.
 - A builder that accepted no work looked idle, and so cheap.
+
+## Long flushes
+
+The simulator charges no time for planning. On real processes, the binding of one library made thousands of actions ready,
+and one flush took over 5 s, so that builders timed out. Creating tasks took 60% of it. A flush now ends after 500 jobs
+or 50,000 closure nodes, and the node answers polls before the next.
 
 ## Not solved
 
+- Preemption counts only build time as lost work. A background action that was preempted before its builds got far
+  restarted 28 times in one test.
 - With exactly three operators, an always-differing action is inconclusive.
 - An action that no release needs cannot finish if its speculative input does not reproduce and every mirror lost it.
 - The simulator's test of a site outage allows 30 s more. It takes 20 s on its seed, and about 30 s on others.
