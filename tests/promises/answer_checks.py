@@ -1,12 +1,17 @@
 """Checks each answer against "What an answer means" in docs/evidence.md."""
 
 import dataclasses
+import json
+from collections import Counter
 from collections.abc import Iterator
 
 from answers import NOT_KNOWN
 from checks import index_maximums, is_refusal, list_linearizable_reads
+from collection import list_closure
 from final_log import FinalLog
+from formats import LOCAL
 from history import Answer, History
+from network import Network
 
 ACCEPTANCES = ("accepted", "installable", "needs_local_build", "built_locally", "unchanged")
 # No package of the test fails, so `failed` and `inconclusive` are never true.
@@ -73,3 +78,29 @@ def check_answers(history: History, log: FinalLog) -> Iterator[str]:
             accepted_times.setdefault(key, answer.end)
         elif answer.status in REFUSALS and accepted_times.get(key, answer.start) < answer.start:
             yield f"an acceptance was taken back: {summary}"
+
+
+def check_release_counts(network: Network, log: FinalLog) -> Iterator[str]:
+    """Compares the status of each release, which replicas derive from differences, with its whole graph.
+
+    Every scheduled action must be bound in `log`.
+    """
+    size = len(log.leaves)
+    for channel, sequence in log.releases:
+        packages, actions = log.get_packages(channel, sequence), log.resolve_release(channel, sequence, size)
+        contents = {name: content for name, action in actions.items() if (content := log.get_content(action, size))}
+        local_names = {name for name, content in contents.items() if content[0] == LOCAL}
+        expected = Counter(
+            "needs_local_build_count" if local_names & list_closure(packages, [name]) else "installable_count"
+            for name in contents
+        )
+        expected.update(
+            package_count=len(packages),
+            building_count=len(actions) - len(contents),
+            waiting_count=len(packages) - len(actions),
+        )
+        _, output = network.run_command(
+            "status", "--channel", channel, "--release", sequence, "--trust-file", network.trust_file
+        )
+        if packages and Counter(json.loads(output).get("progress")) != expected:
+            yield f"release {sequence} of {channel} has {expected}, but its status is {json.loads(output)}"

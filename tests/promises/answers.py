@@ -20,9 +20,11 @@ ERROR_STATUSES = {2: "absent", 3: "refused", 4: NOT_KNOWN}
 class Observer:
     """Asks about the channel of `publisher`."""
 
-    def __init__(self, network: Network, history: History, publisher: Publisher, sources: dict[str, str]) -> None:
+    def __init__(
+        self, network: Network, history: History, home: str, publisher: Publisher, sources: dict[str, str]
+    ) -> None:
         self.network, self.history, self.publisher, self.channel = network, history, publisher, publisher.channel
-        self.home = f"observer-{self.channel}"
+        self.home = home
         self.stale_sources = [sources["stale_copy"], sources["replay"]]
         network.require_success("init", "--trust-file", network.trust_file, "--channel", self.channel, home=self.home)
         network.require_success("install", "--build-locally", *ALL_PACKAGES, home=self.home)

@@ -17,7 +17,7 @@ from functools import partial
 from pathlib import Path
 
 import faults
-from answer_checks import check_answers
+from answer_checks import check_answers, check_release_counts
 from answers import Observer
 from checks import CATCH_UP_LIMIT_SECONDS, CHECKS, COMPLETION_TIMEOUT_SECONDS
 from collection import ALL_PACKAGES, REPRODUCIBLE_PACKAGES
@@ -52,7 +52,10 @@ class Run:
         self.sources = {mode: BadSource(mode, mirror.url, seed).url for mode in MODES}
         self.sources["stale_copy"] = str(shutil.copytree(mirror.backup_directory, network.directory / "stale-copy"))
         self.clients = [Client(network, self.history, f"client-{index}", self.sources) for index in range(CLIENT_COUNT)]
-        self.observers = [Observer(network, self.history, publisher, self.sources) for publisher in self.publishers]
+        self.observers = [
+            Observer(network, self.history, f"observer-{index}", publisher, self.sources)
+            for index, publisher in enumerate(self.publishers * 3)
+        ]
 
     def wait_for_releases(self) -> None:
         for channel in CHANNELS:
@@ -226,7 +229,7 @@ class Run:
         print(f"answers: {dict(sorted(Counter(each.origin + ' ' + each.status for each in history.answers).items()))}")
         print(f"slowest catch-up: {max(history.catch_up_seconds.values()):.1f} s")
         violations = {promise: list(check(history, log)) for promise, check in CHECKS.items()}
-        violations["answers"] = list(check_answers(history, log))
+        violations["answers"] = [*check_answers(history, log), *check_release_counts(self.network, log)]
         return violations | repair_violations | {"other": history.errors}
 
 
