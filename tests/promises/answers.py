@@ -56,10 +56,9 @@ class Observer:
         exit_status, output = self.network.run_command(*arguments, home=home)
         end, report = time.monotonic(), json.JSONDecoder().raw_decode(output)[0]
         status, sequence = parse_report(command, exit_status, report)
+        detail = json.dumps([arguments, report])
         self.history.answers.append(
-            Answer(
-                start, end, command, self.channel, package, release, sequence, status, exit_status, json.dumps(report)
-            )
+            Answer(start, end, command, self.channel, package, release, sequence, status, exit_status, detail)
         )
 
     def query_scheduler(self, generator: random.Random) -> None:

@@ -113,7 +113,7 @@ def list_linearizable_reads(history: History) -> list[tuple[float, float, str, i
     reads += [
         (query.start, query.end, query.node, query.checkpoint_size)
         for query in history.queries
-        if query.min_size is None
+        if query.min_size is None or query.verdict != "accepted"
     ]
     return reads
 
@@ -133,7 +133,7 @@ def check_monotonicity(history: History, log: FinalLog) -> Iterator[str]:
             yield f"the answer contradicts the log or min_size: {query}"
         if query.verdict == "accepted":
             accepted_times.setdefault(query.action, query.end)
-        elif query.min_size is None and accepted_times.get(query.action, query.start) < query.start:
+        elif accepted_times.get(query.action, query.start) < query.start:
             yield f"an accepted action was taken back: {query}"
     accepted: set[tuple[str, str, str, int | None]] = set()
     latest_releases: dict[tuple[str, str], int] = defaultdict(int)

@@ -51,6 +51,7 @@ class Run:
         mirror = network.get_nodes("mirror")[0]
         self.sources = {mode: BadSource(mode, mirror.url, seed).url for mode in MODES}
         self.sources["stale_copy"] = str(shutil.copytree(mirror.backup_directory, network.directory / "stale-copy"))
+        print(f"sources: {self.sources}")
         self.clients = [Client(network, self.history, f"client-{index}", self.sources) for index in range(CLIENT_COUNT)]
         self.observers = [
             Observer(network, self.history, f"observer-{index}", publisher, self.sources)
