@@ -50,3 +50,18 @@ as an ordinary base. The download fell from 287 to 9.4 MB. Hard links by themsel
 A request never waits for the scan, because that would slow the first install of every large output. The cost is that a
 mirror's first download of such a blob can be whole. On loopback with debug builds, the install that had the deltas
 computed took 11.7 s against 5.3 s, so the gain is for links slower than the encoder.
+
+## A rebuild
+
+`hearth-bench generate deep --seed N --scale 0.02 --time-factor 0.003 --size-factor 0.01`, with `mirror_mbit_s` set to 5.
+Each cell is the reference commit, then the version with deltas, which also has the new planner. One run each,
+alternating, on a loaded machine, so the real times are rough. No run had a violation.
+
+| Seed | `run`: egress, MB | `run`: p99, s | `simulate`: egress, MB | `simulate`: p99, s |
+|---|---|---|---|---|
+| 31 | 136; 35 | 139; 51 | 136; 39 | 54; 21 |
+| 32 | 288; 117 | 125; 100 | 159; 85 | 77; 42 |
+| 33 | 177; 107 | 85; 66 | n/a; 59 | n/a; 29 |
+
+Real egress fell to 43% in total, short of the goal of a third. A machine has no base for a renamed package, or for one that
+it never used. On two seeds real egress exceeds the simulator's; hedges at congested mirrors are the untested suspect.
