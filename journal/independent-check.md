@@ -171,3 +171,48 @@ gaps in 9841053: the devnet's own release counted as unused, a request could tri
 were no longer damaged. Meanwhile seed 1 had failed under the check's form before 9841053, on an orphan of the devnet's own release.
 The check now asks a scheduler for that release's actions, reads the files, and deletes single copies of unused outputs. It does
 not corrupt those. One more model reviewed this form.
+
+## The check of format version 2
+
+Another model, which wrote none of the product, ported `tests/promises` from `docs/formats.md`. Every id and leaf that it
+models matched that page. Only the default `demand` of 1, and the names of the synthetic keys, came from the recipe parser.
+
+| Promise | Added check |
+|---|---|
+| A refusal or "unchanged" needs the log's confirmation, through every command, endpoint and page | Linearizable reads before and after a query bound the log's size during it. The answer must be true at a size between them |
+| P4 has no exception | Every scheduled action needs a binding of each output. A lost speculative input no longer excuses it |
+| Runs are never mixed, and escalation and local builds need a dispute proof | Both are recomputed from the signed records, for a package of each cause |
+| A local build needs consent | No install without `--build-locally` adds a local output to the store |
+| A release is applied as a difference | Each release's counts equal those of its whole graph |
+
+A client that never asks the log gave 9 violations of `answers` in 20 s, and none of any older check. `hearth-bench faults`
+detected all six planted bugs: `stale_pending` with seed 3, the others with seed 1.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| `install` refused a version whose yank was withdrawn, without asking the log | commands | fixed and rechecked |
+| `install --release` and `sync` took a yanked version from a source of any age | commands | fixed and rechecked |
+| A dependency on an undeclared output was published and waited forever | reading, commands | fixed and rechecked |
+| With `min_size`, a replica that was cut off answered `pending` for an accepted action | commands | fixed and rechecked |
+| A refuted action replaced the final one as a blob's producer | reading, a unit test | fixed |
+| A mirror could evict the input of a refuted action that had no verdict | reading | fixed |
+| A local build of 1 kB waited over 180 s in `syncfs` for other programs' writes | seed 3 | reported |
+| One source's empty or unrelated listing decided `search` | seeds 3, 4 and 5 | fixed; those seeds pass |
+| A source can show another channel's listing as a match | seed 6 | listings are not verified |
+| `status` takes the latest sequence from an unsigned response, and its counts from one replica | reading | a stated limit |
+| `diff` compares one operator's runs at two levels by default | commands | reported |
+
+No fault test's seed, time limit or threshold was relaxed since 8aa4b1e, and P3 and P4 of `faults` became stricter. Three
+things are looser or less independent. `faults` and `run` now read scheduled actions and votes through `hearth-state`. The
+builders of `faults` keep their inputs, so a lost blob blocks fewer runs. `run` cannot check the bytes of an output that embeds
+a local input.
+
+After those fixes, seeds 3, 4 and 5 ran on 9bc04e4 and seeds 1 and 6 on e340f8a, as debug builds on a loaded machine. Seeds 3,
+4 and 6 used `--partitions`.
+
+| Faults | Acknowledged records | Queries | Installs | Other answers | Slowest catch-up | Last binding after healing | Violations |
+|---|---|---|---|---|---|---|---|
+| 258 | 4,314 | 13,867 | 4,364 | 9,978 | 6.5 s | 37.3 s | 1: the listing of seed 6 |
+
+Not covered under load: the draw, waivers, yanks, eviction, and that `installable` implies stored bytes. The last held when
+tried once by commands, as did an upgrade from 8aa4b1e during a rollout.
