@@ -182,7 +182,10 @@ impl Installer {
         state.remaining_install_count -= 1;
         if state.remaining_install_count == 0 {
             let home = state.home.clone();
-            run_blocking(move || remove_tree(&home)).await?;
+            // A cancelled download may still be writing. This only frees space before the run ends.
+            if let Err(error) = run_blocking(move || remove_tree(&home)).await {
+                tracing::warn!("{error}");
+            }
         }
         Ok(())
     }
