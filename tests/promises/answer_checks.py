@@ -21,6 +21,10 @@ REFUSALS = ("pending", "waiting", "building", "disputed", "blocked", "refused")
 def is_answer_true(answer: Answer, log: FinalLog, sequence: int, min_size: int, max_size: int) -> bool:
     """Whether `answer` holds for release `sequence` at some log size from `min_size` to `max_size`."""
     release = (answer.channel, sequence)
+    if answer.status == "match" and "--source" in answer.detail:
+        # A listing is not verified, so the replaying source may show that of the other channel.
+        releases = (key for key, each in log.releases.items() if each.index < max_size)
+        return any(answer.package in package.description for key in releases for package in log.get_packages(*key))
     if answer.origin == "search":
         has_match = any(answer.package in package.description for package in log.get_packages(*release))
         return answer.status == ("match" if has_match else "no_match")
