@@ -211,8 +211,9 @@ fn bound_counts_colluders_for_the_actions_that_they_do_not_forge() {
     let [never_ms, sometimes_ms, always_ms] =
         [0.0, 0.25, 1.0].map(create_workload).map(compute_work_ms);
     assert_eq!(never_ms, compute_work_ms(honest));
+    // The cheapest quorum need not have a colluder.
     assert!(
-        never_ms < sometimes_ms && sometimes_ms < 0.9 * always_ms,
+        never_ms <= sometimes_ms && sometimes_ms < 0.9 * always_ms,
         "{never_ms}, {sometimes_ms}, {always_ms}"
     );
 }
