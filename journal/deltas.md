@@ -65,3 +65,12 @@ alternating, on a loaded machine, so the real times are rough. No run had a viol
 
 Real egress fell to 43% in total, short of the goal of a third. A machine has no base for a renamed package, or for one that
 it never used. On two seeds real egress exceeds the simulator's; hedges at congested mirrors are the untested suspect.
+
+## The 32 security updates
+
+```sh
+benchmarks/debian_updates.sh pairs apache2-bin apt bind9-libs bluez cups dovecot-core exim4-base libexpat1 libgs10 \
+  git-lfs libc6 haproxy libarchive13 libgit2-1.5 libpng16-16 librsvg2-2 libxml2 zstd mutt nginx libssl3 openvpn \
+  libpam-modules libperl5.36 php8.2-cgi libpoppler126 postgresql-client-15 libpython3.11-stdlib redis-tools \
+  samba-libs util-linux xserver-xorg-core
+```
