@@ -146,7 +146,9 @@ impl TaskFactory {
             if let Content::Local(action) = node.content
                 && visited_actions.insert(action)
             {
-                local_builds.push(self.get_local_build(state, action)?);
+                let (schedule_index, local) = self.get_local_build(state, action)?;
+                stack.extend(&local.build.inputs);
+                local_builds.push((schedule_index, local));
             }
             closure.push(node);
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hearth_core::{CommandJob, Job, Level, OperatorId, hash_in_domain};
+use hearth_core::{CommandJob, DependencyKind, Job, Level, OperatorId, hash_in_domain};
 use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
 
 use crate::network::{Ending, Network, Script, create_package, get_name};
@@ -97,4 +97,27 @@ fn packages_whose_runs_mostly_agree_are_all_accepted() {
     for name in &names {
         network.wait_for_status("stable", name, Installable, 200_000);
     }
+}
+
+#[test]
+fn a_task_has_the_build_dependencies_of_its_local_inputs() {
+    let mut network = create_network(8, &[Level::Base, Level::Serial]);
+    let mut library = create_package("library", &[]);
+    Arc::make_mut(&mut library.recipe).dependencies =
+        [("compiler".parse().unwrap(), DependencyKind::Build)].into();
+    network.publish(
+        "stable",
+        [
+            create_package("compiler", &[]),
+            library,
+            create_package("program", &["library"]),
+        ],
+    );
+    network.wait_for_status("stable", "program", NeedsLocalBuild, 30_000);
+    let task = &network.started_runs.last().unwrap().1;
+    assert!(
+        task.closure
+            .iter()
+            .any(|node| node.name.as_str() == "compiler")
+    );
 }
