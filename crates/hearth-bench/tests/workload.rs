@@ -195,7 +195,16 @@ fn bound_counts_colluders_for_the_actions_that_they_do_not_forge() {
             forge_probability,
             ..GenerateOptions::new(Shape::Flat, 0.25)
         };
-        generate_workload(&options).unwrap()
+        let mut workload = generate_workload(&options).unwrap();
+        // Forging raises the bound only if the cheapest quorum, the largest operators, has a colluder.
+        let operators = &mut workload.fleet.operators;
+        let colluder =
+            (operators.iter()).find(|each| matches!(each.behaviour, Behaviour::Collude { .. }));
+        let behaviour = colluder.unwrap().behaviour;
+        let largest = (operators.iter_mut())
+            .max_by(|left, right| left.compute_capacity().total_cmp(&right.compute_capacity()));
+        largest.unwrap().behaviour = behaviour;
+        workload
     };
     let compute_work_ms = |workload: Workload| {
         let roster = FleetRoster::new(&workload.fleet, PolicyName::Default);
@@ -211,9 +220,8 @@ fn bound_counts_colluders_for_the_actions_that_they_do_not_forge() {
     let [never_ms, sometimes_ms, always_ms] =
         [0.0, 0.25, 1.0].map(create_workload).map(compute_work_ms);
     assert_eq!(never_ms, compute_work_ms(honest));
-    // The cheapest quorum need not have a colluder.
     assert!(
-        never_ms <= sometimes_ms && sometimes_ms < 0.9 * always_ms,
+        never_ms < sometimes_ms && sometimes_ms < 0.9 * always_ms,
         "{never_ms}, {sometimes_ms}, {always_ms}"
     );
 }

@@ -134,7 +134,7 @@ impl Source {
 
 impl Operator {
     /// Sums slots x speed x availability over the operator's machines.
-    pub(crate) fn compute_capacity(&self) -> f64 {
+    pub fn compute_capacity(&self) -> f64 {
         let compute_machine_capacity = |machine: &Machine| {
             let availability = machine.churn.map_or(1.0, |churn| churn.availability);
             f64::from(machine.slots) * machine.speed * availability
