@@ -109,8 +109,8 @@ Provides: libc6 (= 99), libncurses6 (= 99), libtinfo6 (= 99)
 END
 # The first source hides every package, so the method must take another one's listing.
 create_apt_client --source "$(<forged-url)"
-is_listing_empty() { [ "$("$HEARTH" --home apt-home search --json)" = '[]' ]; }
-wait_until is_listing_empty
+is_listed() { "$HEARTH" --home apt-home search --json | jq -e 'any(.name == "sl")'; }
+wait_until is_listed
 expect_status 0 run_apt update
 expect_stderr 'not offered: mixed:random is disputed'
 expect_status 100 run_apt install random

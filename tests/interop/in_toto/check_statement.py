@@ -15,8 +15,8 @@ from in_toto_attestation.v1.resource_descriptor import ResourceDescriptor
 from in_toto_attestation.v1.statement import Statement
 
 MIN_WITNESS_COUNT = 3
-# Version 2, level `base`, success, and one output with the three-byte name `out`.
-RECORD_INFIX = struct.pack("<BBBII3s", 2, 0, 0, 1, 3, b"out")
+# Version 2, level `base`, success, and one output with the default name.
+RECORD_INFIX = struct.pack("<BBBIB", 2, 0, 0, 1, 0)
 
 
 def check_statement(text: str, package_name: str, blob_id: str) -> None:
