@@ -6,6 +6,8 @@ use std::time::{Duration, SystemTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
+use crate::Level;
+
 /// Identifies everything about a profile that no parameter states: the mounts, the default
 /// environment, the identity and the system call rules. Raise it when any of them changes.
 pub const SANDBOX_VERSION: u32 = 2;
@@ -91,6 +93,14 @@ impl SandboxProfile {
             cpu_count: 1,
             ..self.get_seal_parameters().cloned().unwrap_or_default()
         })
+    }
+
+    /// Returns the profile in which a recipe with this one runs at `level`.
+    pub fn to_level(&self, level: Level) -> Self {
+        match level {
+            Level::Base => self.clone(),
+            Level::Serial => self.to_serial(),
+        }
     }
 
     /// Returns whether a builder that runs `self` also runs `other`, whatever its parameters.

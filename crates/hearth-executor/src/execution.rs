@@ -11,7 +11,7 @@ use hearth_sandbox::{Build, Console, Input, Limits, Mount, Outcome, Target, run_
 
 use crate::outputs::split_tree;
 use crate::plan::LocalCopy;
-use crate::resolve::{Mounts, ResolvedBuild, select_profile};
+use crate::resolve::{Mounts, ResolvedBuild};
 use crate::{DerivedCache, DerivedTrees, OutputTrees, Plan, TemporaryTree, synthetic};
 
 /// How often a local input is built in order to reproduce its bound siblings.
@@ -300,7 +300,7 @@ impl Execution<'_> {
             script: &job.script,
             environment: &job.environment,
             root: job.root.as_str(),
-            profile: &select_profile(&job.profile, build.level),
+            profile: &job.profile.to_level(build.level),
             inputs,
             sources: &sources,
             scratch_directory: &TemporaryTree::new(scratch_directory),

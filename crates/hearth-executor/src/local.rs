@@ -27,7 +27,6 @@ use parking_lot::Mutex;
 use crate::derived::DerivedKey;
 use crate::execution::copy_tree;
 use crate::plan::LocalCopy;
-use crate::resolve::select_profile;
 use crate::{DerivedCache, DerivedTrees, Execution, JobOutcome, Options, Plan, TemporaryTree};
 
 /// The total size of the local inputs and composed roots that are kept.
@@ -226,11 +225,8 @@ impl LocalStore {
         for build in plan.builds.values() {
             if let Job::Command(job) = &build.recipe.job {
                 // Without the probe, a `noexec` cache directory would look like the recipe's failure.
-                hearth_sandbox::probe(
-                    &self.scratch_directory,
-                    &select_profile(&job.profile, build.level),
-                )
-                .context("the sandbox does not work here")?;
+                hearth_sandbox::probe(&self.scratch_directory, &job.profile.to_level(build.level))
+                    .context("the sandbox does not work here")?;
             }
         }
         Ok(plan)

@@ -52,13 +52,6 @@ pub(crate) struct RootLayer {
     pub mounts: Mounts,
 }
 
-pub(crate) fn select_profile(profile: &SandboxProfile, level: Level) -> SandboxProfile {
-    match level {
-        Level::Base => profile.clone(),
-        Level::Serial => profile.to_serial(),
-    }
-}
-
 pub(crate) fn resolve_build(
     build: &Build,
     closures: &Closures,
@@ -92,7 +85,7 @@ pub(crate) fn resolve_build(
             let inputs = select_inputs(&|output, kind| {
                 *output == root || u8::try_from(index).map(DependencyKind::Root) == Ok(kind)
             });
-            let profile = select_profile(&SandboxProfile::default(), build.level);
+            let profile = SandboxProfile::default().to_level(build.level);
             let previous_key = root_layers.last().map(|layer| layer.key.0);
             root_layers.push(RootLayer {
                 key: DerivedKey(hash_in_domain(

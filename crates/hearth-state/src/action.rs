@@ -118,6 +118,11 @@ impl Action {
         }
     }
 
+    /// Returns the level that reproduces the bound outputs, or `None` without a binding.
+    pub fn get_bound_level(&self) -> Option<Level> {
+        self.bindings.iter().map(|(_, level)| *level).max()
+    }
+
     /// Returns the votes at `level` for all of `outputs`.
     pub fn list_vouchers(
         &self,

@@ -176,7 +176,7 @@ impl<S: Store> State<S> {
     /// outputs, but nothing rebuilds its inputs.
     pub(crate) fn index_final_action(&mut self, id: ActionId) -> Result<(), StoreError> {
         let action = ActionKey(id).require_row(&self.store)?;
-        let level = action.bindings.iter().map(|binding| binding.1).max();
+        let level = action.get_bound_level();
         for blob in action
             .bound_outputs
             .values()

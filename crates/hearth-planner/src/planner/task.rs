@@ -59,10 +59,7 @@ pub(super) fn compute_requirements(task: &Task) -> Requirements {
         total.disk_bytes = total.disk_bytes.max(build.resources.disk_bytes);
         total.cpu_count = total.cpu_count.max(build.resources.cpu_count);
         if let Job::Command(command) = &build.recipe.job {
-            let profile = match build.level {
-                Level::Base => command.profile.clone(),
-                Level::Serial => command.profile.to_serial(),
-            };
+            let profile = command.profile.to_level(build.level);
             if !requirements
                 .profiles
                 .iter()
@@ -102,9 +99,7 @@ impl TaskFactory {
             return Ok(entry.clone());
         }
         let row = (state.get_action(&action)?).ok_or_else(|| create_missing_error(&action))?;
-        // Only the level that bound the other outputs reproduces them.
-        let levels = row.bindings.iter().map(|binding| binding.1);
-        let id = JobId::new(action, levels.max().unwrap_or(Level::Base));
+        let id = JobId::new(action, row.get_bound_level().unwrap_or(Level::Base));
         let local = LocalBuild {
             build: create_build(state, id, &row)?,
             bound_outputs: row.bound_outputs,
