@@ -32,8 +32,19 @@ impl Link {
 
     /// Queues `byte_count` bytes, and returns the milliseconds until they are transmitted.
     pub(crate) fn reserve_bytes(&mut self, now_ms: f64, byte_count: u64) -> f64 {
+        self.reserve_scaled_bytes(now_ms, byte_count, 1.0)
+    }
+
+    /// As [`Self::reserve_bytes`], for bytes that are multiplied by `size_factor` first. A workload
+    /// scales its links and outputs by that factor, but polls, assignments and records keep their size.
+    pub(crate) fn reserve_scaled_bytes(
+        &mut self,
+        now_ms: f64,
+        byte_count: u64,
+        size_factor: f64,
+    ) -> f64 {
         let start_ms = self.idle_at_ms.max(now_ms - BURST_MS);
-        self.idle_at_ms = start_ms + byte_count as f64 / self.bytes_per_ms;
+        self.idle_at_ms = start_ms + byte_count as f64 * size_factor / self.bytes_per_ms;
         (self.idle_at_ms - now_ms).max(0.0)
     }
 }

@@ -94,6 +94,8 @@ pub(super) struct TrafficShaper {
     links: Mutex<[Link; 2]>,
     created_at: Instant,
     is_machine_limited: bool,
+    /// Scales the traffic with schedulers and replicas.
+    size_factor: f64,
     are_mirrors_limited: bool,
     mirrors: Arc<MirrorLinks>,
     state: watch::Receiver<DriverState>,
@@ -102,6 +104,7 @@ pub(super) struct TrafficShaper {
 impl TrafficShaper {
     pub(super) fn new(
         machine: &Machine,
+        size_factor: f64,
         are_mirrors_limited: bool,
         mirrors: Arc<MirrorLinks>,
         state: watch::Receiver<DriverState>,
@@ -111,6 +114,7 @@ impl TrafficShaper {
             links: Mutex::new(rates.map(Link::new)),
             created_at: Instant::now(),
             is_machine_limited: rates.iter().any(Option::is_some),
+            size_factor,
             are_mirrors_limited,
             mirrors,
             state,
@@ -231,7 +235,12 @@ impl TrafficShaper {
     ) -> Result<Duration> {
         let now = Instant::now();
         let now_ms = (now - self.created_at).as_secs_f64() * 1e3;
-        let mut delay_ms = self.links.lock()[direction as usize].reserve_bytes(now_ms, byte_count);
+        let size_factor = mirror_index.map_or(self.size_factor, |_| 1.0);
+        let mut delay_ms = self.links.lock()[direction as usize].reserve_scaled_bytes(
+            now_ms,
+            byte_count,
+            size_factor,
+        );
         if let Some(mirror_index) = mirror_index {
             if direction == Direction::Download {
                 self.mirrors.egress_bytes.fetch_add(byte_count, Relaxed);
@@ -273,7 +282,7 @@ mod tests {
             is_setup_complete: true,
             ..DriverState::default()
         });
-        let shaper = TrafficShaper::new(&machine, false, MirrorLinks::new().0, state);
+        let shaper = TrafficShaper::new(&machine, 0.5, false, MirrorLinks::new().0, state);
         let exchange_bytes = async |mirror_index| {
             let node = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
             let listener = shaper.bind_listener()?;
@@ -294,7 +303,7 @@ mod tests {
         let start = Instant::now();
         let responses = tokio::try_join!(exchange_bytes(Some(0)), exchange_bytes(None));
         assert_eq!(responses.unwrap(), (9, 9));
-        assert!(start.elapsed() >= Duration::from_millis(195));
+        assert!(start.elapsed() >= Duration::from_millis(145));
         assert_eq!(shaper.mirrors.egress_bytes.load(Relaxed), 4);
     }
 }

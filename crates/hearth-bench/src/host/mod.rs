@@ -98,6 +98,7 @@ impl HostCommand {
         for machine in script.machines {
             let shaper = TrafficShaper::new(
                 &machine.machine,
+                script.size_factor,
                 script.are_mirrors_limited,
                 mirrors.clone(),
                 host.state.clone(),

@@ -28,6 +28,7 @@ pub(crate) struct HostScript {
     pub(crate) setup_time_factor: f64,
     /// The size limit of each machine's input cache.
     pub(crate) max_cache_bytes: u64,
+    pub(crate) size_factor: f64,
     pub(crate) are_mirrors_limited: bool,
     pub(crate) report_interval_ms: u64,
 }

@@ -35,6 +35,7 @@ pub(super) struct FleetDriver {
     setup_time_factor: f64,
     encoded_packages: Bytes,
     max_cache_bytes: u64,
+    size_factor: f64,
     are_mirrors_limited: bool,
     /// Indexed by mirror, then by direction.
     mirror_links: Mutex<Vec<[Link; 2]>>,
@@ -70,6 +71,7 @@ impl FleetDriver {
         host_count: usize,
         mirror_count: usize,
         setup_time_factor: f64,
+        input_cache_gib: u32,
     ) -> Self {
         let machines = (workload.fleet.list_machines().zip(0..))
             .map(|((operator, machine), index)| {
@@ -95,7 +97,8 @@ impl FleetDriver {
             encoded_packages: serde_json::to_vec(&create_package_table(workload))
                 .expect("the keys are strings")
                 .into(),
-            max_cache_bytes: workload.compute_cache_bytes(),
+            max_cache_bytes: workload.compute_cache_bytes(input_cache_gib),
+            size_factor: workload.get_size_factor(),
             are_mirrors_limited: workload.fleet.mirror_mbit_s.is_some(),
             mirror_links: Mutex::new(vec![
                 [Link::new(workload.fleet.mirror_mbit_s); 2];
@@ -227,6 +230,7 @@ async fn get_script(
         machines: machines.map(|(_, script)| script.clone()).collect(),
         setup_time_factor: fleet.setup_time_factor,
         max_cache_bytes: fleet.max_cache_bytes,
+        size_factor: fleet.size_factor,
         are_mirrors_limited: fleet.are_mirrors_limited,
         report_interval_ms: (1000 * host_count as u64 / MAX_REPORTS_PER_SECOND)
             .max(MIN_REPORT_INTERVAL_MS),

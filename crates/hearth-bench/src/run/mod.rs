@@ -61,6 +61,9 @@ pub struct RunCommand {
     /// Multiplies every duration of the untimed setup phase.
     #[arg(long, default_value_t = 0.1)]
     setup_time_factor: f64,
+    /// The disk space that each machine has for unpacked inputs, before the size factor.
+    #[arg(long, default_value_t = 20)]
+    input_cache_gib: u32,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..))]
     replica_count: u16,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
@@ -278,6 +281,7 @@ impl RunCommand {
             host_count,
             self.get_node_count(Role::Mirror),
             self.setup_time_factor,
+            self.input_cache_gib,
         ));
         let driver_url = (self
             .remote

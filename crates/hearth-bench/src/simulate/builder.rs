@@ -18,7 +18,7 @@ use rand::RngExt;
 use super::transfer::{Fetch, InputCache};
 use super::world::{Event, World};
 use crate::behaviour::{OutputVariant, RunScript, choose_run_script, sample_work_ms};
-use crate::link::Link;
+use crate::link::{Direction, Link};
 use crate::workload::{Behaviour, Machine, strip_rename_suffix};
 
 /// How long the real builder waits for the answer to a poll.
@@ -209,6 +209,7 @@ impl World<'_> {
                 .collect(),
         });
         let node = builder.node;
+        self.reserve_message(key, Direction::Upload, &poll);
         self.send_message(Event::Poll { node, key, poll });
     }
 

@@ -158,6 +158,7 @@ impl World<'_> {
             outage_ms == 0 && (delay_ms == 0 || self.now + delay_ms > *deadline)
         };
         if let Some((record, _)) = upload.record.take_if(is_due) {
+            self.reserve_message(upload.key, Direction::Upload, &record);
             self.append(
                 2 * self.options.network_latency_ms,
                 Event::AppendRecord(upload.key, Box::new(record)),

@@ -38,6 +38,9 @@ pub struct SimulateOptions {
     /// Multiplies build times in the untimed setup phase.
     #[arg(long, default_value_t = 0.1)]
     pub setup_time_factor: f64,
+    /// The disk space that each machine has for unpacked inputs, before the size factor.
+    #[arg(long, default_value_t = 20)]
+    pub input_cache_gib: u32,
     /// The one-way latency between any two nodes.
     #[arg(long, default_value_t = 1)]
     pub network_latency_ms: u64,

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
 
+use borsh::BorshSerialize;
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use hearth_api::scheduler::{Assignment, LeaseId};
@@ -25,6 +26,8 @@ const FETCH_FAILURE_MS: Millis = 1_000;
 const FETCH_RETRY_DELAY_MS: Millis = 50;
 /// What a real delta takes besides the changed bytes: the blob's header, framing and the interface.
 const DELTA_OVERHEAD_BYTES: u64 = 128;
+/// HTTP headers and a signature.
+const MESSAGE_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct PendingInput {
@@ -168,6 +171,23 @@ impl World<'_> {
         machine_ms.max(mirror_ms) as Millis
     }
 
+    /// Charges a message to or from a scheduler or a replica to the machine's link, and returns the
+    /// time until it is transmitted.
+    pub(super) fn reserve_message(
+        &mut self,
+        key: KeyIndex,
+        direction: Direction,
+        message: &impl BorshSerialize,
+    ) -> Millis {
+        let byte_count =
+            MESSAGE_OVERHEAD_BYTES + borsh::object_length(message).expect("it fits in memory");
+        self.builders[key.0 as usize].links[direction as usize].reserve_scaled_bytes(
+            self.now as f64,
+            byte_count as u64,
+            self.workload.get_size_factor(),
+        ) as Millis
+    }
+
     /// Returns the fetch of the inputs that the machine lacks, and schedules its first chunk after
     /// the transmission of `assignment` itself and the round trips of the requests.
     pub(super) fn start_fetch(&mut self, key: KeyIndex, assignment: &Assignment) -> Fetch {
@@ -181,13 +201,11 @@ impl World<'_> {
                 Some(PendingInput { blob, name_hash })
             })
             .collect();
-        let assignment_bytes = borsh::object_length(assignment).expect("it fits in memory");
-        let assignment_ms = builder.links[Direction::Download as usize]
-            .reserve_bytes(self.now as f64, assignment_bytes as u64);
+        let assignment_ms = self.reserve_message(key, Direction::Download, assignment);
         let round_trip_count = pending_inputs.len().div_ceil(FETCH_CONCURRENCY) as u64;
         let lease = assignment.lease;
         self.push_event(
-            assignment_ms as Millis + round_trip_count * 2 * self.options.network_latency_ms,
+            assignment_ms + round_trip_count * 2 * self.options.network_latency_ms,
             Event::Fetch { key, lease },
         );
         Fetch {
@@ -229,7 +247,10 @@ impl World<'_> {
                 self.observer.count_fetched_bytes(byte_count);
                 self.reserve_chunk(key, Direction::Download, byte_count)
             } else if fetch.pending_inputs.is_empty() {
-                cache.evict_blobs(self.workload.compute_cache_bytes().max(fetch.closure_bytes));
+                let max_bytes = self
+                    .workload
+                    .compute_cache_bytes(self.options.input_cache_gib);
+                cache.evict_blobs(max_bytes.max(fetch.closure_bytes));
                 return self.start_build(key, lease);
             } else if fetch.retry_ms < FETCH_FAILURE_MS {
                 fetch.retry_ms += FETCH_RETRY_DELAY_MS;

@@ -22,8 +22,8 @@ const PACKAGES_FILE: &str = "packages.jsonl";
 const FLEET_FILE: &str = "fleet.json";
 const EVENTS_FILE: &str = "events.jsonl";
 const BOUNDS_FILE: &str = "bounds.json";
-/// The disk space that a machine has for inputs, before the size factor.
-const MACHINE_CACHE_BYTES: u64 = 20 << 30;
+/// The size of an unpacked tree over that of its download, as measured on Debian's packages.
+const UNPACKED_SIZE_RATIO: f64 = 2.9;
 /// A revision appends this to the names of the packages that must have no history.
 pub(crate) const RENAME_SUFFIX: &str = "--renamed";
 
@@ -213,9 +213,15 @@ impl Workload {
             .with_context(|| format!("unknown package {name:?}"))
     }
 
-    /// Returns the size limit of a machine's input cache, scaled like outputs.
-    pub(crate) fn compute_cache_bytes(&self) -> u64 {
-        (MACHINE_CACHE_BYTES as f64 * self.metadata.size_factor.unwrap_or(1.0)) as u64
+    pub(crate) fn get_size_factor(&self) -> f64 {
+        self.metadata.size_factor.unwrap_or(1.0)
+    }
+
+    /// Returns the `output_bytes` that fit in `unpacked_gib` of a machine's disk. Synthetic outputs
+    /// are incompressible, so their size stands for a real output's download.
+    pub(crate) fn compute_cache_bytes(&self, unpacked_gib: u32) -> u64 {
+        ((u64::from(unpacked_gib) << 30) as f64 * self.get_size_factor() / UNPACKED_SIZE_RATIO)
+            as u64
     }
 
     pub(crate) fn get_phase_events(&self, phase: Phase) -> impl Iterator<Item = &Event> {
