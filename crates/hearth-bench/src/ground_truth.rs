@@ -98,8 +98,12 @@ impl GroundTruth {
         (0..self.is_scored.len()).filter(|&package| self.is_scored[package])
     }
 
+    pub fn list_invalidated(&self) -> impl Iterator<Item = usize> {
+        (0..self.is_invalidated.len()).filter(|&package| self.is_invalidated[package])
+    }
+
     pub fn count_invalidated(&self) -> usize {
-        self.is_invalidated.iter().filter(|&&mark| mark).count()
+        self.list_invalidated().count()
     }
 
     /// Counts the invalidated actions that never agree or are downstream of one that does not.

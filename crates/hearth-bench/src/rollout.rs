@@ -14,9 +14,11 @@ pub struct RolloutMeasurements {
     /// Per package: the time from the start of the change until its action in the final revision
     /// was accepted with its whole build graph and could be fetched.
     pub installable_ms: Vec<Option<f64>>,
+    /// The same, if the user consents to local builds.
+    pub installable_with_local_builds_ms: Vec<Option<f64>>,
     /// Per package: the binding of its output in the final revision, at the end.
     pub bindings: Vec<OutputBinding>,
-    /// Leased runs that started before the last scored action became installable.
+    /// Leased runs that started before the last invalidated action became installable.
     pub run_count: u64,
     /// Actions that were accepted in the same interval.
     pub accepted_count: u64,
@@ -48,6 +50,9 @@ pub struct RolloutReport {
     pub p100_ms: Option<f64>,
     /// The time until packages with 90% of the scored packages' demand were installable.
     pub demand_p90_ms: Option<f64>,
+    /// Over all invalidated actions, with local builds where needed.
+    pub all_p99_ms: Option<f64>,
+    pub all_p100_ms: Option<f64>,
     pub p50_bound_ratio: Option<f64>,
     pub p90_bound_ratio: Option<f64>,
     pub p99_bound_ratio: Option<f64>,
@@ -95,8 +100,18 @@ impl RolloutReport {
             .collect();
         let [p50_ms, p90_ms, p99_ms, p100_ms] = [0.5, 0.9, 0.99, 1.0]
             .map(|quantile| select_quantile(&mut times, quantile).filter(|time| time.is_finite()));
-        let finished = times.iter().copied().filter(|time| time.is_finite());
-        let last_finish_ms = finished.clone().fold(0.0, f64::max);
+        let mut all_times: Vec<_> = (ground_truth.list_invalidated())
+            .map(|package| {
+                measurements.installable_with_local_builds_ms[package].unwrap_or(f64::INFINITY)
+            })
+            .collect();
+        let [all_p99_ms, all_p100_ms] = [0.99, 1.0].map(|quantile| {
+            select_quantile(&mut all_times, quantile).filter(|time| time.is_finite())
+        });
+        let last_finish_ms = all_times
+            .into_iter()
+            .filter(|time| time.is_finite())
+            .fold(0.0, f64::max);
         let accepted_count = measurements.accepted_count as f64;
         let run_count = measurements.run_count as f64;
         let invalidated_count = ground_truth.count_invalidated();
@@ -111,6 +126,8 @@ impl RolloutReport {
             p100_ms,
             demand_p90_ms: select_weighted_quantile(&mut demands, 0.9)
                 .filter(|time| time.is_finite()),
+            all_p99_ms,
+            all_p100_ms,
             p50_bound_ratio: p50_ms.and_then(|time| compute_ratio(time, lower_bound.p50.bound_ms)),
             p90_bound_ratio: p90_ms.and_then(|time| compute_ratio(time, lower_bound.p90.bound_ms)),
             p99_bound_ratio: p99_ms.and_then(|time| compute_ratio(time, lower_bound.p99.bound_ms)),
@@ -131,7 +148,7 @@ impl RolloutReport {
             invalidated_count,
             scored_count: times.len(),
             scored_share: compute_ratio(times.len() as f64, invalidated_count as f64),
-            unfinished_scored_count: times.len() - finished.count(),
+            unfinished_scored_count: times.iter().filter(|time| time.is_infinite()).count(),
             accepted_count: measurements.accepted_count,
             forged_accepted_count: measurements.forged_accepted_count,
             disputed_count: measurements.disputed_count,

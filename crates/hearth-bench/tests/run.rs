@@ -110,6 +110,8 @@ fn only_irreducible_nondeterminism_needs_local_builds() {
     let count_packages = |field| (report[field].as_f64().unwrap() * 24.0).round();
     assert_eq!(count_packages("installable_share"), 23.0);
     assert_eq!(count_packages("installable_share_with_local_builds"), 24.0);
+    assert!(report["all_p100_ms"].as_f64().unwrap() >= report["p100_ms"].as_f64().unwrap());
+    assert!(report["cpu_us_per_run"].as_f64().unwrap() > 0.0);
 }
 
 #[test]

@@ -212,7 +212,12 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload> {
 
     let ground_truth = GroundTruth::new(&draft)?;
     let roster = FleetRoster::new(&draft.fleet, PolicyName::Default);
-    let bound_ms = compute_lower_bound(&draft, &ground_truth, &roster)
+    // Churn, background jobs and faults must cover the whole rebuild, however little is scored.
+    let whole_change = GroundTruth {
+        is_scored: ground_truth.is_invalidated.clone(),
+        ..ground_truth.clone()
+    };
+    let bound_ms = compute_lower_bound(&draft, &whole_change, &roster)
         .p99
         .bound_ms;
     ensure!(

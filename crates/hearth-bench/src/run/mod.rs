@@ -35,7 +35,7 @@ use self::driver::Driver;
 use self::fault_cost::FaultCost;
 use self::fleet::FleetDriver;
 use self::installs::{InstallFigures, Installer};
-use self::network::{Network, Usage};
+use self::network::{DRIVER_ROLE, Network, Usage};
 use self::observer::Observer;
 pub(crate) use self::submitter::BASE_CHANNEL;
 use self::submitter::{Submitter, assign_channels};
@@ -111,6 +111,8 @@ struct RunReport {
     mirror_count: usize,
     host_count: usize,
     log_size: u64,
+    /// The CPU time of all roles during `rebuild`, over `run_count`, if they run on this machine.
+    cpu_us_per_run: Option<f64>,
     /// By role. CPU time covers the `rebuild` phase, and memory the whole run until its end.
     usage: BTreeMap<&'static str, Usage>,
 }
@@ -227,7 +229,12 @@ impl RunCommand {
             .summarize_installs(&mut measurements.violations);
         let lower_bound = compute_lower_bound(&workload, ground_truth, &roster);
         let get_publish_ms = |revision| driver.publish_times_ms.lock().get(&revision).copied();
+        let role_usages = usage.iter().filter(|(role, _)| **role != DRIVER_ROLE);
+        let cpu_seconds: f64 = role_usages.map(|(_, usage)| usage.cpu_seconds).sum();
+        let is_local = !self.remote_hosts && !self.remote.has_remote_nodes();
         Ok(RunReport {
+            cpu_us_per_run: (is_local && measurements.run_count > 0)
+                .then(|| cpu_seconds * 1e6 / measurements.run_count as f64),
             rollout: RolloutReport::new(
                 &workload,
                 ground_truth,

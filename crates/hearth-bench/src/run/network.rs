@@ -20,6 +20,7 @@ use crate::network::fetch_status;
 use crate::process::{read_cpu_seconds, read_peak_memory_bytes};
 use crate::workload::{FaultKind, FaultRole};
 
+pub(super) const DRIVER_ROLE: &str = "driver";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -198,7 +199,7 @@ impl Network {
             .filter_map(|host| Some(("builder_host", host.id()?)));
         nodes
             .chain(hosts)
-            .chain([("driver", std::process::id())])
+            .chain([(DRIVER_ROLE, std::process::id())])
             .collect()
     }
 

@@ -50,6 +50,10 @@ impl ObservedRevision {
         self.get_status(package) == PackageStatus::Installable
     }
 
+    pub(super) fn is_installable_with_local_builds(&self, package: usize) -> bool {
+        self.is_installable(package) || self.get_status(package) == PackageStatus::NeedsLocalBuild
+    }
+
     pub(super) fn count_statuses(&self) -> Progress {
         Progress::count_statuses(
             (0..self.derivations.len()).map(|package| self.get_status(package)),

@@ -169,7 +169,7 @@ impl Driver {
         }
     }
 
-    /// Returns when every scored action can be installed, or when the rebuild has stalled. Later
+    /// Returns when every invalidated action can be installed, or when the rebuild has stalled. Later
     /// events of the phase do not happen, and every machine comes back online.
     pub(super) async fn run_rebuild(self: &Arc<Self>, start: Instant) -> Result<()> {
         tracing::info!("the rebuild phase starts");
@@ -188,8 +188,8 @@ impl Driver {
 
     async fn wait_until_installable(&self, start: Instant) -> Result<()> {
         let final_revision = self.ground_truth.final_revision;
-        let scored: Vec<_> = self.ground_truth.list_scored().collect();
-        let mut pending = self.workload.compute_build_graph(&scored);
+        let invalidated: Vec<_> = self.ground_truth.list_invalidated().collect();
+        let mut pending = self.workload.compute_build_graph(&invalidated);
         pending.reverse();
         // No stall is declared while a scripted outage or a submission is still to come.
         let last_disruption_ms = (self.workload.get_phase_events(Phase::Rebuild))
@@ -213,7 +213,7 @@ impl Driver {
                 };
                 if is_settled {
                     // These statuses are final.
-                    pending.retain(|&package| revision.is_installable(package));
+                    pending.retain(|&package| revision.is_installable_with_local_builds(package));
                 }
                 while pending.pop_if(is_fetchable).is_some() {}
                 let progress = revision.count_statuses();

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use super::driver::{Driver, SubmittedJob, convert_milliseconds, measure_ms};
 use super::fault_cost::{Activity, FaultCost};
-use super::observer::Observations;
+use super::observer::{Observations, ObservedRevision};
 use crate::report::select_quantile;
 use crate::rollout::RolloutMeasurements;
 
@@ -72,20 +72,23 @@ impl Driver {
                 .and_then(|own| input_times.try_fold(own, |latest, time| Some(latest.max(time?))));
             installable_times.push(time);
         }
-        for (package, time) in installable_times.iter_mut().enumerate() {
-            time.take_if(|_| !revision.is_installable(package));
-        }
-        let scored_times = self
-            .ground_truth
-            .list_scored()
-            .filter_map(|package| installable_times[package]);
-        let end = scored_times.max().unwrap_or(start);
+        let list_times = |is_installable: fn(&ObservedRevision, usize) -> bool| {
+            let times = installable_times.iter().enumerate();
+            Vec::from_iter(times.map(|(package, time)| {
+                let time = time.filter(|_| is_installable(revision, package))?;
+                Some(measure_ms(change_start, time))
+            }))
+        };
         let mut measurements = RolloutMeasurements {
-            installable_ms: (installable_times.into_iter())
-                .map(|time| Some(measure_ms(change_start, time?)))
-                .collect(),
+            installable_ms: list_times(ObservedRevision::is_installable),
+            installable_with_local_builds_ms: list_times(
+                ObservedRevision::is_installable_with_local_builds,
+            ),
             ..RolloutMeasurements::default()
         };
+        let end = (self.ground_truth.list_invalidated())
+            .filter_map(|package| installable_times[package])
+            .fold(start, Instant::max);
 
         let run_starts = self.fleet.take_run_starts();
         let count_runs =

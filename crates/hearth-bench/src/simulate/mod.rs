@@ -53,7 +53,7 @@ pub struct SimulateOptions {
     /// This many honest operators subscribe to every revision. The first is the reference operator.
     #[arg(long, default_value_t = 0)]
     pub subscriber_count: usize,
-    /// The share of accepted outputs that every mirror loses once the scored actions are accepted.
+    /// The share of accepted outputs that every mirror loses once the rebuild has ended.
     #[arg(long, default_value_t = 0.0)]
     pub lost_output_share: f64,
     /// At this time of the rebuild, cut the planner's site off for 45 s. Each scheduler node has

@@ -65,18 +65,19 @@ struct RunCount {
 
 /// The final revision.
 struct Target {
-    /// For each derivation, its package's index in the workload and whether it is scored.
-    packages: BTreeMap<DerivationId, (usize, bool)>,
+    /// For each derivation, its package's index in the workload.
+    packages: BTreeMap<DerivationId, usize>,
     /// The accepted packages whose output is not stored yet.
     unstored_outputs: HashMap<BlobId, DerivationId>,
-    pending_scored_count: usize,
+    /// The invalidated packages that can still become installable.
+    pending_packages: HashSet<usize>,
 }
 
 pub(super) struct Observer {
     policy: PolicyName,
     pub measurements: RolloutMeasurements,
     pub details: Details,
-    /// When the change started, and whether its scored actions are still pending.
+    /// When the change started, and whether any of its actions is still pending.
     pub change_started_at: Millis,
     pub is_timing: bool,
     target: Option<Target>,
@@ -187,14 +188,14 @@ impl Observer {
     ) -> Result<()> {
         let graph = state.load_graph(&state.get_channels()[channel].release.body)??;
         let ids = graph.compute_derivation_ids();
-        let packages = ids.iter().zip(graph.get_packages()).map(|(id, package)| {
-            let index = workload.find_package(package.recipe.name.as_str())?;
-            Ok((*id, (index, ground_truth.is_scored[index])))
-        });
+        let packages = ids
+            .iter()
+            .zip(graph.get_packages())
+            .map(|(id, package)| Ok((*id, workload.find_package(package.recipe.name.as_str())?)));
         self.target = Some(Target {
             packages: packages.collect::<Result<_>>()?,
             unstored_outputs: HashMap::new(),
-            pending_scored_count: ground_truth.list_scored().count(),
+            pending_packages: ground_truth.list_invalidated().collect(),
         });
         ids.into_iter()
             .try_for_each(|id| self.observe_derivation(now, state, mirrors, id))
@@ -208,10 +209,10 @@ impl Observer {
     }
 
     /// Returns `None` until the final revision is submitted.
-    pub(super) fn count_pending_scored(&self) -> Option<usize> {
+    pub(super) fn count_pending_packages(&self) -> Option<usize> {
         self.target
             .as_ref()
-            .map(|target| target.pending_scored_count)
+            .map(|target| target.pending_packages.len())
     }
 
     fn observe_derivation(
@@ -221,23 +222,19 @@ impl Observer {
         mirrors: &Mirrors,
         id: DerivationId,
     ) -> Result<()> {
-        if let Some(target) = self
-            .target
-            .as_mut()
-            .filter(|target| target.packages.contains_key(&id))
-            && let Some(output) = state
-                .get_derivation(&id)?
-                .outputs
-                .get(OutputName::get_default())
-        {
-            match output
-                .content
-                .get_blob()
-                .filter(|blob| !mirrors.has_blob(&blob.id))
-            {
+        let Some(target) =
+            (self.target.as_mut()).filter(|target| target.packages.contains_key(&id))
+        else {
+            return Ok(());
+        };
+        let derivation = state.get_derivation(&id)?;
+        if let Some(output) = derivation.outputs.get(OutputName::get_default()) {
+            match (output.content.get_blob()).filter(|blob| !mirrors.has_blob(&blob.id)) {
                 Some(blob) => drop(target.unstored_outputs.insert(blob.id, id)),
-                None => self.note_installable(now, id),
+                None => self.finish_package(id, Some(now)),
             }
+        } else if derivation.status.is_blocker() || derivation.status == PackageStatus::Blocked {
+            self.finish_package(id, None);
         }
         Ok(())
     }
@@ -248,21 +245,20 @@ impl Observer {
             .as_mut()
             .and_then(|target| target.unstored_outputs.remove(blob))
         {
-            self.note_installable(now, id);
+            self.finish_package(id, Some(now));
         }
     }
 
-    fn note_installable(&mut self, now: Millis, id: DerivationId) {
+    fn finish_package(&mut self, id: DerivationId, installable_at: Option<Millis>) {
         let Some(target) = &mut self.target else {
             return;
         };
-        let (index, is_scored) = target.packages[&id];
-        if self.measurements.installable_ms[index].is_none() {
-            self.measurements.installable_ms[index] =
-                Some(now.saturating_sub(self.change_started_at) as f64);
-            target.pending_scored_count -= usize::from(is_scored);
-        }
-        self.is_timing &= target.pending_scored_count > 0;
+        let index = target.packages[&id];
+        let time = installable_at.map(|time| time.saturating_sub(self.change_started_at) as f64);
+        let first_time = &mut self.measurements.installable_ms[index];
+        *first_time = first_time.or(time);
+        target.pending_packages.remove(&index);
+        self.is_timing &= !target.pending_packages.is_empty();
     }
 
     pub(super) fn observe_event(
@@ -314,8 +310,10 @@ impl Observer {
         state: &State,
         mirrors: &Mirrors,
     ) -> Result<(RolloutMeasurements, Details)> {
+        self.measurements.installable_with_local_builds_ms =
+            self.measurements.installable_ms.clone();
         let violations = &mut self.measurements.violations;
-        for (id, &(index, is_scored)) in self.target.iter().flat_map(|target| &target.packages) {
+        for (id, &index) in self.target.iter().flat_map(|target| &target.packages) {
             let (name, derivation) = (&workload.packages[index].name, state.get_derivation(id)?);
             self.measurements.bindings[index] = OutputBinding::from_derivation(&derivation);
             let mut contents = derivation.outputs.values().map(|output| output.content);
@@ -325,7 +323,7 @@ impl Observer {
                 u64::from(is_disputed && ground_truth.is_invalidated[index]);
             if derivation.phase == Phase::Open {
                 violations.add(format!("P4: package {name} has no verdict"));
-            } else if is_scored
+            } else if ground_truth.is_scored[index]
                 && !ground_truth.is_blocked[index]
                 && derivation.status != PackageStatus::Installable
             {

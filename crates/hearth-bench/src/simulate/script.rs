@@ -82,7 +82,7 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
         world.push_event(at_ms, Event::DisconnectSite);
     }
     script.run_phase(Phase::Rebuild, |world, _| {
-        world.observer.count_pending_scored() == Some(0)
+        world.observer.count_pending_packages() == Some(0)
     })?;
     script.world.lose_outputs()?;
     // The remaining churn is not played, so every machine returns.
@@ -154,7 +154,7 @@ impl Script<'_, '_> {
                 let events = world.log.append_release(&channel, &recipes, true)?;
                 world.deliver_log_events(&events)?;
                 if index == ground_truth.final_revision
-                    && world.observer.count_pending_scored().is_none()
+                    && world.observer.count_pending_packages().is_none()
                 {
                     world.observer.set_target(
                         world.now,
@@ -236,9 +236,9 @@ impl Script<'_, '_> {
             .map(|builder| builder.count_runs())
             .sum();
         eprintln!(
-            "{phase:?} {:>7.1} s: {:>6} scored pending, {:>6} open, {:>6} queued, {run_count:>5} of {} slots busy, {} runs",
+            "{phase:?} {:>7.1} s: {:>6} pending, {:>6} open, {:>6} queued, {run_count:>5} of {} slots busy, {} runs",
             (world.now - started_at) as f64 / 1e3,
-            world.observer.count_pending_scored().unwrap_or(0),
+            world.observer.count_pending_packages().unwrap_or(0),
             status.open_action_count,
             status.queued_run_count,
             status.slot_count,
