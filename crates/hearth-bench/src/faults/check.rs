@@ -1,13 +1,13 @@
 //! One checker per promise. Each sees only the recorded history, the final state and the ground
-//! truth, and uses the product only to list the scheduled actions.
+//! truth.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use hearth_core::{ActionId, BlobRef, Content, Entry, Level, OperatorId, Outcome};
-use hearth_state::{MemoryStore, State};
 use hearth_tlog::{Frontier, Hash};
 
 use super::history::{Event, FinalState, Operation, ReplicaState};
+use super::scheduled::list_unfinished_actions;
 use super::truth::Truth;
 
 /// The operators that the `default` policy needs on a network this small.
@@ -296,37 +296,9 @@ fn check_monotonicity(history: &History<'_>, violations: &mut Vec<String>) {
     }
 }
 
-/// Replicas skip the items of a `Schedule` entry that no longer apply, so this replays `entries`.
-pub(super) fn list_scheduled_actions(entries: &[Entry]) -> BTreeSet<ActionId> {
-    let Some(Entry::Genesis(genesis)) = entries.first() else {
-        return BTreeSet::new();
-    };
-    let mut state = State::open(genesis, MemoryStore::default()).expect("the store is empty");
-    (entries.iter())
-        .flat_map(|entry| {
-            state
-                .apply_entry(entry)
-                .expect("a replica has applied the entry")
-        })
-        .filter_map(|event| match event {
-            hearth_state::Event::Scheduled(action) => Some(action),
-            _ => None,
-        })
-        .collect()
-}
-
-/// Returns the scheduled actions that have no binding.
-pub(super) fn list_unfinished_actions(entries: &[Entry]) -> BTreeSet<ActionId> {
-    let mut unfinished = list_scheduled_actions(entries);
-    for binding in entries.iter().filter_map(Entry::to_binding) {
-        unfinished.remove(&binding.action);
-    }
-    unfinished
-}
-
 /// P4: every scheduled action gets its builds, and the last release installs.
 fn check_completion(history: &History<'_>, violations: &mut Vec<String>) {
-    for action in list_unfinished_actions(history.state.get_longest_log()) {
+    for action in list_unfinished_actions(history.truth, history.state.get_longest_log()) {
         let name = history
             .truth
             .actions

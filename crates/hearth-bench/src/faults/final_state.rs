@@ -10,10 +10,10 @@ use hearth_tlog::hash_leaf;
 use hearth_transfer::{Fetcher, Source};
 use hearth_verify::Query;
 
-use super::check::list_unfinished_actions;
 use super::history::{FinalState, ReplicaState};
 use super::installs::BadSources;
 use super::load::Load;
+use super::scheduled::list_unfinished_actions;
 
 /// The limit that P3 states.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(30);
@@ -147,7 +147,7 @@ impl Load {
                 .read_log(rand::random_range(0..self.genesis.replicas.len()), 0)
                 .await?;
             ensure!(
-                list_unfinished_actions(&state.entries).is_empty(),
+                list_unfinished_actions(&self.truth, &state.entries).is_empty(),
                 "actions are unfinished"
             );
             Ok(())

@@ -12,6 +12,7 @@ mod installs;
 mod links;
 mod load;
 mod report;
+mod scheduled;
 mod truth;
 
 use std::path::{Path, PathBuf};

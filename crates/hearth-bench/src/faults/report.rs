@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 
-use super::check::{History, check_promises, list_scheduled_actions};
+use super::check::{History, check_promises};
 use super::history::{Event, Operation};
+use super::scheduled::list_scheduled_actions;
 use crate::report::Violations;
 
 /// The descriptions that the report shows for each promise.
@@ -50,7 +51,7 @@ pub(super) fn create_report(
             .to_owned();
         *operation_counts.entry(kind).or_default() += 1;
     }
-    let scheduled = list_scheduled_actions(history.state.get_longest_log());
+    let scheduled = list_scheduled_actions(history.truth, history.state.get_longest_log());
     let found = check_promises(history);
     let describe = |(promise, descriptions): (&&str, &Vec<String>)| -> Vec<String> {
         descriptions

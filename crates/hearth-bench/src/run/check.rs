@@ -1,28 +1,29 @@
 //! Checks everything that the log bound against the workload's ground truth.
+//!
+//! What was scheduled and which action each package has follow from the log's entries. The product's
+//! state supplies only statuses to compare, votes, and preimages that are checked against their ids.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use hearth_core::{
-    ActionId, Binding, BlobRef, Content, Format, Level, OperatorId, OutputName, Outputs, PublicKey,
-    Recipe, Record, Signable, SignatureBatch,
+    Binding, Content, Format, Level, OperatorId, OutputName, OutputRef, PublicKey, Record,
+    Signable, SignatureBatch, resolve_action,
 };
 use hearth_executor::synthetic::{SyntheticInput, compute_interface};
-use hearth_state::{Action, PackageStatus};
+use hearth_state::{ActionStatus, PackageStatus};
 use rayon::prelude::*;
 
+use super::honest_build::{HonestBuild, HonestBuilds};
 use super::observer::Observations;
-use crate::behaviour::OutputVariant;
 use crate::ground_truth::GroundTruth;
 use crate::host::script::{PackageTable, create_package_table};
 use crate::installability::OutputBinding;
-use crate::outputs::{compute_forged_blob, create_package_nars};
+use crate::outputs::compute_forged_blob;
 use crate::rollout::RolloutMeasurements;
 use crate::roster::{FleetRoster, PolicyName};
-use crate::workload::{
-    NondeterminismCause, NondeterminismKind, Package, Workload, strip_rename_suffix,
-};
+use crate::workload::{Package, Workload, strip_rename_suffix};
 
 pub(super) struct Checker<'a> {
     pub(super) workload: &'a Workload,
@@ -32,62 +33,8 @@ pub(super) struct Checker<'a> {
     /// The operator of each builder key, from the fleet and not from the log.
     pub(super) key_owners: HashMap<PublicKey, OperatorId>,
     pub(super) observations: &'a Observations,
-}
-
-/// What an honest run of one action reads.
-struct HonestBuild<'a> {
-    package: &'a Package,
-    recipe: Arc<Recipe>,
-    inputs: Vec<SyntheticInput>,
-    /// Each machine has its own copy of such an input, so the checker cannot compute the output.
-    embeds_local_input: bool,
-}
-
-impl HonestBuild<'_> {
-    fn can_differ(&self, output: &OutputName) -> bool {
-        let is_in_documentation =
-            self.package.nondeterminism_cause == NondeterminismCause::Documentation;
-        (self.embeds_local_input && output.is_default())
-            || (!self.package.is_deterministic() && output.is_default() != is_in_documentation)
-    }
-
-    /// Colluders must not be able to move a reproducible output to `serial` or to local builds.
-    fn check_escalation(&self, binding: &Binding) -> Result<()> {
-        ensure!(
-            binding.level == Level::Base
-                || self
-                    .recipe
-                    .list_output_names()
-                    .any(|name| self.can_differ(name)),
-            "it was escalated although it is reproducible"
-        );
-        for (name, content) in &binding.outputs {
-            ensure!(
-                !content.is_local() || self.can_differ(name),
-                "its reproducible output {name} is local"
-            );
-        }
-        Ok(())
-    }
-
-    fn check_contents(&self, binding: &Binding) -> Result<()> {
-        let is_variant = |variant| {
-            let nars = create_package_nars(self.package, &self.recipe, &self.inputs, variant);
-            Outputs::from_iter(
-                nars.into_iter()
-                    .map(|(name, nar)| (name, BlobRef::from_nar(&nar))),
-            )
-            .matches(&binding.outputs)
-        };
-        let is_two_valued = self.package.nondeterminism_kind == NondeterminismKind::TwoValued;
-        ensure!(
-            self.embeds_local_input
-                || is_variant(OutputVariant::Canonical)
-                || (is_two_valued && is_variant(OutputVariant::Alternative)),
-            "no two honest builds give its outputs"
-        );
-        Ok(())
-    }
+    /// Indexed like the workload's packages.
+    pub(super) final_packages: Vec<Arc<hearth_core::Package>>,
 }
 
 fn is_forged(binding: &Binding) -> bool {
@@ -104,8 +51,10 @@ impl Checker<'_> {
         );
         let builds = self.list_honest_builds(&packages)?;
         let check_binding = |(entry_index, binding): &(u64, Binding)| {
-            let (action, build) = &builds[&binding.action];
-            self.check_votes(*entry_index, binding, action)?;
+            let build = builds
+                .get(&binding.action)
+                .context("it was never scheduled")?;
+            self.check_votes(*entry_index, binding)?;
             // Under `three`, colluders pass the rule at its stated risk.
             if self.policy == PolicyName::Default {
                 ensure!(!is_forged(binding), "its output is forged");
@@ -113,7 +62,7 @@ impl Checker<'_> {
             }
             match is_forged(binding) {
                 true => Ok(()),
-                false => build.check_contents(binding),
+                false => build.check_contents(binding, &builds),
             }
         };
         let results: Vec<_> = bindings.par_iter().map(check_binding).collect();
@@ -132,34 +81,40 @@ impl Checker<'_> {
                 }
             }
         }
+        self.check_verdicts(measurements)?;
+        self.check_resolution(measurements);
         self.check_completion(measurements)
     }
 
-    fn list_honest_builds<'p>(
-        &self,
-        packages: &'p PackageTable,
-    ) -> Result<HashMap<ActionId, (Action, HonestBuild<'p>)>> {
+    fn list_honest_builds<'p>(&self, packages: &'p PackageTable) -> Result<HonestBuilds<'p>> {
         let state = &self.observations.state;
         let (mut builds, mut interfaces) = (HashMap::new(), HashMap::new());
-        for &id in &self.observations.scheduled_actions {
+        for &id in &self.observations.requested_actions {
+            let Some(action) = state.get_action(&id)?.filter(|_| !builds.contains_key(&id)) else {
+                continue;
+            };
             let describe_gap = || format!("the observer's state lacks a row of action {id}");
-            let action = state.get_action(&id)?.with_context(describe_gap)?;
             let origin = action.origin.with_context(describe_gap)?;
             let recipe = &state.get_package(&origin.package)?.recipe;
-            let mut build = HonestBuild {
-                package: &packages[strip_rename_suffix(recipe.name.as_str())],
-                recipe: recipe.clone(),
-                inputs: Vec::new(),
-                embeds_local_input: false,
-            };
-            for input in state.get_spec(&id)?.with_context(describe_gap)?.inputs {
+            let spec = state.get_spec(&id)?.with_context(describe_gap)?;
+            ensure!(
+                spec.recipe == recipe.compute_id() && spec.compute_id(recipe) == id,
+                "the observer's state has a wrong preimage of action {id}"
+            );
+            let package = &packages[strip_rename_suffix(recipe.name.as_str())];
+            let mut build = HonestBuild::new(package, recipe.clone());
+            for input in spec.inputs {
                 let (node, _) = state.get_closure(&input)?.with_context(describe_gap)?;
-                let producer = self.observations.producers[&input];
-                let (blob, is_embedded) = (
-                    node.content.get_blob(),
-                    build.package.embeds(node.name.as_str()),
+                ensure!(
+                    node.compute_id() == input,
+                    "the observer's state has a wrong preimage of closure {input}"
                 );
-                build.embeds_local_input |= is_embedded && node.content.is_local();
+                let producer = self.observations.producers[&input];
+                let (blob, is_embedded) =
+                    (node.content.get_blob(), package.embeds(node.name.as_str()));
+                if let (Content::Local(action), true) = (node.content, is_embedded) {
+                    build.local_inputs.push((build.inputs.len(), action));
+                }
                 build.inputs.push(SyntheticInput {
                     interface: (blob != Some(compute_forged_blob(&producer)))
                         .then(|| interfaces[&producer]),
@@ -167,22 +122,76 @@ impl Checker<'_> {
                 });
             }
             interfaces.insert(id, compute_interface(recipe, &build.inputs));
-            builds.insert(id, (action, build));
+            builds.insert(id, build);
         }
         Ok(builds)
     }
 
+    /// Replicas admit a record only for a scheduled action, so each such action needs a verdict.
+    fn check_verdicts(&self, measurements: &mut RolloutMeasurements) -> Result<()> {
+        let observations = self.observations;
+        for id in &observations.recorded_actions {
+            let status = observations
+                .state
+                .get_action(id)?
+                .map(|action| action.status);
+            if !observations.acceptances.contains_key(id)
+                && !matches!(
+                    status,
+                    Some(ActionStatus::Failed | ActionStatus::Inconclusive)
+                )
+            {
+                let violation = format!("P4: action {id} has records and no verdict: {status:?}");
+                measurements.violations.add(violation);
+            }
+        }
+        Ok(())
+    }
+
+    /// Resolves the final revision from the bindings alone, and compares the product's actions.
+    fn check_resolution(&self, measurements: &mut RolloutMeasurements) {
+        let revision = &self.observations.revisions[&self.ground_truth.final_revision];
+        let mut closures = HashMap::new();
+        for (index, package) in self.final_packages.iter().enumerate() {
+            let recipe = &package.recipe;
+            let get_closure = |input: &OutputRef| closures.get(&input.package).copied();
+            let resolved = resolve_action(recipe.compute_id(), recipe, get_closure);
+            let mut acceptance = None;
+            if let Some((action, spec)) = &resolved {
+                acceptance = self.observations.acceptances.get(action);
+                closures.extend(acceptance.map(|acceptance| {
+                    let closure =
+                        spec.create_closure(recipe, OutputName::get_default(), acceptance.content);
+                    (&recipe.name, closure.compute_id())
+                }));
+            }
+            let action = resolved.map(|(action, _)| action);
+            if action != revision.get_action(index)
+                || acceptance.is_some() != revision.is_installable_with_local_builds(index)
+            {
+                measurements.violations.add(format!(
+                    "P1: package {} resolves to action {action:?}, but is {:?} with action {:?}",
+                    recipe.name,
+                    revision.get_status(index),
+                    revision.get_action(index)
+                ));
+            }
+        }
+    }
+
     /// Checks the witnesses of the binding at `entry_index`, or else the votes that precede it.
-    fn check_votes(&self, entry_index: u64, binding: &Binding, action: &Action) -> Result<()> {
+    fn check_votes(&self, entry_index: u64, binding: &Binding) -> Result<()> {
         let Observations {
             state, signatures, ..
         } = self.observations;
+        let mut action = state
+            .get_action(&binding.action)?
+            .context("it has no votes")?;
         ensure!(
             action.seed.is_some_and(|(_, seed)| seed == binding.seed),
             "its seed is not the one of its draw"
         );
         let judge = self.roster.rule.create_judge(binding.seed, binding.action);
-        let mut action = action.clone();
         action
             .records
             .retain(|record| record.leaf_index < entry_index);
@@ -270,47 +279,5 @@ impl Checker<'_> {
             }
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use hearth_core::Seed;
-
-    use super::*;
-    use crate::recipes::create_recipe;
-
-    #[test]
-    fn a_reproducible_package_may_only_be_bound_to_its_canonical_output_at_base() {
-        let (package, action) = (Package::new("lua".to_owned(), 0.0, 100), ActionId([1; 32]));
-        let build = HonestBuild {
-            package: &package,
-            recipe: Arc::new(create_recipe("lua", 100).unwrap()),
-            inputs: Vec::new(),
-            embeds_local_input: false,
-        };
-        let is_valid = |level, content| {
-            let binding = Binding {
-                action,
-                seed: Seed([0; 32]),
-                roster_sequence: 0,
-                level,
-                outputs: [(OutputName::get_default().clone(), content)].into(),
-                witnesses: Vec::new(),
-            };
-            build
-                .check_escalation(&binding)
-                .and(build.check_contents(&binding))
-                .is_ok()
-        };
-        let [canonical, unique] =
-            [OutputVariant::Canonical, OutputVariant::Unique(7)].map(|variant| {
-                let nars = create_package_nars(&package, &build.recipe, &[], variant);
-                Content::Blob(BlobRef::from_nar(&nars[OutputName::get_default()]))
-            });
-        assert!(is_valid(Level::Base, canonical));
-        assert!(!is_valid(Level::Base, unique));
-        assert!(!is_valid(Level::Serial, canonical));
-        assert!(!is_valid(Level::Base, Content::Local(action)));
     }
 }

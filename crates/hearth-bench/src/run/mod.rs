@@ -8,6 +8,7 @@ mod check;
 mod driver;
 mod fault_cost;
 mod fleet;
+mod honest_build;
 mod installs;
 mod network;
 mod observer;
@@ -222,6 +223,7 @@ impl RunCommand {
             policy,
             key_owners,
             observations,
+            final_packages: driver.submitter.list_recipes(ground_truth.final_revision)?,
         }
         .check_run(&mut measurements)?;
         let installs = driver

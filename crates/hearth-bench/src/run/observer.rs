@@ -1,6 +1,6 @@
 //! Follows the log and the mirrors, and records when each output is accepted and can be fetched.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -82,9 +82,10 @@ pub(super) struct Observations {
     pub(super) state: State<MemoryStore>,
     /// By the revision's index in the ground truth.
     pub(super) revisions: HashMap<usize, ObservedRevision>,
-    /// In log order.
-    pub(super) scheduled_actions: Vec<ActionId>,
-    /// For each input of those actions, an earlier one that produces it.
+    /// Every action that a `Schedule` entry names, in log order. Replicas may have skipped some.
+    pub(super) requested_actions: Vec<ActionId>,
+    pub(super) recorded_actions: HashSet<ActionId>,
+    /// For each input of a scheduled action, an earlier one that produces it.
     pub(super) producers: HashMap<ClosureId, ActionId>,
     /// The signature of each record, by its entry's index.
     pub(super) signatures: HashMap<u64, Signature>,
@@ -150,9 +151,7 @@ impl Observations {
                     added.iter().try_for_each(|id| self.update_derivation(id))?
                 }
                 Event::DerivationChanged(id) => self.update_derivation(&id)?,
-                Event::Record(record) => self.signatures.extend([(entry_index, record.signature)]),
                 Event::Scheduled(action) => {
-                    self.scheduled_actions.push(action);
                     for input in self
                         .state
                         .get_spec(&action)?
@@ -179,7 +178,13 @@ impl Observations {
                 _ => {}
             }
         }
-        if let Entry::Binding(binding) = entry {
+        if let Entry::Schedule { schedule, .. } = &entry {
+            let actions = schedule.body.actions.iter().map(|(_, action)| *action);
+            self.requested_actions.extend(actions);
+        } else if let Entry::Record(logged) = &entry {
+            self.signatures.insert(entry_index, logged.signature);
+            self.recorded_actions.insert(logged.record.action);
+        } else if let Entry::Binding(binding) = entry {
             self.bindings.push((entry_index, binding.clone()));
             if let Some(&content) = binding.outputs.get(OutputName::get_default())
                 && !self.acceptances.contains_key(&binding.action)
@@ -235,7 +240,8 @@ impl Observer {
                 state: State::open(genesis, MemoryStore::default())?,
                 revisions: HashMap::new(),
                 acceptances: HashMap::new(),
-                scheduled_actions: Vec::new(),
+                requested_actions: Vec::new(),
+                recorded_actions: HashSet::new(),
                 producers: HashMap::new(),
                 signatures: HashMap::new(),
                 bindings: Vec::new(),
