@@ -1,6 +1,7 @@
 //! `hearth-bench run` on small workloads, through the real binary.
 
-use std::process::Command;
+use std::path::Path;
+use std::process::{Command, Output};
 
 use hearth_bench::generate::{GenerateOptions, Shape, generate_workload};
 use hearth_bench::workload::{
@@ -23,15 +24,20 @@ fn create_workload(operator_count: usize) -> Workload {
     generate_workload(&options).unwrap()
 }
 
+fn run_command(directory: &Path, options: &[&str]) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_hearth-bench"))
+        .args("run . --replica-count 3 --scheduler-count 1 --report report.json".split(' '))
+        .args(options)
+        .current_dir(directory)
+        .output()
+        .unwrap()
+}
+
 /// Returns the exit status and the report.
 fn run_workload(workload: &Workload) -> (Option<i32>, Value) {
     let directory = tempfile::tempdir().unwrap();
     workload.save(directory.path(), &workload.metadata).unwrap();
-    let output = Command::new(env!("CARGO_BIN_EXE_hearth-bench"))
-        .args("run . --replica-count 3 --scheduler-count 1 --report report.json".split(' '))
-        .current_dir(&directory)
-        .output()
-        .unwrap();
+    let output = run_command(directory.path(), &[]);
     let report = std::fs::read(directory.path().join("report.json"));
     let report = report.unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
     (
@@ -133,4 +139,27 @@ fn more_colluders_than_the_policy_allows_fail_the_run() {
             .to_string()
             .contains("its output is forged")
     );
+}
+
+#[test]
+fn a_saved_setup_is_restored_for_its_own_options_only() {
+    let (workload, directory) = (create_workload(10), tempfile::tempdir().unwrap());
+    workload.save(directory.path(), &workload.metadata).unwrap();
+    for options in [["--save-setup", "setup"], ["--restore-setup", "setup"]] {
+        let output = run_command(directory.path(), &options);
+        assert!(
+            output.status.success(),
+            "{}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+    }
+    let report = std::fs::read(directory.path().join("report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    assert_eq!(report["base_publish_ms"], Value::Null);
+    assert_eq!(report["install_count"], 3);
+    let output = run_command(
+        directory.path(),
+        &["--restore-setup", "setup", "--policy", "three"],
+    );
+    assert!(String::from_utf8_lossy(&output.stderr).contains("another workload"));
 }

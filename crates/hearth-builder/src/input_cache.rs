@@ -107,6 +107,30 @@ impl InputCache {
         })
     }
 
+    /// Returns the inputs of a deduplicated cache, least recently used first, each with the name
+    /// whose delta base it is.
+    pub fn list_inputs(&self) -> Vec<(BlobRef, Option<OutputRef>)> {
+        let inputs = self.inputs.lock();
+        let mut names: HashMap<_, _> = (self.bases.lock().iter())
+            .filter_map(|(name, base)| Some((base.upgrade()?.blob, name.clone())))
+            .collect();
+        (inputs.list_values())
+            .filter(|input| input.is_verified.initialized())
+            .map(|input| (input.blob, names.remove(&input.blob)))
+            .collect()
+    }
+
+    /// Adds the result of [`Self::list_inputs`] to a deduplicated cache of the same directory.
+    pub fn restore_inputs(&self, inputs: Vec<(BlobRef, Option<OutputRef>)>) {
+        for (blob, name) in inputs {
+            let input = self.pin_input(blob);
+            let _ = input.is_verified.set(());
+            if let Some(name) = name {
+                self.record_base(name, &input);
+            }
+        }
+    }
+
     /// Fetches every blob in the closure of `run`, outside its lease.
     pub async fn fetch_closure(&self, run: &Run) -> Result<Vec<Arc<CachedInput>>, RunError> {
         let blobs = run.assignment.task.list_input_blobs().collect();

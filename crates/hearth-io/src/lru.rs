@@ -37,6 +37,11 @@ impl<K: Hash + Eq + Copy, V> SizedLru<K, V> {
         self.entries.get(key).map(|(value, _)| value)
     }
 
+    /// The least recently used comes first.
+    pub fn list_values(&self) -> impl Iterator<Item = &V> {
+        self.entries.iter().rev().map(|(_, (value, _))| value)
+    }
+
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let (value, size) = self.entries.pop(key)?;
         self.total_size -= u128::from(size);

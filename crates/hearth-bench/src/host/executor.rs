@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -81,6 +82,30 @@ impl RunInputs {
 }
 
 impl ScriptedExecutor {
+    fn get_saved_cache_path(&self, directory: &Path) -> PathBuf {
+        directory.join(format!("machine-{}", self.machine_index))
+    }
+
+    /// Writes which inputs and local copies the machine has into `directory`.
+    pub(super) fn save_cache(&self, directory: &Path) -> anyhow::Result<()> {
+        let copies = Vec::from_iter(self.local_copies.lock().iter().filter_map(
+            |(action, cell)| (cell.get()).map(|copy| (*action, copy.interface, copy.content)),
+        ));
+        let bytes = borsh::to_vec(&(self.cache.list_inputs(), copies))?;
+        Ok(fs_err::write(self.get_saved_cache_path(directory), bytes)?)
+    }
+
+    pub(super) fn restore_cache(&self, directory: &Path) -> anyhow::Result<()> {
+        let bytes = fs_err::read(self.get_saved_cache_path(directory))?;
+        let (inputs, copies): (_, Vec<_>) = borsh::from_slice(&bytes)?;
+        self.cache.restore_inputs(inputs);
+        for (action, interface, content) in copies {
+            let cell = OnceCell::from(SyntheticInput { interface, content });
+            self.local_copies.lock().insert(action, Arc::new(cell));
+        }
+        Ok(())
+    }
+
     fn get_package(&self, build: &Build) -> &Package {
         &self.host.packages[strip_rename_suffix(build.recipe.name.as_str())]
     }

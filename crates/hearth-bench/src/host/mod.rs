@@ -95,6 +95,7 @@ impl HostCommand {
             reservations_url,
             reservations,
         ));
+        let mut executors = Vec::new();
         for machine in script.machines {
             let shaper = TrafficShaper::new(
                 &machine.machine,
@@ -105,12 +106,23 @@ impl HostCommand {
             );
             let url_overrides = shaper.start_proxies(&genesis, &mut tasks)?;
             let cache = InputCache::open_deduplicated(cache_directory, script.max_cache_bytes)?;
+            let executor = Arc::new(ScriptedExecutor {
+                host: host.clone(),
+                machine_index: machine.index,
+                behaviour: machine.behaviour,
+                speed: machine.machine.speed,
+                cache: Arc::new(cache),
+                local_copies: Default::default(),
+            });
+            if script.is_restored {
+                executor.restore_cache(cache_directory)?;
+            }
+            executors.push(executor.clone());
             tasks.spawn(run_machine(
-                host.clone(),
+                executor,
                 genesis.clone(),
                 machine,
                 url_overrides,
-                cache,
             ));
         }
 
@@ -150,6 +162,9 @@ impl HostCommand {
             if state.version == state_version {
                 tokio::time::sleep(Duration::from_millis(script.report_interval_ms)).await;
             } else {
+                for executor in executors.iter().filter(|_| state.is_setup_saved) {
+                    executor.save_cache(cache_directory)?;
+                }
                 state_sender.send_replace(state);
             }
         }
@@ -173,11 +188,10 @@ where
 
 /// Runs one builder whenever its machine is online. Going offline loses the runs in progress.
 async fn run_machine(
-    host: Arc<HostContext>,
+    executor: Arc<ScriptedExecutor>,
     genesis: Arc<Charter>,
     script: MachineScript,
     url_overrides: UrlOverrides,
-    cache: InputCache,
 ) -> Result<()> {
     let slot_multiplier = match script.behaviour {
         Behaviour::Hoard { slot_multiplier } => slot_multiplier,
@@ -195,15 +209,7 @@ async fn run_machine(
         url_overrides,
         MAX_KEPT_OUTPUT_BYTES,
     )?;
-    let mut state = host.state.clone();
-    let executor = Arc::new(ScriptedExecutor {
-        host,
-        machine_index: script.index,
-        behaviour: script.behaviour,
-        speed: script.machine.speed,
-        cache: Arc::new(cache),
-        local_copies: Default::default(),
-    });
+    let mut state = executor.host.state.clone();
     let is_offline = |state: &DriverState| state.offline_machines.contains(&script.index);
     loop {
         state.wait_for(|state| !is_offline(state)).await?;

@@ -29,6 +29,8 @@ pub(crate) struct HostScript {
     /// The size limit of each machine's input cache.
     pub(crate) max_cache_bytes: u64,
     pub(crate) size_factor: f64,
+    /// Whether the cache directory holds the machines' caches from a saved setup.
+    pub(crate) is_restored: bool,
     pub(crate) are_mirrors_limited: bool,
     pub(crate) report_interval_ms: u64,
 }
@@ -105,6 +107,8 @@ pub(crate) struct HostReport {
 pub(crate) struct DriverState {
     pub(crate) version: u64,
     pub(crate) is_setup_complete: bool,
+    /// The host writes its machines' caches to disk before it applies this.
+    pub(crate) is_setup_saved: bool,
     pub(crate) has_collusion_started: bool,
     pub(crate) offline_machines: Vec<u32>,
 }

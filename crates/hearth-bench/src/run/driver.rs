@@ -29,6 +29,8 @@ pub(super) struct Driver {
     pub(super) installer: Installer,
     /// The channel of each event that publishes, by the event's index.
     pub(super) channels: BTreeMap<usize, ChannelName>,
+    /// The size of the log that a saved setup held, if the run started from one.
+    pub(super) restored_size: Option<u64>,
     /// Events that are still in progress.
     pub(super) event_tasks: Mutex<JoinSet<Result<()>>>,
     pub(super) background_jobs: Mutex<Vec<SubmittedJob>>,
@@ -57,7 +59,9 @@ impl Driver {
     /// Starts each event of `phase` at its time after `start`, without waiting for it to end.
     pub(super) async fn play_phase(self: &Arc<Self>, phase: Phase, start: Instant) -> Result<()> {
         for (index, event) in self.workload.events.iter().enumerate() {
-            if event.phase == phase {
+            let is_saved =
+                phase == Phase::Setup && self.restored_size.is_some() && !event.kind.is_setting();
+            if event.phase == phase && !is_saved {
                 let due = start + convert_milliseconds(event.at_ms);
                 if due > Instant::now() {
                     tokio::time::sleep_until(due.into()).await;

@@ -10,7 +10,7 @@ use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use hearth_core::{ActionId, Charter};
+use hearth_core::{ActionId, Charter, SecretKey, hash_in_domain};
 use hearth_devnet::DevnetOperator;
 use hearth_io::{Borsh, HttpError};
 use parking_lot::Mutex;
@@ -36,6 +36,7 @@ pub(super) struct FleetDriver {
     encoded_packages: Bytes,
     max_cache_bytes: u64,
     size_factor: f64,
+    is_restored: bool,
     are_mirrors_limited: bool,
     /// Indexed by mirror, then by direction.
     mirror_links: Mutex<Vec<[Link; 2]>>,
@@ -65,6 +66,16 @@ pub(super) enum OfflineName {
     Operator(usize),
 }
 
+impl FleetState {
+    fn is_offline(&self, (operator, script): &(usize, MachineScript)) -> bool {
+        let names = [
+            OfflineName::Operator(*operator),
+            OfflineName::Machine(script.machine.name.clone()),
+        ];
+        names.iter().any(|name| self.offline_names.contains(name))
+    }
+}
+
 impl FleetDriver {
     pub(super) fn new(
         workload: &Workload,
@@ -72,6 +83,8 @@ impl FleetDriver {
         mirror_count: usize,
         setup_time_factor: f64,
         input_cache_gib: u32,
+        key_seed: &SecretKey,
+        is_restored: bool,
     ) -> Self {
         let machines = (workload.fleet.list_machines().zip(0..))
             .map(|((operator, machine), index)| {
@@ -79,7 +92,7 @@ impl FleetDriver {
                     index,
                     machine: machine.clone(),
                     behaviour: workload.fleet.operators[operator].behaviour,
-                    key_seed: rand::random(),
+                    key_seed: hash_in_domain("machine", &(key_seed.public_key(), index)),
                 };
                 (operator, script)
             })
@@ -99,6 +112,7 @@ impl FleetDriver {
                 .into(),
             max_cache_bytes: workload.compute_cache_bytes(input_cache_gib),
             size_factor: workload.get_size_factor(),
+            is_restored,
             are_mirrors_limited: workload.fleet.mirror_mbit_s.is_some(),
             mirror_links: Mutex::new(vec![
                 [Link::new(workload.fleet.mirror_mbit_s); 2];
@@ -162,6 +176,13 @@ impl FleetDriver {
     pub(super) fn clear_offline(&self) {
         self.state.lock().offline_names.clear();
         self.update_state(|_| {});
+    }
+
+    pub(super) fn count_online_machines(&self) -> usize {
+        let state = self.state.lock();
+        (self.machines.iter())
+            .filter(|machine| !state.is_offline(machine))
+            .count()
     }
 
     pub(super) fn has_collusion_started(&self) -> bool {
@@ -231,6 +252,7 @@ async fn get_script(
         setup_time_factor: fleet.setup_time_factor,
         max_cache_bytes: fleet.max_cache_bytes,
         size_factor: fleet.size_factor,
+        is_restored: fleet.is_restored,
         are_mirrors_limited: fleet.are_mirrors_limited,
         report_interval_ms: (1000 * host_count as u64 / MAX_REPORTS_PER_SECOND)
             .max(MIN_REPORT_INTERVAL_MS),
@@ -259,14 +281,7 @@ async fn handle_report(
     let (now, host_index) = (Instant::now(), report.host_index as usize);
     let mut state = fleet.state.lock();
     let offline_machines = (fleet.list_host_machines(host_index, state.applied_versions.len())?)
-        .filter(|(operator, script)| {
-            state
-                .offline_names
-                .contains(&OfflineName::Operator(*operator))
-                || state
-                    .offline_names
-                    .contains(&OfflineName::Machine(script.machine.name.clone()))
-        })
+        .filter(|machine| state.is_offline(machine))
         .map(|(_, script)| script.index)
         .collect();
     state.applied_versions[host_index] = report.state_version;

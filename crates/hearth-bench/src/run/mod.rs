@@ -13,6 +13,7 @@ mod installs;
 mod network;
 mod observer;
 mod phases;
+mod saved_setup;
 mod submitter;
 mod timings;
 
@@ -20,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use hearth_core::{OperatorId, PublicKey};
@@ -38,6 +39,9 @@ use self::fleet::FleetDriver;
 use self::installs::{InstallFigures, Installer};
 use self::network::{DRIVER_ROLE, Network, Usage};
 use self::observer::Observer;
+use self::saved_setup::{
+    INPUTS_DIRECTORY_NAME, NETWORK_DIRECTORY_NAME, complete_setup, restore_setup,
+};
 pub(crate) use self::submitter::BASE_CHANNEL;
 use self::submitter::{Submitter, assign_channels};
 use crate::bound::compute_lower_bound;
@@ -80,6 +84,12 @@ pub struct RunCommand {
     /// Keep the nodes' data and logs in this new directory, instead of a temporary one.
     #[arg(long, value_name = "DIR")]
     work_directory: Option<PathBuf>,
+    /// Run only the setup phase, and leave its result in this new directory.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["work_directory", "restore_setup"])]
+    save_setup: Option<PathBuf>,
+    /// Start from a copy of a saved setup.
+    #[arg(long, value_name = "DIR")]
+    restore_setup: Option<PathBuf>,
     #[command(flatten)]
     report: ReportOptions,
     /// Start no builder hosts, and wait for `--host-count` of `hearth-bench host` to dial in.
@@ -134,10 +144,11 @@ impl RunCommand {
         );
         let workload = Arc::new(Workload::load(&self.workload_directory)?);
         let temporary_directory = tempfile::Builder::new().prefix("hearth-bench-").tempdir()?;
-        let directory = self
-            .work_directory
+        let directory = (self
+            .save_setup
             .as_deref()
-            .unwrap_or(temporary_directory.path());
+            .or(self.work_directory.as_deref()))
+        .unwrap_or(temporary_directory.path());
         let result = tokio::runtime::Runtime::new()?.block_on(async {
             tokio::select! {
                 result = self.run_workload(workload, directory) => result,
@@ -146,7 +157,9 @@ impl RunCommand {
         });
         // Client stores are read-only trees, which a plain recursive removal cannot delete.
         hearth_io::remove_tree(temporary_directory.path())?;
-        let report = result?;
+        let Some(report) = result? else {
+            return Ok(ExitCode::SUCCESS);
+        };
         self.report
             .write_report(&report, report.rollout.violations.violation_count)
     }
@@ -169,7 +182,25 @@ impl RunCommand {
         .clamp(1, machine_count)
     }
 
-    async fn run_workload(&self, workload: Arc<Workload>, directory: &Path) -> Result<RunReport> {
+    fn compute_setup_hash(&self, workload: &Workload) -> [u8; 32] {
+        let node_counts =
+            [Role::Log, Role::Scheduler, Role::Mirror].map(|role| self.get_node_count(role));
+        workload.compute_setup_hash(&(
+            (
+                self.policy.as_str(),
+                self.setup_time_factor,
+                self.input_cache_gib,
+            ),
+            (node_counts, self.get_host_count(workload)),
+        ))
+    }
+
+    /// Returns `None` if it only saves the setup.
+    async fn run_workload(
+        &self,
+        workload: Arc<Workload>,
+        directory: &Path,
+    ) -> Result<Option<RunReport>> {
         let roster = FleetRoster::new(&workload.fleet, self.policy);
         let Session {
             driver,
@@ -181,6 +212,11 @@ impl RunCommand {
         let run_phases = async {
             let setup_start = Instant::now();
             driver.run_setup().await?;
+            if self.save_setup.is_some() {
+                driver.save_caches().await?;
+                return Ok(None);
+            }
+            driver.prepare_rebuild().await?;
             let (setup_times, start) = (driver.network.read_cpu_times(), Instant::now());
             driver.run_rebuild(start).await?;
             let usage = driver.network.read_usage(&setup_times);
@@ -194,13 +230,13 @@ impl RunCommand {
             driver
                 .wait_until_settled(driver.ground_truth.final_revision)
                 .await?;
-            anyhow::Ok((
+            anyhow::Ok(Some((
                 start - setup_start,
                 start,
                 usage,
                 mirror_egress_bytes,
                 slowdowns,
-            ))
+            )))
         };
         let result = tokio::select! {
             result = run_phases => result,
@@ -208,7 +244,11 @@ impl RunCommand {
         };
         watchers.shutdown().await;
         driver.network.stop_processes();
-        let (setup_duration, start, usage, mirror_egress_bytes, mut slowdowns) = result?;
+        let Some((setup_duration, start, usage, mirror_egress_bytes, mut slowdowns)) = result?
+        else {
+            complete_setup(directory, self.compute_setup_hash(&workload))?;
+            return Ok(None);
+        };
 
         let ground_truth = &driver.ground_truth;
         let (mut measurements, node_faults) = driver.collect_measurements(start);
@@ -234,7 +274,7 @@ impl RunCommand {
         let role_usages = usage.iter().filter(|(role, _)| **role != DRIVER_ROLE);
         let cpu_seconds: f64 = role_usages.map(|(_, usage)| usage.cpu_seconds).sum();
         let is_local = !self.remote_hosts && !self.remote.has_remote_nodes();
-        Ok(RunReport {
+        Ok(Some(RunReport {
             cpu_us_per_run: (is_local && measurements.run_count > 0)
                 .then(|| cpu_seconds * 1e6 / measurements.run_count as f64),
             rollout: RolloutReport::new(
@@ -260,7 +300,7 @@ impl RunCommand {
             host_count: self.get_host_count(&workload),
             log_size: observations.state.get_size(),
             usage,
-        })
+        }))
     }
 
     async fn start_session(
@@ -280,17 +320,24 @@ impl RunCommand {
             mirror_count: self.get_node_count(Role::Mirror),
             target_policy: self.policy.to_draw_policy(),
             channels: channel_names.into_iter().collect(),
-            ..create_devnet_options(directory.join("network"))?
+            ..create_devnet_options(directory.join(NETWORK_DIRECTORY_NAME))?
         };
         let http = build_client(&ClientOptions::default())?;
         let mut devnet = Devnet::create(options)?;
-        let host_count = self.get_host_count(&workload);
+        if let Some(setup_directory) = &self.restore_setup {
+            let setup_hash = self.compute_setup_hash(&workload);
+            restore_setup(setup_directory, setup_hash, directory, &mut devnet, &http)?;
+        }
+        let (host_count, is_restored) =
+            (self.get_host_count(&workload), self.restore_setup.is_some());
         let fleet = Arc::new(FleetDriver::new(
             &workload,
             host_count,
             self.get_node_count(Role::Mirror),
             self.setup_time_factor,
             self.input_cache_gib,
+            &devnet.curator_key,
+            is_restored,
         ));
         let driver_url = (self
             .remote
@@ -298,7 +345,9 @@ impl RunCommand {
         .await?;
         let (genesis, log) = (devnet.genesis.clone(), devnet.log.clone());
         let operators = fleet.describe_operators(&workload, roster)?;
-        devnet.admit_operators(&operators).await?;
+        if !is_restored {
+            devnet.admit_operators(&operators).await?;
+        }
         fleet.genesis.set(genesis.clone())?;
         let key_owners = (operators.iter().zip(0..))
             .flat_map(|(operator, id)| {
@@ -320,7 +369,12 @@ impl RunCommand {
         );
         let (event_sender, event_receiver) = tokio::sync::mpsc::unbounded_channel();
         let mut watchers = JoinSet::new();
-        watchers.spawn(observer.clone().follow_log(log, event_sender));
+        let (_, restored_size) = log.fetch_entries(0, Duration::ZERO).await?;
+        watchers.spawn(
+            observer
+                .clone()
+                .follow_log(log, restored_size, event_sender),
+        );
         watchers.spawn(Arc::new(adversary).react_to_log(event_receiver));
         for url in &genesis.services.mirror_urls {
             watchers.spawn(observer.clone().follow_mirror(url.clone()));
@@ -328,7 +382,11 @@ impl RunCommand {
         let publisher = create_publisher(&devnet, &http);
         let network = Network::new(http, devnet);
         if !self.remote_hosts {
-            network.start_hosts(&driver_url, host_count, &directory.join("inputs"))?;
+            network.start_hosts(
+                &driver_url,
+                host_count,
+                &directory.join(INPUTS_DIRECTORY_NAME),
+            )?;
         }
         let driver = Arc::new(Driver {
             installer: Installer::new(&workload, &genesis, self.policy, directory.join("clients"))?,
@@ -339,6 +397,7 @@ impl RunCommand {
             fleet,
             observer,
             channels,
+            restored_size: is_restored.then_some(restored_size),
             event_tasks: Default::default(),
             background_jobs: Default::default(),
             faults: Default::default(),

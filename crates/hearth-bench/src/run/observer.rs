@@ -254,10 +254,12 @@ impl Observer {
         })
     }
 
-    /// Returns only if the log holds an entry that cannot follow the ones before it.
+    /// Sends the `events` of entries from `first_event_index` on. Returns only if the log holds an
+    /// entry that cannot follow the ones before it.
     pub(super) async fn follow_log(
         self: Arc<Self>,
         log: LogClient,
+        first_event_index: u64,
         events: mpsc::UnboundedSender<LogEvent>,
     ) -> Result<()> {
         let mut follower = LogFollower::resume(log, &self.observations.lock().state);
@@ -269,6 +271,9 @@ impl Observer {
                 let mut observations = self.observations.lock();
                 for entry in page.entries {
                     observations.apply_entry(entry, observed_at, &mut new_events)?;
+                    if observations.state.get_size() <= first_event_index {
+                        new_events.clear();
+                    }
                 }
                 observations.is_probing
             };

@@ -19,6 +19,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// longest open build on the slowest machine.
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 const STALL_BUILD_COUNT: f64 = 4.0;
+/// Schedulers save their estimates, and mirrors finish their copies, within this time.
+const NODE_SAVE_DELAY: Duration = Duration::from_secs(12);
 const MAX_REPEATED_JOB_COUNT: usize = 100;
 
 /// Tracks one advancing number, and logs the network's state at intervals.
@@ -128,6 +130,9 @@ impl Driver {
 
     /// Returns when revision `base` has nothing left to run.
     pub(super) async fn run_setup(self: &Arc<Self>) -> Result<()> {
+        while Some(self.observer.observations.lock().state.get_size()) < self.restored_size {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
         self.observe_revision(0)?;
         self.fleet.synchronize_hosts().await?;
         self.play_phase(Phase::Setup, Instant::now()).await?;
@@ -143,15 +148,37 @@ impl Driver {
             } => *has_base_cached || *revision == self.ground_truth.revisions[0].name,
             _ => false,
         });
-        if is_base_installed {
+        if is_base_installed && self.restored_size.is_none() {
             self.submitter
                 .publish_revision(0, BASE_CHANNEL.parse()?)
                 .await?;
         }
+        self.wait_until_mirrors_catch_up().await;
+        Ok(())
+    }
+
+    /// Makes the hosts write their machines' caches to disk, after the nodes have written theirs.
+    pub(super) async fn save_caches(&self) -> Result<()> {
+        tokio::time::sleep(NODE_SAVE_DELAY).await;
+        self.fleet.update_state(|state| state.is_setup_saved = true);
+        self.fleet.synchronize_hosts().await
+    }
+
+    pub(super) async fn prepare_rebuild(&self) -> Result<()> {
+        let deadline = Instant::now() + STALL_TIMEOUT;
+        let has_fleet = |(_, status): (usize, NodeStatus)| {
+            status.online_machine_count >= self.fleet.count_online_machines() as u64
+        };
+        while !(self.network.fetch_planner_status().await).is_some_and(has_fleet) {
+            ensure!(
+                Instant::now() < deadline,
+                "the planner does not see the whole fleet after {STALL_TIMEOUT:?}"
+            );
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
         let final_revision = self.ground_truth.final_revision;
         self.observe_revision(final_revision)?;
         self.submitter.prepare_revision(final_revision.min(1))?;
-        self.wait_until_mirrors_catch_up().await;
         self.observer.observations.lock().is_probing = true;
         self.fleet
             .update_state(|state| state.is_setup_complete = true);

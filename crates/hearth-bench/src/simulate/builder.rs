@@ -52,7 +52,7 @@ pub(super) struct Builder {
     finished_leases: VecDeque<LeaseId>,
     pub cache: InputCache,
     /// When the machine's copy of each local input is ready.
-    local_copies: HashMap<ActionId, Millis>,
+    pub local_copies: HashMap<ActionId, Millis>,
     /// Indexed by direction.
     pub links: [Link; 2],
 }

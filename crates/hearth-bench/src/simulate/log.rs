@@ -58,7 +58,9 @@ impl World<'_> {
     }
 
     pub(super) fn deliver_log_events(&mut self, events: &[LogEvent]) -> Result<()> {
-        self.log.entries.clear();
+        if self.is_restored || self.options.setup_file.is_none() {
+            self.log.entries.clear();
+        }
         for event in events {
             self.measure(|world| match &mut world.planner {
                 Some((_, planner)) => planner.handle_event(world.now, &world.log.state, event),

@@ -17,7 +17,7 @@ const MAX_RECORD_DELAY_MS: Millis = 1_000;
 /// Blobs are keyed by [`truncate_id`].
 #[derive(Debug, Default)]
 pub(super) struct Mirrors {
-    stored_blobs: HashSet<u64>,
+    pub stored_blobs: HashSet<u64>,
     /// Bound outputs that are not stored.
     missing_outputs: BTreeSet<BlobId>,
     partial_uploads: HashMap<u64, PartialUpload>,

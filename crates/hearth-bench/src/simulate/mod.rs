@@ -7,6 +7,7 @@ mod builder;
 mod log;
 mod mirrors;
 mod observer;
+mod saved_setup;
 mod schedulers;
 mod script;
 mod transfer;
@@ -41,6 +42,9 @@ pub struct SimulateOptions {
     /// The disk space that each machine has for unpacked inputs, before the size factor.
     #[arg(long, default_value_t = 20)]
     pub input_cache_gib: u32,
+    /// Start from the setup phase's result in this file, which is built first if it is absent.
+    #[arg(long, value_name = "FILE")]
+    pub setup_file: Option<PathBuf>,
     /// The one-way latency between any two nodes.
     #[arg(long, default_value_t = 1)]
     pub network_latency_ms: u64,
@@ -146,8 +150,18 @@ pub fn simulate_workload(
     }
     let roster = FleetRoster::new(&workload.fleet, options.policy);
     let lower_bound = compute_lower_bound(workload, &ground_truth, &roster);
-    let mut world = world::World::new(workload, &ground_truth, &roster, options, settings)?;
-    script::run_phases(&mut world, lower_bound.p100.bound_ms)?;
+    let create_world = || world::World::new(workload, &ground_truth, &roster, options, settings);
+    let (mut world, bound_ms) = (create_world()?, lower_bound.p100.bound_ms);
+    if let Some(path) = &options.setup_file {
+        if !path.exists() {
+            script::run_setup(&mut world, bound_ms)?;
+            world.save_setup(path)?;
+            world = create_world()?;
+        }
+        world.restore_setup(path)?;
+    }
+    script::run_setup(&mut world, bound_ms)?;
+    script::run_rebuild(&mut world, bound_ms)?;
     let (measurements, details) = world.finish()?;
     let rollout = RolloutReport::new(
         workload,

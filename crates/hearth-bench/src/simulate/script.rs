@@ -31,17 +31,7 @@ struct Script<'w, 'a> {
     next_trace_at: Millis,
 }
 
-pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
-    let fleet = &world.workload.fleet;
-    let mut machines = HashMap::<_, Vec<_>>::new();
-    for (index, (operator, machine)) in (0..).zip(fleet.list_machines()) {
-        for name in [
-            (false, machine.name.as_str()),
-            (true, fleet.operators[operator].name.as_str()),
-        ] {
-            machines.entry(name).or_default().push(KeyIndex(index));
-        }
-    }
+pub(super) fn run_setup(world: &mut World, bound_ms: f64) -> Result<()> {
     let channels = world
         .ground_truth
         .revisions
@@ -60,18 +50,17 @@ pub(super) fn run_phases(world: &mut World, bound_ms: f64) -> Result<()> {
         world.deliver_log_events(&events)?;
     }
     world.advance_to(START_UP_MS)?;
-    let mut script = Script {
-        base_recipes: create_base_recipes(world.workload)?,
-        world,
-        machines,
-        phase_timeout_ms: ((PHASE_TIMEOUT_FACTOR * bound_ms) as Millis)
-            .saturating_add(MIN_PHASE_TIMEOUT_MS),
-        next_trace_at: 0,
-    };
+    let mut script = Script::new(world, bound_ms)?;
     let is_built = script.run_phase(Phase::Setup, |world, has_events| {
         !has_events && is_settled(world)
     })?;
     ensure!(is_built, "the scheduler did not finish the base revision");
+    Ok(())
+}
+
+/// Plays the phases after setup.
+pub(super) fn run_rebuild(world: &mut World, bound_ms: f64) -> Result<()> {
+    let mut script = Script::new(world, bound_ms)?;
     let world = &mut *script.world;
     world.is_setup = false;
     world.limit_links();
@@ -116,7 +105,28 @@ fn is_settled(world: &World) -> bool {
             .is_some_and(|(_, planner)| planner.count_work(&world.log.state).open_action_count == 0)
 }
 
-impl Script<'_, '_> {
+impl<'w, 'a> Script<'w, 'a> {
+    fn new(world: &'w mut World<'a>, bound_ms: f64) -> Result<Self> {
+        let fleet = &world.workload.fleet;
+        let mut machines = HashMap::<_, Vec<_>>::new();
+        for (index, (operator, machine)) in (0..).zip(fleet.list_machines()) {
+            for name in [
+                (false, machine.name.as_str()),
+                (true, fleet.operators[operator].name.as_str()),
+            ] {
+                machines.entry(name).or_default().push(KeyIndex(index));
+            }
+        }
+        Ok(Self {
+            base_recipes: create_base_recipes(world.workload)?,
+            world,
+            machines,
+            phase_timeout_ms: ((PHASE_TIMEOUT_FACTOR * bound_ms) as Millis)
+                .saturating_add(MIN_PHASE_TIMEOUT_MS),
+            next_trace_at: 0,
+        })
+    }
+
     /// Plays events until `is_finished`, which is told whether any remain. Returns false on a timeout.
     fn run_phase(
         &mut self,
@@ -145,6 +155,7 @@ impl Script<'_, '_> {
     fn play_event(&mut self, event: &EventKind) -> Result<()> {
         let (ground_truth, world) = (self.world.ground_truth, &mut *self.world);
         match event {
+            _ if world.is_setup && world.is_restored && !event.is_setting() => {}
             EventKind::Submit { revision: name, .. }
             | EventKind::Resubmit { revision: name, .. } => {
                 let index = ground_truth.find_revision(name)?;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use hearth_api::scheduler::{Assignment, LeaseId};
@@ -39,15 +39,17 @@ pub(super) struct PendingInput {
 /// Blobs are keyed by [`truncate_id`].
 /// It evicts the least recently used. A lookup writes only a use
 /// count, because relinking a list for each blob of each closure would dominate the simulation.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct InputCache {
     /// The size of each blob, and `use_count` at its last use.
     blobs: HashMap<u64, (u64, u64)>,
     use_count: u64,
     /// Blobs by their last use at some earlier time, the oldest last.
+    #[borsh(skip)]
     eviction_order: Vec<Reverse<(u64, u64)>>,
     total_bytes: u64,
     /// The remaining bytes of each incomplete download. The runs of one machine share it.
+    #[borsh(skip)]
     partial_downloads: HashMap<u64, u64>,
     /// The latest download for each [`PendingInput::name_hash`].
     bases: HashMap<u64, u64>,

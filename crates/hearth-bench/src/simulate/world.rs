@@ -104,6 +104,8 @@ pub(super) struct World<'a> {
     /// The workload's packages and its background jobs.
     pub packages: HashMap<String, Package>,
     pub is_setup: bool,
+    /// Whether the log already holds what the setup phase publishes.
+    pub is_restored: bool,
     pub has_collusion_started: bool,
     /// Indexed by key.
     pub builders: Vec<Builder>,
@@ -169,6 +171,7 @@ impl<'a> World<'a> {
                 .map(|package| (package.name.clone(), package.clone()))
                 .collect(),
             is_setup: true,
+            is_restored: false,
             has_collusion_started: false,
             nodes: (0..options.scheduler_count)
                 .map(|index| Node::new(index, rng.random(), builders.len()))

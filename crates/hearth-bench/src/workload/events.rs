@@ -120,3 +120,18 @@ impl Profile {
         self.expected_result.as_deref() == Some(Self::REFUSED)
     }
 }
+
+impl EventKind {
+    /// Whether it only changes the state of the benchmark itself, which a saved setup omits.
+    pub(crate) fn is_setting(&self) -> bool {
+        matches!(
+            self,
+            Self::MachineOffline { .. }
+                | Self::MachineOnline { .. }
+                | Self::OperatorOffline { .. }
+                | Self::OperatorOnline { .. }
+                | Self::CollusionStart
+                | Self::DefineProfiles { .. }
+        )
+    }
+}

@@ -213,6 +213,31 @@ impl Workload {
             .with_context(|| format!("unknown package {name:?}"))
     }
 
+    /// Identifies what the setup phase builds under `options`. Links apply only after it.
+    pub(crate) fn compute_setup_hash(&self, options: &impl Serialize) -> [u8; 32] {
+        let machines = self.fleet.list_machines().map(|(operator, machine)| {
+            let behaviour = self.fleet.operators[operator].behaviour;
+            let Machine {
+                slots,
+                speed,
+                key_count,
+                churn,
+                ..
+            } = *machine;
+            (operator, behaviour, slots, speed, key_count, churn)
+        });
+        let events = (self.get_phase_events(Phase::Setup))
+            .filter(|event| !matches!(event.kind, EventKind::DefineProfiles { .. }));
+        let setup = (
+            &self.packages,
+            Vec::from_iter(machines),
+            Vec::from_iter(events),
+            options,
+        );
+        let json = serde_json::to_vec(&setup).expect("the keys are strings");
+        blake3::hash(&json).into()
+    }
+
     pub(crate) fn get_size_factor(&self) -> f64 {
         self.metadata.size_factor.unwrap_or(1.0)
     }
