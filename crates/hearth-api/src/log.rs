@@ -52,6 +52,9 @@ pub const STATUS_PATH: &str = "/v1/status";
 
 /// Holds the leader's replica id.
 pub const LEADER_HEADER: &str = "hearth-leader";
+/// On an append, holds the id of a replica that the client cannot reach. If that is the leader, a
+/// follower forwards the append to it.
+pub const UNREACHABLE_HEADER: &str = "hearth-unreachable";
 /// The maximum number of submissions in one request.
 pub const MAX_APPEND_LENGTH: usize = 4096;
 /// The maximum size of a request or response body.

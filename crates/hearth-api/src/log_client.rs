@@ -21,7 +21,7 @@ use crate::log::{
     ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState, MAX_RECORD_QUERY_LENGTH, RECORDS_PATH,
     REVOKED_KEYS_PATH, Receipt, Rejection, SIZE_PATH, STATE_PATH, SUBTREES_PATH,
 };
-use crate::replica_set::ReplicaSet;
+use crate::replica_set::{CallOptions, ReplicaSet};
 
 /// How long one call retries across replicas by default.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -143,14 +143,14 @@ impl LogClient {
         };
         let [wait, upload_time] = [UPLOAD_BYTES_PER_SECOND, MIN_UPLOAD_BYTES_PER_SECOND]
             .map(|rate| Duration::from_secs_f64(body.len() as f64 / rate));
+        let options = CallOptions {
+            timeout: self.timeout,
+            wait,
+            upload_time,
+            is_append: true,
+        };
         let response = (self.replicas.set)
-            .send(
-                leader_index,
-                self.timeout,
-                wait,
-                upload_time,
-                create_request,
-            )
+            .send(&self.http, leader_index, options, create_request)
             .await?;
         // The leader is the first replica to have each entry.
         self.replicas
@@ -314,15 +314,14 @@ impl LogClient {
         wait: Duration,
         create_request: impl Fn(&str) -> RequestBuilder,
     ) -> Result<Bytes, LogError> {
-        self.replicas
-            .set
-            .send(
-                preferred_index,
-                self.timeout,
-                wait,
-                Duration::ZERO,
-                create_request,
-            )
+        let options = CallOptions {
+            timeout: self.timeout,
+            wait,
+            upload_time: Duration::ZERO,
+            is_append: false,
+        };
+        (self.replicas.set)
+            .send(&self.http, preferred_index, options, create_request)
             .await
     }
 }

@@ -2,28 +2,40 @@
 //!
 //! A replica that fails is followed by the next at once. One that stays silent keeps its request
 //! while the next is asked too, so a paused replica costs little and a slow link still succeeds.
+//!
+//! A replica that is slow or sheds a request gets no second copy until a backoff has passed. Only if
+//! the leader does not answer a probe either is a follower asked to forward an append.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use hearth_io::RequestError;
 use hearth_io::wire::{check_status, read_body};
 use parking_lot::{Mutex, RwLock};
-use reqwest::RequestBuilder;
+use reqwest::{RequestBuilder, StatusCode};
 use tokio::time::{Instant, sleep_until};
 
-use crate::LogError;
-use crate::log::{LEADER_HEADER, MAX_BODY_BYTES};
+use crate::log::{LEADER_HEADER, MAX_BODY_BYTES, STATUS_PATH, UNREACHABLE_HEADER};
+use crate::{Backoff, LogError};
 
 /// How long a replica may stay silent, beyond the request's expected duration, before the next is
 /// asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// The first attempt's timeout. It doubles with each attempt of the call that times out.
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The first timeout of an append that the leader may be committing. It exceeds the time that the
+/// leader takes to answer or to give up, so that a slow leader is not sent the same entries again.
+const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(12);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How a proxy says that it cannot reach the replica.
+const GATEWAY_STATUSES: [StatusCode; 2] = [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT];
+const FIRST_OVERLOAD_DELAY: Duration = Duration::from_millis(250);
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
 /// For how long later calls skip a silent replica, unless another names it as the leader.
 const SILENT_REPLICA_SKIP_DURATION: Duration = Duration::from_secs(30);
@@ -34,6 +46,20 @@ pub(crate) struct ReplicaSet {
     pub endpoints: RwLock<Vec<(u64, String)>>,
     /// By replica id.
     silent_until: Mutex<BTreeMap<u64, Instant>>,
+    /// The last leader that could not be reached, and until when appends are forwarded to it.
+    unreachable_leader: Mutex<Option<(u64, Instant)>>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct CallOptions {
+    /// How long the call retries.
+    pub timeout: Duration,
+    /// How long a healthy replica may take.
+    pub wait: Duration,
+    /// How long a slow link may take, on top of every timeout.
+    pub upload_time: Duration,
+    /// Whether only the leader can answer.
+    pub is_append: bool,
 }
 
 impl ReplicaSet {
@@ -55,17 +81,32 @@ impl ReplicaSet {
             .min_by_key(|index| skips_silent && is_silent(index))
     }
 
-    /// Tries the replicas from `preferred_index` on until one succeeds or `timeout` passes, and
-    /// leaves `preferred_index` at the one that succeeded. A healthy replica may take `wait`, and a
-    /// slow link `upload_time` on top of every timeout.
+    fn get_unreachable_id(&self) -> Option<u64> {
+        let leader = *self.unreachable_leader.lock();
+        leader
+            .filter(|(_, end)| Instant::now() < *end)
+            .map(|(id, _)| id)
+    }
+
+    fn mark_unreachable(&self, id: u64) {
+        *self.unreachable_leader.lock() = Some((id, Instant::now() + SILENT_REPLICA_SKIP_DURATION));
+    }
+
+    /// Tries the replicas from `preferred_index` on until one succeeds or the timeout passes, and
+    /// leaves `preferred_index` at the one that succeeded.
     pub(crate) async fn send(
         &self,
+        http: &reqwest::Client,
         preferred_index: &AtomicUsize,
-        timeout: Duration,
-        wait: Duration,
-        upload_time: Duration,
+        options: CallOptions,
         create_request: impl Fn(&str) -> RequestBuilder,
     ) -> Result<Bytes, LogError> {
+        let CallOptions {
+            timeout,
+            wait,
+            upload_time,
+            is_append,
+        } = options;
         let (ids, urls): (Vec<u64>, Vec<String>) = self.endpoints.read().iter().cloned().unzip();
         let (deadline, mut attempts, mut busy_indexes) = (
             Instant::now() + timeout + upload_time,
@@ -78,17 +119,31 @@ impl ReplicaSet {
         // still names its old leader cannot keep the call from the majority.
         let mut hinted_index = None;
         let (mut failure_count, mut timeout_count) = (0, 0);
+        // One follower at a time may forward the request.
+        let mut forwarder_index = None;
+        let (mut probe, mut probed_id) = (std::pin::pin!(Fuse::terminated()), None);
+        let mut overload_backoff = Backoff::new(FIRST_OVERLOAD_DELAY, MAX_OVERLOAD_DELAY);
         loop {
             // After a whole round of failures the silent replicas are tried again.
             let selected = hinted_index.or_else(|| {
                 self.select_index(&ids, next_index, &busy_indexes, failure_count < ids.len())
             });
             if let Some(index) = selected.filter(|_| next_time <= Instant::now()) {
-                let attempt_timeout =
-                    (FIRST_ATTEMPT_TIMEOUT * (1 << timeout_count.min(4))).min(timeout);
-                let request =
-                    create_request(&urls[index]).timeout(attempt_timeout + wait + upload_time);
+                let mut request = create_request(&urls[index]);
                 let is_hinted = hinted_index.take().is_some();
+                if let Some(id) = self.get_unreachable_id().filter(|id| *id != ids[index])
+                    && is_append
+                    && forwarder_index.is_none()
+                {
+                    request = request.header(UNREACHABLE_HEADER, id);
+                    forwarder_index = Some(index);
+                }
+                let first_timeout = match is_append && (is_hinted || busy_indexes.is_empty()) {
+                    true => FIRST_COMMIT_TIMEOUT,
+                    false => FIRST_ATTEMPT_TIMEOUT,
+                };
+                let attempt_timeout = (first_timeout * (1 << timeout_count.min(4))).min(timeout);
+                let request = request.timeout(attempt_timeout + wait + upload_time);
                 attempts.push(async move { (index, is_hinted, send_once(request).await) });
                 busy_indexes.insert(index);
                 if !is_hinted {
@@ -100,8 +155,16 @@ impl ReplicaSet {
             let (index, is_hinted, (leader_id, result)) = tokio::select! {
                 Some(finished) = attempts.next() => finished,
                 () = sleep_until(next_time), if selected.is_some() => continue,
+                unreachable_id = &mut probe, if !probe.is_terminated() => {
+                    if let Some(id) = unreachable_id {
+                        self.mark_unreachable(id);
+                        next_time = Instant::now();
+                    }
+                    continue;
+                }
             };
             busy_indexes.remove(&index);
+            forwarder_index.take_if(|forwarder| *forwarder == index);
             let source = match result {
                 Ok(body) => {
                     let (mut silent_until, end) = (
@@ -111,18 +174,28 @@ impl ReplicaSet {
                     silent_until
                         .extend(busy_indexes.iter().map(|overtaken| (ids[*overtaken], end)));
                     silent_until.remove(&ids[index]);
+                    self.unreachable_leader
+                        .lock()
+                        .take_if(|(id, _)| *id == ids[index]);
                     preferred_index.store(index, Relaxed);
                     return Ok(body);
                 }
                 Err(error) => error,
             };
-            let is_timeout =
-                matches!(&source, RequestError::Transport(error) if error.is_timeout());
-            if is_timeout {
-                timeout_count += 1;
-                self.silent_until
-                    .lock()
-                    .insert(ids[index], Instant::now() + SILENT_REPLICA_SKIP_DURATION);
+            match &source {
+                RequestError::Transport(error) if error.is_timeout() => {
+                    timeout_count += 1;
+                    self.silent_until
+                        .lock()
+                        .insert(ids[index], Instant::now() + SILENT_REPLICA_SKIP_DURATION);
+                }
+                RequestError::Transport(_) if is_hinted => self.mark_unreachable(ids[index]),
+                RequestError::Status(error)
+                    if is_hinted && GATEWAY_STATUSES.contains(&error.status) =>
+                {
+                    self.mark_unreachable(ids[index])
+                }
+                _ => {}
             }
             if Instant::now() >= deadline {
                 preferred_index.store(index + 1, Relaxed);
@@ -137,16 +210,33 @@ impl ReplicaSet {
                 .position(|id| Some(*id) == leader_id)
                 .filter(|hint| *hint != index && !is_hinted);
             let delay = match hint {
+                _ if source.get_status() == Some(StatusCode::TOO_MANY_REQUESTS) => {
+                    if is_append {
+                        (next_index, hinted_index) = (index, None);
+                    }
+                    overload_backoff.get_next_delay()
+                }
                 // The leader has the request, and may only be slow.
-                Some(hint) if busy_indexes.contains(&hint) => HEDGE_DELAY / 2,
+                Some(hint) if busy_indexes.contains(&hint) => {
+                    if probed_id.replace(ids[hint]) != Some(ids[hint]) {
+                        probe.set(probe_replica(http, ids[hint], &urls[hint]).fuse());
+                    }
+                    HEDGE_DELAY / 2
+                }
                 _ => {
                     hinted_index = hint;
                     compute_retry_delay(failure_count, ids.len())
                 }
             };
-            next_time = Instant::now() + delay;
+            next_time = deadline.min(Instant::now() + delay);
         }
     }
+}
+
+/// Returns `id` unless the replica answers a request that waits in none of its queues.
+async fn probe_replica(http: &reqwest::Client, id: u64, url: &str) -> Option<u64> {
+    let request = http.get([url, STATUS_PATH].concat()).timeout(PROBE_TIMEOUT);
+    send_once(request).await.1.is_err().then_some(id)
 }
 
 /// Backs off after each round of failures.

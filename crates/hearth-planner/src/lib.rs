@@ -7,6 +7,7 @@
 mod dispatcher;
 mod planner;
 
+pub mod election;
 pub mod protocol;
 
 pub use dispatcher::Dispatcher;

@@ -8,7 +8,7 @@ use std::time::Instant;
 use hearth_api::LogPage;
 use hearth_api::scheduler::{Poll, PollResponse};
 use hearth_api::status::NodeStatus;
-use hearth_core::{BlobRef, KeyIndex, PublicKey, Schedule, Scheduler};
+use hearth_core::{BlobRef, Charter, KeyIndex, PublicKey, Schedule, Scheduler};
 use hearth_io::HttpError;
 use hearth_planner::protocol::{NodeIndex, Report};
 use hearth_planner::{Dispatcher, Estimates, Limits, Millis, Planner, Replication};
@@ -126,6 +126,11 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    /// Returns the charter if the log is replayed.
+    pub(crate) fn get_current_charter(&self) -> Option<Arc<Charter>> {
+        (self.log_contact_at).map(|_| self.state.get_registry().get_charter().clone())
     }
 
     pub(crate) fn start_planner(&mut self) -> Result<(), StoreError> {

@@ -1,151 +1,296 @@
-//! Which node plans. A planner stays while it can reach the log; without one, the first reachable
-//! node of the charter takes over. Two planners at once cost repeated runs and nothing else, so no
-//! quorum is needed and a single surviving node is enough.
+//! Drives [`Election`]: exchanges heartbeats, exercises the duties and assumes the chosen role.
+//!
+//! Heartbeats do not pass through the driver thread, so a backlog there deposes no planner.
 
-use std::cmp::Reverse;
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::future::join_all;
-use hearth_api::status::{MAX_STATUS_BYTES, NODE_STATUS_PATH, NodeStatus};
-use hearth_io::wire::fetch_bytes;
+use hearth_api::Backoff;
+use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat, HeartbeatTable};
+use hearth_api::mirror::HAS_BLOBS_PATH;
+use hearth_core::{BlobId, Charter, Scheduler, Signed};
+use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_planner::Millis;
+use hearth_planner::election::{Duty, Election, HEARTBEAT_INTERVAL_MS, Role};
+use hearth_planner::protocol::NodeIndex;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::sleep;
 
 use crate::link;
 use crate::node::Node;
 
-const PROBE_TIMEOUT: Duration = Duration::from_millis(800);
-const STANDBY_INTERVAL: Duration = Duration::from_millis(50);
-const PLANNER_INTERVAL: Duration = Duration::from_millis(500);
-/// A node that last heard from the log this much earlier than another is cut off from it.
-const MAX_LOG_LAG_MS: Millis = 6_000;
+/// The pause between two requests that only show that a duty can be done.
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_RESPONSE_BYTES: usize = 1 << 20;
+const FIRST_SESSION_DELAY: Duration = Duration::from_millis(50);
+const MAX_SESSION_DELAY: Duration = Duration::from_secs(1);
 
-/// Returns the index of the node that should plan. `None` in `statuses` is an unreachable node.
-///
-/// Of two planners, the one with more machines stays. The other was on the smaller side of a
-/// partition, where it took most of the fleet for lost and learned that as failures.
-fn choose_planner(statuses: &[Option<NodeStatus>]) -> Option<usize> {
-    let candidates = (statuses.iter().enumerate()).filter_map(|(index, status)| {
-        let status = status.as_ref()?;
-        Some((index, status, status.log_silence_ms?))
-    });
-    let min_silence_ms = candidates.clone().map(|candidate| candidate.2).min()?;
-    (candidates.filter(|candidate| candidate.2 - min_silence_ms < MAX_LOG_LAG_MS))
-        .max_by_key(|&(index, status, _)| {
-            (
-                status.is_planner,
-                status.online_machine_count,
-                Reverse(index),
-            )
-        })
-        .map(|candidate| candidate.0)
+/// This node's part in the election among one list of schedulers.
+struct Candidate {
+    schedulers: Vec<Scheduler>,
+    election: Election,
+    heartbeats: HeartbeatTable,
 }
 
-async fn fetch_status(node: &Node, url: &str) -> Option<NodeStatus> {
-    let request = node
-        .http
-        .get([url, NODE_STATUS_PATH].concat())
-        .timeout(PROBE_TIMEOUT);
-    serde_json::from_slice(&fetch_bytes(request, MAX_STATUS_BYTES).await.ok()?).ok()
+/// Empty until the node has replayed the log, and while it is not a scheduler of the charter.
+pub(crate) struct SharedElection {
+    started_at: Instant,
+    candidate: Mutex<Option<Candidate>>,
 }
 
-pub(crate) async fn choose_role_forever(node: &Node) -> Infallible {
-    loop {
-        let (schedulers, own_index) = node
-            .call(|driver| (driver.schedulers.clone(), driver.node))
-            .await;
-        let Some(own_index) = own_index.map(usize::from) else {
-            tokio::time::sleep(STANDBY_INTERVAL).await;
-            continue;
-        };
-        let urls: Vec<_> = schedulers
-            .iter()
-            .map(|each| node.config.url_overrides.resolve_url(&each.url))
-            .collect();
-        let statuses =
-            join_all(
-                urls.iter()
-                    .enumerate()
-                    .map(async |(index, url)| match index == own_index {
-                        true => Some(node.call(|driver| driver.get_node_status()).await),
-                        false => fetch_status(node, url).await,
-                    }),
-            )
-            .await;
-        let is_planner = |index: usize| {
-            statuses[index]
-                .as_ref()
-                .is_some_and(|status| status.is_planner)
-        };
-        match choose_planner(&statuses) {
-            Some(index) if index == own_index => {
-                if !is_planner(index) {
-                    node.try_call(|driver| driver.start_planner()).await;
-                }
-                tokio::time::sleep(PLANNER_INTERVAL).await;
-            }
-            index => {
-                node.call(|driver| driver.stop_planner()).await;
-                if let Some(index) = index.filter(|&index| is_planner(index))
-                    && let Err(error) = link::run_session(node, &urls[index]).await
-                {
-                    tracing::warn!(
-                        "the session with the planner at {} ended: {error:#}",
-                        urls[index]
-                    );
-                }
-                tokio::time::sleep(STANDBY_INTERVAL).await;
-            }
+impl SharedElection {
+    pub(crate) fn new() -> Self {
+        Self {
+            started_at: Instant::now(),
+            candidate: Mutex::default(),
+        }
+    }
+
+    fn with_candidate<T>(&self, update: impl FnOnce(&mut Candidate, Millis) -> T) -> Option<T> {
+        let mut candidate = self.candidate.lock();
+        Some(update(candidate.as_mut()?, self.read_clock()))
+    }
+
+    fn read_clock(&self) -> Millis {
+        self.started_at.elapsed().as_millis() as Millis
+    }
+
+    pub(crate) fn record_progress(&self, duty: Duty) {
+        self.with_candidate(|candidate, now| candidate.election.record_progress(now, duty));
+    }
+
+    pub(crate) fn record_session_contact(&self) {
+        self.with_candidate(|candidate, now| candidate.election.record_session_contact(now));
+    }
+
+    pub(crate) fn check_planner_link(&self) -> Result<(), &'static str> {
+        match self.with_candidate(|candidate, now| candidate.election.is_cut_from_planner(now)) {
+            Some(true) => Err("this node cannot reach the planner"),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_duties(&self) -> Result<(), &'static str> {
+        let duty = self
+            .with_candidate(|candidate, now| candidate.election.list_stalled_duties(now).last());
+        match duty.flatten() {
+            Some(Duty::QueryMirror) => Err("this node cannot query any mirror"),
+            Some(Duty::AppendToLog) => Err("this node cannot append to the log"),
+            Some(Duty::ReadLog) => Err("this node cannot follow the log"),
+            None => Ok(()),
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn create_status(is_planner: bool, log_silence_ms: Option<u64>) -> Option<NodeStatus> {
-        Some(NodeStatus {
-            is_planner,
-            log_silence_ms,
-            ..NodeStatus::default()
-        })
-    }
-
-    #[test]
-    fn the_planner_stays_unless_it_alone_is_cut_off_from_the_log() {
-        let choose = |standby_ms, planner_ms| {
-            choose_planner(&[
-                create_status(false, Some(standby_ms)),
-                create_status(true, Some(planner_ms)),
-            ])
+impl Node {
+    /// Returns the newest heartbeat of each scheduler, `received` included.
+    pub(crate) fn merge_heartbeats(
+        &self,
+        received: &[Signed<Heartbeat>],
+    ) -> Vec<Signed<Heartbeat>> {
+        let merge = |candidate: &mut Candidate, now| {
+            let Candidate {
+                schedulers,
+                election,
+                heartbeats,
+            } = candidate;
+            for heartbeat in received.iter().take(schedulers.len()) {
+                if let Some(index) =
+                    heartbeats.insert_heartbeat(&self.network, schedulers, heartbeat)
+                {
+                    election.handle_heartbeat(now, index as NodeIndex, heartbeat.body);
+                }
+            }
+            heartbeats.list_heartbeats(schedulers)
         };
-        assert_eq!(choose(0, 900), Some(1));
-        assert_eq!(choose(60_000, 61_000), Some(1));
-        assert_eq!(choose(0, 61_000), Some(0));
+        self.election.with_candidate(merge).unwrap_or_default()
     }
+}
 
-    #[test]
-    fn the_planner_with_more_machines_stays_after_a_partition() {
-        let choose = |machine_counts: [u64; 2]| {
-            choose_planner(&machine_counts.map(|online_machine_count| {
-                Some(NodeStatus {
-                    online_machine_count,
-                    ..create_status(true, Some(0))?
-                })
-            }))
+pub(crate) async fn hold_elections_forever(node: &Node) -> Infallible {
+    let mut charters = node.charter.subscribe();
+    loop {
+        let charter = charters.borrow_and_update().clone();
+        let schedulers =
+            charter.map_or_else(Vec::new, |charter| charter.services.schedulers.clone());
+        let index = (schedulers.iter()).position(|each| each.key == node.key.public_key());
+        let index = index.and_then(|index| NodeIndex::try_from(index).ok());
+        *node.election.candidate.lock() = index.map(|index| Candidate {
+            election: Election::new(node.election.read_clock(), index, schedulers.len()),
+            schedulers: schedulers.clone(),
+            heartbeats: HeartbeatTable::default(),
+        });
+        let (role, heartbeat) = (watch::Sender::new(Role::Standby), watch::Sender::default());
+        let take_part = async {
+            tokio::select! {
+                never = tick_forever(node, &role, &heartbeat) => never,
+                never = assume_roles_forever(node, &schedulers, &role) => never,
+                never = contact_peers_forever(node, &heartbeat) => never,
+                never = probe_log_forever(node) => never,
+            }
         };
-        assert_eq!(choose([800, 1_700]), Some(1));
-        assert_eq!(choose([800, 800]), Some(0));
+        let has_other_schedulers = |charter: &Option<std::sync::Arc<Charter>>| {
+            (charter.as_ref()).is_some_and(|charter| charter.services.schedulers != schedulers)
+        };
+        tokio::select! {
+            never = take_part, if index.is_some() => match never {},
+            _ = charters.wait_for(has_other_schedulers) => {}
+        }
+        node.send_command(|driver| driver.stop_planner());
     }
+}
 
-    #[test]
-    fn the_first_node_that_has_replayed_the_log_takes_over() {
-        let (replaying, standby) = (create_status(false, None), create_status(false, Some(0)));
-        assert_eq!(
-            choose_planner(&[None, replaying.clone(), standby.clone(), standby]),
-            Some(2)
-        );
-        assert_eq!(choose_planner(&[None, replaying]), None);
+async fn tick_forever(
+    node: &Node,
+    role: &watch::Sender<Role>,
+    body: &watch::Sender<Bytes>,
+) -> Infallible {
+    loop {
+        let machine_count = node.metrics.get_machine_count();
+        let tick =
+            |candidate: &mut Candidate, now| candidate.election.handle_tick(now, machine_count);
+        if let Some((chosen_role, heartbeat)) = node.election.with_candidate(tick) {
+            role.send_if_modified(|role| std::mem::replace(role, chosen_role) != chosen_role);
+            let heartbeat = Signed::new(&node.network, &node.key, heartbeat);
+            body.send_replace(encode(&heartbeat).into());
+            node.merge_heartbeats(&[heartbeat]);
+        }
+        sleep(Duration::from_millis(HEARTBEAT_INTERVAL_MS)).await;
+    }
+}
+
+async fn assume_roles_forever(
+    node: &Node,
+    schedulers: &[Scheduler],
+    role: &watch::Sender<Role>,
+) -> Infallible {
+    let mut roles = role.subscribe();
+    loop {
+        let role = *roles.borrow_and_update();
+        let assume_role = async {
+            node.call(|driver| driver.stop_planner()).await;
+            match role {
+                Role::Planner => start_planner(node).await,
+                Role::Dispatcher(index) => {
+                    let url = &schedulers[usize::from(index)].url;
+                    keep_session(node, &node.config.url_overrides.resolve_url(url)).await;
+                }
+                Role::Standby => {}
+            }
+            std::future::pending::<Infallible>().await
+        };
+        tokio::select! {
+            never = assume_role => match never {},
+            _ = roles.changed() => {}
+        }
+    }
+}
+
+/// The start counts as progress however long it takes, because a successor would need as long.
+async fn start_planner(node: &Node) {
+    let mut start = std::pin::pin!(node.try_call(|driver| driver.start_planner()));
+    while tokio::time::timeout(PROBE_INTERVAL, &mut start)
+        .await
+        .is_err()
+    {
+        node.election.record_progress(Duty::ReadLog);
+    }
+}
+
+async fn keep_session(node: &Node, url: &str) -> Infallible {
+    let mut backoff = Backoff::new(FIRST_SESSION_DELAY, MAX_SESSION_DELAY);
+    loop {
+        if let Err(error) = link::run_session(node, url).await {
+            tracing::warn!("the session with the planner at {url} ended: {error:#}");
+        }
+        backoff.wait().await;
+    }
+}
+
+/// Each peer has its own loop with one request in flight, so a silent peer delays no other.
+async fn contact_peers_forever(node: &Node, heartbeat: &watch::Sender<Bytes>) -> Infallible {
+    let mut charters = node.charter.subscribe();
+    loop {
+        let charter = charters.borrow_and_update().clone();
+        let contact_peers = async {
+            if let Some(charter) = &charter {
+                tokio::join!(
+                    send_heartbeats(node, charter, heartbeat),
+                    probe_mirrors(node, charter)
+                );
+            }
+            std::future::pending::<Infallible>().await
+        };
+        tokio::select! {
+            never = contact_peers => match never {},
+            _ = charters.changed() => {}
+        }
+    }
+}
+
+async fn send_heartbeats(node: &Node, charter: &Charter, heartbeat: &watch::Sender<Bytes>) {
+    let schedulers = &charter.services.schedulers;
+    if schedulers.len() == 1 {
+        return;
+    }
+    let send_to_peer = async |url: &String| {
+        let url = node.config.url_overrides.resolve_url(url) + HEARTBEATS_PATH;
+        let mut bodies = heartbeat.subscribe();
+        loop {
+            let body = bodies.borrow_and_update().clone();
+            let request = node.http.post(&url).timeout(REQUEST_TIMEOUT).body(body);
+            if let Ok(received) = fetch_borsh::<Vec<_>>(request, MAX_RESPONSE_BYTES).await {
+                node.merge_heartbeats(&received);
+            }
+            let _ = bodies.changed().await;
+        }
+    };
+    let others = (schedulers.iter()).filter(|scheduler| scheduler.key != node.key.public_key());
+    let urls = (others.map(|scheduler| &scheduler.url))
+        .chain(charter.replicas.iter().map(|replica| &replica.url));
+    join_all(Vec::from_iter(urls.map(send_to_peer))).await;
+}
+
+async fn probe_mirrors(node: &Node, charter: &Charter) {
+    let probe_mirror = async |url: &String| {
+        let url = node.config.url_overrides.resolve_url(url) + HAS_BLOBS_PATH;
+        loop {
+            let request = node.http.post(&url).timeout(REQUEST_TIMEOUT);
+            let request = request.body(encode(&Vec::<BlobId>::new()));
+            if fetch_bytes(request, MAX_RESPONSE_BYTES).await.is_ok() {
+                node.election.record_progress(Duty::QueryMirror);
+            }
+            sleep(PROBE_INTERVAL).await;
+        }
+    };
+    join_all(Vec::from_iter(
+        charter.services.mirror_urls.iter().map(probe_mirror),
+    ))
+    .await;
+    // A charter without mirrors has none to query.
+    loop {
+        node.election.record_progress(Duty::QueryMirror);
+        sleep(PROBE_INTERVAL).await;
+    }
+}
+
+/// An empty page proves nothing, because a replica that is cut off serves one too.
+async fn probe_log_forever(node: &Node) -> Infallible {
+    loop {
+        let applied_size = node.applied_size.subscribe();
+        if node
+            .log
+            .wait_until_applied(applied_size, REQUEST_TIMEOUT)
+            .await
+        {
+            // The driver thread must be alive too.
+            node.call(|_| ()).await;
+            node.election.record_progress(Duty::ReadLog);
+        }
+        sleep(PROBE_INTERVAL).await;
     }
 }

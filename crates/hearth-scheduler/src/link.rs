@@ -230,6 +230,16 @@ pub(crate) async fn fetch_estimates(
         .into())
 }
 
+/// Ends the dispatcher's side of a session, also when a new role cancels it.
+struct SessionGuard<'a>(&'a Node);
+
+impl Drop for SessionGuard<'_> {
+    fn drop(&mut self) {
+        self.0.planner_url.send_replace(None);
+        (self.0).send_command(|driver| driver.dispatcher.stop_redirecting());
+    }
+}
+
 /// Attaches this node's dispatcher to the planner at `url`, and returns why the session ended.
 pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
     let session = SystemTime::UNIX_EPOCH
@@ -248,8 +258,10 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
             MAX_LINK_BODY_BYTES,
         )
         .await
+        .inspect(|_| node.election.record_session_contact())
     };
     send_message(Message::Attach).await?;
+    let _guard = SessionGuard(node);
     tracing::info!("attached to the planner at {url}");
     node.planner_url.send_replace(Some(url.to_owned()));
     let (sender, mut receiver) = mpsc::unbounded_channel();
@@ -287,8 +299,5 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
         }
         anyhow::Ok(())
     };
-    let result = tokio::try_join!(send_reports, fetch_orders);
-    node.planner_url.send_replace(None);
-    node.send_command(|driver| driver.dispatcher.stop_redirecting());
-    result.map(drop)
+    tokio::try_join!(send_reports, fetch_orders).map(drop)
 }

@@ -1,6 +1,7 @@
 //! Reads the log into the state, and appends the planner's `Schedule` entries.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
@@ -8,9 +9,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_api::log::Rejection;
 use hearth_api::{Backoff, LogError, LogFollower};
-use hearth_core::{MAX_SCHEDULE_BYTES, Schedule, Signed, Submission};
+use hearth_core::{Charter, MAX_SCHEDULE_BYTES, Schedule, Signed, Submission};
+use hearth_planner::election::Duty;
 use tokio::sync::mpsc;
 
+use crate::election::PROBE_INTERVAL;
 use crate::node::Node;
 
 const STANDBY_DELAY: Duration = Duration::from_millis(50);
@@ -38,9 +41,21 @@ pub(crate) async fn follow_log_forever(node: &Node) -> Infallible {
             follower.fetch_page().await
         };
         let apply_page = async {
-            let size = node
-                .try_call(move |driver| driver.apply_page(&page).map(|()| driver.state.get_size()));
-            node.applied_size.send_replace(size.await);
+            let has_entries = !page.entries.is_empty();
+            let result = node.try_call(move |driver| {
+                driver.apply_page(&page)?;
+                Ok((driver.state.get_size(), driver.get_current_charter()))
+            });
+            let (size, charter) = result.await;
+            node.applied_size.send_replace(size);
+            let get_sequence =
+                |charter: &Option<Arc<Charter>>| charter.as_ref().map(|each| each.sequence);
+            if get_sequence(&charter) != get_sequence(&node.charter.borrow()) {
+                node.charter.send_replace(charter);
+            }
+            if has_entries {
+                node.election.record_progress(Duty::ReadLog);
+            }
         };
         ((), page) = tokio::join!(apply_page, fetch_next_page);
     }
@@ -71,6 +86,7 @@ pub(crate) async fn append_schedules_forever(
     mut schedules: mpsc::UnboundedReceiver<Schedule>,
 ) -> Infallible {
     let (mut pending, mut appends) = (Schedule::default(), FuturesUnordered::new());
+    let mut probe = Box::pin(probe_leader(node));
     loop {
         tokio::select! {
             Some(schedule) = schedules.recv() => {
@@ -80,6 +96,8 @@ pub(crate) async fn append_schedules_forever(
                 pending.abandoned_escalations.extend(schedule.abandoned_escalations);
             }
             Some(((), ())) = appends.next() => {}
+            // An empty append says nothing about one that is failing.
+            () = &mut probe, if appends.is_empty() => probe.set(probe_leader(node)),
             else => return std::future::pending().await,
         }
         while appends.len() < MAX_CONCURRENT_SCHEDULES && pending.count_items() > 0 {
@@ -92,6 +110,13 @@ pub(crate) async fn append_schedules_forever(
     }
 }
 
+async fn probe_leader(node: &Node) {
+    tokio::time::sleep(PROBE_INTERVAL).await;
+    if node.log.append_batch(&[]).await.is_ok() {
+        node.election.record_progress(Duty::AppendToLog);
+    }
+}
+
 async fn append_schedule(node: &Node, schedule: Schedule) {
     node.metrics
         .scheduled_actions
@@ -99,7 +124,9 @@ async fn append_schedule(node: &Node, schedule: Schedule) {
     let submission = Submission::Schedule(Signed::new(&node.network, &node.key, schedule));
     let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
     while let Err(error) = node.log.append(submission.clone()).await {
-        if !matches!(error, LogError::Rejected(Rejection::RateLimited)) {
+        if matches!(error, LogError::Rejected(Rejection::RateLimited)) {
+            node.election.record_progress(Duty::AppendToLog);
+        } else {
             tracing::warn!("cannot append a schedule: {:#}", anyhow::Error::from(error));
         }
         // The next planner schedules these actions itself.
@@ -108,6 +135,7 @@ async fn append_schedule(node: &Node, schedule: Schedule) {
         }
         backoff.wait().await;
     }
+    node.election.record_progress(Duty::AppendToLog);
 }
 
 #[cfg(test)]

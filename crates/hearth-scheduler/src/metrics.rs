@@ -1,6 +1,6 @@
 //! A scheduler node's Prometheus metrics.
 
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use hearth_api::status::NodeStatus;
 use hearth_io::Registry;
@@ -17,6 +17,7 @@ pub(crate) struct Metrics {
     pub scheduled_actions: Counter,
     pub takeovers: Counter,
     pub restored_outputs: Counter,
+    machine_count: AtomicU64,
     gauges: [Gauge; GAUGES.len()],
 }
 
@@ -84,7 +85,13 @@ impl Metrics {
         registry
     }
 
+    pub(crate) fn get_machine_count(&self) -> u64 {
+        self.machine_count.load(Relaxed)
+    }
+
     pub(crate) fn set_gauges(&self, status: &NodeStatus) {
+        self.machine_count
+            .store(status.online_machine_count, Relaxed);
         for ((_, _, get_value), gauge) in GAUGES.iter().zip(&self.gauges) {
             gauge.set(get_value(status) as i64);
         }

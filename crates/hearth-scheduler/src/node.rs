@@ -30,6 +30,9 @@ pub(crate) struct Node {
     pub http: reqwest::Client,
     pub log: LogClient,
     pub metrics: Arc<Metrics>,
+    pub election: election::SharedElection,
+    /// The current charter, once the log is replayed.
+    pub charter: watch::Sender<Option<Arc<Charter>>>,
     /// The number of log entries in the state.
     pub applied_size: watch::Sender<u64>,
     /// The planner that this node's dispatcher is attached to, if it is another node.
@@ -76,6 +79,8 @@ impl Node {
             key,
             http,
             metrics,
+            election: election::SharedElection::new(),
+            charter: watch::Sender::default(),
             applied_size: watch::Sender::default(),
             planner_url: watch::Sender::default(),
             encoded_estimates: watch::Sender::default(),
@@ -144,7 +149,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         () = serve_and_save => return Ok(()),
         never = log_tasks::follow_log_forever(&node) => match never {},
         never = log_tasks::append_schedules_forever(&node, schedule_receiver) => match never {},
-        never = election::choose_role_forever(&node) => match never {},
+        never = election::hold_elections_forever(&node) => match never {},
         never = estimates_file::save_estimates_forever(&node) => match never {},
         never = mirror_tasks::confirm_blobs_forever(&node, input_receiver, Replication::Available) => match never {},
         never = mirror_tasks::confirm_blobs_forever(&node, output_receiver, Replication::Complete) => match never {},

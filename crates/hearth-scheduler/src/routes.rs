@@ -9,6 +9,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::scheduler::{POLL_PATH, Poll, PollResponse};
 use hearth_api::status::{
     LoggedStatus, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseQuery, ReleaseStatus,
@@ -37,13 +38,12 @@ const REPORT_BURST: Duration = Duration::from_secs(4);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) fn create_router(node: Arc<Node>) -> Router {
-    let metrics = node.metrics.clone();
-    let monitoring = create_monitoring_router(metrics.create_registry(), move || {
-        metrics
-            .is_ready
-            .load(Relaxed)
-            .then_some(())
-            .ok_or_else(|| NOT_READY_MESSAGE.to_owned())
+    let health_node = node.clone();
+    let monitoring = create_monitoring_router(node.metrics.create_registry(), move || {
+        let is_ready = health_node.metrics.is_ready.load(Relaxed);
+        is_ready.then_some(()).ok_or(NOT_READY_MESSAGE)?;
+        health_node.election.check_duties()?;
+        Ok(health_node.election.check_planner_link()?)
     });
     let charged_until = Extension(Arc::new(Mutex::new(Instant::now())));
     Router::new()
@@ -55,6 +55,7 @@ pub(crate) fn create_router(node: Arc<Node>) -> Router {
             LINK_PATH,
             post(handle_link_request).layer(DefaultBodyLimit::max(MAX_REPORT_BYTES)),
         )
+        .route(HEARTBEATS_PATH, post(exchange_heartbeats))
         .route(ESTIMATES_PATH, post(get_estimates))
         .route(NODE_STATUS_PATH, get(get_node_status))
         .route(
@@ -90,6 +91,7 @@ async fn handle_poll(State(node): State<Arc<Node>>, Borsh(poll): Borsh<Signed<Po
 }
 
 async fn answer_poll(node: &Node, poll: Signed<Poll>) -> Result<PollResponse, HttpError> {
+    (node.election.check_planner_link()).map_err(HttpError::unavailable)?;
     poll.verify(&node.network).map_err(HttpError::forbidden)?;
     let mut guard = DisconnectGuard {
         node,
@@ -119,6 +121,13 @@ async fn handle_link_request(
             .map_err(|_| HttpError::unavailable("the session has ended")),
         None => Ok(Borsh(OrderBatch::default())),
     }
+}
+
+async fn exchange_heartbeats(
+    State(node): State<Arc<Node>>,
+    Borsh(heartbeat): Borsh<Signed<Heartbeat>>,
+) -> Borsh<Vec<Signed<Heartbeat>>> {
+    Borsh(node.merge_heartbeats(&[heartbeat]))
 }
 
 /// Only schedulers may read the estimates, which say whom the planner trusts.

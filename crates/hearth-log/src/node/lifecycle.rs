@@ -164,6 +164,7 @@ async fn open_node(
         read_permits: Arc::new(Semaphore::new(routes::MAX_CONCURRENT_READ_COUNT)),
         deferred_checkpoint: Arc::new(Semaphore::new(1)),
         buckets: Mutex::default(),
+        scheduler_heartbeats: Default::default(),
         metrics,
         failure: Mutex::default(),
         stop,

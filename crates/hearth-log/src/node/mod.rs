@@ -1,5 +1,6 @@
 //! A running replica: the state that its tasks and request handlers share.
 
+mod appends;
 mod applier;
 mod blobs;
 mod checkpoints;
@@ -25,6 +26,7 @@ use std::time::Duration;
 pub(crate) use applier::{apply_command, verify_commands};
 pub(crate) use blobs::{find_damaged_blobs, list_required_blobs};
 use error::NodeError;
+use hearth_api::heartbeat::HeartbeatTable;
 use hearth_blob::BlobDirectory;
 use hearth_consensus::{Consensus, Role};
 use hearth_core::{Charter, NetworkId};
@@ -75,6 +77,7 @@ struct Node {
     /// Held while a checkpoint beyond `size` waits for this replica to catch up.
     deferred_checkpoint: Arc<Semaphore>,
     buckets: Mutex<quota::Buckets>,
+    scheduler_heartbeats: HeartbeatTable,
     metrics: metrics::Metrics,
     /// The first storage failure. It cancels `stop`.
     failure: Mutex<Option<StoreError>>,

@@ -1,5 +1,6 @@
 //! Requests between replicas, over the consensus layer's authenticated transport.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ pub(super) enum PeerRequest {
         known_digest: [u8; 32],
         after: Option<BlobId>,
     },
+    /// The body of an append by the client at `address`, to `Vec<AppendResult>`.
+    Append { address: IpAddr, body: Vec<u8> },
 }
 
 impl Node {
@@ -73,6 +76,9 @@ pub(super) async fn handle_peer_request(node: Arc<Node>, body: Bytes) -> Result<
             known_digest,
             after,
         } => encode(&node.list_blobs(known_digest, after).await?),
+        PeerRequest::Append { address, body } => {
+            encode(&node.accept_forwarded_append(address, body).await?)
+        }
     };
     Ok(response.into())
 }

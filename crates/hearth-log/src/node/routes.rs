@@ -1,31 +1,27 @@
 //! The public HTTP API of [`hearth_api::log`] and C2SP tlog-tiles.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use axum::body::Body;
-use axum::extract::{ConnectInfo, DefaultBodyLimit, Path, Query, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{Extensions, HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH,
-    EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_APPEND_LENGTH, MAX_BODY_BYTES,
-    MAX_RECORD_QUERY_LENGTH, MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH,
-    REVOKED_KEYS_PATH, ReadQuery, ReplicaStatus, STATE_PATH, STATUS_PATH, SUBTREE_DEPTH,
-    SUBTREES_PATH,
+    EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_BODY_BYTES, MAX_RECORD_QUERY_LENGTH,
+    MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery,
+    ReplicaStatus, STATE_PATH, STATUS_PATH, SUBTREE_DEPTH, SUBTREES_PATH,
 };
-use hearth_consensus::Role;
-use hearth_core::{ActionId, Object, ObjectId, TrieLink};
+use hearth_core::{ActionId, Object, ObjectId, Signed, TrieLink};
 use hearth_io::{Borsh, HttpError};
 use hearth_tlog::{SignedCheckpoint, TileId, TileKind, split_bundle};
 use hearth_verify::Verdict;
 use serde_json::json;
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
-use super::round::Request;
 use super::{Node, NodeError};
 use crate::StoreError;
 
@@ -47,7 +43,8 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .quality(CompressionLevel::Fastest)
         .compress_when(is_bundle);
     Router::new()
-        .route(APPEND_PATH, post(append_submissions))
+        .route(APPEND_PATH, post(super::appends::handle_append))
+        .route(HEARTBEATS_PATH, post(exchange_heartbeats))
         .route(ENTRIES_PATH, get(get_entries))
         .route(CHECKPOINT_PATH, get(get_checkpoint))
         .route("/tile/{*path}", get(get_tile).layer(compression))
@@ -68,50 +65,13 @@ fn limit_wait(wait_ms: u64) -> Duration {
     Duration::from_millis(wait_ms.min(MAX_WAIT_MS))
 }
 
-async fn append_submissions(
+async fn exchange_heartbeats(
     State(node): NodeState,
-    ConnectInfo(client): ConnectInfo<SocketAddr>,
-    body: Body,
-) -> Result<Response, NodeError> {
-    let start_time = Instant::now();
-    let (body, address_permit) = node.address_limits.admit_body(client.ip(), body).await?;
-    let status = node.consensus.get_status();
-    if status.role != Role::Leader {
-        node.check_recovered()?;
-        return Err(NodeError::NotLeader {
-            leader_id: status.leader_id,
-        });
-    }
-    if body
-        .first_chunk()
-        .is_some_and(|length| u32::from_le_bytes(*length) as usize > MAX_APPEND_LENGTH)
-    {
-        return Err(HttpError::bad_request(format!(
-            "a request holds at most {MAX_APPEND_LENGTH} submissions"
-        ))
-        .into());
-    }
-    let overloaded = || NodeError::unavailable("the leader's append queue is full");
-    let queued_bytes = node
-        .queued_bytes
-        .clone()
-        .try_acquire_many_owned(body.len() as u32)
-        .map_err(|_| overloaded())?;
-    let submissions = borsh::from_slice(&body)
-        .map_err(|error| HttpError::bad_request(format!("malformed submissions: {error}")))?;
-    drop(body);
-    let (request, reply) = Request::new(submissions, queued_bytes, address_permit);
-    node.append_queue
-        .try_send(request)
-        .map_err(|_| overloaded())?;
-    let results = reply
-        .await
-        .map_err(|_| NodeError::unavailable("the replica is stopping"))??;
-    node.metrics.count_results(&results);
-    node.metrics
-        .append_seconds
-        .observe(start_time.elapsed().as_secs_f64());
-    Ok(Borsh(results).into_response())
+    Borsh(heartbeat): Borsh<Signed<Heartbeat>>,
+) -> Borsh<Vec<Signed<Heartbeat>>> {
+    let (charter, table) = (node.get_charter(), &node.scheduler_heartbeats);
+    table.insert_heartbeat(&node.network, &charter.services.schedulers, &heartbeat);
+    Borsh(table.list_heartbeats(&charter.services.schedulers))
 }
 
 async fn get_entries(

@@ -6,19 +6,22 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use hearth_api::log::{AppendResult, LEADER_HEADER};
-use hearth_api::{LogClient, LogError};
+use hearth_api::log::{AppendResult, LEADER_HEADER, STATUS_PATH};
+use hearth_api::{LogClient, LogError, UrlOverrides};
 use hearth_io::{Borsh, CancellationToken, ClientOptions, Listener, build_client};
+
+use crate::support::cluster::Cluster;
 
 #[derive(Clone, Copy)]
 enum Script {
     Silent,
     Unavailable,
+    Overloaded,
     Follow { leader_id: u64 },
     Lead { delay: Duration },
 }
 
-/// Returns a client and each replica's request count.
+/// Returns a client and each replica's count of requests other than probes.
 fn start_replicas(scripts: &[Script]) -> (LogClient, Vec<Arc<AtomicUsize>>) {
     let start = |&script: &Script| {
         let count = Arc::new(AtomicUsize::new(0));
@@ -27,6 +30,7 @@ fn start_replicas(scripts: &[Script]) -> (LogClient, Vec<Arc<AtomicUsize>>) {
             handler_count.fetch_add(1, SeqCst);
             match script {
                 Script::Unavailable => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+                Script::Overloaded => StatusCode::TOO_MANY_REQUESTS.into_response(),
                 Script::Silent => std::future::pending().await,
                 Script::Follow { leader_id } => (
                     StatusCode::MISDIRECTED_REQUEST,
@@ -39,12 +43,21 @@ fn start_replicas(scripts: &[Script]) -> (LogClient, Vec<Arc<AtomicUsize>>) {
                 }
             }
         };
+        let answer_probe = async move || {
+            if matches!(script, Script::Silent) {
+                std::future::pending::<()>().await;
+            }
+        };
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
         let url = listener.get_url();
-        tokio::spawn(listener.serve(
-            axum::Router::new().fallback(answer),
-            CancellationToken::new(),
-        ));
+        tokio::spawn(
+            listener.serve(
+                axum::Router::new()
+                    .route(STATUS_PATH, axum::routing::get(answer_probe))
+                    .fallback(answer),
+                CancellationToken::new(),
+            ),
+        );
         (url, count)
     };
     let (urls, counts): (Vec<_>, _) = scripts.iter().map(start).unzip();
@@ -87,6 +100,32 @@ async fn a_slow_leader_gets_the_request_once() {
     ]);
     log.append_batch(&[]).await.unwrap();
     assert_eq!(counts[2].load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn an_overloaded_leader_gets_the_request_again_only_after_a_backoff() {
+    let follower = Script::Follow { leader_id: 0 };
+    let (log, counts) = start_replicas(&[Script::Overloaded, follower, follower]);
+    let log = log.with_timeout(Duration::from_secs(1));
+    log.append_batch(&[]).await.unwrap_err();
+    // The delays are at least 125, 250 and 500 ms, and the last attempt is at the deadline.
+    assert!(counts[0].load(SeqCst) <= 5, "{counts:?}");
+}
+
+#[tokio::test]
+async fn a_follower_forwards_the_appends_of_a_client_that_cannot_reach_the_leader() {
+    let mut cluster = Cluster::start(3, Default::default()).await;
+    cluster.append_all(&cluster.network.create_setup(4)).await;
+    let silent_url = start_replicas(&[Script::Silent]).0.list_urls().remove(0);
+    let closed_url = cluster.urls[3].clone();
+    for (action, url) in (0..).zip([silent_url, closed_url]) {
+        let leader_url = cluster.urls[cluster.find_leader().await].clone();
+        let overrides = UrlOverrides([(leader_url, url)].into());
+        cluster.log = LogClient::new(cluster.http.clone(), &cluster.network.genesis, overrides);
+        cluster.accept_actions(action..action + 1).await;
+        cluster.wait_for_verdict(0, action, "accepted").await;
+    }
+    cluster.stop().await;
 }
 
 #[tokio::test]

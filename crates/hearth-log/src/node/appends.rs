@@ -1,0 +1,124 @@
+//! Admits appends to the leader's queue. A follower forwards those of a client that cannot reach
+//! the leader.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use axum::extract::{ConnectInfo, State};
+use axum::http::HeaderMap;
+use hearth_api::log::{AppendResult, MAX_APPEND_LENGTH, UNREACHABLE_HEADER};
+use hearth_consensus::{PeerError, Role};
+use hearth_io::{Borsh, HttpError, RequestError};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::peer::PeerRequest;
+use super::round::Request;
+use super::{Node, NodeError};
+
+/// The client's own timeout normally ends a forwarded request first.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) async fn handle_append(
+    State(node): State<Arc<Node>>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Borsh<Vec<AppendResult>>, NodeError> {
+    let (body, address_permit) = node.address_limits.admit_body(client.ip(), body).await?;
+    let unreachable_id =
+        (headers.get(UNREACHABLE_HEADER)).and_then(|value| value.to_str().ok()?.parse().ok());
+    let leader_id = node.consensus.get_status().leader_id;
+    let results = match leader_id.filter(|id| Some(*id) == unreachable_id && *id != node.id) {
+        Some(leader_id) => node.forward_append(leader_id, client.ip(), body).await,
+        None => node.queue_append(body, address_permit).await,
+    };
+    results.map(Borsh)
+}
+
+impl Node {
+    async fn forward_append(
+        &self,
+        leader_id: u64,
+        address: IpAddr,
+        body: Vec<u8>,
+    ) -> Result<Vec<AppendResult>, NodeError> {
+        self.check_recovered()?;
+        let _queued_bytes = self.reserve_queue_bytes(&body)?;
+        let request = hearth_core::encode(&PeerRequest::Append { address, body });
+        let mut statuses = self.consensus.watch_status();
+        tokio::select! {
+            result = self.consensus.call_peer(leader_id, request.into(), FORWARD_TIMEOUT) => match result {
+                Ok(response) => return borsh::from_slice(&response).map_err(NodeError::unavailable),
+                Err(PeerError::Request(RequestError::Status(error))) => return Err(error.into()),
+                Err(_) => {}
+            },
+            // A paused leader never answers.
+            _ = statuses.wait_for(|status| status.leader_id != Some(leader_id)) => {}
+        }
+        let leader_id = self.consensus.get_status().leader_id;
+        Err(NodeError::NotLeader { leader_id })
+    }
+
+    /// The request counts toward the limits of the client's `address`, not of the forwarder's.
+    pub(super) async fn accept_forwarded_append(
+        &self,
+        address: IpAddr,
+        body: Vec<u8>,
+    ) -> Result<Vec<AppendResult>, NodeError> {
+        let (body, address_permit) = self.address_limits.admit_body(address, body.into()).await?;
+        self.queue_append(body, address_permit).await
+    }
+
+    fn reserve_queue_bytes(&self, body: &[u8]) -> Result<OwnedSemaphorePermit, NodeError> {
+        (self
+            .queued_bytes
+            .clone()
+            .try_acquire_many_owned(body.len() as u32))
+        .map_err(|_| create_overload_error())
+    }
+
+    async fn queue_append(
+        &self,
+        body: Vec<u8>,
+        address_permit: Option<OwnedSemaphorePermit>,
+    ) -> Result<Vec<AppendResult>, NodeError> {
+        let start_time = Instant::now();
+        let status = self.consensus.get_status();
+        if status.role != Role::Leader {
+            self.check_recovered()?;
+            return Err(NodeError::NotLeader {
+                leader_id: status.leader_id,
+            });
+        }
+        match body.first_chunk().map(|length| u32::from_le_bytes(*length)) {
+            Some(0) if body.len() == size_of::<u32>() => return Ok(Vec::new()),
+            Some(length) if length as usize > MAX_APPEND_LENGTH => {
+                let message = format!("a request holds at most {MAX_APPEND_LENGTH} submissions");
+                return Err(HttpError::bad_request(message).into());
+            }
+            _ => {}
+        }
+        let queued_bytes = self.reserve_queue_bytes(&body)?;
+        let submissions = borsh::from_slice(&body)
+            .map_err(|error| HttpError::bad_request(format!("malformed submissions: {error}")))?;
+        drop(body);
+        let (request, reply) = Request::new(submissions, queued_bytes, address_permit);
+        self.append_queue
+            .try_send(request)
+            .map_err(|_| create_overload_error())?;
+        let results = reply
+            .await
+            .map_err(|_| NodeError::unavailable("the replica is stopping"))??;
+        self.metrics.count_results(&results);
+        self.metrics
+            .append_seconds
+            .observe(start_time.elapsed().as_secs_f64());
+        Ok(results)
+    }
+}
+
+fn create_overload_error() -> NodeError {
+    HttpError::overloaded("the append queue is full").into()
+}

@@ -1,0 +1,328 @@
+//! Which node plans. A planner keeps its role while it makes as much progress as any other node;
+//! without one, the first node of the charter among those that make the most takes over. Two planners
+//! at once cost repeated runs and nothing else, so no quorum is needed and one node is enough.
+//!
+//! A driver does the following on each node that has replayed the log:
+//! - Every [`HEARTBEAT_INTERVAL_MS`] it calls [`Election::handle_tick`], assumes the [`Role`], and
+//!   sends the heartbeat to the other nodes, directly and through the log's replicas.
+//! - It passes each heartbeat that it receives, its own included, to [`Election::handle_heartbeat`].
+//! - It exercises each [`Duty`] in any role, at least once a second, and reports each success.
+//! - It reports each answer in its session with a planner.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use hearth_api::heartbeat::Heartbeat;
+
+use crate::Millis;
+use crate::protocol::NodeIndex;
+
+pub const HEARTBEAT_INTERVAL_MS: Millis = 200;
+/// A node is lost after this long without a new heartbeat or an answer in a session.
+const NODE_TIMEOUT_MS: Millis = 1_500;
+/// A duty is stalled after this long without progress. It covers an election of the log's leader.
+const STALL_TIMEOUT_MS: Millis = 4_000;
+/// How long another node must do better before this one leaves the role to it. When a shared outage
+/// ends, every node recovers within this time.
+const HANDOVER_DELAY_MS: Millis = 2_000;
+/// A dispatcher releases its builders after this long without an answer from a live planner.
+const SESSION_SILENCE_TIMEOUT_MS: Millis = 3_000;
+
+/// What a node must be able to do in order to plan, the least important first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Duty {
+    /// Some mirror answers.
+    QueryMirror,
+    /// The log's leader answers an append, directly or through another replica.
+    AppendToLog,
+    /// The node applies the log's new entries, or learns that there are none.
+    ReadLog,
+}
+
+impl Duty {
+    pub const ALL: [Self; 3] = [Self::QueryMirror, Self::AppendToLog, Self::ReadLog];
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Planner,
+    /// The node keeps a session with the planner on that node.
+    Dispatcher(NodeIndex),
+    /// The node waits for a planner.
+    Standby,
+}
+
+#[derive(Debug)]
+struct Peer {
+    heartbeat: Heartbeat,
+    contact_at: Millis,
+}
+
+#[derive(Debug)]
+pub struct Election {
+    node: NodeIndex,
+    node_count: usize,
+    role: Role,
+    sequence: u64,
+    peers: BTreeMap<NodeIndex, Peer>,
+    progress_times: [Millis; Duty::ALL.len()],
+    /// Since when another node has had fewer stalled duties.
+    outranked_since: Option<Millis>,
+    /// When the role changed, or the planner last answered in the session.
+    session_contact_at: Millis,
+    tick_at: Millis,
+    /// When this process started, or resumed after a pause.
+    resumed_at: Millis,
+}
+
+impl Election {
+    /// `node_count` is the number of the charter's schedulers.
+    pub fn new(now: Millis, node: NodeIndex, node_count: usize) -> Self {
+        Self {
+            node,
+            node_count,
+            role: Role::Standby,
+            sequence: 0,
+            peers: BTreeMap::new(),
+            progress_times: [now; Duty::ALL.len()],
+            outranked_since: None,
+            session_contact_at: now,
+            tick_at: now,
+            resumed_at: now,
+        }
+    }
+
+    pub fn record_progress(&mut self, now: Millis, duty: Duty) {
+        self.progress_times[duty as usize] = now;
+    }
+
+    /// Notes that the planner answered this node's dispatcher.
+    pub fn record_session_contact(&mut self, now: Millis) {
+        self.session_contact_at = now;
+        if let Role::Dispatcher(node) = self.role
+            && let Some(peer) = self.peers.get_mut(&node)
+        {
+            peer.contact_at = now;
+        }
+    }
+
+    /// Heartbeats may be lost, repeated and reordered. A node that has restarted continues after the
+    /// sequence of its own last heartbeat, so that one must be relayed to it.
+    pub fn handle_heartbeat(&mut self, now: Millis, node: NodeIndex, heartbeat: Heartbeat) {
+        if node == self.node {
+            self.sequence = self.sequence.max(heartbeat.sequence);
+        } else if (self.peers.get(&node))
+            .is_none_or(|peer| peer.heartbeat.sequence < heartbeat.sequence)
+        {
+            let contact_at = now;
+            self.peers.insert(
+                node,
+                Peer {
+                    heartbeat,
+                    contact_at,
+                },
+            );
+        }
+    }
+
+    /// Returns the role to assume and the heartbeat to send. `machine_count` is the number of online
+    /// machines that this node's planner knows.
+    pub fn handle_tick(&mut self, now: Millis, machine_count: u64) -> (Role, Heartbeat) {
+        if now >= std::mem::replace(&mut self.tick_at, now) + NODE_TIMEOUT_MS {
+            (self.resumed_at, self.outranked_since) = (now, None);
+        }
+        let has_just_resumed = now < self.resumed_at + NODE_TIMEOUT_MS;
+        let peers = Vec::from_iter(
+            (self.peers.iter())
+                .filter(|(_, peer)| now < peer.contact_at + NODE_TIMEOUT_MS)
+                .map(|(node, peer)| (*node, peer.heartbeat)),
+        );
+        let stalled_duties =
+            (self.list_stalled_duties(now)).fold(0, |bits, duty| bits | 1 << duty as u8);
+        let is_outranked = (peers.iter()).any(|(_, peer)| peer.stalled_duties < stalled_duties);
+        self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
+        self.sequence = self.sequence.saturating_add(1);
+        let mut heartbeat = Heartbeat {
+            sequence: self.sequence,
+            is_planner: self.role == Role::Planner,
+            is_eligible: (self.outranked_since).is_none_or(|time| now < time + HANDOVER_DELAY_MS),
+            stalled_duties,
+            // After a pause the count is outdated, and must not displace a successor.
+            machine_count: if has_just_resumed { 0 } else { machine_count },
+        };
+        // Silence proves nothing until this node has listened for a whole timeout.
+        let may_miss_planner = has_just_resumed && peers.len() + 1 < self.node_count;
+        let role = match choose_planner(peers.into_iter().chain([(self.node, heartbeat)])) {
+            Some((node, chosen)) if node != self.node && chosen.is_planner => {
+                Role::Dispatcher(node)
+            }
+            _ if may_miss_planner => self.role,
+            Some((node, _)) if node == self.node => Role::Planner,
+            _ => Role::Standby,
+        };
+        if std::mem::replace(&mut self.role, role) != role {
+            self.session_contact_at = now;
+        }
+        heartbeat.is_planner = role == Role::Planner;
+        (role, heartbeat)
+    }
+
+    /// The node is unhealthy while any duty is stalled.
+    pub fn list_stalled_duties(&self, now: Millis) -> impl Iterator<Item = Duty> {
+        (Duty::ALL.into_iter())
+            .filter(move |duty| now >= self.progress_times[*duty as usize] + STALL_TIMEOUT_MS)
+    }
+
+    /// Whether a planner is alive that this node cannot reach. The node then refuses polls, so that
+    /// its builders move to a node that gets orders.
+    pub fn is_cut_from_planner(&self, now: Millis) -> bool {
+        matches!(self.role, Role::Dispatcher(_))
+            && now >= self.session_contact_at + SESSION_SILENCE_TIMEOUT_MS
+    }
+}
+
+/// Of two planners, the one with more machines stays. The other was on the smaller side of a
+/// partition, where it took most of the fleet for lost and learned that as failures.
+fn choose_planner(
+    nodes: impl Iterator<Item = (NodeIndex, Heartbeat)>,
+) -> Option<(NodeIndex, Heartbeat)> {
+    nodes
+        .filter(|(_, heartbeat)| heartbeat.is_eligible)
+        .max_by_key(|(node, heartbeat)| {
+            (
+                heartbeat.is_planner.then_some(heartbeat.machine_count),
+                Reverse(heartbeat.stalled_duties),
+                Reverse(*node),
+            )
+        })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Three nodes whose heartbeats arrive one tick late.
+    struct Group {
+        now: Millis,
+        elections: [Election; 3],
+        machine_counts: [u64; 3],
+        stalled_duties: Vec<(usize, Duty)>,
+        paused_node: Option<usize>,
+        isolated_node: Option<usize>,
+        takeover_count: usize,
+    }
+
+    impl Group {
+        fn start() -> Self {
+            let mut group = Self {
+                now: 0,
+                elections: [0, 1, 2].map(|node| Election::new(0, node, 3)),
+                machine_counts: [10; 3],
+                stalled_duties: Vec::new(),
+                paused_node: None,
+                isolated_node: None,
+                takeover_count: 0,
+            };
+            assert_eq!(group.run_for(3 * HEARTBEAT_INTERVAL_MS), [0]);
+            group
+        }
+
+        /// Returns the planners at the end.
+        fn run_for(&mut self, duration_ms: Millis) -> Vec<usize> {
+            let nodes = Vec::from_iter((0..3).filter(|node| Some(*node) != self.paused_node));
+            for _ in 0..duration_ms / HEARTBEAT_INTERVAL_MS {
+                self.now += HEARTBEAT_INTERVAL_MS;
+                let mut heartbeats = Vec::new();
+                for &node in &nodes {
+                    let election = &mut self.elections[node];
+                    for duty in Duty::ALL {
+                        if !self.stalled_duties.contains(&(node, duty)) {
+                            election.record_progress(self.now, duty);
+                        }
+                    }
+                    let was_planner = election.role == Role::Planner;
+                    let (_, heartbeat) = election.handle_tick(self.now, self.machine_counts[node]);
+                    self.takeover_count += usize::from(heartbeat.is_planner && !was_planner);
+                    heartbeats.push((node, heartbeat));
+                }
+                heartbeats.retain(|(node, _)| Some(*node) != self.isolated_node);
+                for &(receiver, _) in &heartbeats {
+                    for &(sender, heartbeat) in &heartbeats {
+                        self.elections[receiver].handle_heartbeat(
+                            self.now,
+                            sender as NodeIndex,
+                            heartbeat,
+                        );
+                    }
+                }
+            }
+            Vec::from_iter(
+                nodes
+                    .into_iter()
+                    .filter(|node| self.elections[*node].role == Role::Planner),
+            )
+        }
+    }
+
+    #[test]
+    fn a_planner_with_a_stalled_duty_hands_over_to_a_node_that_has_none() {
+        for duty in Duty::ALL {
+            let mut group = Group::start();
+            group.stalled_duties = vec![(0, duty), (1, duty)];
+            assert_eq!(group.run_for(7_000), [2]);
+            assert!(group.elections[0].list_stalled_duties(group.now).eq([duty]));
+            group.stalled_duties.clear();
+            assert_eq!(group.run_for(60_000), [2]);
+            assert_eq!(group.takeover_count, 2);
+        }
+    }
+
+    #[test]
+    fn a_shared_outage_causes_no_handover() {
+        let mut group = Group::start();
+        group.stalled_duties = Vec::from_iter((0..3).map(|node| (node, Duty::AppendToLog)));
+        group.run_for(60_000);
+        group.stalled_duties.truncate(1);
+        group.run_for(1_600);
+        group.stalled_duties.clear();
+        assert_eq!((group.run_for(10_000), group.takeover_count), (vec![0], 1));
+    }
+
+    #[test]
+    fn a_paused_planner_is_replaced_and_does_not_displace_its_successor() {
+        let mut group = Group::start();
+        (group.machine_counts[0], group.paused_node) = (100, Some(0));
+        assert_eq!(group.run_for(2_000), [1]);
+        group.paused_node = None;
+        assert_eq!((group.run_for(10_000), group.takeover_count), (vec![1], 2));
+    }
+
+    #[test]
+    fn a_paused_or_restarted_dispatcher_does_not_take_over() {
+        let mut group = Group::start();
+        group.paused_node = Some(1);
+        group.run_for(60_000);
+        group.paused_node = None;
+        group.elections[2] = Election::new(group.now, 2, 3);
+        assert_eq!((group.run_for(10_000), group.takeover_count), (vec![0], 1));
+    }
+
+    #[test]
+    fn the_planner_with_more_machines_stays_after_a_partition() {
+        let mut group = Group::start();
+        (group.machine_counts, group.isolated_node) = ([800, 1_700, 0], Some(0));
+        assert_eq!(group.run_for(5_000), [0, 1]);
+        group.isolated_node = None;
+        assert_eq!(group.run_for(1_000), [1]);
+    }
+
+    #[test]
+    fn a_dispatcher_that_cannot_reach_a_live_planner_releases_its_builders() {
+        let mut group = Group::start();
+        assert_eq!(group.run_for(SESSION_SILENCE_TIMEOUT_MS), [0]);
+        let election = &mut group.elections[1];
+        assert!(election.is_cut_from_planner(group.now));
+        election.record_session_contact(group.now);
+        assert!(!election.is_cut_from_planner(group.now));
+    }
+}
