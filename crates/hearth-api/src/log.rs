@@ -136,11 +136,22 @@ pub struct LogState {
     pub releases: BTreeMap<ChannelName, (u64, Signed<Release>)>,
 }
 
+impl LogState {
+    /// The caller has verified the amendments.
+    pub fn derive_domains(&self, genesis: &hearth_core::Charter) -> hearth_core::TrustDomains {
+        let mut domains = hearth_core::TrustDomains::new(genesis);
+        for amendment in &self.amendments {
+            domains.apply_change(&amendment.body.change);
+        }
+        domains
+    }
+}
+
 /// Every entry about one action under a cosigned checkpoint.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ActionHistory {
     pub checkpoint_size: u64,
-    /// The preimage of the id of a scheduled version 2 action.
+    /// The preimage of the id of a scheduled action after version 1.
     pub spec: Option<hearth_core::ActionSpec>,
     /// The action's schedule, seed, records and bindings with their leaf indexes,
     /// in log order. It is empty for an action that is not scheduled.

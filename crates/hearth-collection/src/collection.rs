@@ -1,11 +1,12 @@
 //! A validated set of recipes, with its release trie and the locations of its sources.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use hearth_core::{
     BlobId, MAX_PACKAGE_BYTES, Object, ObjectId, ObjectSource, Package, PackageName, TrieLink,
-    build_trie,
+    TrustDomain, build_trie,
 };
 use hearth_state::{GraphError, PackageGraph};
 use rayon::prelude::*;
@@ -68,6 +69,20 @@ impl Collection {
             root,
             sources: HashMap::new(),
         })
+    }
+
+    /// Returns the collection as a channel in `domain` releases it. Only then are its ids those of
+    /// that channel.
+    pub fn to_domain(&self, domain: TrustDomain) -> Result<Cow<'_, Self>, CollectionError> {
+        let packages = self.graph.get_packages();
+        if (packages.iter()).all(|each| each.recipe.get_domain() == Some(domain)) {
+            return Ok(Cow::Borrowed(self));
+        }
+        let packages = packages.iter().map(|each| each.package.to_domain(domain));
+        Ok(Cow::Owned(Self {
+            sources: self.sources.clone(),
+            ..Self::from_packages(packages)?
+        }))
     }
 
     /// Says where the bytes of a source blob are.

@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use hearth_api::log::{Receipt, Rejection};
 use hearth_api::status::{Regressions, StatusClient};
 use hearth_api::{LogClient, LogError, UrlOverrides};
 use hearth_core::{
     Advisory, BlobRef, ChannelName, Charter, Format, NetworkId, Object, ObjectBatch, OperatorId,
     OperatorName, PackageName, Platform, PublicKey, Release, SecretKey, Signed, Submission,
-    TrieLink,
+    TrieLink, TrustDomain,
 };
 use hearth_transfer::{UploadAuthorization, UploadError, Uploader};
 use rayon::prelude::*;
@@ -52,8 +52,14 @@ pub enum PublishError {
     MessageTooLong(usize),
     #[error("channel {0} has no release")]
     NoRelease(ChannelName),
-    #[error("the latest release of channel {0} has format version 1, which is no longer written")]
+    #[error(
+        "the latest release of channel {0} has an older format version, which is no longer written"
+    )]
     OldFormat(ChannelName),
+    #[error(
+        "the latest release of channel {from} is in another trust domain than channel {to}, so they share no builds"
+    )]
+    OtherDomain { from: ChannelName, to: ChannelName },
     #[error("channel {channel} is at release {actual}, not at release {expected}")]
     Conflict {
         channel: ChannelName,
@@ -121,6 +127,7 @@ pub struct Publisher {
 /// What a publication reads from the log before it writes.
 struct ChannelHead {
     charter: Charter,
+    domain: TrustDomain,
     /// The platforms on which some operator has a weight.
     platforms: BTreeSet<Platform>,
     state: hearth_api::log::LogState,
@@ -151,10 +158,10 @@ impl Publisher {
         collection: &Collection,
         options: &PublishOptions,
     ) -> Result<Publication, PublishError> {
-        let (head, objects) = futures::try_join!(
-            self.fetch_head(options),
-            list_missing_objects(&self.log, collection).map_err(PublishError::from),
-        )?;
+        let head = self.fetch_head(options).await?;
+        let collection = &*(collection.to_domain(head.domain))
+            .map_err(|error| PublishError::InvalidRelease(error.to_string()))?;
+        let objects = list_missing_objects(&self.log, collection).await?;
         let recipes: Vec<_> = (objects.iter())
             .filter_map(|object| match object {
                 Object::Package(package) => Some(&package.recipe),
@@ -219,8 +226,14 @@ impl Publisher {
                 actual: source.sequence,
             });
         }
-        if source.format == Format::V1 {
+        if source.format != Format::LATEST {
             return Err(PublishError::OldFormat(source_channel.clone()));
+        }
+        if source.domain != Some(head.domain) {
+            return Err(PublishError::OtherDomain {
+                from: source_channel.clone(),
+                to: options.channel.clone(),
+            });
         }
         if !allows_regressions {
             let client = StatusClient::new(self.http.clone(), &self.genesis, &head.charter);
@@ -263,9 +276,9 @@ impl Publisher {
         }
         let (charter, roster, state) = self.log.fetch_heads(&self.genesis).await?;
         let (channel, key) = (options.channel.clone(), self.key.public_key());
-        if !charter.channels.contains_key(&channel) {
+        let Some(domain) = state.derive_domains(&self.genesis).get_domain(&channel) else {
             return Err(PublishError::UnknownChannel(channel));
-        }
+        };
         if !charter.is_publisher(&channel, &key) {
             return Err(PublishError::NotPublisher { channel, key });
         }
@@ -282,6 +295,7 @@ impl Publisher {
         };
         Ok(ChannelHead {
             charter,
+            domain,
             platforms: roster
                 .operators
                 .iter()
@@ -376,7 +390,7 @@ impl Publisher {
             .as_secs();
         let lifetime_seconds = options.lifetime.as_secs();
         let is_equivalent = |release: &Release| {
-            release.root == root
+            (release.domain, release.root) == (Some(head.domain), root)
                 && release.reference_operator == head.reference_operator
                 && release.expires_at > now.saturating_add(lifetime_seconds / 2)
         };
@@ -387,7 +401,8 @@ impl Publisher {
         }
         let previous_sequence = previous.map_or(0, |(_, release)| release.body.sequence);
         let release = Release {
-            format: Format::V2,
+            format: Format::LATEST,
+            domain: Some(head.domain),
             channel: options.channel.clone(),
             sequence: previous_sequence + 1,
             expires_at: now.saturating_add(lifetime_seconds),

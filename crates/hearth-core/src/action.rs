@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::encoding::hash_in_v2_domain;
+use crate::encoding::{hash_in_format, hash_in_v2_domain};
 use crate::{
     ActionId, ClosureId, Content, DependencyKind, DerivationId, Format, ObjectId, OutputName,
     OutputRef, PackageName, Recipe, hash_in_domain, v1,
@@ -58,7 +58,7 @@ impl ActionSpec {
     pub fn compute_id(&self, recipe: &Recipe) -> ActionId {
         match recipe.get_format() {
             Format::V1 => v1::ActionDigest::new(self).compute_action_id(&recipe.platform),
-            Format::V2 => ActionId(hash_in_v2_domain("action", self)),
+            format => ActionId(hash_in_format("action", format, self)),
         }
     }
 
@@ -72,7 +72,7 @@ impl ActionSpec {
         let runtime_dependencies = (recipe.dependencies.values().zip(&self.inputs))
             .filter_map(|(kind, input)| (*kind == DependencyKind::Runtime).then_some(*input));
         ClosureNode {
-            format: recipe.get_format(),
+            format: recipe.get_format().to_result_format(),
             name: recipe.name.clone(),
             output: output.clone(),
             content,

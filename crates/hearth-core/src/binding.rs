@@ -45,7 +45,7 @@ impl Binding {
         let outputs = (self.outputs.iter())
             .filter_map(|(name, content)| Some((name.clone(), content.get_blob()?)));
         Record {
-            format,
+            format: format.to_result_format(),
             action: self.action,
             level: self.level,
             outcome: Outcome::Success {

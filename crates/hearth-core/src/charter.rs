@@ -53,13 +53,13 @@ pub struct DrawPolicy {
 pub const MAX_DRAWS_PER_DERIVATION: u32 = 2;
 
 impl DrawPolicy {
-    /// Returns the policy for one draw of an action of `format`. The draws of a version 2
-    /// derivation share `max_forgery_risk`.
+    /// Returns the policy for one draw of an action of `format`. From version 2 on, the draws of
+    /// a derivation share `max_forgery_risk`.
     #[must_use]
     pub fn to_single_draw(self, format: Format) -> Self {
         match format {
             Format::V1 => self,
-            Format::V2 => Self {
+            Format::V2 | Format::V3 => Self {
                 max_forgery_risk: self.max_forgery_risk / f64::from(MAX_DRAWS_PER_DERIVATION),
                 ..self
             },
@@ -152,6 +152,12 @@ pub enum CharterChange {
         keys: BTreeSet<PublicKey>,
     },
     Services(Services),
+    /// Moves `channel` to the trust domain of `joins`, which must have the same publishers, or else
+    /// to a new domain.
+    Domain {
+        channel: ChannelName,
+        joins: Option<ChannelName>,
+    },
 }
 
 /// A link in the chain of charters.
@@ -220,7 +226,9 @@ impl Charter {
                 threshold: self.get_majority() as u32,
                 keys: self.replicas.iter().map(|replica| replica.key).collect(),
             },
-            CharterChange::Publishers { channel, .. } if self.channels.contains_key(channel) => {
+            CharterChange::Publishers { channel, .. } | CharterChange::Domain { channel, .. }
+                if self.channels.contains_key(channel) =>
+            {
                 let keys = self.channels[channel].clone();
                 Quorum {
                     threshold: (keys.len() as u32).div_ceil(2),
@@ -258,9 +266,30 @@ impl Charter {
                 next.channels.insert(channel, keys);
             }
             CharterChange::Services(services) => next.services = services,
+            CharterChange::Domain { channel, joins } => {
+                self.check_domain_change(&channel, joins.as_ref().unwrap_or(&channel))?;
+            }
         }
         next.validate()?;
         Ok(next)
+    }
+
+    /// With equal keys, the signatures of `channel`'s publishers are also those of the joined domain's.
+    fn check_domain_change(
+        &self,
+        channel: &ChannelName,
+        joins: &ChannelName,
+    ) -> Result<(), CharterError> {
+        let get_keys = |name| {
+            (self.channels.get(name))
+                .ok_or_else(|| CharterError::Invalid(format!("there is no channel {name}")))
+        };
+        if get_keys(channel)? != get_keys(joins)? {
+            return Err(CharterError::Invalid(format!(
+                "channels {channel} and {joins} cannot share a trust domain, because their publisher keys differ"
+            )));
+        }
+        Ok(())
     }
 
     /// Checks that every role has a holder and that no key is weak or counted twice.

@@ -6,10 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The first byte of every stored value and log leaf.
 const ENCODING_VERSION: u8 = 1;
-/// Starts a version 2 value whose version 1 form starts with the length of a name.
-const V2_PREFIX: [u8; 4] = [2, 0, 0, 0x80];
 
-/// The version of one entry type, hash domain or signature domain. Version 1 is only read.
+/// The version of one entry type, hash domain or signature domain. Only the newest version of
+/// each is written.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
@@ -17,6 +16,8 @@ const V2_PREFIX: [u8; 4] = [2, 0, 0, 0x80];
 pub enum Format {
     V1 = 1,
     V2 = 2,
+    /// Only recipes, releases and action ids have this version.
+    V3 = 3,
 }
 
 impl serde::Serialize for Format {
@@ -26,22 +27,37 @@ impl serde::Serialize for Format {
 }
 
 impl Format {
+    /// The format of every new recipe, release and action.
+    pub const LATEST: Self = Self::V3;
+
+    /// Returns the format of the records and the closures of an action of this format.
+    #[must_use]
+    pub fn to_result_format(self) -> Self {
+        self.min(Self::V2)
+    }
+
+    /// Starts a value whose version 1 form starts with the length of a name.
+    fn get_prefix(self) -> [u8; 4] {
+        [self as u8, 0, 0, 0x80]
+    }
+
     pub(crate) fn write_prefix(self, writer: &mut impl Write) -> io::Result<()> {
         match self {
             Self::V1 => Ok(()),
-            Self::V2 => writer.write_all(&V2_PREFIX),
+            Self::V2 | Self::V3 => writer.write_all(&self.get_prefix()),
         }
     }
 
     /// Returns the format of the next value, and a reader of that value's fields.
     pub(crate) fn read_prefix(reader: &mut impl Read) -> io::Result<(Self, impl Read)> {
         let mut first_bytes = io::Cursor::new(<[u8; 4]>::deserialize_reader(reader)?);
-        let mut format = Self::V1;
-        if *first_bytes.get_ref() == V2_PREFIX {
-            first_bytes.set_position(V2_PREFIX.len() as u64);
-            format = Self::V2;
+        let format = [Self::V2, Self::V3]
+            .into_iter()
+            .find(|format| format.get_prefix() == *first_bytes.get_ref());
+        if format.is_some() {
+            first_bytes.set_position(first_bytes.get_ref().len() as u64);
         }
-        Ok((format, first_bytes.chain(reader)))
+        Ok((format.unwrap_or(Self::V1), first_bytes.chain(reader)))
     }
 }
 
@@ -102,11 +118,19 @@ pub(crate) fn encode_in_domain<T: BorshSerialize + ?Sized>(
 
 /// Hashes `value` under version 1 of `domain`. No input can equal a NAR, which starts with the byte 13.
 pub fn hash_in_domain<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> [u8; 32] {
-    blake3::hash(&encode_in_domain(domain, Format::V1, value)).into()
+    hash_in_format(domain, Format::V1, value)
 }
 
 pub(crate) fn hash_in_v2_domain<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> [u8; 32] {
-    blake3::hash(&encode_in_domain(domain, Format::V2, value)).into()
+    hash_in_format(domain, Format::V2, value)
+}
+
+pub(crate) fn hash_in_format<T: BorshSerialize + ?Sized>(
+    domain: &str,
+    format: Format,
+    value: &T,
+) -> [u8; 32] {
+    blake3::hash(&encode_in_domain(domain, format, value)).into()
 }
 
 fn append_encoding<T: BorshSerialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::hash_in_v2_domain;
-use crate::{Format, ObjectId, Recipe, RecipeFormat, TrieLeaf};
+use crate::{Format, ObjectId, Recipe, RecipeFormat, TrieLeaf, TrustDomain};
 
 /// The maximum encoded size of a package, so that it fits in one log entry.
 pub const MAX_PACKAGE_BYTES: usize = 64_000;
@@ -74,7 +74,21 @@ impl Package {
         let recipe_id = self.recipe.compute_id();
         match self.recipe.get_format() {
             Format::V1 => recipe_id,
-            Format::V2 => ObjectId(hash_in_v2_domain("package", &(recipe_id, &self.metadata))),
+            Format::V2 | Format::V3 => {
+                ObjectId(hash_in_v2_domain("package", &(recipe_id, &self.metadata)))
+            }
+        }
+    }
+
+    /// Returns this package in the latest format, for a release in `domain`.
+    #[must_use]
+    pub fn to_domain(&self, domain: TrustDomain) -> Self {
+        Self {
+            recipe: Arc::new(Recipe {
+                format: RecipeFormat::V3 { domain },
+                ..Recipe::clone(&self.recipe)
+            }),
+            metadata: self.metadata.clone(),
         }
     }
 
@@ -101,7 +115,7 @@ impl BorshSerialize for Package {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         match self.recipe.get_format() {
             Format::V1 => self.recipe.serialize(writer),
-            Format::V2 => (&self.recipe, &self.metadata).serialize(writer),
+            Format::V2 | Format::V3 => (&self.recipe, &self.metadata).serialize(writer),
         }
     }
 }
@@ -109,7 +123,7 @@ impl BorshSerialize for Package {
 impl BorshDeserialize for Package {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut package = Self::from(Recipe::deserialize_reader(reader)?);
-        if package.recipe.get_format() == Format::V2 {
+        if package.recipe.get_format() != Format::V1 {
             package.metadata = Metadata::deserialize_reader(reader)?;
         }
         Ok(package)

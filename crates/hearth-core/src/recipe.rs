@@ -5,10 +5,10 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encoding::hash_in_v2_domain;
+use crate::encoding::hash_in_format;
 use crate::{
     BlobRef, Format, MAX_OUTPUT_COUNT, ObjectId, OutputName, OutputRef, PackageName, Platform,
-    SandboxProfile, SourceName, TriePath, hash_in_domain, v1,
+    SandboxProfile, SourceName, TriePath, TrustDomain, v1,
 };
 
 /// The log records no build times, so the expected time is a guess from the size of the sources.
@@ -42,6 +42,10 @@ pub enum RecipeFormat {
         description: String,
     },
     V2,
+    /// Through the recipe's id, the domain is part of each derivation id and action id.
+    V3 {
+        domain: TrustDomain,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -142,10 +146,13 @@ pub enum NondeterminismCause {
 }
 
 impl Recipe {
-    /// Returns a recipe for the host's platform, without dependencies and with only `out`.
+    /// Returns a recipe for the host's platform and a network's first trust domain, without
+    /// dependencies and with only `out`.
     pub fn new(name: PackageName, version: impl Into<String>, job: Job) -> Self {
         Self {
-            format: RecipeFormat::V2,
+            format: RecipeFormat::V3 {
+                domain: TrustDomain::default(),
+            },
             name,
             version: version.into(),
             platform: Platform::get_host(),
@@ -161,14 +168,20 @@ impl Recipe {
         match self.format {
             RecipeFormat::V1 { .. } => Format::V1,
             RecipeFormat::V2 => Format::V2,
+            RecipeFormat::V3 { .. } => Format::V3,
+        }
+    }
+
+    /// Returns `None` before format version 3.
+    pub fn get_domain(&self) -> Option<TrustDomain> {
+        match self.format {
+            RecipeFormat::V1 { .. } | RecipeFormat::V2 => None,
+            RecipeFormat::V3 { domain } => Some(domain),
         }
     }
 
     pub fn compute_id(&self) -> ObjectId {
-        ObjectId(match self.get_format() {
-            Format::V1 => hash_in_domain("recipe", self),
-            Format::V2 => hash_in_v2_domain("recipe", self),
-        })
+        ObjectId(hash_in_format("recipe", self.get_format(), self))
     }
 
     pub fn compute_path(&self) -> TriePath {
@@ -250,7 +263,10 @@ impl BorshSerialize for Recipe {
         if let RecipeFormat::V1 { description } = &self.format {
             return v1::write_recipe(self, description, writer);
         }
-        Format::V2.write_prefix(writer)?;
+        self.get_format().write_prefix(writer)?;
+        if let Some(domain) = self.get_domain() {
+            domain.serialize(writer)?;
+        }
         (&self.name, &self.version, &self.platform, self.retry).serialize(writer)?;
         (
             &self.dependencies,
@@ -265,11 +281,15 @@ impl BorshSerialize for Recipe {
 impl BorshDeserialize for Recipe {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (format, ref mut reader) = Format::read_prefix(reader)?;
-        if format == Format::V1 {
-            return v1::read_recipe(reader);
-        }
+        let format = match format {
+            Format::V1 => return v1::read_recipe(reader),
+            Format::V2 => RecipeFormat::V2,
+            Format::V3 => RecipeFormat::V3 {
+                domain: BorshDeserialize::deserialize_reader(reader)?,
+            },
+        };
         Ok(Self {
-            format: RecipeFormat::V2,
+            format,
             name: BorshDeserialize::deserialize_reader(reader)?,
             version: BorshDeserialize::deserialize_reader(reader)?,
             platform: BorshDeserialize::deserialize_reader(reader)?,

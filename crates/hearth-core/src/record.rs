@@ -62,7 +62,8 @@ impl Outcome {
 /// What a builder key signs.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, serde::Serialize)]
 pub struct Record {
-    /// That of the action's recipe. A version 1 record has level `Base` and only the output `out`.
+    /// [`Format::to_result_format`] of the action's recipe. A version 1 record
+    /// has level `Base` and only the output `out`.
     pub format: Format,
     pub action: ActionId,
     pub level: Level,

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ChannelName, Format, ObjectId, OperatorId, Package, PackageName, Signable, TrieLink, TrieNode,
+    ChannelName, Format, ObjectId, OperatorId, Package, PackageName, Recipe, Signable, TrieLink,
+    TrieNode, TrustDomain,
 };
 
 /// The maximum total encoded size of the objects in an [`ObjectBatch`].
@@ -17,6 +18,8 @@ pub const MAX_OBJECT_BATCH_BYTES: usize = 65_000;
 pub struct Release {
     /// The format of the trie and of every package in it.
     pub format: Format,
+    /// That of the channel and of every package. It is `None` exactly before format version 3.
+    pub domain: Option<TrustDomain>,
     pub channel: ChannelName,
     /// One more than the channel's previous release. The first is 1.
     pub sequence: u64,
@@ -44,11 +47,19 @@ impl Release {
     pub fn get_trie(&self) -> (Format, TrieLink) {
         (self.format, self.root)
     }
+
+    /// Whether `recipe` has the format and the trust domain of this release.
+    pub fn can_hold(&self, recipe: &Recipe) -> bool {
+        (recipe.get_format(), recipe.get_domain()) == (self.format, self.domain)
+    }
 }
 
 impl BorshSerialize for Release {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.format.write_prefix(writer)?;
+        if let Some(domain) = self.domain {
+            domain.serialize(writer)?;
+        }
         (&self.channel, self.sequence, self.expires_at, self.root).serialize(writer)?;
         (
             self.supersedes_previous,
@@ -64,6 +75,9 @@ impl BorshDeserialize for Release {
         let (format, ref mut reader) = Format::read_prefix(reader)?;
         Ok(Self {
             format,
+            domain: (format == Format::V3)
+                .then(|| BorshDeserialize::deserialize_reader(reader))
+                .transpose()?,
             channel: BorshDeserialize::deserialize_reader(reader)?,
             sequence: BorshDeserialize::deserialize_reader(reader)?,
             expires_at: BorshDeserialize::deserialize_reader(reader)?,
@@ -116,7 +130,7 @@ impl Object {
 }
 
 /// Objects that a publisher of `channel` adds to the log, children before parents. Any channel may
-/// then use them.
+/// then use those that its releases can hold.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct ObjectBatch {
     pub channel: ChannelName,

@@ -88,7 +88,7 @@ impl TriePath {
     pub fn new(format: Format, name: &PackageName, platform: &Platform) -> Self {
         let hash = match format {
             Format::V1 => hash_in_domain("trie-path", name),
-            Format::V2 => hash_in_v2_domain("trie-path", &(name, platform)),
+            Format::V2 | Format::V3 => hash_in_v2_domain("trie-path", &(name, platform)),
         };
         Self(u128::from_be_bytes(std::array::from_fn(|index| {
             hash[index]

@@ -23,6 +23,9 @@ fn create_recipe(format: Format, name: &str, version: String, dependencies: &[St
                 description: version.clone(),
             },
             Format::V2 => RecipeFormat::V2,
+            Format::V3 => RecipeFormat::V3 {
+                domain: TrustDomain(7),
+            },
         },
         platform: "x86_64-linux".parse().unwrap(),
         dependencies: (dependencies.iter())
@@ -91,6 +94,7 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
     let dependencies = prop_oneof![
         (Just(Format::V1), prop::collection::vec(name, 0..5)),
         (Just(Format::V2), prop::collection::vec(output, 0..5)),
+        (Just(Format::V3), prop::collection::vec(output, 0..5)),
     ];
     let objects =
         (name, ".{0,12}", dependencies).prop_map(|(name, version, (format, dependencies))| {
@@ -132,19 +136,22 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
             schedule_index: 4,
         })
     });
-    let release = (generate_format(), ".{0,12}").prop_map(|(format, message)| {
-        let release = Release {
-            format,
-            channel: "stable".parse().unwrap(),
-            sequence: 1,
-            expires_at: 2,
-            root: TrieLink::Empty,
-            supersedes_previous: true,
-            reference_operator: None,
-            message,
-        };
-        Entry::Release(Signed::new(&NETWORK, &create_key(4), release))
-    });
+    let release = (prop_oneof![generate_format(), Just(Format::V3)], ".{0,12}").prop_map(
+        |(format, message)| {
+            let release = Release {
+                format,
+                domain: (format == Format::V3).then_some(TrustDomain(7)),
+                channel: "stable".parse().unwrap(),
+                sequence: 1,
+                expires_at: 2,
+                root: TrieLink::Empty,
+                supersedes_previous: true,
+                reference_operator: None,
+                message,
+            };
+            Entry::Release(Signed::new(&NETWORK, &create_key(4), release))
+        },
+    );
     prop_oneof![
         objects,
         record,

@@ -51,7 +51,7 @@ impl Plan {
     /// Fails with [`InvalidTask`] if `task` lacks or misstates an input. It blocks.
     pub fn new(task: &Task, cache: &DerivedCache) -> anyhow::Result<Self> {
         anyhow::ensure!(
-            task.build.recipe.get_format() == Format::V2,
+            task.build.recipe.get_format() != Format::V1,
             "{} has a version 1 recipe, which only the 8aa4b1e binary builds",
             task.build.recipe.name
         );

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use hearth_blob::{Tree, hash_path};
 use hearth_core::{
     BlobId, Level, NondeterminismCause, NondeterminismKind, OutputName, PackageName, Recipe,
-    SyntheticJob, hash_in_domain,
+    RecipeFormat, SyntheticJob, hash_in_domain,
 };
 use hearth_io::CancellationToken;
 use hearth_sandbox::{HostError, Input, find_in_tree};
@@ -68,6 +68,11 @@ pub fn is_embedded(job: &SyntheticJob, dependency: &PackageName) -> bool {
 pub fn compute_interface(recipe: &Recipe, inputs: &[SyntheticInput]) -> [u8; INTERFACE_BYTES] {
     let mut interfaces: Vec<_> = inputs.iter().filter_map(|input| input.interface).collect();
     interfaces.sort_unstable();
+    // As with a real job, the trust domain does not reach the output.
+    let recipe = Recipe {
+        format: RecipeFormat::V2,
+        ..recipe.clone()
+    };
     hash_in_domain("synthetic-interface", &(recipe.compute_id(), interfaces))
 }
 

@@ -33,6 +33,7 @@ pub enum ActionStatus {
 pub struct ActionOrigin {
     pub derivation: DerivationId,
     pub package: ObjectId,
+    pub format: Format,
 }
 
 /// A record without its signature.
@@ -75,7 +76,7 @@ pub struct Action {
 
 impl Action {
     pub fn get_format(&self) -> Format {
-        self.origin.map_or(Format::V1, |_| Format::V2)
+        self.origin.map_or(Format::V1, |origin| origin.format)
     }
 
     pub fn get_outcome(&self, record: &RecordSummary) -> &Outcome {
@@ -161,12 +162,12 @@ impl<S: Store> State<S> {
         ActionKey(*id).read_row(&self.store)
     }
 
-    /// Returns the preimage of a scheduled version 2 action's id.
+    /// Returns the preimage of a scheduled action's id, unless it has version 1.
     pub fn get_spec(&self, id: &ActionId) -> Result<Option<ActionSpec>, StoreError> {
         SpecKey(*id).read_row(&self.store)
     }
 
-    /// Returns the closure of a bound or speculative version 2 output, with an action that
+    /// Returns the closure of a bound or speculative output after version 1, with an action that
     /// produces it.
     pub fn get_closure(
         &self,
@@ -175,13 +176,13 @@ impl<S: Store> State<S> {
         ClosureKey(*id).read_row(&self.store)
     }
 
-    /// Returns the run that rebuilds a bound or speculative version 2 output.
+    /// Returns the run that rebuilds a bound or speculative output after version 1.
     pub fn find_producer(&self, blob: &BlobId) -> Result<Option<(ActionId, Level)>, StoreError> {
         ProducerKey(*blob).read_row(&self.store)
     }
 
-    /// Returns the version 2 actions with [`ActionStatus::Building`], including those that no live
-    /// release uses.
+    /// Returns the actions after version 1 with [`ActionStatus::Building`], including those that no
+    /// live release uses.
     pub fn list_open_actions(&self) -> impl ExactSizeIterator<Item = &ActionId> {
         self.open_actions.iter()
     }

@@ -109,7 +109,8 @@ impl UnsignedLog {
         Ok(events)
     }
 
-    /// Appends the objects of `packages` that the log lacks, and the channel's next release.
+    /// Appends the objects of `packages` that the log lacks, and the channel's next release, which
+    /// has the format and the trust domain of the first package.
     pub fn append_release(
         &mut self,
         channel: &ChannelName,
@@ -118,6 +119,7 @@ impl UnsignedLog {
     ) -> Result<Vec<Event>, StoreError> {
         let leaves = Vec::from_iter(packages.iter().map(|package| package.to_trie_leaf()));
         let (root, nodes) = build_trie(leaves.clone()).map_err(std::io::Error::other)?;
+        let recipe = packages.first().map(|package| &package.recipe);
         let packages = (leaves.iter().zip(packages))
             .map(|((_, id), package)| (*id, Object::Package(package.clone())));
         let mut objects = Vec::new();
@@ -134,7 +136,8 @@ impl UnsignedLog {
         })))?;
         let previous = self.state.get_channels().get(channel);
         let release = Release {
-            format: Format::V2,
+            format: recipe.map_or(Format::LATEST, |recipe| recipe.get_format()),
+            domain: recipe.map_or(Some(Default::default()), |recipe| recipe.get_domain()),
             channel: channel.clone(),
             sequence: previous.map_or(1, |previous| previous.release.body.sequence + 1),
             expires_at: u64::MAX,

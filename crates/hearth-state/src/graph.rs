@@ -36,7 +36,7 @@ pub enum GraphError {
     /// Each package depends on the next, and the last on the first.
     #[error("dependency cycle: {}", format_cycle(.0))]
     Cycle(Vec<PackageName>),
-    #[error("package {0} has another format version than the release")]
+    #[error("package {0} has another format version or trust domain than the release")]
     MixedFormats(PackageName),
     #[error("the release lists package {0} twice")]
     DuplicatePackage(PackageName),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hearth_core::{
     Amendment, Charter, Entry, Format, KeyIndex, MultiSigned, OperatorId, Platform, PublicKey,
-    Roster, RosterUpdate, Signed, Subscription,
+    Roster, RosterUpdate, Signed, Subscription, TrustDomains,
 };
 use hearth_store::StoreError;
 use hearth_verify::DrawRule;
@@ -37,6 +37,7 @@ type RuleKey = (u32, u32, Platform, Format);
 pub struct Registry {
     /// Each charter, with the index of the leaf that made it current.
     charters: Vec<(u64, Arc<Charter>)>,
+    domains: TrustDomains,
     roster: Roster,
     amendments: Vec<MultiSigned<Amendment>>,
     roster_updates: Vec<(u64, MultiSigned<RosterUpdate>)>,
@@ -51,6 +52,7 @@ pub struct Registry {
 impl Registry {
     pub(crate) fn new(genesis: Charter) -> Self {
         Self {
+            domains: TrustDomains::new(&genesis),
             charters: vec![(0, Arc::new(genesis))],
             roster: Roster::default(),
             amendments: Vec::new(),
@@ -79,6 +81,10 @@ impl Registry {
     /// Returns every charter, from the genesis to the current one.
     pub fn list_charters(&self) -> impl Iterator<Item = &Arc<Charter>> {
         self.charters.iter().map(|(_, charter)| charter)
+    }
+
+    pub fn get_domains(&self) -> &TrustDomains {
+        &self.domains
     }
 
     pub fn get_amendments(&self) -> &[MultiSigned<Amendment>] {
@@ -128,7 +134,7 @@ impl Registry {
             self.get_charter(),
             self.roster.sequence,
             platform,
-            Format::V2,
+            Format::LATEST,
         )
     }
 
@@ -165,6 +171,7 @@ impl Registry {
                     .apply_change(amendment.body.change.clone());
                 self.charters
                     .push((index, Arc::new(charter.map_err(|_| refuse())?)));
+                self.domains.apply_change(&amendment.body.change);
                 self.amendments.push(amendment.clone());
                 Event::Charter
             }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    Advisory, ChannelName, DerivationId, Format, Release, Signed, TrieLink, hash_in_domain,
+    Advisory, ChannelName, DerivationId, Format, Release, Signed, TrieLink, TrustDomain,
+    hash_in_domain,
 };
 use hearth_store::{Key, Store, StoreError};
 
@@ -25,8 +26,9 @@ pub struct Channel {
     /// Releases before this one are superseded, and the others are live.
     pub first_live_sequence: u64,
     pub(crate) index: ChannelIndex,
-    /// The trie of the latest valid release, and its number of packages.
+    /// The trie of the latest valid release, its trust domain and its number of packages.
     pub(crate) valid_trie: (Format, TrieLink),
+    pub(crate) valid_domain: Option<TrustDomain>,
     package_count: u32,
     /// The final derivations in that trie with [`PackageStatus::NeedsLocalBuild`].
     pub(crate) local_build_count: i64,
@@ -66,6 +68,12 @@ impl<S: Store> State<S> {
             sequence.unwrap_or(channel.release.body.sequence),
         )
         .read_row(&self.store)
+    }
+
+    /// Whether the log has a version 3 release. From then on it has no new release or draw of an
+    /// older format, where any channel could draw for any other.
+    pub fn has_retired_old_formats(&self) -> bool {
+        (self.channels.values()).any(|channel| channel.release.body.format >= Format::V3)
     }
 
     pub fn is_superseded(&self, release: &Release) -> bool {
@@ -111,6 +119,7 @@ impl<S: Store> State<S> {
                 first_live_sequence: release.sequence,
                 index,
                 valid_trie: (release.format, TrieLink::Empty),
+                valid_domain: release.domain,
                 package_count: 0,
                 local_build_count: 0,
             });
@@ -129,6 +138,7 @@ impl<S: Store> State<S> {
         self.update_channel(&release.channel, |channel| {
             if error.is_none() {
                 (channel.valid_trie, channel.package_count) = (release.get_trie(), package_count);
+                channel.valid_domain = release.domain;
             }
         });
         let row = LoggedRelease {
@@ -277,7 +287,9 @@ impl<S: Store> State<S> {
         let mut ids = self.tracker.list_replaced();
         ids.retain(|id| self.get_uses(id).iter().any(is_replaced));
         if !release.supersedes_previous
-            && ids.iter().any(|id| self.get_open_derivation(id).is_some())
+            && ids
+                .iter()
+                .any(|id| self.get_unfinished_derivation(id).is_some())
         {
             return Ok(());
         }

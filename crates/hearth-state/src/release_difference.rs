@@ -140,15 +140,16 @@ impl<S: Store> State<S> {
             Ok(packages.map_err(GraphError::from)?)
         };
         let (parent_format, parent_root) = channel.valid_trie;
-        let shared_root = if parent_format == release.format {
-            parent_root
-        } else {
-            TrieLink::Empty
-        };
+        let shared_root =
+            if (parent_format, channel.valid_domain) == (release.format, release.domain) {
+                parent_root
+            } else {
+                TrieLink::Empty
+            };
         let added = list_added(shared_root, release.root)?;
         if let Some((_, package)) = added
             .iter()
-            .find(|(_, package)| package.recipe.get_format() != release.format)
+            .find(|(_, package)| !release.can_hold(&package.recipe))
         {
             return Err(GraphError::MixedFormats(package.recipe.name.clone()).into());
         }

@@ -2,8 +2,8 @@
 //! speculative one, so a scheduler cannot draw again until colluders win.
 
 use hearth_core::{
-    ActionId, ActionSpec, ClosureId, DerivationId, Level, OutputName, Outputs, Platform, Schedule,
-    resolve_action, v1,
+    ActionId, ActionSpec, ClosureId, DerivationId, Format, Level, OutputName, Outputs, Platform,
+    Schedule, resolve_action, v1,
 };
 use hearth_store::{Key, Store, StoreError};
 
@@ -27,7 +27,10 @@ impl<S: Store> State<S> {
         id: &DerivationId,
         get_declaration: impl Fn(&ActionId) -> Option<Outputs>,
     ) -> Result<Option<Candidate>, StoreError> {
-        match self.get_open_derivation(id) {
+        let derivation = self.get_unfinished_derivation(id).filter(|derivation| {
+            derivation.format == Format::LATEST || !self.has_retired_old_formats()
+        });
+        match derivation {
             Some(derivation)
                 if derivation.action.is_some() || derivation.speculation == Speculation::Unused =>
             {
@@ -184,6 +187,7 @@ impl<S: Store> State<S> {
             origin: Some(ActionOrigin {
                 derivation,
                 package,
+                format: recipe.get_format(),
             }),
             unbound_outputs: recipe.list_output_names().cloned().collect(),
             skips_serial: recipe.skips_serial,

@@ -12,7 +12,7 @@ use hearth_store::Key;
 use crate::{Action, Channel, Derivation, DerivationUse, LoggedRelease};
 
 /// Raise it when a row's encoding or meaning changes. Every role then rebuilds its state from the log.
-pub(crate) const TABLES_VERSION: u32 = 1;
+pub(crate) const TABLES_VERSION: u32 = 2;
 
 macro_rules! define_tables {
     ($($(#[$attribute:meta])* $table:literal: $name:ident($($field:ty),*) => $row:ty;)*) => {$(
@@ -39,7 +39,7 @@ define_tables! {
     3: ObjectKey(ObjectId) => (u64, Object);
     4: ActionKey(ActionId) => Action;
     5: SpecKey(ActionId) => ActionSpec;
-    /// The version 2 actions that need votes.
+    /// The actions after version 1 that need votes.
     6: OpenActionKey(ActionId) => ();
     /// The new actions of each `Schedule` entry without a seed, by leaf index.
     7: UnseededKey(u64) => Vec<ActionId>;

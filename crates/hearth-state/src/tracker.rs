@@ -44,9 +44,9 @@ fn list_paired<K: Ord + Copy>(pairs: &BTreeSet<(K, DerivationId)>, key: K) -> Ve
     pairs.range(range).map(|(_, id)| *id).collect()
 }
 
-/// Version 1 derivations are tracked for their status, and never built.
+/// Derivations of older formats are tracked for their status, and a scheduler asks no draw for them.
 fn is_open(derivation: &Derivation) -> bool {
-    (derivation.format, derivation.phase) == (Format::V2, Phase::Open)
+    (derivation.format, derivation.phase) == (Format::LATEST, Phase::Open)
 }
 
 impl Tracker {
@@ -116,11 +116,17 @@ impl Tracker {
 }
 
 impl<S: Store> State<S> {
-    /// Returns a version 2 derivation that is [`Phase::Open`] and in a live release.
+    /// Returns a derivation of the latest format that is [`Phase::Open`] and in a live release.
     pub fn get_open_derivation(&self, id: &DerivationId) -> Option<&Arc<Derivation>> {
         self.tracker
             .get_derivation(id)
             .filter(|derivation| is_open(derivation))
+    }
+
+    /// [`Self::get_open_derivation`], for version 2 as well: a replay must repeat its draws.
+    pub fn get_unfinished_derivation(&self, id: &DerivationId) -> Option<&Arc<Derivation>> {
+        (self.tracker.get_derivation(id))
+            .filter(|derivation| derivation.format != Format::V1 && derivation.phase == Phase::Open)
     }
 
     /// Returns the open derivations in the order of their ids.

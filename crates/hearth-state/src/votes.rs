@@ -218,7 +218,7 @@ impl<S: Store> State<S> {
         let status = self.judge_action(id, &action);
         let is_changed = std::mem::replace(&mut action.status, status) != status;
         ActionKey(id).write_row(&mut self.store, &action);
-        if action.get_format() == Format::V2 && matches!(status, ActionStatus::Building(_)) {
+        if action.get_format() != Format::V1 && matches!(status, ActionStatus::Building(_)) {
             if self.open_actions.insert(id) {
                 OpenActionKey(id).write_row(&mut self.store, &());
             }

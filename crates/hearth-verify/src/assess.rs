@@ -86,7 +86,7 @@ impl<'a> Assessor<'a> {
         };
         let statuses = match recipe.get_format() {
             Format::V1 => vec![self.assess_v1_output(&resolved)?],
-            Format::V2 => self.assess_outputs(&resolved)?,
+            Format::V2 | Format::V3 => self.assess_outputs(&resolved)?,
         };
         Ok(Assessment {
             statuses,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use hearth_core::{
     ActionId, Advisory, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, Entry,
     KeyIndex, LoggedRecord, NetworkId, OperatorId, Platform, PublicKey, Release, Roster,
-    RosterUpdate, Seed, Signable, Signed, Subscription, decode,
+    RosterUpdate, Seed, Signable, Signed, Subscription, TrustDomains, decode,
 };
 
 use crate::signatures::SignatureQueue;
@@ -51,6 +51,7 @@ pub(crate) struct LogView {
     pub(crate) subscriptions: BTreeMap<OperatorId, Subscription>,
     pub(crate) revoked_keys: HashSet<PublicKey>,
     pub(crate) actions: HashMap<ActionId, ActionEntries>,
+    domains: TrustDomains,
     advisories: Vec<(u64, Advisory)>,
     roster_updates: Vec<RosterUpdate>,
     keys: HashMap<KeyIndex, BuilderKey>,
@@ -92,6 +93,7 @@ impl LogView {
             subscriptions: BTreeMap::new(),
             revoked_keys: HashSet::new(),
             actions: HashMap::new(),
+            domains: TrustDomains::new(genesis),
             advisories: Vec::new(),
             roster_updates: Vec::new(),
             keys: HashMap::new(),
@@ -113,6 +115,7 @@ impl LogView {
         match entry {
             Entry::Amendment(amendment) => {
                 // `replay_amendments` has checked its signatures.
+                self.domains.apply_change(&amendment.body.change);
                 self.charter = self.charter.apply_change(amendment.body.change)?;
             }
             Entry::Roster(update) => {
@@ -151,6 +154,14 @@ impl LogView {
             }
             Entry::Release(release) => {
                 self.queue_publisher_entry(index, &release.body.channel, &release, signatures)?;
+                let Release {
+                    channel, domain, ..
+                } = &release.body;
+                if domain.is_some() && *domain != self.domains.get_domain(channel) {
+                    return Err(EvidenceError::Malformed(
+                        "its release names another trust domain than the channel's",
+                    ));
+                }
                 if self.release.replace(release.body).is_some() {
                     return Err(EvidenceError::Malformed("it holds two releases"));
                 }

@@ -160,7 +160,7 @@ impl<'a> Resolver<'a> {
         }
         match report.recipe.get_format() {
             Format::V1 => self.waive_v1_dispute(report, entries),
-            Format::V2 => self.waive_local_outputs(report, entries),
+            Format::V2 | Format::V3 => self.waive_local_outputs(report, entries),
         }
         Ok(())
     }

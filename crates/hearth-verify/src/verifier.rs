@@ -266,6 +266,11 @@ impl Verifier {
                     "it holds a recipe that nothing after it needs",
                 ));
             }
+            if !release.can_hold(recipe) {
+                return Err(EvidenceError::Malformed(
+                    "it holds a recipe of another format version or trust domain than its release",
+                ));
+            }
             required_names.extend(recipe.dependencies.keys().map(|input| &input.package));
             leaves.push(leaf);
         }

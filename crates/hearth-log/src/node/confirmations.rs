@@ -97,7 +97,7 @@ fn read_release_status(
     let (state, mut derivations) = (lock_state(), Vec::new());
     if let Some(logged) = state.get_release(channel, Some(status.sequence))?
         && !status.progress.is_settled()
-        && (status.is_superseded || logged.release.format == Format::V1)
+        && (status.is_superseded || logged.release.format != Format::LATEST)
     {
         let graph = query
             .package

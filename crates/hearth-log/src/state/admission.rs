@@ -55,7 +55,7 @@ fn check_size(
 fn check_package(package: &Package) -> Result<(), Rejection> {
     let max_bytes = match package.recipe.get_format() {
         Format::V1 => super::v1::MAX_RECIPE_BYTES,
-        Format::V2 => MAX_PACKAGE_BYTES,
+        Format::V2 | Format::V3 => MAX_PACKAGE_BYTES,
     };
     check_size("package", package, max_bytes)?;
     package
@@ -88,7 +88,34 @@ impl<S: LogStore> LogMachine<S> {
         }
         let entry = self.admit_submission(submission)?;
         check_size("entry", &entry, MAX_ENTRY_BYTES - 1)?;
+        if self.state.has_retired_old_formats() {
+            self.check_format(&entry)?;
+        }
         Ok(entry)
+    }
+
+    /// Refuses a new release, package or draw of an older format. Records of its scheduled actions
+    /// stay admissible. Until the first version 3 release only the leader checks this, so that the
+    /// log still replays.
+    pub(super) fn check_format(&self, entry: &Entry) -> Result<(), Rejection> {
+        let is_old = |format| format != Format::LATEST;
+        let is_refused = match entry {
+            Entry::ScheduleV1 { .. } | Entry::ProvisionalV1(_) => true,
+            Entry::Release(release) => is_old(release.body.format),
+            Entry::Objects(batch) => batch.body.objects.iter().any(
+                |object| matches!(object, Object::Package(package) if is_old(package.recipe.get_format())),
+            ),
+            Entry::Schedule { schedule, .. } => (schedule.body.actions.iter())
+                .filter_map(|(id, _)| self.state.get_unfinished_derivation(id))
+                .any(|derivation| is_old(derivation.format)),
+            _ => false,
+        };
+        require(!is_refused, || {
+            Rejection::Invalid(format!(
+                "the log admits no new entry before format version {}: upgrade `hearth` and publish the collection again",
+                Format::LATEST as u8
+            ))
+        })
     }
 
     /// Refuses an amendment that gives a used replica id to another node, which openraft forbids: a
@@ -315,9 +342,19 @@ impl<S: LogStore> LogMachine<S> {
             channel,
             sequence,
             root,
+            domain,
             ..
         } = &signed.body;
         self.check_publisher(channel, &signed.signer)?;
+        if let Some((found, expected)) =
+            domain.zip(self.get_registry().get_domains().get_domain(channel))
+        {
+            require(found == expected, || {
+                Rejection::Invalid(format!(
+                    "channel {channel} is in trust domain {expected}, not {found}"
+                ))
+            })?;
+        }
         let latest = self.state.get_channels().get(channel);
         let expected = latest.map_or(1, |latest| latest.release.body.sequence + 1);
         require(*sequence == expected, || {

@@ -126,7 +126,11 @@ impl<S: LogStore> LogMachine<S> {
         operation: &Operation,
     ) -> Result<Option<AppendResult>, StoreError> {
         self.admit_operation(operation)
-            .and_then(|entry| Ok(v1::check_format(&entry).and(self.check_replica_ids(&entry))?))
+            .and_then(|entry| {
+                Ok(self
+                    .check_format(&entry)
+                    .and(self.check_replica_ids(&entry))?)
+            })
             .err()
             .map(NoAppend::into_result)
             .transpose()

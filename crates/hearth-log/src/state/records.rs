@@ -30,10 +30,11 @@ impl<S: LogStore> LogMachine<S> {
             Rejection::Unauthorized(format!("{signer} is not a delegated builder key"))
         })?;
         let action = (self.state.get_action(&record.action)?).ok_or(Rejection::NotScheduled)?;
-        require(record.format == action.get_format(), || {
-            let [found, expected] = [record.format, action.get_format()].map(|format| format as u8);
+        let expected_format = action.get_format().to_result_format();
+        require(record.format == expected_format, || {
+            let [found, expected] = [record.format, expected_format].map(|format| format as u8);
             Rejection::Invalid(format!(
-                "the record has format version {found}, and its action has {expected}"
+                "the record has format version {found}, and its action needs {expected}"
             ))
         })?;
         for name in record
@@ -91,7 +92,7 @@ impl<S: LogStore> LogMachine<S> {
         votes.iter().map(read_witness).collect()
     }
 
-    /// Appends the next binding of a version 2 action. It has witnesses if they fit in the leaf.
+    /// Appends the next binding of an action after version 1. It has witnesses if they fit in the leaf.
     pub(super) fn append_binding(&mut self, action: &ActionId) -> Result<(), StoreError> {
         let Some((mut binding, votes)) = self.state.derive_binding(action)? else {
             return Ok(());

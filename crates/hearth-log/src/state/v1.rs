@@ -4,7 +4,7 @@
 use hearth_api::log::Rejection;
 use hearth_core::v1::{Evidence, Provisional, Schedule};
 use hearth_core::{
-    ActionId, BlobRef, Content, Entry, Format, Level, MAX_ENTRY_BYTES, Object, OutputName, Signed,
+    ActionId, BlobRef, Content, Entry, Format, Level, MAX_ENTRY_BYTES, OutputName, Signed,
 };
 use hearth_state::{Action, Event};
 use hearth_verify::Verdict;
@@ -14,21 +14,6 @@ use super::{LogMachine, LogStore, NoAppend, StoreError};
 
 const MAX_SCHEDULE_LENGTH: usize = 2_000;
 pub(super) const MAX_RECIPE_BYTES: usize = 60_000;
-
-/// Refuses a new version 1 entry, except a record that a builder signed before its upgrade. Only
-/// the leader checks this, so that the log still replays.
-pub(super) fn check_format(entry: &Entry) -> Result<(), Rejection> {
-    let is_v1 = |object: &Object| matches!(object, Object::Package(package) if package.recipe.get_format() == Format::V1);
-    let is_refused = match entry {
-        Entry::ScheduleV1 { .. } | Entry::ProvisionalV1(_) => true,
-        Entry::Release(release) => release.body.format == Format::V1,
-        Entry::Objects(batch) => batch.body.objects.iter().any(is_v1),
-        _ => false,
-    };
-    require(!is_refused, || {
-        Rejection::Invalid("the log admits no new entry of format version 1: upgrade `hearth` and publish the collection again".into())
-    })
-}
 
 impl<S: LogStore> LogMachine<S> {
     pub(super) fn admit_v1_schedule(&self, signed: &Signed<Schedule>) -> Result<Entry, NoAppend> {

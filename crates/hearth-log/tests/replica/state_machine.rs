@@ -21,6 +21,19 @@ impl Log {
     fn new(operator_count: u32) -> Self {
         Log::with_store(operator_count, MemoryLogStore::default())
     }
+
+    /// The log has no release, so it still replays entries of older formats.
+    fn without_release(operator_count: u32) -> Self {
+        let network = create_network();
+        let mut log = Self {
+            machine: LogMachine::open(&network.genesis, MemoryLogStore::default()).unwrap(),
+            network,
+        };
+        for submission in log.network.create_registry(operator_count) {
+            log.submit(|_| submission).unwrap();
+        }
+        log
+    }
 }
 
 impl<S: LogStore> Log<S> {
@@ -376,13 +389,12 @@ fn releases_are_sequential_and_complete() {
 
 #[test]
 fn a_provisional_output_is_fixed_once_and_only_without_agreement() {
-    let mut log = Log::new(3);
-    log.append_seed();
+    let mut log = Log::without_release(3);
     log.submit(|network| network.create_v1_schedule([0]))
         .unwrap();
     log.append_seed();
     let release_index = log
-        .submit(|network| network.create_release(2, TrieLink::Empty))
+        .submit(|network| network.create_release_in((Format::V1, None), 1, TrieLink::Empty))
         .unwrap()
         .index;
     let propose = |log: &mut Log, operator, output, release_index| {
@@ -421,8 +433,7 @@ fn a_provisional_output_is_fixed_once_and_only_without_agreement() {
 
 #[test]
 fn version_1_operations_replay_and_the_leader_refuses_new_ones() {
-    let mut log = Log::new(4);
-    log.append_seed();
+    let mut log = Log::without_release(4);
     let schedule = Operation::Submit(log.network.create_v1_schedule(0..3));
     assert!(matches!(
         log.machine.screen_operation(&schedule).unwrap(),

@@ -202,7 +202,7 @@ fn derive_binding_changes(
         if let Some(blob) = speculative_blob.filter(|&&blob| Content::Blob(blob) != content) {
             changes.push(Change::Refute(blob.id));
         }
-        let is_recomputable = action.get_format() == Format::V2
+        let is_recomputable = action.get_format() != Format::V1
             && variants.iter().all(|variant| variant.1 == content);
         let retention = if is_recomputable {
             Retention::Recomputable(id)
@@ -250,7 +250,7 @@ pub(super) fn retain_reused_outputs(
     };
     for id in ids {
         let derivation = state.get_derivation(id)?;
-        if let (Format::V2, Some(action)) = (derivation.format, derivation.action) {
+        if let (Format::V2 | Format::V3, Some(action)) = (derivation.format, derivation.action) {
             let blobs = derivation
                 .outputs
                 .values()

@@ -204,6 +204,11 @@ pub(crate) fn convert_publish_error(error: PublishError) -> anyhow::Error {
             );
         }
         PublishError::OldFormat(_) => (ExitStatus::Refused, "publish its collection again first"),
+        PublishError::OtherDomain { .. } => (
+            ExitStatus::Refused,
+            "`hearth publish` the collection on the target channel, which builds it again; or join \
+             the channels with `hearth network propose-domain`, and publish on the source channel",
+        ),
         PublishError::MessageTooLong(_) => (ExitStatus::InvalidInput, "shorten --message"),
         PublishError::Conflict { .. } => (
             ExitStatus::Refused,

@@ -238,8 +238,18 @@ impl Network {
     }
 
     pub(crate) fn create_release(&self, sequence: u64, root: TrieLink) -> Submission {
+        self.create_release_in((Format::LATEST, Some(TrustDomain(0))), sequence, root)
+    }
+
+    pub(crate) fn create_release_in(
+        &self,
+        (format, domain): (Format, Option<TrustDomain>),
+        sequence: u64,
+        root: TrieLink,
+    ) -> Submission {
         let body = Release {
-            format: Format::V2,
+            format,
+            domain,
             channel: get_channel(),
             sequence,
             expires_at: u64::MAX,
