@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A network and a client that the released binary wrote open whole, their releases still install,
-# and publishing again moves both to format version 2.
+# The networks and the clients that released binaries wrote open whole, their releases still
+# install, and publishing again moves both to the latest format version.
 set -euo pipefail
 tests_directory=$(realpath "$(dirname "$0")/..")
 # shellcheck source=tests/interop/lib/client.sh
@@ -9,35 +9,80 @@ source "$tests_directory/interop/lib/client.sh"
 source "$tests_directory/interop/lib/nodes.sh"
 require_program xz xz-utils
 enter_namespaces
-export HEARTH_TRUST_FILE=network/trust.toml
+export HEARTH_TRUST_FILE=network/trust.toml HEARTH_PUBLISHER_KEY_FILE=network/keys/publisher.key
 
-tar -xf "$tests_directory/fixtures/v1.tar.xz"
-"$HEARTH" --home client fsck
-"$HEARTH" --home client run hello | grep -q 'version 1' || report_failure "the installed program does not run"
-cp -r network/mirror-1/data static-mirror
-"$HEARTH" --home static init --trust-file network/trust.toml --channel stable
-"$HEARTH" --home static install hello --source static-mirror --no-mirrors
+# Checks what every fixture holds, and leaves the network of format version "$1" running.
+open_fixture() {
+  tar -xf "$tests_directory/fixtures/v$1.tar.xz"
+  "$HEARTH" --home client fsck
+  "$HEARTH" --home client run hello | grep -q "version $1" || report_failure "the installed program does not run"
+  cp -r network/mirror-1/data static-mirror
+  "$HEARTH" --home static init --trust-file network/trust.toml --channel stable
+  "$HEARTH" --home static install hello --source static-mirror --no-mirrors
 
-start_nodes log scheduler mirror builder
-for port in 7401 7402 7403; do
-  wait_until curl -fsS -o current "http://127.0.0.1:$port/checkpoint"
-  diff <(head -n 3 checkpoint) <(head -n 3 current) || report_failure "replica $port derived other leaves"
-done
-"$HEARTH" --home client --json status --channel stable --wait --timeout 60 >status.json || true
-jq -e --slurpfile old progress.json '.progress | contains($old[0])' status.json ||
-  report_failure "the release's status changed: $(cat status.json)"
-"$HEARTH" --home new init --trust-file network/trust.toml --channel stable
-"$HEARTH" --home new install hello tool
-expect_status 3 "$HEARTH" --home new install clock
-grep -q disputed stderr.txt || report_failure "the dispute is no longer visible: $(cat stderr.txt)"
-"$HEARTH" --home new diff timestamped
+  start_nodes log
+  for port in 7401 7402 7403; do
+    wait_until curl -fsS -o current "http://127.0.0.1:$port/checkpoint"
+    diff <(head -n 3 checkpoint) <(head -n 3 current) || report_failure "replica $port derived other leaves"
+  done
+  start_nodes scheduler mirror builder
+  "$HEARTH" --home client --json status --channel stable --wait --timeout 60 >status.json || true
+  jq -e --slurpfile old progress.json '.progress | contains($old[0])' status.json ||
+    report_failure "the release's status changed: $(cat status.json)"
+  "$HEARTH" --home new init --trust-file network/trust.toml --channel stable
+  "$HEARTH" --home new install hello
+  "$HEARTH" --home new diff timestamped
+}
 
-publish_recipes
-"$HEARTH" --home client upgrade | grep -q hello || report_failure "the client did not move to the new release"
-"$HEARTH" --home client rollback
-"$HEARTH" --home client run hello
-"$HEARTH" --home client audit --log
-stop_nodes
-for index in 1 2 3; do
-  "$HEARTH" fsck log --config "network/log-$index/config.toml"
+# Requires that "$2"... is refused with a message that matches "$1".
+expect_refusal() {
+  expect_status 3 "${@:2}"
+  grep -q "$1" stderr.txt || report_failure "${*:2} does not say '$1': $(cat stderr.txt)"
+}
+
+check_version_1() {
+  "$HEARTH" --home new install tool
+  expect_refusal disputed "$HEARTH" --home new install clock
+}
+
+check_version_2() {
+  expect_refusal yanked "$HEARTH" --home new install tool
+  "$HEARTH" --home new install clock --build-locally
+  # A drawn action finishes under its own rule. One without a draw waits for a new release.
+  "$HEARTH" --home staging init --trust-file network/trust.toml --channel staging
+  wait_until "$HEARTH" --home staging install unfinished
+  expect_status 3 "$HEARTH" --home staging status --wait --timeout 60
+  expect_refusal 'older format' "$HEARTH" --home publisher promote staging stable
+  "$HEARTH" --home publisher publish staging-recipes --channel staging --wait --timeout 120
+  wait_until "$HEARTH" --home staging install waiting
+}
+
+read_action_id() {
+  "$HEARTH" --home "$1" --json why hello | jq -er .action
+}
+
+publish_again() {
+  local old_action
+  old_action=$(read_action_id new)
+  publish_recipes
+  "$HEARTH" --home client upgrade
+  "$HEARTH" --home client run hello
+  [ "$(read_action_id client)" != "$old_action" ] || report_failure "the new release adopted an older draw"
+  "$HEARTH" --home client rollback
+  "$HEARTH" --home client run hello
+  "$HEARTH" --home pinned init --trust-file network/trust.toml --channel stable
+  "$HEARTH" --home pinned install hello --release 1
+  "$HEARTH" --home client audit --log
+  stop_nodes
+  for index in 1 2 3; do
+    "$HEARTH" fsck log --config "network/log-$index/config.toml"
+  done
+}
+
+for version in 1 2; do
+  mkdir "$HEARTH_TEST_DIRECTORY/v$version"
+  cd "$HEARTH_TEST_DIRECTORY/v$version"
+  open_fixture "$version"
+  "check_version_$version"
+  publish_again
 done
