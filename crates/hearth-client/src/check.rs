@@ -48,10 +48,10 @@ pub fn check_store(
         tree_count: ids.len(),
         ..StoreReport::default()
     };
+    report.record_error(crate::yanks::list_yanks(directories, Default::default()));
     let mut union_parts = BTreeMap::new();
     for profile in Profile::list_profiles(directories)? {
         report.record_error(profile.read_current());
-        report.record_error(profile.read_yanks());
         for number in profile.list_generation_numbers()? {
             report.generation_count += 1;
             let Some(generation) = report.record_error(profile.read_generation(number)) else {

@@ -12,6 +12,7 @@ use hearth_verify::{Freshness, Policy, Query, VerifiedGraph, Verifier};
 use rand::seq::SliceRandom;
 
 use crate::state::{SavedState, StateDirectory, get_state_directory, read_state};
+use crate::yanks::migrate_profile_yanks;
 use crate::{ClientError, Directories, Settings, load_policy};
 
 /// How long a client whose mirrors all fail asks the log for newer ones.
@@ -145,7 +146,17 @@ impl Client {
     /// checkpoint, release and accepted results are on stable storage before it returns.
     /// A refusal that the log has not confirmed has the status `NotKnown`.
     pub async fn fetch_graph(&self, query: Query) -> Result<VerifiedGraph, ClientError> {
-        self.fetch_graph_with_preview(query, |_| Recency::PreferConfirmed, |_, _| {})
+        self.fetch_graph_with_recency(query, Recency::PreferConfirmed)
+            .await
+    }
+
+    /// [`Self::fetch_graph`] for a caller that needs more or less than a brief request to the log.
+    pub async fn fetch_graph_with_recency(
+        &self,
+        query: Query,
+        recency: Recency,
+    ) -> Result<VerifiedGraph, ClientError> {
+        self.fetch_graph_with_preview(query, |_| recency, |_, _| {})
             .await
     }
 
@@ -158,9 +169,11 @@ impl Client {
         on_preview: impl Fn(Preview, &Charter) + Clone + Send + Sync + 'static,
     ) -> Result<VerifiedGraph, ClientError> {
         let path = get_state_directory(&self.directories, &self.genesis.compute_network_id());
+        let directories = self.directories.clone();
         let (directory, state) = run_blocking(move || {
             let directory = StateDirectory::lock(path)?;
-            directory.read_state().map(|state| (directory, state))
+            let mut state = directory.read_state()?;
+            migrate_profile_yanks(&directories, &directory, &mut state).map(|()| (directory, state))
         })
         .await?;
         let verifier = Arc::new(Verifier::new(

@@ -37,6 +37,7 @@ pub use directories::Directories;
 pub use discovery::Discovery;
 pub use environment::{PACKAGE_DIRECTORY, Variables};
 pub use error::ClientError;
+pub use hearth_evidence::Recency;
 pub use install::{InstallOptions, Reporter};
 pub use links::quote_shell_word;
 pub use local_build::{LocalBuildPlan, LocalBuildSummary};
@@ -44,7 +45,10 @@ pub use maintenance::{GcReport, collect_garbage, remove_packages, roll_back_prof
 pub use manifest::{InstalledPackage, InstalledRoot, LocalRun, Manifest};
 pub use profile::{Generation, Profile, ProfileName};
 pub use project::Project;
-pub use report::{InstallReport, PackageChange, ReleaseReport, SkippedPackages, get_unix_seconds};
+pub use report::{
+    InstallReport, PackageChange, ReleaseReport, SkippedPackages, format_recency_warning,
+    get_unix_seconds,
+};
 pub use settings::{Settings, load_policy};
 pub use share::{ShareOptions, ShareReport};
 pub use state::{read_verified_state, record_fork};
@@ -52,4 +56,4 @@ pub use store::Store;
 pub use sync::LockMode;
 pub use tree::TreeId;
 pub use view::{Conflict, View, ViewPackage};
-pub use yanks::Yank;
+pub use yanks::{Yank, read_yanks};

@@ -106,6 +106,20 @@ impl ReleaseReport {
     }
 }
 
+/// Returns why `graph` may lack a newer release or a yank, unless the log confirmed it or is not to
+/// be asked. A current checkpoint is no proof, because a source can omit any of its entries.
+pub fn format_recency_warning(graph: &VerifiedGraph) -> Option<String> {
+    let cause = match graph.freshness {
+        Freshness::Confirmed | Freshness::AsOf => return None,
+        Freshness::Current | Freshness::Old => "the log did not confirm it",
+        Freshness::Outdated => "the log has a newer release or advisory, which no source serves",
+    };
+    Some(format!(
+        "release {} may not be the latest: {cause}; the newest evidence is of {}",
+        graph.release.sequence, graph.cosigned_at
+    ))
+}
+
 /// Returns the current Unix time, against which releases expire.
 pub fn get_unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH

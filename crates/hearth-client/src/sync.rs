@@ -8,7 +8,7 @@ use hearth_io::Diagnostic;
 use hearth_verify::Query;
 
 use crate::project::{LOCK_FILE_VERSION, LockFile, LockedPackage};
-use crate::transaction::{Operation, Transaction};
+use crate::transaction::{LockedProfile, Operation, Transaction};
 use crate::{
     Client, ClientError, InstallOptions, InstallReport, Manifest, Profile, Project, Reporter, Store,
 };
@@ -74,11 +74,11 @@ impl Client {
             Transaction::new(self, &profile, Operation::Sync, options, &*reporter);
         let release_sequence = kept_lock.map(|lock| lock.release);
         let is_complete = locked.len() == file.packages.len();
-        match is_complete
-            .then(|| self.find_installed(&profile.profile, locked))
-            .transpose()?
-            .flatten()
-        {
+        let installed = match kept_lock.filter(|_| is_complete) {
+            Some(lock) => self.find_installed(&profile, lock, locked, options)?,
+            None => None,
+        };
+        match installed {
             Some(manifest) => transaction.replace_manifest(manifest),
             None => {
                 transaction.replace_manifest(Manifest::default());
@@ -125,14 +125,20 @@ impl Client {
         Ok(report)
     }
 
-    /// Returns the `locked` closures from a generation that has them all under the current policy.
+    /// Returns the `locked` closures from a generation that has them all, verified in the release of
+    /// `lock` under the current policy. It declines those that would add a yanked version.
     fn find_installed(
         &self,
-        own_profile: &Profile,
+        own_profile: &LockedProfile,
+        lock: &LockFile,
         locked: &BTreeMap<OutputRef, LockedPackage>,
+        options: &InstallOptions,
     ) -> Result<Option<Manifest>, ClientError> {
         let (store, policy_id) = (Store::new(&self.directories.data), self.compute_policy_id());
-        for profile in [own_profile.clone()]
+        let yanks = self.read_yanks()?;
+        let installed_yanks = own_profile.current.manifest.select_yanks(&yanks);
+        let is_permitted = |yank| options.allows_yanked || installed_yanks.contains(&yank);
+        for profile in [own_profile.profile.clone()]
             .into_iter()
             .chain(Profile::list_profiles(&self.directories)?)
         {
@@ -146,6 +152,7 @@ impl Client {
                 let mut manifest = generation.manifest;
                 manifest.roots.retain(|name, root| {
                     root.is_valid_under(&policy_id)
+                        && (&root.channel, root.release_sequence) == (&lock.channel, lock.release)
                         && locked
                             .get(name)
                             .is_some_and(|each| each.closure == root.closure_id)
@@ -158,6 +165,7 @@ impl Client {
                             .is_some_and(|each| each.version == package.version)
                     };
                     if locked.iter().all(has_version)
+                        && manifest.select_yanks(&yanks).into_iter().all(is_permitted)
                         && manifest.list_trees().all(|(id, _)| store.contains(id))
                     {
                         return Ok(Some(manifest));

@@ -15,7 +15,7 @@ use crate::local_build::LocalBuilder;
 use crate::report::describe_change;
 use crate::store::StoreWriter;
 use crate::unchanged::select_recency;
-use crate::yanks::update_yanks;
+use crate::yanks::list_yanks;
 use crate::{
     Client, ClientError, Generation, InstallOptions, InstallReport, Manifest, Profile, ProfileName,
     ReleaseReport, Reporter, SkippedPackages, View, Yank,
@@ -42,7 +42,6 @@ pub(crate) struct Transaction<'a> {
     downloader: Downloader<'a>,
     local_builder: LocalBuilder<'a>,
     staged_blobs: BTreeSet<BlobRef>,
-    yanks: Vec<Yank>,
     /// The requested roots that were not skipped.
     roots: BTreeSet<OutputRef>,
     report: InstallReport,
@@ -50,7 +49,6 @@ pub(crate) struct Transaction<'a> {
 
 pub(crate) struct LockedProfile {
     pub(crate) profile: Profile,
-    yanks: Vec<Yank>,
     pub(crate) writer: Arc<StoreWriter>,
     pub(crate) current: Arc<Generation>,
 }
@@ -63,6 +61,10 @@ struct Prefetch {
 }
 
 impl Client {
+    pub(crate) fn read_yanks(&self) -> Result<Vec<Yank>, ClientError> {
+        list_yanks(&self.directories, self.read_state()?.verified)
+    }
+
     pub(crate) async fn lock_profile(
         &self,
         name: &ProfileName,
@@ -73,7 +75,6 @@ impl Client {
             Ok(LockedProfile {
                 writer: Arc::new(profile.get_store().lock(|| reporter.report_lock_wait())?),
                 current: Arc::new(profile.read_current()?),
-                yanks: profile.read_yanks()?,
                 profile,
             })
         })
@@ -99,7 +100,6 @@ impl<'a> Transaction<'a> {
             downloader: Downloader::new(client, profile.writer.clone(), &profile.current.manifest),
             allows_yanked: options.allows_yanked,
             local_builder: LocalBuilder::new(client, profile.writer.clone(), reporter, has_consent),
-            yanks: profile.yanks.clone(),
             staged_blobs: BTreeSet::new(),
             roots: BTreeSet::new(),
             report: InstallReport {
@@ -353,18 +353,13 @@ impl<'a> Transaction<'a> {
             .push(ReleaseReport::new(graph, self.client.get_policy()));
         self.report.closure.extend(closure);
         self.roots.extend(roots);
-        update_yanks(&mut self.yanks, graph);
     }
 
     /// Moves the staged trees into the store, and switches the profile if its content changed.
     pub(crate) async fn commit(self) -> Result<InstallReport, ClientError> {
         let (mut report, current) = (self.report, self.profile.current.clone());
         let (profile, writer) = (self.profile.profile.clone(), self.profile.writer.clone());
-        report.yanks = self.manifest.select_yanks(&self.yanks);
-        if self.yanks != self.profile.yanks {
-            let (profile, yanks) = (profile.clone(), self.yanks);
-            run_blocking(move || profile.write_yanks(&yanks)).await?;
-        }
+        report.yanks = self.manifest.select_yanks(&self.client.read_yanks()?);
         if self.roots.is_empty() && report.skipped.len() == 1 && report.yanks.is_empty() {
             return Err(report.skipped.remove(0).error);
         }

@@ -1,13 +1,15 @@
-//! The yanks that a profile knows of. They are outside its generations, so a rollback keeps them.
+//! The yanks that a client knows of. They are outside every profile, so a rollback keeps them.
 
 use std::collections::HashSet;
 
+use hearth_api::read_trust_file;
 use hearth_core::{Advisory, ChannelName, PackageName};
-use hearth_io::fs::{ignore_not_found, write_durable};
-use hearth_verify::VerifiedGraph;
+use hearth_io::fs::ignore_not_found;
+use hearth_verify::ClientState;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientError, Manifest, Profile};
+use crate::state::{SavedState, StateDirectory};
+use crate::{ClientError, Directories, Manifest, Profile, read_verified_state};
 
 /// A version that a publisher has withdrawn from a channel. Escape its texts before display.
 #[derive(
@@ -32,26 +34,74 @@ impl From<&Advisory> for Yank {
     }
 }
 
-/// Replaces the yanks of the packages of `graph`, or of its whole channel if it has no package.
-pub(crate) fn update_yanks(yanks: &mut Vec<Yank>, graph: &VerifiedGraph) {
-    let is_covered = |name| graph.packages.is_empty() || graph.get_package(&name).is_some();
-    yanks.retain(|yank| yank.channel != graph.release.channel || !is_covered(yank.package.clone()));
-    yanks.extend(graph.advisories.values().map(Yank::from));
-    yanks.sort();
+/// Returns every yank that a query in `directories` has seen, and whose withdrawal none has seen.
+pub fn read_yanks(directories: &Directories) -> Result<Vec<Yank>, ClientError> {
+    let trust_path = directories.get_trust_path();
+    if !trust_path.try_exists()? {
+        return Ok(Vec::new());
+    }
+    let network = read_trust_file(&trust_path)?.compute_network_id();
+    list_yanks(directories, read_verified_state(directories, &network)?)
 }
 
-impl Profile {
-    /// Returns the yanks that the installs and upgrades of this profile have seen.
-    pub fn read_yanks(&self) -> Result<Vec<Yank>, ClientError> {
-        let path = self.get_yanks_path();
-        ignore_not_found(fs_err::read(&path))?.map_or(Ok(Vec::new()), |bytes| {
-            serde_json::from_slice(&bytes).map_err(|error| ClientError::damaged(&path, error))
-        })
-    }
+pub(crate) fn list_yanks(
+    directories: &Directories,
+    mut state: ClientState,
+) -> Result<Vec<Yank>, ClientError> {
+    add_profile_yanks(directories, &mut state)?;
+    Ok(state.advisories.list_yanks().map(Yank::from).collect())
+}
 
-    pub(crate) fn write_yanks(&self, yanks: &[Yank]) -> std::io::Result<()> {
-        write_durable(&self.get_yanks_path(), &serde_json::to_vec(yanks)?)
+/// Moves the yanks that version 2 of the state kept in each profile into `state`. A crash before
+/// the files are deleted only repeats this.
+pub(crate) fn migrate_profile_yanks(
+    directories: &Directories,
+    directory: &StateDirectory,
+    state: &mut SavedState,
+) -> Result<(), ClientError> {
+    let profiles = add_profile_yanks(directories, &mut state.verified)?;
+    if !profiles.is_empty() {
+        directory.write_state(state)?;
     }
+    for profile in profiles {
+        ignore_not_found(fs_err::remove_file(profile.get_yanks_path()))?;
+    }
+    Ok(())
+}
+
+/// Returns the profiles that still have a file of yanks.
+fn add_profile_yanks(
+    directories: &Directories,
+    state: &mut ClientState,
+) -> Result<Vec<Profile>, ClientError> {
+    let mut profiles = Vec::new();
+    for profile in Profile::list_profiles(directories)? {
+        let path = profile.get_yanks_path();
+        let Some(bytes) = ignore_not_found(fs_err::read(&path))? else {
+            continue;
+        };
+        let yanks: Vec<Yank> =
+            serde_json::from_slice(&bytes).map_err(|error| ClientError::damaged(&path, error))?;
+        for Yank {
+            channel,
+            package,
+            version,
+            message,
+        } in yanks
+        {
+            let advisory = Advisory {
+                channel,
+                package,
+                version,
+                is_yanked: true,
+                issued_at_ms: 0,
+                message,
+            };
+            state.advisories.add_advisory(None, &advisory);
+        }
+        profiles.push(profile);
+    }
+    Ok(profiles)
 }
 
 impl Manifest {

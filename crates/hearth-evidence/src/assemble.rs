@@ -167,7 +167,8 @@ impl Selection<'_> {
         }))
     }
 
-    /// Selects the current yanks of the packages in `layers`, or all if there is no package.
+    /// Selects the latest advisory of each version of the packages in `layers`, or of all if there is
+    /// no package. A client that has seen a yank needs its withdrawal.
     fn select_yanks(&mut self, layers: &[Vec<IdentifiedPackage>]) -> Result<(), ReadError> {
         let names = LazyCell::new(|| -> HashSet<_> {
             layers
@@ -184,7 +185,6 @@ impl Selection<'_> {
             if let Entry::Advisory(Signed { body, .. }) = entry
                 && (layers.is_empty() || names.contains(&body.package))
                 && versions.insert((body.package, body.version))
-                && body.is_yanked
             {
                 self.leaves.push(leaf);
             }

@@ -182,6 +182,8 @@ impl<'a> GraphFetcher<'a> {
         if let Some(proof) = join_all(comparisons).await.into_iter().flatten().next() {
             return Err(FetchError::Fork(proof));
         }
+        // Another source may have shown an advisory that this one omits.
+        graph.merge_advisories(&self.verifier.get_state().advisories);
         graph.freshness = self.get_freshness(&graph);
         if self.charter.is_some() {
             graph.has_all_votes = (self.confirmations.as_ref()).is_some_and(|confirmations| {
@@ -250,12 +252,11 @@ impl<'a> GraphFetcher<'a> {
         let (is_pinned, detail) = (query.release_sequence.is_some(), query.detail);
         let packages = list_packages_to_confirm(graph, detail);
         let is_current = is_current(graph);
-        // A pinned release need not be the latest, but its yanks still change.
-        let recency = match is_pinned && packages.is_empty() {
-            true => Recency::Current,
-            false => recency,
-        };
         let recency = match recency {
+            // A pinned release need not be the latest, but its yanks still change.
+            Recency::RequireConfirmed if is_pinned && packages.is_empty() => {
+                Recency::PreferConfirmed
+            }
             Recency::Current if has_yanked_package(graph) => Recency::PreferConfirmed,
             _ => recency,
         };
@@ -325,14 +326,10 @@ impl<'a> GraphFetcher<'a> {
     }
 
     fn get_freshness(&self, graph: &VerifiedGraph) -> Freshness {
-        let is_pinned = self.verifier.get_query().release_sequence.is_some();
         match &self.confirmations {
             _ if self.charter.is_none() => Freshness::AsOf,
             Some(all) if all.confirms_release(graph) => Freshness::Confirmed,
             Some(_) => Freshness::Outdated,
-            None if is_pinned && is_current(graph) && !has_yanked_package(graph) => {
-                Freshness::Confirmed
-            }
             None if is_current(graph) => Freshness::Current,
             None => Freshness::Old,
         }

@@ -9,14 +9,14 @@ use hearth_core::{ActionId, ChannelName, CharterHash, Content};
 use hearth_tlog::SignedCheckpoint;
 
 use crate::bundle::MAX_FINGERPRINT_COUNT;
-use crate::{OutputReport, Status, VerifiedGraph, compute_fingerprint};
+use crate::{KnownAdvisories, OutputReport, Status, VerifiedGraph, compute_fingerprint};
 
 /// The most accepted results kept, over all policies. The least recently used are dropped and
 /// verified again.
 const MAX_ACCEPTED_COUNT: usize = 100_000;
 
 /// The first byte of the encoding. Version 1 has none, and starts with the byte 0 or 1.
-const STATE_VERSION: u8 = 2;
+const STATE_VERSION: u8 = 3;
 
 /// A prefix of [`crate::Policy::compute_hash`]. Only the client's own policies can collide.
 type PolicyTag = u64;
@@ -34,6 +34,8 @@ pub struct ClientState {
     pub charter: Option<(u32, CharterHash)>,
     /// The newest release of each channel.
     pub release_sequences: BTreeMap<ChannelName, u64>,
+    /// Versions 1 and 2 of the encoding have none.
+    pub advisories: KnownAdvisories,
     /// A result counts only under the policy that accepted it.
     accepted: BTreeMap<(PolicyTag, ActionId), AcceptedResult>,
 }
@@ -49,14 +51,14 @@ struct AcceptedResult {
 impl BorshSerialize for ClientState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (STATE_VERSION, &self.checkpoint, &self.charter).serialize(writer)?;
-        (&self.release_sequences, &self.accepted).serialize(writer)
+        (&self.release_sequences, &self.accepted, &self.advisories).serialize(writer)
     }
 }
 
 impl BorshDeserialize for ClientState {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let first_byte = [u8::deserialize_reader(reader)?];
-        let is_v1 = first_byte != [STATE_VERSION];
+        let is_v1 = first_byte[0] < 2;
         let reader = &mut first_byte[..usize::from(is_v1)].chain(reader);
         let (checkpoint, charter, release_sequences) =
             BorshDeserialize::deserialize_reader(reader)?;
@@ -77,7 +79,13 @@ impl BorshDeserialize for ClientState {
                 .collect(),
             false => BorshDeserialize::deserialize_reader(reader)?,
         };
+        let advisories = match first_byte {
+            [STATE_VERSION] => BorshDeserialize::deserialize_reader(reader)?,
+            [..STATE_VERSION] => KnownAdvisories::default(),
+            [version] => return Err(io::Error::other(format!("unknown state version {version}"))),
+        };
         Ok(Self {
+            advisories,
             checkpoint,
             charter,
             release_sequences,
@@ -105,6 +113,7 @@ impl ClientState {
             .entry(graph.release.channel.clone())
             .or_default();
         *sequence = graph.release.sequence.max(*sequence);
+        self.advisories.add_all(&graph.known_advisories);
 
         let tag = get_policy_tag(&graph.policy_hash);
         for package in &graph.packages {

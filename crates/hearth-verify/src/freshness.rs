@@ -41,8 +41,7 @@ impl fmt::Display for CosignedTime {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Freshness {
-    /// The log confirmed the release after the query began, or the query named its sequence and the
-    /// checkpoint is current.
+    /// The log confirmed the release and its yanks after the query began.
     Confirmed,
     /// The checkpoint was cosigned in the last 30 s, and no newer release is known.
     Current,

@@ -9,7 +9,9 @@ use hearth_core::{
 use hearth_tlog::SignedCheckpoint;
 use serde::Serialize;
 
-use crate::{CosignedTime, Freshness, OutputReport, PackageReport, Refusal, Status};
+use crate::{
+    CosignedTime, Freshness, KnownAdvisories, OutputReport, PackageReport, Refusal, Status,
+};
 
 /// One output to install.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -40,7 +42,7 @@ pub struct VerifiedGraph {
     pub roster: Roster,
     pub release: Release,
     /// The current yanks of any version of `packages` by leaf index, or of the whole channel if
-    /// there is no package.
+    /// there is no package. It includes those that the client saw in earlier bundles.
     pub advisories: BTreeMap<u64, Advisory>,
     /// Each operator's latest subscription, for a detailed query.
     pub subscriptions: BTreeMap<OperatorId, Subscription>,
@@ -48,6 +50,7 @@ pub struct VerifiedGraph {
     /// Dependencies come before their dependents.
     pub packages: Vec<PackageReport>,
     pub(crate) package_indexes: HashMap<PackageName, usize>,
+    pub(crate) known_advisories: KnownAdvisories,
     pub(crate) policy_hash: [u8; 32],
 }
 

@@ -3,6 +3,7 @@
 //! [`DrawRule`] and [`Judge`] decide what a set of votes proves. [`Verifier`] takes a [`Bundle`]
 //! from an untrusted source and returns a [`VerifiedGraph`] under the client's [`Policy`].
 
+mod advisories;
 mod assess;
 mod bundle;
 mod checkpoint;
@@ -25,6 +26,7 @@ mod status;
 mod verifier;
 pub mod weights;
 
+pub use advisories::KnownAdvisories;
 pub use bundle::{
     Bundle, BundleRequest, Consistency, Detail, Leaf, MAX_BUNDLE_BYTES, compute_fingerprint,
 };

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use hearth_core::{
-    ActionId, Advisory, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, Entry,
-    KeyIndex, LoggedRecord, NetworkId, OperatorId, Platform, PublicKey, Release, Roster,
-    RosterUpdate, Seed, Signable, Signed, Subscription, TrustDomains, decode,
+    ActionId, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, Entry, KeyIndex,
+    LoggedRecord, NetworkId, OperatorId, Platform, PublicKey, Release, Roster, RosterUpdate, Seed,
+    Signable, Signed, Subscription, TrustDomains, decode,
 };
 
 use crate::signatures::SignatureQueue;
-use crate::{EvidenceError, Leaf};
+use crate::{EvidenceError, KnownAdvisories, Leaf};
 
 /// A delegated builder key.
 #[derive(Debug, Clone, Copy)]
@@ -52,7 +52,7 @@ pub(crate) struct LogView {
     pub(crate) revoked_keys: HashSet<PublicKey>,
     pub(crate) actions: HashMap<ActionId, ActionEntries>,
     domains: TrustDomains,
-    advisories: Vec<(u64, Advisory)>,
+    pub(crate) advisories: KnownAdvisories,
     roster_updates: Vec<RosterUpdate>,
     keys: HashMap<KeyIndex, BuilderKey>,
     /// Both by the index of the `Schedule` entry.
@@ -94,7 +94,7 @@ impl LogView {
             revoked_keys: HashSet::new(),
             actions: HashMap::new(),
             domains: TrustDomains::new(genesis),
-            advisories: Vec::new(),
+            advisories: KnownAdvisories::default(),
             roster_updates: Vec::new(),
             keys: HashMap::new(),
             roster_sequences: HashMap::new(),
@@ -168,7 +168,7 @@ impl LogView {
             }
             Entry::Advisory(advisory) => {
                 self.queue_publisher_entry(index, &advisory.body.channel, &advisory, signatures)?;
-                self.advisories.push((index, advisory.body));
+                self.advisories.add_advisory(Some(index), &advisory.body);
             }
             Entry::Schedule {
                 roster_sequence, ..
@@ -241,16 +241,6 @@ impl LogView {
         }
         self.queue_signature(signed, signatures);
         Ok(())
-    }
-
-    /// The yanks of `channel` that no later advisory replaces, by leaf index.
-    pub(crate) fn list_yanks(&self, channel: &ChannelName) -> BTreeMap<u64, Advisory> {
-        let mut versions = HashSet::new();
-        (self.advisories.iter().rev())
-            .filter(|(_, each)| each.channel == *channel)
-            .filter(|(_, each)| versions.insert((&each.package, &each.version)) && each.is_yanked)
-            .cloned()
-            .collect()
     }
 
     fn queue_signature<T: Signable>(&self, signed: &Signed<T>, signatures: &mut SignatureQueue) {

@@ -167,12 +167,13 @@ impl Verifier {
         let (packages, package_indexes) =
             Resolver::new(&self.policy, &view, known_results, &mut signatures)
                 .resolve_packages(&bundle.packages, &self.query)?;
-        let graph = VerifiedGraph {
+        let mut graph = VerifiedGraph {
             checkpoint: bundle.checkpoint.clone(),
             cosigned_at: verify_cosigned_time(&bundle.checkpoint, &view.charter)?,
             freshness: Freshness::AsOf,
             has_all_votes: true,
-            advisories: view.list_yanks(&release.channel),
+            advisories: Default::default(),
+            known_advisories: view.advisories,
             charter: view.charter,
             roster: view.roster,
             release,
@@ -182,6 +183,7 @@ impl Verifier {
             package_indexes,
             policy_hash: self.policy_hash,
         };
+        graph.merge_advisories(&self.state.advisories);
         if let Ok(closure) = graph.to_closure() {
             on_preview(closure);
         }

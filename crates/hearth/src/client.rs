@@ -56,6 +56,22 @@ impl ProfileArguments {
     }
 }
 
+/// Prints and returns the known yanks of `manifest`. Offline commands still work with a damaged state.
+pub(crate) fn warn_of_yanks(
+    manifest: &hearth_client::Manifest,
+    context: &Context,
+) -> anyhow::Result<Vec<hearth_client::Yank>> {
+    let yanks = hearth_client::read_yanks(&context.get_directories()?).unwrap_or_else(|error| {
+        context.print_warning(format_args!(
+            "it is not known which versions are yanked: {error}"
+        ));
+        Vec::new()
+    });
+    let yanks = manifest.select_yanks(&yanks);
+    yanks.iter().for_each(|yank| context.print_warning(yank));
+    Ok(yanks)
+}
+
 /// Opens the client. `policy` replaces the policy of the settings.
 pub(crate) fn open_client(context: &Context, policy: Option<&str>) -> anyhow::Result<Client> {
     let client = Client::open(&context.get_directories()?).map_err(convert_client_error)?;

@@ -450,3 +450,101 @@ async fn a_pinned_release_from_a_lagging_source_gets_the_current_yanks() {
         }
     }
 }
+
+const YANK_QUERIES: [(Option<u64>, Recency); 4] = [
+    (None, Recency::Current),
+    (Some(1), Recency::Current),
+    (Some(1), Recency::PreferConfirmed),
+    (Some(1), Recency::RequireConfirmed),
+];
+
+#[tokio::test]
+async fn a_yank_that_the_client_has_seen_stays_until_its_withdrawal() {
+    let (mut log, _) = build_pair(4);
+    log.publish_advisory("lib", true);
+    log.cosigned_at = Some(get_unix_seconds());
+    let mut withdrawn_log = log.clone();
+    withdrawn_log.publish_advisory("lib", false);
+    let is_advisory: fn(&Entry) -> bool = |entry| matches!(entry, Entry::Advisory(_));
+    let steps = [
+        (&log, serve_source(&log).await, 1),
+        (&log, serve_withholding(&log, is_advisory).await, 1),
+        (
+            &withdrawn_log,
+            serve_withholding(&withdrawn_log, is_advisory).await,
+            1,
+        ),
+        (&withdrawn_log, serve_source(&withdrawn_log).await, 0),
+    ];
+    for (release_sequence, recency) in YANK_QUERIES {
+        for behavior in [Behavior::Honest, Behavior::Down] {
+            let mut state = ClientState::default();
+            for (index, (log, source, expected_count)) in steps.iter().enumerate() {
+                let network = Network::start(log).await;
+                network.set_behaviors([behavior; 5]);
+                let query = Query {
+                    release_sequence,
+                    ..create_query("app")
+                };
+                let verifier = create_verifier(log, &network.policy, &state, query);
+                let graph =
+                    GraphFetcher::new(&create_client(), Arc::new(verifier), network.charter)
+                        .fetch_graph(std::slice::from_ref(source), |_| recency, |_| {})
+                        .await
+                        .unwrap();
+                assert_eq!(
+                    graph.advisories.len(),
+                    *expected_count,
+                    "step {index}, {recency:?}"
+                );
+                if index == 2 || behavior == Behavior::Down {
+                    assert!(
+                        !graph.freshness.is_conclusive(),
+                        "step {index}, {recency:?}"
+                    );
+                }
+                state.record_graph(&graph);
+                state = decode(&encode(&state)).unwrap();
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_hidden_yank_is_never_confirmed_and_another_source_reveals_it() {
+    let (mut log, _) = build_pair(4);
+    log.publish_advisory("lib", true);
+    let is_advisory: fn(&Entry) -> bool = |entry| matches!(entry, Entry::Advisory(_));
+    let network = Network::start(&log).await;
+    let old_sources = [
+        serve_withholding(&log, is_advisory).await,
+        serve_source(&log).await,
+    ];
+    log.cosigned_at = Some(get_unix_seconds());
+    let sources = [
+        serve_withholding(&log, is_advisory).await,
+        serve_source(&log).await,
+    ];
+    for (release_sequence, recency) in YANK_QUERIES {
+        let query = Query {
+            release_sequence,
+            ..create_query("app")
+        };
+        let fetch = async |sources| {
+            network
+                .fetch_graph(sources, query.clone(), recency)
+                .await
+                .unwrap()
+        };
+        network.set_behaviors([Behavior::Honest; 5]);
+        if recency == Recency::Current {
+            assert_eq!(fetch(&sources[..1]).await.freshness, Freshness::Current);
+        } else {
+            assert_eq!(fetch(&sources[..1]).await.freshness, Freshness::Outdated);
+            assert_eq!(fetch(&sources).await.advisories.len(), 1);
+        }
+        network.set_behaviors([Behavior::Down; 5]);
+        assert_eq!(fetch(&sources[..1]).await.freshness, Freshness::Current);
+        assert_eq!(fetch(&old_sources).await.advisories.len(), 1);
+    }
+}

@@ -6,7 +6,7 @@ use hearth_client::{
 use hearth_core::{ActionId, BlobRef, OutputName, OutputRef, PackageName};
 use serde::Serialize;
 
-use crate::client::{ProfileArguments, convert_client_error};
+use crate::client::{ProfileArguments, convert_client_error, warn_of_yanks};
 use crate::context::Context;
 use crate::format::format_table;
 
@@ -60,8 +60,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         .read_current()
         .map_err(convert_client_error)?
         .manifest;
-    let yanks = manifest.select_yanks(&profile.read_yanks().map_err(convert_client_error)?);
-    yanks.iter().for_each(|yank| context.print_warning(yank));
+    let yanks = warn_of_yanks(&manifest, context)?;
     let mut rows = list_packages(
         &manifest,
         &yanks,

@@ -1,6 +1,6 @@
 use hearth_client::roll_back_profile;
 
-use crate::client::{ProfileArguments, convert_client_error};
+use crate::client::{ProfileArguments, convert_client_error, warn_of_yanks};
 use crate::context::Context;
 use crate::format::format_count;
 use crate::reporter::ProgressReporter;
@@ -29,6 +29,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         generation.number,
         &generation.manifest.roots,
     );
+    warn_of_yanks(&generation.manifest, context)?;
     let packages: Vec<_> = roots.keys().collect();
     let report = serde_json::json!({"profile": name, "generation": number, "packages": packages});
     context.print_report(&report, |_| {

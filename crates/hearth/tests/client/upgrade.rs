@@ -118,3 +118,52 @@ fn yanked_version_is_reported_where_installed_and_refused_elsewhere() {
     transcript += &network.record(&["-q upgrade", "rollback", "list"]);
     assert_transcript!(transcript);
 }
+
+#[test]
+fn yank_that_one_command_saw_applies_to_every_profile_and_to_build_dependencies() {
+    let network = TestNetwork::start();
+    let mut recipes = list_sample_recipes("2.36");
+    recipes.push(format_recipe("static", "1", &["libc"], "").replace("runtime_", "build_"));
+    network.publish(&recipes);
+    network.run("install static");
+    network.write_file("hearth.toml", "packages = ['lua']");
+    network.run("sync");
+    publish_advisory(&network, "2.36", true);
+    let audit = network.record(&["audit"]);
+    assert!(
+        audit.contains("libc is yanked") && audit.contains("status: 3"),
+        "{audit}"
+    );
+    assert!(network.run("list --all --project").contains("(yanked)"));
+
+    // The store has the locked closure, but this project's profile does not.
+    for name in ["hearth.toml", "hearth.lock"] {
+        network.write_file(
+            &format!("copy/{name}"),
+            std::fs::read(network.get_path(name)).unwrap(),
+        );
+    }
+    let mut sync = network.create_command("sync --locked");
+    let output = sync.current_dir(network.get_path("copy")).output().unwrap();
+    assert_eq!(output.status.code(), Some(3));
+}
+
+#[test]
+fn yanks_of_a_profile_move_into_the_state() {
+    let network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.run("install lua");
+    let path = network
+        .get_directories()
+        .data
+        .join("profiles/default/yanks.json");
+    let yanks = r#"[{"channel":"stable","package":"libc","version":"2.36","message":"CVE"}]"#;
+    std::fs::write(&path, yanks).unwrap();
+    let is_yanked = || network.run("list --all").contains("(yanked)");
+    assert!(is_yanked());
+    network.run("info data");
+    assert!(is_yanked() && !path.exists());
+    publish_advisory(&network, "2.36", false);
+    network.run("upgrade");
+    assert!(!is_yanked());
+}

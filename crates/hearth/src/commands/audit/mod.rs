@@ -27,8 +27,8 @@ const MAX_SHOWN_COUNT: usize = 30;
 /// Check installed packages and their build graphs against later dissent and revoked keys.
 ///
 /// The exit status is 3 if an installed package no longer resolves to the same closure under the
-/// policy or is yanked, or if the dissenters on an action pass the draw rule themselves. It is 4 if the log
-/// could not be asked, because a mirror can omit a finding.
+/// policy, if its build graph has a yanked version, or if the dissenters on an action pass the draw
+/// rule themselves. It is 4 if the log did not confirm the report, because a mirror can omit a finding.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -51,11 +51,11 @@ pub(crate) struct Arguments {
 #[derive(Serialize)]
 struct Report {
     action_count: usize,
-    /// Whether the log's replicas were asked too.
+    /// Whether the log's replicas listed the records and confirmed the yanks.
     is_checked_against_log: bool,
     /// Installed packages that the policy now refuses or resolves differently, with the cause.
     changed_packages: BTreeMap<OutputRef, String>,
-    /// Installed versions that their publisher has yanked, with the message.
+    /// The yanked versions in the build graphs, with the message.
     yanked_packages: BTreeMap<PackageName, String>,
     /// The contested ones first, then those that depend on revoked keys.
     #[serde(rename = "advisories")]
@@ -83,7 +83,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         0 if report.is_checked_against_log => Ok(()),
         0 => {
             let error =
-                anyhow!("the log did not answer, so this report depends on the mirrors alone");
+                anyhow!("the log did not confirm this report, so it depends on the mirrors alone");
             Err(ExitStatus::Unavailable
                 .wrap_with_hint(error, "a mirror can omit a finding; retry later"))
         }
@@ -187,7 +187,8 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
         }
         None => Some(LogCheck::default()),
     };
-    let is_checked_against_log = log_check.is_some();
+    let is_checked_against_log =
+        log_check.is_some() && graphs.iter().all(|graph| graph.freshness.is_conclusive());
     let mut findings = Vec::new();
     if let Some(log_check) = &log_check {
         for graph in &graphs {
@@ -210,9 +211,10 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
 
     let (mut changed_packages, mut yanked_packages) = (BTreeMap::new(), BTreeMap::new());
     for graph in &graphs {
-        for each in graph.to_closure().into_iter().flatten() {
-            if let Some(yank) = graph.find_yank(&each.name, &each.version) {
-                yanked_packages.insert(each.name, yank.message.clone());
+        // A build dependency counts too, because it may be linked statically.
+        for recipe in graph.packages.iter().map(|package| &package.recipe) {
+            if let Some(yank) = graph.find_yank(&recipe.name, &recipe.version) {
+                yanked_packages.insert(recipe.name.clone(), yank.message.clone());
             }
         }
         for (name, package) in graph

@@ -1,0 +1,58 @@
+//! The advisories that a client has verified. A yank stays until a later advisory withdraws it, so
+//! a source that omits it cannot hide it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{Advisory, ChannelName, PackageName};
+
+use crate::VerifiedGraph;
+
+/// The latest advisory of each version, with its leaf index if that is known.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KnownAdvisories(BTreeMap<(ChannelName, PackageName, String), (Option<u64>, Advisory)>);
+
+impl KnownAdvisories {
+    /// Keeps `advisory` unless one for its version has a higher `leaf_index`.
+    pub fn add_advisory(&mut self, leaf_index: Option<u64>, advisory: &Advisory) {
+        let key = (
+            advisory.channel.clone(),
+            advisory.package.clone(),
+            advisory.version.clone(),
+        );
+        if (self.0.get(&key)).is_none_or(|(known_index, _)| *known_index < leaf_index) {
+            self.0.insert(key, (leaf_index, advisory.clone()));
+        }
+    }
+
+    pub(crate) fn add_all(&mut self, other: &Self) {
+        for (leaf_index, advisory) in other.0.values() {
+            self.add_advisory(*leaf_index, advisory);
+        }
+    }
+
+    /// The yanks that are not withdrawn, ordered by channel, package and version.
+    pub fn list_yanks(&self) -> impl Iterator<Item = &Advisory> {
+        (self.0.values().map(|(_, advisory)| advisory)).filter(|advisory| advisory.is_yanked)
+    }
+}
+
+impl VerifiedGraph {
+    /// Adds `known` to the advisories of the bundle, and recomputes [`Self::advisories`].
+    pub fn merge_advisories(&mut self, known: &KnownAdvisories) {
+        self.known_advisories.add_all(known);
+        let mut yanks = Vec::from_iter(self.known_advisories.0.values().filter(|(_, each)| {
+            each.is_yanked
+                && each.channel == self.release.channel
+                && (self.packages.is_empty() || self.get_package(&each.package).is_some())
+        }));
+        // A yank without a leaf index takes the lowest one that no other yank has.
+        yanks.sort_by_key(|(leaf_index, _)| leaf_index.is_none());
+        let mut advisories = BTreeMap::new();
+        for (leaf_index, advisory) in yanks {
+            let index = leaf_index.or_else(|| (0..).find(|index| !advisories.contains_key(index)));
+            advisories.extend(index.map(|index| (index, advisory.clone())));
+        }
+        self.advisories = advisories;
+    }
+}
