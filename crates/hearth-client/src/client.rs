@@ -45,7 +45,7 @@ impl Client {
             }
         }
         let client = Self::new(directories, genesis.clone(), settings.clone())?;
-        hearth_io::fs::write_durable(&trust_path, format_trust_file(genesis).as_bytes())?;
+        hearth_io::fs::write_user_file(&trust_path, format_trust_file(genesis).as_bytes())?;
         settings.write(directories)?;
         Ok(client)
     }

@@ -93,7 +93,12 @@ impl Project {
 
     pub(crate) fn read_lock(&self) -> Result<Option<LockFile>, Diagnostic> {
         let path = self.get_lock_path();
-        let lock: Option<LockFile> = path.exists().then(|| load_toml(&path)).transpose()?;
+        let lock: Option<LockFile> = (path.symlink_metadata().is_ok().then(|| load_toml(&path)))
+            .transpose()
+            .map_err(|error| match path.is_symlink() {
+                true => error.with_hint("this is a symlink; repair its target, or delete it"),
+                false => error,
+            })?;
         match lock.as_ref().map(|lock| lock.version) {
             None | Some(LOCK_FILE_VERSION) => Ok(lock),
             Some(version) => Err(Diagnostic::new(
@@ -106,6 +111,6 @@ impl Project {
     pub(crate) fn write_lock(&self, lock: &LockFile) -> std::io::Result<()> {
         let text = toml::to_string(lock).map_err(std::io::Error::other)?;
         let text = format!("# `hearth sync` writes this file. Commit it.\n{text}");
-        hearth_io::fs::write_durable(&self.get_lock_path(), text.as_bytes())
+        hearth_io::fs::write_user_file(&self.get_lock_path(), text.as_bytes())
     }
 }

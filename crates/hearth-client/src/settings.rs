@@ -94,7 +94,7 @@ impl Settings {
 
     pub(crate) fn write(&self, directories: &Directories) -> std::io::Result<()> {
         let text = toml::to_string_pretty(self).map_err(std::io::Error::other)?;
-        hearth_io::fs::write_durable(&Self::get_path(directories), text.as_bytes())
+        hearth_io::fs::write_user_file(&Self::get_path(directories), text.as_bytes())
     }
 }
 

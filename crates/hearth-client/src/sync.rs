@@ -40,10 +40,12 @@ impl Client {
         let create_lock_error = |message: &str, hint| {
             Diagnostic::new(&project.get_lock_path(), message).with_hint(hint)
         };
-        // An update also replaces a lock file with merge conflicts.
+        // An update also replaces a lock file with merge conflicts, but no unrelated file that a
+        // repository's symlink points to.
+        let is_replaceable = mode == LockMode::Update && !project.get_lock_path().is_symlink();
         let old_lock = project
             .read_lock()
-            .or_else(|error| (mode == LockMode::Update).then_some(None).ok_or(error))?;
+            .or_else(|error| is_replaceable.then_some(None).ok_or(error))?;
         let channel = (file
             .channel
             .as_ref()

@@ -120,6 +120,19 @@ pub fn write_durable(path: &Path, contents: &[u8]) -> io::Result<()> {
     stage_file(path, contents, PUBLIC_MODE)?.commit(path)
 }
 
+/// [`write_durable`] for a file that a user maintains. A symlink at `path` stays and its target is
+/// replaced, with the same permissions. A dangling symlink is an error.
+pub fn write_user_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    if ignore_not_found(fs_err::symlink_metadata(path))?.is_none() {
+        return write_durable(path, contents);
+    }
+    let target = fs_err::canonicalize(path).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot follow the symlink: {error}"))
+    })?;
+    let mode = std::os::unix::fs::MetadataExt::mode(&fs_err::metadata(&target)?);
+    stage_file(&target, contents, mode & 0o777)?.commit(&target)
+}
+
 /// Atomically replaces `path` without fsync. A power loss can leave the file truncated.
 pub fn write_atomic(path: &Path, contents: &[u8]) -> io::Result<()> {
     fs_err::create_dir_all(get_parent(path))?;

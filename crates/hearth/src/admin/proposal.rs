@@ -74,7 +74,7 @@ impl Proposal {
 
     pub(crate) fn write(&self, path: &Path) -> anyhow::Result<()> {
         let text = serde_json::to_string_pretty(self)? + "\n";
-        Ok(hearth_io::fs::write_durable(path, text.as_bytes())?)
+        Ok(hearth_io::fs::write_user_file(path, text.as_bytes())?)
     }
 
     pub(crate) fn add_signature(&mut self, key: &SecretKey) {

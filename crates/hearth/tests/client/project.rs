@@ -48,3 +48,37 @@ fn lock_file_fixes_the_release_on_another_client_and_offline() {
     network.run("gc");
     assert_eq!(network.run_json("fsck")["tree_count"], 0);
 }
+
+#[test]
+fn lock_file_is_checked_against_its_release_and_written_through_a_symlink() {
+    let network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.write_file("hearth.toml", "packages = ['lua']");
+    network.run("sync");
+    network.publish(&list_sample_recipes("2.37"));
+    let [lock_path, shared_path] =
+        ["hearth.lock", "shared.lock"].map(|name| network.get_path(name));
+    let lock = std::fs::read_to_string(&lock_path).unwrap();
+    for release in ["release = 2", "release = 99"] {
+        network.write_file("hearth.lock", lock.replace("release = 1", release));
+        assert!(
+            network.record(&["sync --locked"]).contains("exit status"),
+            "{release}"
+        );
+    }
+
+    std::fs::remove_file(&lock_path).unwrap();
+    std::os::unix::fs::symlink("shared.lock", &lock_path).unwrap();
+    assert!(network.record(&["sync"]).contains("symlink") && !shared_path.exists());
+    network.write_file("shared.lock", "unrelated");
+    assert!(network.record(&["sync --update"]).contains("symlink"));
+    assert_eq!(std::fs::read_to_string(&shared_path).unwrap(), "unrelated");
+    network.write_file("shared.lock", &lock);
+    network.run("sync --update");
+    assert!(lock_path.is_symlink());
+    assert!(
+        std::fs::read_to_string(&shared_path)
+            .unwrap()
+            .contains("release = 2")
+    );
+}
