@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::links::{BIN_DIRECTORY, PREFIX_DIRECTORY, PYTHON_DIRECTORY};
-use crate::{Profile, Store, View};
+use crate::{Profile, ProfileName, Store, View};
 
 /// Every package is built to run from a subdirectory of this one.
 pub const PACKAGE_DIRECTORY: &str = "/pkg";
@@ -27,21 +27,59 @@ impl Profile {
     /// Returns the variables for a shell. They need no `/pkg`, and follow changes to the profile.
     /// [`Self::export_links`] creates the directories that they name.
     pub fn compute_shell_variables(&self) -> io::Result<Variables> {
-        let current = self.get_current_path();
-        let prefix = current.join(PREFIX_DIRECTORY);
-        let build_paths = BUILD_SEARCH_PATHS.map(|(name, subdirectories)| {
-            let paths = subdirectories.iter().map(|each| prefix.join(each));
-            (name, paths.collect())
-        });
-        let paths = [
-            ("PATH", vec![current.join(BIN_DIRECTORY)]),
-            ("PYTHONPATH", vec![prefix.join(PYTHON_DIRECTORY)]),
-        ];
-        self.prepend_paths(paths.into_iter().chain(build_paths))
+        let paths = ["PATH", "PYTHONPATH"]
+            .into_iter()
+            .chain(BUILD_SEARCH_PATHS.map(|(name, _)| name));
+        self.prepend_paths(paths.map(|name| (name, self.list_shell_paths(name))))
     }
 
-    /// Returns the variables for a program that has `view` under `/pkg`.
-    pub fn compute_program_variables(&self, view: &View) -> io::Result<Variables> {
+    fn list_shell_paths(&self, name: &str) -> Vec<PathBuf> {
+        let current = self.get_current_path();
+        let prefix = current.join(PREFIX_DIRECTORY);
+        match name {
+            "PATH" => vec![current.join(BIN_DIRECTORY)],
+            "PYTHONPATH" => vec![prefix.join(PYTHON_DIRECTORY)],
+            _ => (BUILD_SEARCH_PATHS.iter().filter(|(each, _)| *each == name))
+                .flat_map(|(_, subdirectories)| subdirectories.iter().map(|each| prefix.join(each)))
+                .collect(),
+        }
+    }
+
+    /// Returns the profiles whose launchers are in `$PATH`, in its order.
+    fn list_path_profiles(&self) -> Vec<Self> {
+        let get_identity = |path: &Path| path.canonicalize().ok();
+        let find_profile = |path: PathBuf| {
+            let directory = path.ancestors().nth(2)?;
+            let profile = self.get_sibling(directory.file_name()?.to_str()?.parse().ok()?);
+            (path.ends_with(Path::new("current").join(BIN_DIRECTORY))
+                && get_identity(&path)? == get_identity(&profile.get_bin_path())?)
+            .then_some(profile)
+        };
+        list_inherited_paths("PATH")
+            .into_iter()
+            .filter_map(find_profile)
+            .collect()
+    }
+
+    /// Returns the other profile whose environment a program of this one must keep, as a global
+    /// `make` must in a project's shell. A profile that the user named instead replaces it.
+    pub fn find_enclosing_profile(&self, is_launcher: bool) -> Option<Self> {
+        let profiles = self.list_path_profiles();
+        let is_in_path = profiles
+            .iter()
+            .any(|each| each.get_name() == self.get_name());
+        let is_implicit = *self.get_name() == ProfileName::default() || is_launcher && is_in_path;
+        (profiles.into_iter().next())
+            .filter(|first| is_implicit && first.get_name() != self.get_name())
+    }
+
+    /// Returns the variables for a program that has `view` under `/pkg`. With an `enclosing`
+    /// profile, which is exported, only the program's closure is added to that one's paths.
+    pub fn compute_program_variables(
+        &self,
+        view: &View,
+        enclosing: Option<&Self>,
+    ) -> io::Result<Variables> {
         let store = self.get_store();
         let get_mount_path = |name: &str| Path::new(PACKAGE_DIRECTORY).join(name);
         let mut program_paths: Vec<_> = (view.packages[..view.primary_count].iter())
@@ -53,12 +91,21 @@ impl Profile {
             .collect();
         // A directory that the user put first, such as a virtual environment's, stays before it.
         let launcher_path = self.get_current_path().join(BIN_DIRECTORY);
-        if !list_inherited_paths("PATH").contains(&launcher_path) {
+        let first_profile = self.list_path_profiles().into_iter().next();
+        if enclosing.is_none()
+            && first_profile.is_none_or(|first| first.get_name() != self.get_name())
+        {
             program_paths.push(launcher_path);
         }
-        let trees = list_library_trees(&store, view);
-        let list_build_paths = |subdirectories: &[&str]| {
-            let mut paths = Vec::new();
+        let mut trees = list_library_trees(&store, view);
+        if enclosing.is_some() {
+            let closure = &view.packages[..view.primary_count];
+            trees.retain(|(name, _)| closure.iter().any(|package| package.name.as_str() == *name));
+        }
+        let list_enclosing_paths =
+            |name| enclosing.map_or(Vec::new(), |each| each.list_shell_paths(name));
+        let list_build_paths = |variable, subdirectories: &[&str]| {
+            let mut paths = list_enclosing_paths(variable);
             for (name, tree) in &trees {
                 let existing = (subdirectories.iter()).filter(|each| has_directory(tree, each));
                 paths.extend(existing.map(|each| get_mount_path(name).join(each)));
@@ -69,9 +116,15 @@ impl Profile {
             .map(|(name, subdirectory)| get_mount_path(name).join(subdirectory));
         let paths = [
             ("PATH", program_paths),
-            ("PYTHONPATH", python_paths.collect()),
+            (
+                "PYTHONPATH",
+                python_paths
+                    .chain(list_enclosing_paths("PYTHONPATH"))
+                    .collect(),
+            ),
         ];
-        let build_paths = BUILD_SEARCH_PATHS.map(|(name, each)| (name, list_build_paths(each)));
+        let build_paths =
+            BUILD_SEARCH_PATHS.map(|(name, each)| (name, list_build_paths(name, each)));
         self.prepend_paths(paths.into_iter().chain(build_paths))
     }
 

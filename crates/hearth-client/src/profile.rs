@@ -95,6 +95,10 @@ impl Profile {
         (profile.directory == directory).then_some(profile)
     }
 
+    pub(crate) fn get_sibling(&self, name: ProfileName) -> Self {
+        Self::in_data_directory(&self.data_directory, name)
+    }
+
     pub fn list_profiles(directories: &Directories) -> io::Result<Vec<Self>> {
         let names = list_parsed_names(&directories.data.join(PROFILES_DIRECTORY_NAME))?;
         Ok(names

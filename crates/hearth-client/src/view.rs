@@ -70,6 +70,25 @@ impl<'a> View<'a> {
     /// Selects the root `primary`, and then the others from the newest release to the oldest.
     pub fn new(manifest: &'a Manifest, primary: Option<&PackageName>) -> Self {
         let mut view = Self::default();
+        view.add_roots(manifest, primary);
+        view
+    }
+
+    /// Selects the root `primary` of `manifest`, and then the roots of `enclosing`.
+    pub fn with_enclosing(
+        manifest: &'a Manifest,
+        primary: &'a PackageName,
+        enclosing: &'a Manifest,
+    ) -> Self {
+        let mut view = Self::default();
+        view.add_root(manifest, primary)
+            .expect("an empty view has no conflict");
+        view.primary_count = view.packages.len();
+        view.add_roots(enclosing, None);
+        view
+    }
+
+    fn add_roots(&mut self, manifest: &'a Manifest, primary: Option<&PackageName>) {
         let mut roots = Vec::from_iter(
             manifest
                 .roots
@@ -82,13 +101,12 @@ impl<'a> View<'a> {
             (Some(name) != primary, &root.channel, sequence)
         });
         for (name, _) in roots {
-            if let Err(conflict) = view.add_root(manifest, name) {
-                view.conflicts.push(conflict);
+            if let Err(conflict) = self.add_root(manifest, name) {
+                self.conflicts.push(conflict);
             } else if Some(name) == primary {
-                view.primary_count = view.packages.len();
+                self.primary_count = self.packages.len();
             }
         }
-        view
     }
 
     /// Adds the whole closure of the requested outputs of `root`, or nothing.

@@ -1,5 +1,6 @@
 use std::ffi::OsString;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context as _, anyhow};
 use hearth_client::Profile;
@@ -34,6 +35,8 @@ pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
         let hint = "install its package, or run `hearth upgrade` to fetch what the store lacks";
         return Err(ExitStatus::ProgramNotFound.wrap_with_hint(error, hint));
     };
-    let program = get_program_path(owner, program);
-    run_program(&profile, manifest, pin, owner, &program, program_arguments)
+    let mut command = Command::new(get_program_path(owner, program));
+    command.args(program_arguments);
+    let enclosing = profile.find_enclosing_profile(true);
+    run_program(command, &profile, manifest, pin, owner, enclosing)
 }

@@ -65,23 +65,39 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             get_program_path(&name, &select_program(&name, &programs)?)
         }
     };
-    run_program(&profile, manifest, pin, &name, &program, program_arguments)
+    let mut command = Command::new(program);
+    command.args(program_arguments);
+    let enclosing = profile.find_enclosing_profile(false);
+    run_program(command, &profile, manifest, pin, &name, enclosing)
 }
 
-/// Executes `program` in the view of `root`.
+/// Executes `command` in the view of `root`, inside the environment of `enclosing`.
 pub(super) fn run_program(
+    command: Command,
     profile: &Profile,
     manifest: &Manifest,
     pin: Option<std::fs::File>,
     root: &PackageName,
-    program: &Path,
-    arguments: &[OsString],
+    enclosing: Option<Profile>,
 ) -> anyhow::Result<()> {
-    let view = View::new(manifest, Some(root));
-    let mut command = Command::new(program);
-    command.args(arguments);
-    let variables = profile.compute_program_variables(&view)?;
-    execute_in_view(command, variables, &view, &profile.get_store(), pin)
+    let read_generation = |enclosing: &Profile| {
+        enclosing.export_links(&())?;
+        enclosing.read_current()
+    };
+    let generation =
+        (enclosing.as_ref().map(read_generation).transpose()).map_err(convert_client_error)?;
+    let store = profile.get_store();
+    // The store may lack the union of the outputs that two profiles have of one package.
+    let is_stored = |view: &View| {
+        (view.packages[..view.primary_count].iter())
+            .all(|each| store.contains(each.compute_tree_id()))
+    };
+    let view = (generation.as_ref())
+        .map(|generation| View::with_enclosing(manifest, root, &generation.manifest))
+        .filter(is_stored)
+        .unwrap_or_else(|| View::new(manifest, Some(root)));
+    let variables = profile.compute_program_variables(&view, enclosing.as_ref())?;
+    execute_in_view(command, variables, &view, &store, pin)
 }
 
 pub(super) fn get_program_path(package: &PackageName, program: &OsStr) -> PathBuf {

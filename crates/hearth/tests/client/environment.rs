@@ -251,3 +251,46 @@ fn real_package_directory_replaces_the_namespace() {
         "first helper second old"
     );
 }
+
+#[test]
+fn program_of_the_default_profile_keeps_the_environment_of_a_project() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    let publish_version = |version| {
+        let module = [
+            ("lib/python3.11/site-packages/module.py", version),
+            ("data", version),
+        ];
+        network.publish(&[
+            create_package(&network, "make", &[], &[("bin/make", "exec \"$@\"")]),
+            create_package(&network, "driver", &[], &[("bin/driver", "exec \"$@\"")]),
+            create_package(&network, "header", &[], &[("include/version.h", version)]),
+            create_package(&network, "module", &[], &module),
+        ]);
+    };
+    publish_version("locked");
+    network.write_file("hearth.toml", "packages = ['driver', 'header', 'module']");
+    network.run("sync");
+    publish_version("global");
+    network.run("install make header module");
+    network.write_file(
+        "check",
+        "echo '#include <version.h>' | cc -E -P -; cat ${PYTHONPATH%%:*}/module.py /pkg/module/data",
+    );
+    for (script, expected) in [
+        ("hearth run --project driver make", "locked"),
+        ("hearth shell --project make", "locked"),
+        ("hearth shell --project driver make make", "locked"),
+        ("hearth shell --project hearth run make", "locked"),
+        ("eval \"$(hearth env --project)\"; make", "locked"),
+        ("hearth shell --project hearth shell make", "global"),
+        ("make", "global"),
+    ] {
+        let output = run_script(
+            &network,
+            &format!("eval \"$(hearth env)\"; {script} sh -e check"),
+        );
+        assert_eq!(output, [expected; 3].join(" "), "{script}");
+    }
+}
