@@ -1,6 +1,7 @@
 //! Operations that need no network: removal, pins, rollback and garbage collection.
 
 use std::collections::{BTreeSet, HashSet};
+use std::path::Path;
 
 use hearth_core::{ActionId, OutputRef, PackageName};
 use rayon::prelude::*;
@@ -99,7 +100,7 @@ pub fn roll_back_profile(
 pub struct GcReport {
     pub removed_generation_count: usize,
     pub removed_tree_count: usize,
-    /// The total size of the files in the removed trees.
+    /// The total size of the files in the removed trees, and in the removed inputs of local builds.
     pub removed_bytes: u64,
 }
 
@@ -149,31 +150,36 @@ pub fn collect_garbage(
     }
     let mut dead_ids = store.list_trees()?;
     dead_ids.retain(|id| !live.tree_ids.contains(id) && !used_ids.contains(id));
-    let measure_tree = |id: &TreeId| -> u64 {
-        let entries = walkdir::WalkDir::new(store.get_path(*id))
-            .follow_root_links(false)
-            .into_iter()
-            .flatten();
-        let mut inodes = std::collections::HashSet::new();
-        entries
-            .filter(|entry| {
-                entry.file_type().is_file() && inodes.insert(walkdir::DirEntryExt::ino(entry))
-            })
-            .filter_map(|entry| Some(entry.metadata().ok()?.len()))
-            .sum()
-    };
-    report.removed_bytes = dead_ids
-        .par_iter()
+    // A union consists of hard links to the files of its parts.
+    let dead_paths = (dead_ids.par_iter())
         .filter(|id| !matches!(id, TreeId::Union(_)))
-        .map(measure_tree)
-        .sum();
+        .map(|id| store.get_path(*id));
+    report.removed_bytes = dead_paths.map(|path| measure_files(&path)).sum();
     report.removed_tree_count = dead_ids.len();
     writer.remove_trees(&dead_ids)?;
     let is_installed = |id| live.tree_ids.contains(&TreeId::Local(id));
+    let local_bytes = measure_files(&store.get_local_builds_path());
     store
         .open_local_builds()?
         .retain_copies(&live.local_actions, is_installed)?;
+    report.removed_bytes +=
+        local_bytes.saturating_sub(measure_files(&store.get_local_builds_path()));
     Ok(report)
+}
+
+/// Returns the total size of the files below `path`, counting hard links once.
+fn measure_files(path: &Path) -> u64 {
+    let entries = walkdir::WalkDir::new(path)
+        .follow_root_links(false)
+        .into_iter()
+        .flatten();
+    let mut inodes = HashSet::new();
+    entries
+        .filter(|entry| {
+            entry.file_type().is_file() && inodes.insert(walkdir::DirEntryExt::ino(entry))
+        })
+        .filter_map(|entry| Some(entry.metadata().ok()?.len()))
+        .sum()
 }
 
 /// What the remaining generations need.

@@ -56,8 +56,12 @@ impl Store {
         crate::directories::list_parsed_names(&self.get_directory())
     }
 
+    pub(crate) fn get_local_builds_path(&self) -> PathBuf {
+        self.data_directory.join("local")
+    }
+
     pub(crate) fn open_local_builds(&self) -> io::Result<LocalStore> {
-        LocalStore::open_without_eviction(&self.data_directory.join("local"))
+        LocalStore::open_without_eviction(&self.get_local_builds_path())
     }
 
     /// Returns the ids of the fetched trees.

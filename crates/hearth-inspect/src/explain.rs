@@ -143,8 +143,22 @@ pub fn group_outputs(
     package: &PackageReport,
     output: &OutputReport,
 ) -> Vec<ResultGroup> {
-    let get_blob =
-        |record: &RecordReport| Some(record.get_vouched_outputs()?.get(&output.name).copied());
+    group_outputs_at(graph, package, output, &[Level::Base, Level::Serial])
+}
+
+/// [`group_outputs`] for the runs at `levels`.
+pub fn group_outputs_at(
+    graph: &VerifiedGraph,
+    package: &PackageReport,
+    output: &OutputReport,
+    levels: &[Level],
+) -> Vec<ResultGroup> {
+    let get_blob = |record: &RecordReport| {
+        let outputs = record.get_vouched_outputs()?;
+        levels
+            .contains(&record.level)
+            .then(|| outputs.get(&output.name).copied())
+    };
     let mut groups = group_records(graph, package, get_blob);
     if let Status::Accepted { output } | Status::Waived { output, .. } = output.status {
         groups.sort_by_key(|group| group.blob != output);

@@ -9,6 +9,7 @@ mod provenance;
 pub use artifacts::{ArtifactError, diff_outputs, fetch_log, fetch_run_log};
 pub use explain::{
     Answer, DrawExplanation, DrawStep, Explanation, ResultGroup, explain_output, group_outputs,
+    group_outputs_at,
 };
 pub use finding::{Finding, LogCheck, list_findings};
 pub use provenance::export_provenance;

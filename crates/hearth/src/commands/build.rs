@@ -63,6 +63,14 @@ struct OutputResult {
     path: PathBuf,
 }
 
+/// An output that `--check` found different the second time.
+#[derive(Serialize)]
+struct OutputDifference {
+    first_path: PathBuf,
+    second_path: PathBuf,
+    difference: TreeDifference,
+}
+
 #[derive(Serialize)]
 struct PackageResult {
     name: PackageName,
@@ -70,11 +78,12 @@ struct PackageResult {
     /// The output `out`.
     #[serde(flatten)]
     default_output: OutputResult,
-    /// The other outputs that are not empty.
+    /// The other outputs that are not empty in every build.
     other_outputs: BTreeMap<OutputName, OutputResult>,
     /// The duration of each build. It is empty if the output was cached.
     build_seconds: Vec<f64>,
-    /// The first output that `--check` found different the second time.
+    differing_outputs: BTreeMap<OutputName, OutputDifference>,
+    /// The first of `differing_outputs` in the recipe's order, with its two fields.
     differing_output: Option<OutputName>,
     second_path: Option<PathBuf>,
     difference: Option<TreeDifference>,
@@ -224,31 +233,44 @@ fn build_target(
         let (output, path) = graph.store.get_output_tree(outputs.get(name).copied())?;
         anyhow::Ok(OutputResult { output, path })
     };
-    let mut result = PackageResult {
+    let mut differing_outputs = BTreeMap::new();
+    let mut differing_names =
+        (build.recipe.list_output_names()).filter(|name| first.get(*name) != last.get(*name));
+    for name in differing_names.clone() {
+        let (first_path, second_path) = (
+            describe_output(first, name)?.path,
+            describe_output(last, name)?.path,
+        );
+        let difference = diff_trees(&first_path, &second_path)?;
+        differing_outputs.insert(
+            name.clone(),
+            OutputDifference {
+                first_path,
+                second_path,
+                difference,
+            },
+        );
+    }
+    let differing_output = differing_names.next().cloned();
+    let first_difference = differing_output
+        .as_ref()
+        .map(|name| &differing_outputs[name]);
+    Ok(PackageResult {
         name: build.recipe.name.clone(),
         action: build.compute_action_id(),
         default_output: describe_output(first, OutputName::get_default())?,
-        other_outputs: (first.keys().filter(|name| !name.is_default()))
-            .map(|name| Ok((name.clone(), describe_output(first, name)?)))
-            .collect::<anyhow::Result<_>>()?,
+        other_outputs: (first
+            .keys()
+            .chain(last.keys())
+            .filter(|name| !name.is_default()))
+        .map(|name| Ok((name.clone(), describe_output(first, name)?)))
+        .collect::<anyhow::Result<_>>()?,
         build_seconds,
-        differing_output: build
-            .recipe
-            .list_output_names()
-            .find(|name| first.get(*name) != last.get(*name))
-            .cloned(),
-        second_path: None,
-        difference: None,
-    };
-    if let Some(name) = &result.differing_output {
-        let second_path = describe_output(last, name)?.path;
-        result.difference = Some(diff_trees(
-            &describe_output(first, name)?.path,
-            &second_path,
-        )?);
-        result.second_path = Some(second_path);
-    }
-    Ok(result)
+        second_path: first_difference.map(|each| each.second_path.clone()),
+        difference: first_difference.map(|each| each.difference.clone()),
+        differing_output,
+        differing_outputs,
+    })
 }
 
 fn start_shell(
@@ -281,40 +303,42 @@ fn start_shell(
 }
 
 fn format_results(results: &[PackageResult]) -> String {
+    let format_name = |result: &PackageResult, name: &OutputName| {
+        OutputRef {
+            package: result.name.clone(),
+            output: name.clone(),
+        }
+        .to_string()
+    };
     let format_rows = |result: &PackageResult| {
-        let status = match (&result.build_seconds[..], &result.difference) {
-            ([], _) => "cached".into(),
-            ([seconds], _) => format!("built in {seconds:.1} s"),
-            (_, None) => "reproduced".into(),
-            (_, Some(_)) => "differs".into(),
+        let format_status = |name| match result.build_seconds[..] {
+            [] => "cached".into(),
+            [seconds] => format!("built in {seconds:.1} s"),
+            _ if result.differing_outputs.contains_key(name) => "differs".into(),
+            _ => "reproduced".into(),
         };
-        let others = result
+        (result
             .other_outputs
             .iter()
-            .map(|(name, output)| (format!("{}:{name}", result.name), output));
-        (others.chain([(result.name.to_string(), &result.default_output)]))
-            .map(|(name, output)| [name, status.clone(), output.path.display().to_string()])
-            .collect::<Vec<_>>()
+            .chain([(OutputName::get_default(), &result.default_output)]))
+        .map(|(name, output)| {
+            [
+                format_name(result, name),
+                format_status(name),
+                output.path.display().to_string(),
+            ]
+        })
+        .collect::<Vec<_>>()
     };
     let mut text = format_table(results.iter().flat_map(format_rows));
     for result in results {
-        if let (Some(name), Some(second_path), Some(difference)) = (
-            &result.differing_output,
-            &result.second_path,
-            &result.difference,
-        ) {
-            let first = name
-                .is_default()
-                .then_some(&result.default_output)
-                .or(result.other_outputs.get(name));
+        for (name, each) in &result.differing_outputs {
             text += &format!(
-                "\n{}\n--- {}\n+++ {}\n{difference}",
-                OutputRef {
-                    package: result.name.clone(),
-                    output: name.clone()
-                },
-                first.map_or("(empty)".into(), |first| first.path.to_string_lossy()),
-                second_path.display()
+                "\n{}\n--- {}\n+++ {}\n{}",
+                format_name(result, name),
+                each.first_path.display(),
+                each.second_path.display(),
+                each.difference
             );
         }
     }

@@ -1,7 +1,9 @@
+use std::collections::BTreeSet;
+
 use anyhow::anyhow;
 use hearth_blob::TreeDifference;
-use hearth_core::{OutputName, OutputRef, PackageName};
-use hearth_inspect::{ArtifactError, ResultGroup, diff_outputs, group_outputs};
+use hearth_core::{Level, OutputName, OutputRef, PackageName};
+use hearth_inspect::{ArtifactError, ResultGroup, diff_outputs, group_outputs, group_outputs_at};
 use hearth_transfer::FetchError;
 use serde::Serialize;
 
@@ -15,7 +17,8 @@ const MIN_PREFIX_LENGTH: usize = 6;
 
 /// Show the files and byte ranges in which two operators' outputs of a package differ.
 ///
-/// Without an output name it compares `out`, or else the first output that differs.
+/// Without an output name it compares `out`, or else the first output that differs. It compares two
+/// runs in the same sandbox profile if there are any, and marks those of the `serial` round.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -30,13 +33,21 @@ pub(crate) struct Arguments {
     max_size: u64,
 }
 
+/// One result of the runs at one level.
+#[derive(Clone, Serialize)]
+struct Variant {
+    #[serde(flatten)]
+    group: ResultGroup,
+    level: Level,
+}
+
 #[derive(Serialize)]
 struct Report {
     package: PackageName,
     output_name: OutputName,
-    left: ResultGroup,
+    left: Variant,
     /// Absent, like `difference`, if every operator built the same output.
-    right: Option<ResultGroup>,
+    right: Option<Variant>,
     difference: Option<TreeDifference>,
 }
 
@@ -49,16 +60,37 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         let differing_output = (package.outputs.iter())
             .find(|output| inspection.name.output.is_default() && list_groups(output).len() > 1);
         let output = differing_output.unwrap_or(inspection.get_output());
-        let mut groups = list_groups(output);
+        let list_variants = |level| {
+            let groups = group_outputs_at(&inspection.graph, package, output, &[level]);
+            groups
+                .into_iter()
+                .map(move |group| Variant { group, level })
+        };
+        let mut variants = Vec::from_iter(
+            [Level::Base, Level::Serial]
+                .into_iter()
+                .flat_map(list_variants),
+        );
         let (left_selector, right_selector) =
             (arguments.left.as_deref(), arguments.right.as_deref());
         let fetcher = inspection.create_fetcher();
         loop {
-            let left = select_output(&groups, left_selector, &inspection)?;
-            let right = match right_selector {
-                Some(_) => Some(select_output(&groups, right_selector, &inspection)?),
-                None => groups.iter().find(|group| group.blob != left.blob).cloned(),
-            };
+            let lefts = select_variants(&variants, left_selector, &inspection)?;
+            let rights = select_variants(&variants, right_selector, &inspection)?;
+            let (left, right) = (lefts.iter())
+                .flat_map(|left| rights.iter().map(move |right| (*left, *right)))
+                .filter(|(left, right)| {
+                    right_selector.is_some() || left.group.blob != right.group.blob
+                })
+                .min_by_key(|(left, right)| {
+                    (
+                        left.level != right.level,
+                        left.group.operators == right.group.operators,
+                    )
+                })
+                .map_or((lefts[0].clone(), None), |(left, right)| {
+                    (left.clone(), Some(right.clone()))
+                });
             let mut report = Report {
                 package: name.clone(),
                 output_name: output.name.clone(),
@@ -70,19 +102,26 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 inspection.require_all_votes(&format!("whether {name} has a second output"))?;
                 return Ok(report);
             };
-            let result =
-                diff_outputs(&fetcher, report.left.blob, right.blob, arguments.max_size).await;
+            let result = diff_outputs(
+                &fetcher,
+                report.left.group.blob,
+                right.group.blob,
+                arguments.max_size,
+            )
+            .await;
             // Mirrors promise to keep only two variants of a dispute, so the others are tried too.
             if let Err(ArtifactError::Fetch(error @ FetchError::Unavailable { .. })) = &result {
                 let blob = Some(error.get_blob());
-                let selector = if blob == report.left.blob {
+                let selector = if blob == report.left.group.blob {
                     left_selector
                 } else {
                     right_selector
                 };
-                let group_count = groups.len();
-                groups.retain(|group| group.blob != blob);
-                if selector.is_none() && (2..group_count).contains(&groups.len()) {
+                let variant_count = variants.len();
+                variants.retain(|variant| variant.group.blob != blob);
+                let has_pair =
+                    (variants.iter()).any(|variant| variant.group.blob != variants[0].group.blob);
+                if selector.is_none() && has_pair && variants.len() < variant_count {
                     continue;
                 }
             }
@@ -93,37 +132,45 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     context.print_report(&report, format_report)
 }
 
-fn select_output(
-    groups: &[ResultGroup],
+/// Returns the variants that `selector` matches, or all without one. The list is never empty.
+fn select_variants<'a>(
+    variants: &'a [Variant],
     selector: Option<&str>,
     inspection: &Inspection,
-) -> anyhow::Result<ResultGroup> {
+) -> anyhow::Result<Vec<&'a Variant>> {
     let package = &inspection.get_package().recipe.name;
     let hint = format!(
         "{} lists the operators and their outputs",
         inspection.format_command("why", package)
     );
     let Some(selector) = selector.map(str::trim) else {
-        if groups.is_empty() {
+        if variants.is_empty() {
             inspection.require_all_votes(&format!("whether an operator has built {package}"))?;
+            return Err(ExitStatus::Refused
+                .wrap_with_hint(anyhow!("no operator has built {package}"), hint));
         }
-        let error =
-            || ExitStatus::Refused.wrap_with_hint(anyhow!("no operator has built {package}"), hint);
-        return groups.first().cloned().ok_or_else(error);
+        return Ok(variants.iter().collect());
     };
     let prefix = selector.to_ascii_lowercase();
     let has_operator =
-        |group: &&ResultGroup| group.operators.iter().any(|name| name.as_str() == selector);
-    let has_prefix = |group: &&ResultGroup| {
+        |variant: &&Variant| (variant.group.operators.iter()).any(|name| name.as_str() == selector);
+    let has_prefix = |variant: &&Variant| {
         prefix.len() >= MIN_PREFIX_LENGTH
-            && group
-                .blob
-                .is_some_and(|blob| blob.id.to_string().starts_with(&prefix))
+            && (variant.group.blob).is_some_and(|blob| blob.id.to_string().starts_with(&prefix))
     };
-    let matches: Vec<_> = groups.iter().filter(has_prefix).collect();
-    match (groups.iter().find(has_operator), &matches[..]) {
-        (Some(group), _) | (None, &[group]) => Ok(group.clone()),
-        (None, _) => {
+    let matches = BTreeSet::from_iter(
+        variants
+            .iter()
+            .filter(has_prefix)
+            .map(|each| each.group.blob),
+    );
+    match (
+        Vec::from_iter(variants.iter().filter(has_operator)),
+        matches.len(),
+    ) {
+        (selected, _) if !selected.is_empty() => Ok(selected),
+        (_, 1) => Ok(variants.iter().filter(has_prefix).collect()),
+        _ => {
             inspection.require_all_votes(&format!("whether {selector:?} matches one output"))?;
             let error = anyhow!(
                 "{selector:?} matches {} of {package}",
@@ -132,6 +179,15 @@ fn select_output(
             Err(ExitStatus::InvalidInput.wrap_with_hint(error, hint))
         }
     }
+}
+
+fn format_variant(variant: &Variant) -> String {
+    format_group(&variant.group)
+        + if variant.level == Level::Serial {
+            " (serial)"
+        } else {
+            ""
+        }
 }
 
 fn format_report(report: &Report) -> String {
@@ -147,9 +203,9 @@ fn format_report(report: &Report) -> String {
     match (&report.right, &report.difference) {
         (Some(right), Some(difference)) => format!(
             "--- {label}{}\n+++ {label}{}\n{difference}",
-            format_group(&report.left),
-            format_group(right)
+            format_variant(&report.left),
+            format_variant(right)
         ),
-        _ => format!("{name} has one output: {}", format_group(&report.left)),
+        _ => format!("{name} has one output: {}", format_variant(&report.left)),
     }
 }

@@ -98,6 +98,27 @@ fn check_shows_differing_bytes_only_without_sealing() {
 }
 
 #[test]
+fn check_judges_each_output_by_itself() {
+    let script = format!("{READ_RANDOM_BYTES}; {READ_RANDOM_BYTES}2; echo >$out/constant");
+    let outputs = "outputs = { first = ['random'], second = ['random2'] }";
+    let workspace = create_workspace(&[format_command("noisy", outputs, &script, "")]);
+    let (_, text) = run_failing(&workspace, "build recipes noisy --check --isolated");
+    let statuses = text
+        .lines()
+        .take(3)
+        .filter_map(|line| line.split_whitespace().nth(1));
+    assert_eq!(
+        Vec::from_iter(statuses),
+        ["differs", "differs", "reproduced"],
+        "{text}"
+    );
+    assert!(
+        text.contains("\nnoisy:first\n") && text.contains("\nnoisy:second\n"),
+        "{text}"
+    );
+}
+
+#[test]
 fn errors_name_the_cause_and_logs_stay_text() {
     let workspace = create_workspace(&[format_command(
         "broken",

@@ -168,6 +168,12 @@ fn dispute_is_ranked_explained_and_compared() {
         "built_locally"
     );
 
+    for name in ["stamp", "noise", "race"] {
+        let report = network.run_json(&format!("diff {name}"));
+        let (left, right) = (&report["left"], &report["right"]);
+        assert_eq!(left["level"], right["level"], "{report}");
+        assert_ne!(left["operators"], right["operators"], "{report}");
+    }
     let report = network.run_json("why stamp");
     let output = &report["outputs"][2]["blob"];
     let prefix = output["id"].as_str().unwrap()[..8].to_uppercase();

@@ -165,3 +165,16 @@ fn waiver_replaces_a_local_build_unless_another_one_needs_it() {
         assert_eq!(library.unwrap()["status"], expected_status);
     }
 }
+
+#[test]
+fn collection_counts_the_inputs_of_local_builds() {
+    let network = TestNetwork::start_with_operators(OPERATOR_COUNT);
+    network.publish(&[
+        format_recipe("compiler", "1", &[], "output_bytes = 500000"),
+        format_recipe("tool", "1", &["compiler"], UNIQUE).replace("runtime_", "build_"),
+    ]);
+    network.run("install tool --build-locally");
+    let collect_bytes = || network.run_json("gc")["removed_bytes"].as_u64().unwrap();
+    assert!((500_000..510_000).contains(&collect_bytes()));
+    assert_eq!(collect_bytes(), 0);
+}

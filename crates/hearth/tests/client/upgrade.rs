@@ -36,7 +36,7 @@ fn unavailable_output_stops_only_the_packages_that_need_it() {
     let line = format!("--json upgrade --no-mirrors --source {}", mirror.display());
     let output = network.create_command(&line).output().unwrap();
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!(output.status.code(), Some(4));
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
     assert_eq!(report["skipped"][0]["packages"], serde_json::json!(["lua"]));
     let rows = network.run_json("list");
     assert_eq!(
