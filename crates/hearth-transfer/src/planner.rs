@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use hearth_blob::FRAME_BYTES;
 use hearth_core::BlobRef;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -17,7 +18,7 @@ use crate::frame_reader::BlobContext;
 use crate::progress::{BYTES_PER_EXTRA_REQUEST, MIN_CONCURRENCY};
 use crate::ranking::SourceList;
 use crate::sink::DestinationSink;
-use crate::tasks::join_task;
+use crate::tasks::{STEP_GUARD, join_task};
 use crate::{DeltaBase, Destination, FetchError};
 
 /// Bounds the buffers of all requests in flight, apart from read-ahead segments.
@@ -93,6 +94,7 @@ struct Planner {
     /// Each result comes with the buffer size that its task reserved.
     tasks: JoinSet<(u64, Result<Outcome, FetchError>)>,
     buffered_bytes: u64,
+    step_guard: mpsc::Sender<()>,
 }
 
 pub(crate) async fn fetch_jobs(
@@ -116,7 +118,9 @@ pub(crate) async fn fetch_jobs(
     };
     group.jobs.reverse();
     let mut limit = ConcurrencyLimit::new(&engine);
+    let (step_guard, mut finished_steps) = mpsc::channel(1);
     let mut planner = Planner {
+        step_guard,
         sources: engine.get_sources(),
         engine,
         large_jobs: jobs.into(),
@@ -153,6 +157,9 @@ pub(crate) async fn fetch_jobs(
             }
             Err(error) => {
                 planner.tasks.shutdown().await;
+                // The caller may reuse the destinations, so no cancelled step may still run.
+                drop(planner);
+                finished_steps.recv().await;
                 return Err(error);
             }
         }
@@ -247,6 +254,7 @@ impl Planner {
         task: impl Future<Output = Result<Outcome, FetchError>> + Send + 'static,
     ) {
         self.buffered_bytes += buffer_size;
+        let task = STEP_GUARD.scope(self.step_guard.clone(), task);
         self.tasks.spawn(async move { (buffer_size, task.await) });
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinError;
 
 /// Slots beyond one for each core, which cover threads that wait for the disk.
@@ -16,6 +16,12 @@ static COMPUTE_SLOTS: LazyLock<Semaphore> = LazyLock::new(|| {
 
 /// Enough to keep a disk's queue full.
 static DISK_SLOTS: Semaphore = Semaphore::const_new(32);
+
+tokio::task_local! {
+    /// Each blocking step of the task holds a clone, which outlives a cancellation of the task. So
+    /// the channel closes only when no step can write to a destination any more.
+    pub(crate) static STEP_GUARD: mpsc::Sender<()>;
+}
 
 /// Where a synchronous step runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,7 +57,8 @@ impl Workload {
             Self::Disk => DISK_SLOTS.acquire().await.ok(),
             Self::Blocking => None,
         };
-        run_blocking(move || (step(), slot).0).await
+        let guard = STEP_GUARD.try_with(Clone::clone).ok();
+        run_blocking(move || ((step(), slot).0, guard)).await.0
     }
 }
 
