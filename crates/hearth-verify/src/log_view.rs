@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use hearth_core::{
-    ActionId, Advisory, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, Entry,
-    KeyIndex, LoggedRecord, NetworkId, OperatorId, Platform, PublicKey, Release, Roster,
-    RosterUpdate, Seed, Signable, Signed, Subscription, decode,
+    ActionId, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, Entry, KeyIndex,
+    LoggedRecord, NetworkId, OperatorId, Platform, PublicKey, Release, Roster, RosterUpdate, Seed,
+    Signable, Signed, Subscription, TrustDomains, decode,
 };
 
 use crate::signatures::SignatureQueue;
-use crate::{EvidenceError, Leaf};
+use crate::{EvidenceError, KnownAdvisories, Leaf};
 
 /// A delegated builder key.
 #[derive(Debug, Clone, Copy)]
@@ -51,7 +51,8 @@ pub(crate) struct LogView {
     pub(crate) subscriptions: BTreeMap<OperatorId, Subscription>,
     pub(crate) revoked_keys: HashSet<PublicKey>,
     pub(crate) actions: HashMap<ActionId, ActionEntries>,
-    advisories: Vec<(u64, Advisory)>,
+    domains: TrustDomains,
+    pub(crate) advisories: KnownAdvisories,
     roster_updates: Vec<RosterUpdate>,
     keys: HashMap<KeyIndex, BuilderKey>,
     /// Both by the index of the `Schedule` entry.
@@ -92,7 +93,8 @@ impl LogView {
             subscriptions: BTreeMap::new(),
             revoked_keys: HashSet::new(),
             actions: HashMap::new(),
-            advisories: Vec::new(),
+            domains: TrustDomains::new(genesis),
+            advisories: KnownAdvisories::default(),
             roster_updates: Vec::new(),
             keys: HashMap::new(),
             roster_sequences: HashMap::new(),
@@ -113,6 +115,7 @@ impl LogView {
         match entry {
             Entry::Amendment(amendment) => {
                 // `replay_amendments` has checked its signatures.
+                self.domains.apply_change(&amendment.body.change);
                 self.charter = self.charter.apply_change(amendment.body.change)?;
             }
             Entry::Roster(update) => {
@@ -151,13 +154,21 @@ impl LogView {
             }
             Entry::Release(release) => {
                 self.queue_publisher_entry(index, &release.body.channel, &release, signatures)?;
+                let Release {
+                    channel, domain, ..
+                } = &release.body;
+                if domain.is_some() && *domain != self.domains.get_domain(channel) {
+                    return Err(EvidenceError::Malformed(
+                        "its release names another trust domain than the channel's",
+                    ));
+                }
                 if self.release.replace(release.body).is_some() {
                     return Err(EvidenceError::Malformed("it holds two releases"));
                 }
             }
             Entry::Advisory(advisory) => {
                 self.queue_publisher_entry(index, &advisory.body.channel, &advisory, signatures)?;
-                self.advisories.push((index, advisory.body));
+                self.advisories.add_advisory(Some(index), &advisory.body);
             }
             Entry::Schedule {
                 roster_sequence, ..
@@ -230,16 +241,6 @@ impl LogView {
         }
         self.queue_signature(signed, signatures);
         Ok(())
-    }
-
-    /// The yanks of `channel` that no later advisory replaces, by leaf index.
-    pub(crate) fn list_yanks(&self, channel: &ChannelName) -> BTreeMap<u64, Advisory> {
-        let mut versions = HashSet::new();
-        (self.advisories.iter().rev())
-            .filter(|(_, each)| each.channel == *channel)
-            .filter(|(_, each)| versions.insert((&each.package, &each.version)) && each.is_yanked)
-            .cloned()
-            .collect()
     }
 
     fn queue_signature<T: Signable>(&self, signed: &Signed<T>, signatures: &mut SignatureQueue) {

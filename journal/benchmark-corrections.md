@@ -1,0 +1,23 @@
+# The corrected benchmark
+
+**Problem.** The benchmark at f65d1ca flattered the product in some places and punished it in others, and one full-scale
+measurement took so long that most figures were single runs.
+
+The reference commit is **3140615**: f65d1ca with the corrections below. Compare speed against it. It changes no behavior of
+the product. The input cache gains two methods that only the benchmark calls.
+
+| Omission | Correction |
+|---|---|
+| The input cache counted compressed bytes, but builders store unpacked trees | An output counts 2.9 times its size, and `--input-cache-gib` sets the disk |
+| Polls, assignments and records were charged 100 times their share of a link | They are multiplied by the size factor. The proxies cannot tell a mirror's headers from its blobs, so those are still charged in full |
+| Only packages with no dispute below them were timed | `all_p99_ms` and `all_p100_ms`. The `rebuild` phase lasts until every invalidated action is installable, so `run_count`, `mirror_egress_bytes` and `usage` cover more than before |
+| Churn and background jobs lasted six times the bound of the scored actions, which is next to nothing for `uniform` | They follow the bound of all invalidated actions |
+| The checkers asked `hearth-state` what was scheduled | `run` resolves the final revision from the bindings, checks each preimage against its id, and demands a verdict for each action that has a record. `faults` derives the scheduled actions from the entries and its own releases |
+| `run` skipped the bytes of outputs that embed a local input | It tries each repeatable variant of those inputs |
+| Every run built the whole collection first | `--save-setup`, `--restore-setup` and `--setup-file` |
+
+## Restoring a setup
+
+Forking the simulator after setup is simpler, but serves only one binary. A file with the log, the estimates and the caches
+also serves a changed planner. Restoring it acts like a restart of the schedulers and reseeds the noise, so its figures differ
+from those of an uninterrupted run as another seed's would. They are the same for every restoration.
