@@ -19,12 +19,25 @@ pub fn create_confirmation(
             missing_packages.insert(missing);
         }
     }
+    let size = (request.checkpoint.filter(|_| request.is_as_of_checkpoint))
+        .map_or(u64::MAX, |(size, _)| size);
     let summarize_action = |id| {
-        let summary = state.get_action(id)?.map(|action| ActionSummary {
-            has_draw: action.seed.is_some(),
-            binding_count: action.bindings.len() as u32,
-            has_fixed_output: !action.bindings.is_empty() || action.provisional.is_some(),
-            ..ActionSummary::from_votes(action.list_votes())
+        let summary = state.get_action(id)?.map(|action| {
+            let binding_count = action
+                .bindings
+                .iter()
+                .filter(|(index, _)| *index < size)
+                .count();
+            let votes = (action.records.iter())
+                .filter(|record| record.leaf_index < size && record.vote_status.is_counted())
+                .map(|record| action.to_vote(record));
+            ActionSummary {
+                has_draw: action.seed.as_ref().is_some_and(|(index, _)| *index < size),
+                binding_count: binding_count as u32,
+                has_fixed_output: binding_count > 0
+                    || action.provisional.is_some_and(|(index, _)| index < size),
+                ..ActionSummary::from_votes(votes)
+            }
         });
         Ok((*id, summary.unwrap_or_default()))
     };

@@ -28,7 +28,7 @@ const OPTIONAL_LOG_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUIRED_LOG_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a source is asked for its checkpoint alone.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(1);
-/// The log is asked again only if every refused action was accepted since the last request.
+/// The log is asked again only if a bundle has open actions that the last request did not name.
 const MAX_CONFIRMATION_COUNT: usize = 16;
 
 /// What an installable graph needs besides valid evidence. A refusal always needs the log.
@@ -269,10 +269,13 @@ impl<'a> GraphFetcher<'a> {
         match &self.confirmations {
             None if recency == Recency::Current && is_current => return NextStep::Finish,
             Some(earlier) if !is_complete(earlier) => return NextStep::AskRemainingSources,
-            // During a rollout every bundle has new open actions, and one refusal is an answer.
+            Some(earlier) if packages.iter().all(|each| earlier.is_requested(each)) => {
+                return NextStep::Finish;
+            }
+            // This graph lags behind the log, and one refusal is an answer.
             Some(earlier)
-                if packages.is_empty()
-                    || packages.iter().any(|each| earlier.is_requested(each)) =>
+                if !earlier.is_covered_by(graph)
+                    && packages.iter().any(|each| earlier.is_requested(each)) =>
             {
                 return NextStep::Finish;
             }
@@ -289,6 +292,10 @@ impl<'a> GraphFetcher<'a> {
             .create_confirmation_request(rand::random(), actions);
         let checkpoint = &graph.checkpoint.checkpoint;
         request.checkpoint = Some((checkpoint.size, checkpoint.root));
+        // During a rollout the log is always ahead of the sources. Evidence that is newer than the
+        // query's start need only be complete as of its own checkpoint.
+        request.is_as_of_checkpoint =
+            (self.confirmations.as_ref()).is_some_and(|earlier| earlier.is_covered_by(graph));
         match self.ask_log(request, recency, is_complete).await {
             Some(true) => NextStep::Finish,
             Some(false) => NextStep::AskAllSources,

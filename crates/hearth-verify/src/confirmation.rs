@@ -4,6 +4,7 @@
 //! that was acknowledged before the request. A claim counts once a majority of replicas supports it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
@@ -31,6 +32,30 @@ pub struct ConfirmationRequest {
     pub platform: Platform,
     pub packages: BTreeSet<PackageName>,
     pub actions: BTreeSet<ActionId>,
+    /// Summarizes each action as of `checkpoint`, so that later entries do not contradict the
+    /// client's evidence. The client must know that its checkpoint is later than its query's start.
+    #[borsh(
+        serialize_with = "write_trailing_flag",
+        deserialize_with = "read_trailing_flag"
+    )]
+    pub is_as_of_checkpoint: bool,
+}
+
+/// A flag that is set is the byte 1, and one that is not set is omitted.
+fn write_trailing_flag(is_set: &bool, writer: &mut impl Write) -> io::Result<()> {
+    writer.write_all(if *is_set { &[1] } else { &[] })
+}
+
+fn read_trailing_flag(reader: &mut impl Read) -> io::Result<bool> {
+    let mut byte = [0];
+    match (reader.read(&mut byte)?, byte) {
+        (0, _) => Ok(false),
+        (_, [1]) => Ok(true),
+        (_, [other]) => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("the trailing flag is {other}, expected 1"),
+        )),
+    }
 }
 
 impl ConfirmationRequest {
@@ -173,6 +198,11 @@ impl Confirmations {
                 .and_then(|action| response.actions.get(&action))
                 .is_some_and(|logged| summary.covers(logged))
         })
+    }
+
+    /// Whether the checkpoint of `graph` covers every entry that was acknowledged before the request.
+    pub fn is_covered_by(&self, graph: &VerifiedGraph) -> bool {
+        self.has_majority(|response| response.log_size <= graph.checkpoint.checkpoint.size)
     }
 
     /// Whether the request names the action of `package`.

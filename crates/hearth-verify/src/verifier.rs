@@ -99,6 +99,7 @@ impl Verifier {
         actions: impl IntoIterator<Item = ActionId>,
     ) -> ConfirmationRequest {
         ConfirmationRequest {
+            is_as_of_checkpoint: false,
             nonce,
             checkpoint: (self.state.checkpoint.as_ref())
                 .map(|signed| (signed.checkpoint.size, signed.checkpoint.root)),

@@ -548,3 +548,55 @@ async fn a_hidden_yank_is_never_confirmed_and_another_source_reveals_it() {
         assert_eq!(fetch(&old_sources).await.advisories.len(), 1);
     }
 }
+
+#[tokio::test]
+async fn actions_that_open_during_a_query_are_confirmed_too() {
+    let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+    let recipes = [
+        create_recipe("lib", &[]),
+        create_recipe("app", &["lib"]),
+        create_recipe("other", &[]),
+    ];
+    log.publish_release(&recipes);
+    let lagging_source = serve_source(&log).await;
+    log.build_recipe(&recipes[0]);
+    let sources = [lagging_source, serve_source(&log).await];
+    let mut query = create_query("app");
+    query.roots.extend(create_query("other").roots);
+    let network = Network::start(&log).await;
+    let graph = network
+        .fetch_graph(&sources, query, Recency::Current)
+        .await
+        .unwrap();
+    let statuses = Vec::from_iter(graph.list_roots().map(|root| root.status.clone()));
+    assert_eq!(statuses, [Status::Pending, Status::Pending]);
+}
+
+#[test]
+fn a_confirmation_as_of_a_checkpoint_ignores_later_entries() {
+    let (earlier_log, [lib, _]) = publish_pair(4, DrawPolicy::DEFAULT);
+    let mut log = earlier_log.clone();
+    let action = log.build_recipe(&lib);
+    let verifier = create_verifier(
+        &log,
+        &Policy::default(),
+        &ClientState::default(),
+        create_query("lib"),
+    );
+    let mut request = verifier.create_confirmation_request([0; 16], [action]);
+    let summarize = |request: &ConfirmationRequest| {
+        let received = decode(&encode(request)).unwrap();
+        log.create_confirmation(&received)
+            .actions
+            .remove(&action)
+            .unwrap()
+    };
+    let current = summarize(&request);
+    assert_eq!(current.binding_count, 1);
+    request.is_as_of_checkpoint = true;
+    for (log, expected) in [(&earlier_log, Default::default()), (&log, current)] {
+        let checkpoint = log.sign_checkpoint().checkpoint;
+        request.checkpoint = Some((checkpoint.size, checkpoint.root));
+        assert_eq!(summarize(&request), expected);
+    }
+}
