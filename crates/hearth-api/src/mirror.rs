@@ -91,10 +91,14 @@ pub struct AvailabilityQuery {
     pub platform: Option<Platform>,
 }
 
-/// The packages that the log makes installable, but that need an output which neither the answering
+/// Divides the accepted packages. An unavailable one needs an output which neither the answering
 /// mirror nor any mirror that it has just asked stores.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReleaseAvailability {
+    pub installable_count: u32,
+    pub needs_local_build_count: u32,
+    pub yanked_count: u32,
+    /// It includes the yanked packages that are unavailable.
     pub unavailable_count: u32,
     /// The first [`MAX_UNAVAILABLE_NAME_COUNT`] by name, after the package of the query.
     pub unavailable_packages: Vec<PackageName>,

@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use hearth_core::{BlobRef, ChannelName, OutputName, PackageName, Platform, VoteStatus};
-use hearth_state::{Action, Derivation, PackageStatus, ReleaseView, State, Store, StoreError};
+use hearth_state::{
+    Action, Conditions, Derivation, PackageStatus, ReleaseView, State, Store, StoreError,
+    YankFinder,
+};
 
 use crate::status::{
     MAX_LISTED_PACKAGE_COUNT, MAX_LISTED_REGRESSION_COUNT, OutputReport, PackageReport,
-    Regressions, ReleaseQuery, ReleaseStatus,
+    Regressions, ReleaseQuery, ReleaseStatus, format_yank,
 };
 
 /// A query that names something that the state lacks.
@@ -34,19 +37,26 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         return Ok(Err(UnknownName::Release(channel.clone())));
     };
     let (mut view, mut package) = (lock_state().view_release(&logged)?, None);
+    let mut finder = YankFinder::new(&*lock_state(), channel)?;
+    let mut yanks = finder.list_yanks(&*lock_state(), &logged.release, platform)?;
     if let Some(name) = query.package.as_ref().filter(|_| logged.error.is_none()) {
         let Ok(graph) = lock_state().load_build_graph(&logged.release, name, platform)? else {
             return Ok(Err(UnknownName::Package(name.clone(), platform.clone())));
         };
         let derivations = lock_state().list_derivations(&graph)?;
-        if let Some((_, root)) = derivations.last() {
+        if let Some((id, root)) = derivations.last() {
             let ranking = view.rank_by_dependents(|derivation| derivation.recipe == root.recipe);
-            package = Some(report_package(
-                &*lock_state(),
-                root,
-                ranking.first().map_or(0, |(.., count)| *count),
-            )?);
+            let dependent_count = ranking.first().map_or(0, |(.., count)| *count);
+            let mut report = report_package(&*lock_state(), root, dependent_count)?;
+            let yank = finder.find_yank(&*lock_state(), *id)?;
+            report.status = report.status.refine(Conditions {
+                is_yanked: yank.is_some(),
+                ..Conditions::default()
+            });
+            report.detail = yank.as_deref().map(format_yank);
+            package = Some(report);
         }
+        yanks.retain(|yank| graph.find_package(&yank.package, platform).is_some());
         view = ReleaseView::new(derivations);
     }
     let report_packages = |filter: fn(PackageStatus) -> bool| {
@@ -69,6 +79,7 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         package,
         blockers: report_packages(PackageStatus::is_blocker)?,
         building: report_packages(|status| status == PackageStatus::Building)?,
+        yanks,
         estimated_remaining_ms: None,
     }))
 }
@@ -88,10 +99,7 @@ pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
     let list_uninstallable = |logged| {
         let (view, mut statuses) = (lock_state().view_release(logged)?, BTreeMap::new());
         for (_, derivation) in view.unfinished {
-            if !matches!(
-                derivation.status,
-                PackageStatus::Installable | PackageStatus::NeedsLocalBuild
-            ) {
+            if !derivation.status.is_accepted() {
                 let recipe = lock_state()
                     .get_package(&derivation.package)?
                     .recipe

@@ -91,7 +91,16 @@ impl BorshDeserialize for Release {
 
 /// Yanks one version of a package on a channel, or withdraws a yank. The package stays accepted.
 /// The last advisory in the log for a version replaces the earlier ones.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[derive(
+    Debug,
+    Clone,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub struct Advisory {
     pub channel: ChannelName,
     pub package: PackageName,

@@ -11,9 +11,9 @@ use hearth_api::mirror::{
     AvailabilityQuery, BlobState, MAX_QUERIED_BLOB_COUNT, MAX_UNAVAILABLE_NAME_COUNT,
     ReleaseAvailability,
 };
-use hearth_core::{BlobId, ChannelName, DependencyKind, DerivationId};
+use hearth_core::{BlobId, ChannelName, DependencyKind, DerivationId, OutputName};
 use hearth_io::{Borsh, HttpError};
-use hearth_state::{Derivation, LoggedRelease, PackageStatus};
+use hearth_state::{Conditions, Derivation, LoggedRelease, Progress, YankFinder};
 use rayon::prelude::*;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -48,20 +48,22 @@ pub(crate) async fn get_availability(
         let is_latest = find_release(None)?.as_ref() == Some(&release);
         Ok(Some((
             mirror.list_missing_outputs(&derivations, is_latest)?,
+            mirror.list_yanked(&channel, &derivations)?,
             derivations,
             query,
             permit,
         )))
     };
-    let (mut missing_ids, derivations, query, permit) = (mirror.run_blocking(check_locally).await)
-        .map_err(HttpError::unavailable)?
-        .ok_or_else(|| {
-            HttpError::not_found(format!("the mirror has not seen release {sequence}"))
-        })?;
+    let (mut missing_ids, yanked_ids, derivations, query, permit) =
+        (mirror.run_blocking(check_locally).await)
+            .map_err(HttpError::unavailable)?
+            .ok_or_else(|| {
+                HttpError::not_found(format!("the mirror has not seen release {sequence}"))
+            })?;
     mirror.remove_ids_stored_by_peers(&mut missing_ids).await;
     let summarize = move |mirror: &Mirror| {
         (
-            mirror.summarize_availability(&derivations, &missing_ids, &query),
+            mirror.summarize_availability(&derivations, &missing_ids, &yanked_ids, &query),
             permit,
         )
             .0
@@ -149,6 +151,21 @@ impl Mirror {
         Ok(ids)
     }
 
+    /// Returns the derivations whose runtime closure holds a version that is yanked from `channel`.
+    fn list_yanked(
+        &self,
+        channel: &ChannelName,
+        derivations: &Derivations,
+    ) -> io::Result<HashSet<DerivationId>> {
+        let mut finder = self.state.read(|state| YankFinder::new(state, channel))?;
+        let mut yanked_ids = HashSet::new();
+        for id in derivations.keys() {
+            let yank = self.state.read(|state| finder.find_yank(state, *id))?;
+            yanked_ids.extend(yank.map(|_| *id));
+        }
+        Ok(yanked_ids)
+    }
+
     async fn remove_ids_stored_by_peers(&self, missing_ids: &mut HashSet<BlobId>) {
         for ids in Vec::from_iter(missing_ids.iter().copied()).chunks(MAX_QUERIED_BLOB_COUNT) {
             let (mut answers, other_count) =
@@ -165,11 +182,12 @@ impl Mirror {
         }
     }
 
-    /// Finds the installable packages that need one of `missing_ids`.
+    /// Finds the accepted packages that need one of `missing_ids`, and counts the others.
     fn summarize_availability(
         &self,
         derivations: &Derivations,
         missing_ids: &HashSet<BlobId>,
+        yanked_ids: &HashSet<DerivationId>,
         query: &AvailabilityQuery,
     ) -> io::Result<ReleaseAvailability> {
         let get_recipe = |derivation: &Derivation| {
@@ -194,11 +212,7 @@ impl Mirror {
             if !visited.insert((id, output)) {
                 continue;
             }
-            let is_installable = matches!(
-                derivations[id].status,
-                PackageStatus::Installable | PackageStatus::NeedsLocalBuild
-            );
-            if output.is_default() && is_installable {
+            if output.is_default() && derivations[id].status.is_accepted() {
                 names.push(get_recipe(&derivations[id])?.name.clone());
             }
             for &(dependent_id, index) in dependents.get(id).into_iter().flatten() {
@@ -228,7 +242,17 @@ impl Mirror {
         names.sort_unstable();
         names.sort_by_key(|name| Some(name) != query.package.as_ref());
         names.truncate(MAX_UNAVAILABLE_NAME_COUNT);
+        let progress = Progress::count_statuses(derivations.iter().map(|(id, derivation)| {
+            derivation.status.refine(Conditions {
+                is_yanked: yanked_ids.contains(id),
+                is_unserved: visited.contains(&(id, OutputName::get_default())),
+                ..Conditions::default()
+            })
+        }));
         Ok(ReleaseAvailability {
+            installable_count: progress.installable_count,
+            needs_local_build_count: progress.needs_local_build_count,
+            yanked_count: progress.yanked_count,
             unavailable_count,
             unavailable_packages: names,
         })

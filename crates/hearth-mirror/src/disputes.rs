@@ -9,13 +9,13 @@ use axum::extract::{Path, Query, State};
 use hearth_api::mirror::AvailabilityQuery;
 use hearth_api::report_package;
 use hearth_api::status::{
-    Dispute, DisputeCost, DisputeStage, MAX_LISTED_PACKAGE_COUNT, ReleaseDisputes,
+    Dispute, DisputeCost, MAX_LISTED_PACKAGE_COUNT, ReleaseDisputes, describe_dispute,
 };
 use hearth_core::{
-    ChannelName, DependencyKind, Level, Object, ObjectId, ObjectSource, OutputName, list_packages,
+    ChannelName, DependencyKind, Object, ObjectId, ObjectSource, OutputName, list_packages,
 };
 use hearth_io::HttpError;
-use hearth_state::{Action, ActionStatus, Derivation, LoggedRelease, PackageGraph, PackageIndex};
+use hearth_state::{Derivation, LoggedRelease, PackageGraph, PackageIndex};
 
 use crate::Mirror;
 
@@ -73,7 +73,7 @@ impl Mirror {
             let cost = action
                 .transpose()?
                 .flatten()
-                .and_then(|action| describe_dispute(&graph, index, &action));
+                .and_then(|action| describe_dispute(&graph.get_package(index).recipe, &action));
             disputes.extend(cost.map(|cost| (index, cost)));
         }
         for batch in disputes.chunks_mut(u64::BITS as usize) {
@@ -108,50 +108,6 @@ impl Mirror {
             disputes: disputes.collect::<io::Result<_>>()?,
         })
     }
-}
-
-/// Returns `None` for an action without a dispute. The counts are left at 0.
-fn describe_dispute(
-    graph: &PackageGraph,
-    index: PackageIndex,
-    action: &Action,
-) -> Option<DisputeCost> {
-    let recipe = &graph.get_package(index).recipe;
-    let outputs = action.bound_outputs.iter();
-    let local_outputs = Vec::from_iter(
-        outputs
-            .filter(|(_, content)| content.is_local())
-            .map(|(name, _)| name.clone()),
-    );
-    let has_serial_binding = action
-        .bindings
-        .iter()
-        .any(|(_, level)| *level == Level::Serial);
-    let stage = if action.status == ActionStatus::Building(Level::Serial) {
-        DisputeStage::Escalating
-    } else if local_outputs.iter().any(OutputName::is_default) {
-        DisputeStage::LocalBuild
-    } else if has_serial_binding {
-        DisputeStage::Serial
-    } else if !local_outputs.is_empty() {
-        DisputeStage::Output
-    } else {
-        return None;
-    };
-    Some(DisputeCost {
-        stage,
-        affected_count: 0,
-        demand: 0,
-        local_build_seconds: if local_outputs.is_empty() {
-            0
-        } else {
-            recipe.estimate_build_seconds()
-        },
-        is_serial_wasted: stage != DisputeStage::Escalating
-            && !has_serial_binding
-            && !recipe.skips_serial,
-        local_outputs,
-    })
 }
 
 /// Counts the packages whose install runs the build of each of at most 64 `disputes`, in one pass.

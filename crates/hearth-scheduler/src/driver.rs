@@ -51,6 +51,8 @@ pub(crate) struct Driver {
     pub dispatcher: Dispatcher,
     /// Each machine's unanswered poll, with its sequence.
     held_polls: HashMap<KeyIndex, (u64, PollSender)>,
+    /// When each machine last polled this node.
+    pub poll_times: HashMap<KeyIndex, Millis>,
     pub planner: Option<Planner>,
     /// What the next planner on this node starts from.
     pub estimates: Estimates,
@@ -82,6 +84,7 @@ impl Driver {
             node: None,
             dispatcher: Dispatcher::new(0, 0),
             held_polls: HashMap::new(),
+            poll_times: HashMap::new(),
             planner: None,
             estimates: Estimates::default(),
             sessions: Sessions::default(),
@@ -179,6 +182,7 @@ impl Driver {
             Ok(key) => (key.index, key.operator),
             Err(error) => return drop(sender.send(Err(error))),
         };
+        self.poll_times.insert(key, self.now);
         let mut response = PollResponse::default();
         let answered_sender =
             if let Some(node) = self.dispatcher.redirect_poll(self.now, key, operator) {

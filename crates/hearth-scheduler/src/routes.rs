@@ -12,10 +12,10 @@ use axum::{Extension, Json, Router};
 use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::scheduler::{POLL_PATH, Poll, PollResponse};
 use hearth_api::status::{
-    LoggedStatus, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseQuery, ReleaseStatus,
-    StatusClient,
+    LoggedStatus, MACHINES_PATH, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseQuery,
+    ReleaseStatus, StatusClient,
 };
-use hearth_core::{ChannelName, PublicKey, Signed};
+use hearth_core::{ChannelName, KeyIndex, PublicKey, Signed};
 use hearth_io::wire::encode_compressed;
 use hearth_io::{Borsh, HttpError, create_monitoring_router};
 use tokio::sync::{Mutex, oneshot};
@@ -58,6 +58,7 @@ pub(crate) fn create_router(node: Arc<Node>) -> Router {
         .route(HEARTBEATS_PATH, post(exchange_heartbeats))
         .route(ESTIMATES_PATH, post(get_estimates))
         .route(NODE_STATUS_PATH, get(get_node_status))
+        .route(MACHINES_PATH, get(list_machines))
         .route(
             &format!("{RELEASES_PATH}/{{channel}}"),
             get(get_release_status).layer(charged_until),
@@ -165,6 +166,14 @@ async fn get_node_status(State(node): State<Arc<Node>>) -> Json<NodeStatus> {
     Json(node.call(|driver| driver.get_node_status()).await)
 }
 
+async fn list_machines(State(node): State<Arc<Node>>) -> Borsh<Vec<(KeyIndex, u64)>> {
+    let machines = node.call(|driver| {
+        let times = driver.poll_times.iter();
+        Vec::from_iter(times.map(|(key, time)| (*key, driver.now - time)))
+    });
+    Borsh(machines.await)
+}
+
 /// Waits until the state holds every entry that was committed before the call, so that a node that
 /// is cut off from the log gives no stale answer.
 async fn catch_up_with_log(node: &Node) -> Result<(), HttpError> {
@@ -203,7 +212,6 @@ async fn get_release_status(
     let mut logged = LoggedStatus {
         regressions: Default::default(),
         log_size,
-        is_abandoned: false,
         status,
     };
     let mut availability = None;

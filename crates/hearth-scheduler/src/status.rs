@@ -34,13 +34,18 @@ impl Driver {
                 .find_map(|id| planner.get_wait_reason(id))
         };
         // A package that no machine can build is listed first, however few depend on it.
-        let unbuildable = view.rank_by_dependents(|derivation| {
+        let mut unbuildable = view.rank_by_dependents(|derivation| {
             derivation
                 .action
                 .and_then(find_reason)
                 .is_some_and(|reason| reason.kind.is_unbuildable())
         });
-        let mut reports = (unbuildable.into_iter().filter(|(id, ..)| ids.contains(id)))
+        if query.package.is_some() {
+            unbuildable.retain(|(id, ..)| ids.contains(id));
+        }
+        (status.progress).set_unbuildable_count(unbuildable.len() as u32);
+        let mut reports = unbuildable
+            .into_iter()
             .take(MAX_LISTED_PACKAGE_COUNT)
             .map(|(_, derivation, dependent_count)| {
                 report_package(state, derivation, dependent_count)
@@ -53,11 +58,9 @@ impl Driver {
         reports.truncate(MAX_LISTED_PACKAGE_COUNT);
         status.building = reports;
         for report in status.building.iter_mut().chain(&mut status.package) {
-            let reason = report.action.and_then(find_reason);
-            report.is_unbuildable = reason
-                .as_ref()
-                .is_some_and(|reason| reason.kind.is_unbuildable());
-            report.detail = reason.map(|reason| reason.text);
+            if let Some(reason) = report.action.and_then(find_reason) {
+                report.set_wait_reason(Some(reason.text), reason.kind.is_unbuildable());
+            }
         }
         if !status.is_superseded {
             status.estimated_remaining_ms = planner.estimate_remaining_ms(self.now, &ids);

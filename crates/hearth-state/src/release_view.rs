@@ -14,7 +14,9 @@ use crate::derivation::Evaluations;
 use crate::edges::Edges;
 use crate::release_difference::Packages;
 use crate::tables::{LocalBuildsKey, MemberKey, RemovedKey};
-use crate::{Derivation, GraphError, LoggedRelease, PackageGraph, Phase, Progress, State};
+use crate::{
+    Conditions, Derivation, GraphError, LoggedRelease, PackageGraph, Phase, Progress, State,
+};
 
 /// The status of a release, or of one package's build graph.
 #[derive(Debug, Clone, Default)]
@@ -98,7 +100,7 @@ impl<S: Store> State<S> {
                     && each.first_sequence <= *sequence
                     && each.channel == *name
             }) {
-                derivations.push((*id, derivation.clone()));
+                derivations.push(self.mark_if_abandoned(*id, derivation.clone()));
             }
         }
         let (mut local_build_count, mut evaluations) =
@@ -112,7 +114,8 @@ impl<S: Store> State<S> {
                 .unwrap_or_default()
             {
                 if first_sequence <= *sequence {
-                    derivations.push((id, self.evaluate_graph(&id, &mut evaluations)?));
+                    let derivation = self.evaluate_graph(&id, &mut evaluations)?;
+                    derivations.push(self.mark_if_abandoned(id, derivation));
                 }
             }
         }
@@ -123,6 +126,21 @@ impl<S: Store> State<S> {
             logged.package_count - progress.package_count - local_build_count as u32;
         progress.package_count = logged.package_count;
         Ok(view)
+    }
+
+    fn mark_if_abandoned(
+        &self,
+        id: DerivationId,
+        mut derivation: Arc<Derivation>,
+    ) -> (DerivationId, Arc<Derivation>) {
+        let status = derivation.status.refine(Conditions {
+            is_abandoned: self.get_open_derivation(&id).is_none(),
+            ..Conditions::default()
+        });
+        if status != derivation.status {
+            Arc::make_mut(&mut derivation).status = status;
+        }
+        (id, derivation)
     }
 
     /// Returns the package id and the derivation of `name` in the latest valid release of `channel`.
@@ -204,7 +222,8 @@ impl<S: Store> State<S> {
         graph: &PackageGraph,
     ) -> Result<Vec<(DerivationId, Arc<Derivation>)>, StoreError> {
         let mut evaluations = Evaluations::new();
-        let evaluate = |id| Ok((id, self.evaluate_graph(&id, &mut evaluations)?));
+        let evaluate =
+            |id| Ok(self.mark_if_abandoned(id, self.evaluate_graph(&id, &mut evaluations)?));
         graph
             .compute_derivation_ids()
             .into_iter()

@@ -4,7 +4,10 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use hearth_api::status::{LoggedStatus, PackageReport, ReleaseQuery, ReleaseStatus, StatusClient};
+use hearth_api::status::{
+    LoggedStatus, PackageReport, PackageStatus, ReleaseQuery, ReleaseStatus, StatusClient,
+    format_yank,
+};
 use hearth_core::ChannelName;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -109,7 +112,7 @@ pub(crate) async fn fetch_status(
     });
     logged.status.apply_availability(availability.as_ref());
     if let Some(planned) = planned {
-        logged.status.add_planner_details(planned);
+        logged.status.add_planner_details(&planned);
     }
     Ok(logged)
 }
@@ -132,7 +135,8 @@ async fn wait_for_release(
             Err(error) => Some(convert_log_error(error)),
             Ok(logged) => {
                 let mut logged = logged.map_err(convert_unknown_name)?;
-                let has_ended = logged.is_abandoned || logged.status.progress.is_settled();
+                let is_abandoned = logged.status.progress.abandoned_count > 0;
+                let has_ended = is_abandoned || logged.status.progress.is_settled();
                 let availability = if has_ended {
                     client.fetch_availability(&logged, query).await
                 } else {
@@ -140,7 +144,7 @@ async fn wait_for_release(
                 };
                 let status = &mut logged.status;
                 status.apply_availability(availability.as_ref());
-                if logged.is_abandoned || has_ended && status.progress.accepted_count == 0 {
+                if is_abandoned || has_ended && status.progress.accepted_count == 0 {
                     return Ok(logged);
                 }
                 if !has_ended
@@ -148,7 +152,7 @@ async fn wait_for_release(
                         timeout_at(next_poll_time, client.fetch_planner_status(channel, query))
                             .await
                 {
-                    status.add_planner_details(planned);
+                    status.add_planner_details(&planned);
                 }
                 draw_progress(&mut bar, status);
                 // A mirror restores an evicted output of a superseded release only for an install.
@@ -192,15 +196,16 @@ fn convert_unknown_name(message: String) -> anyhow::Error {
 
 fn draw_progress(bar: &mut ProgressBar, status: &ReleaseStatus) {
     let progress = status.progress;
-    let open_count = progress
-        .waiting_count
-        .saturating_add(progress.building_count);
+    let open_count = progress.count_open();
     let settled_count = progress.package_count.saturating_sub(open_count);
     // Mirrors are not asked before the log has settled.
-    let message = match open_count {
-        0 => format_progress(status),
-        _ => format_counts(status, (progress.accepted_count, "accepted"), 0),
-    };
+    let message = format_progress(
+        status,
+        match open_count {
+            0 => PackageStatus::Installable,
+            _ => PackageStatus::Accepted,
+        },
+    );
     bar.update(
         settled_count.into(),
         progress.package_count.into(),
@@ -209,20 +214,14 @@ fn draw_progress(bar: &mut ProgressBar, status: &ReleaseStatus) {
 }
 
 /// Fails if a wait ended although the release will not be finished.
-pub(crate) fn require_finished(
-    LoggedStatus {
-        status,
-        is_abandoned,
-        ..
-    }: &LoggedStatus,
-) -> anyhow::Result<()> {
+pub(crate) fn require_finished(LoggedStatus { status, .. }: &LoggedStatus) -> anyhow::Result<()> {
     let release = format!("{} release {}", status.channel, status.sequence);
     let (error, hint) = match &status.error {
         Some(cause) => (
             anyhow!("{release} cannot be built: {cause}"),
             "publish a corrected release".to_owned(),
         ),
-        None if !is_abandoned => return Ok(()),
+        None if status.progress.abandoned_count == 0 => return Ok(()),
         None if status.is_superseded => (
             anyhow!("{release} was superseded before it was built"),
             format!(
@@ -238,43 +237,21 @@ pub(crate) fn require_finished(
     Err(ExitStatus::Refused.wrap_with_hint(error, hint))
 }
 
-pub(crate) fn format_package_status(package: &PackageReport) -> String {
-    match package.is_unbuildable {
-        true => "unbuildable".to_owned(),
-        false => serde_json::json!(package.status)
-            .as_str()
-            .unwrap_or_default()
-            .to_owned(),
-    }
-}
-
-fn format_progress(status: &ReleaseStatus) -> String {
-    let progress = &status.progress;
-    format_counts(
-        status,
-        (progress.installable_count, "installable"),
-        progress.accepted_count,
-    )
-}
-
-fn format_counts(
-    status: &ReleaseStatus,
-    (count, label): (u32, &str),
-    unserved_count: u32,
-) -> String {
-    let progress = &status.progress;
-    let mut text = format!("{count} of {} packages {label}", progress.package_count);
-    let counts = [
-        (unserved_count, "accepted but not served by a mirror"),
-        (progress.needs_local_build_count, "with a local build"),
-        (progress.building_count, "building"),
-        (progress.waiting_count, "waiting"),
-        (progress.disputed_count, "disputed"),
-        (progress.failed_count, "failed"),
-        (progress.inconclusive_count, "inconclusive"),
-        (progress.blocked_count, "blocked"),
-    ];
-    for (count, label) in counts.into_iter().filter(|(count, _)| *count > 0) {
+/// Starts with the count of `leading_status`, and leaves out the other counts that are 0.
+fn format_progress(status: &ReleaseStatus, leading_status: PackageStatus) -> String {
+    let (progress, mut text) = (&status.progress, String::new());
+    for (counted_status, count) in progress.list_counts() {
+        let label = match counted_status {
+            _ if counted_status == leading_status => {
+                let (total_count, name) = (progress.package_count, leading_status.as_str());
+                text.insert_str(0, &format!("{count} of {total_count} packages {name}"));
+                continue;
+            }
+            _ if count == 0 => continue,
+            PackageStatus::Accepted => "accepted but not served by a mirror",
+            PackageStatus::NeedsLocalBuild => "with a local build",
+            other => other.as_str(),
+        };
         let _ = write!(text, ", {count} {label}");
     }
     if let Some(remaining_ms) = status
@@ -296,7 +273,7 @@ pub(crate) fn format_status(status: &ReleaseStatus) -> String {
     let summary = status
         .error
         .clone()
-        .unwrap_or_else(|| format_progress(status));
+        .unwrap_or_else(|| format_progress(status, PackageStatus::Installable));
     let mut text = format!(
         "{} release {}{superseded}: {summary}\n",
         status.channel, status.sequence
@@ -316,13 +293,19 @@ pub(crate) fn format_status(status: &ReleaseStatus) -> String {
             text += "  (--json lists more)\n";
         }
     }
+    if !status.yanks.is_empty() {
+        text += "\nYanks:\n";
+    }
+    for yank in &status.yanks {
+        let _ = writeln!(text, "  {}", format_yank(yank));
+    }
     text
 }
 
 fn format_row(package: &PackageReport) -> [String; 4] {
     [
         format!("  {}", package.name),
-        format_package_status(package),
+        package.status.as_str().to_owned(),
         format_count(package.dependent_count as usize, "dependent"),
         package.detail.clone().unwrap_or_default(),
     ]

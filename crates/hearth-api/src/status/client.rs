@@ -11,9 +11,8 @@ use hearth_io::wire::fetch_bytes;
 use rand::seq::SliceRandom;
 
 use super::{
-    LoggedStatus, MAX_LISTED_PACKAGE_COUNT, MAX_STATUS_BYTES, NODE_STATUS_PATH, NodeStatus,
-    PackageStatus, RELEASES_PATH, ReleaseDisputes, ReleaseQuery, ReleaseStatus, StatusRequest,
-    StatusResponse,
+    LoggedStatus, MAX_STATUS_BYTES, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseDisputes,
+    ReleaseQuery, ReleaseStatus, StatusRequest, StatusResponse,
 };
 use crate::log::RELEASE_STATUS_PATH;
 use crate::mirror::{AVAILABILITY_PATH, AvailabilityQuery, DISPUTES_PATH, ReleaseAvailability};
@@ -104,8 +103,7 @@ impl StatusClient {
         logged: &LoggedStatus,
         query: &ReleaseQuery,
     ) -> Option<ReleaseAvailability> {
-        let progress = &logged.status.progress;
-        if (progress.installable_count, progress.needs_local_build_count) == (0, 0) {
+        if logged.status.progress.count_accepted() == 0 {
             return Some(ReleaseAvailability::default());
         }
         self.ask_mirrors(AVAILABILITY_PATH, logged, query, |body| {
@@ -203,52 +201,5 @@ impl StatusClient {
             }
         }
         None
-    }
-}
-
-impl ReleaseStatus {
-    /// Leaves only the packages installable that a mirror serves. The others become `Accepted`.
-    pub fn apply_availability(&mut self, availability: Option<&ReleaseAvailability>) {
-        let progress = &mut self.progress;
-        let unavailable_count = availability.map_or(u32::MAX, |each| each.unavailable_count);
-        for count in [
-            &mut progress.installable_count,
-            &mut progress.needs_local_build_count,
-        ] {
-            let moved_count = unavailable_count
-                .saturating_sub(progress.accepted_count)
-                .min(*count);
-            *count -= moved_count;
-            progress.accepted_count += moved_count;
-        }
-        if let Some(package) = &mut self.package
-            && matches!(
-                package.status,
-                PackageStatus::Installable | PackageStatus::NeedsLocalBuild
-            )
-            && availability.is_none_or(|each| each.unavailable_packages.contains(&package.name))
-        {
-            package.status = PackageStatus::Accepted;
-            package.detail = Some("no mirror serves its whole closure now".to_owned());
-        }
-    }
-
-    /// Takes the estimate and the reasons for waiting from `planned`, and no count or verdict.
-    pub fn add_planner_details(&mut self, planned: Self) {
-        self.estimated_remaining_ms = planned.estimated_remaining_ms;
-        let unbuildable = planned.building.iter().filter(|each| each.is_unbuildable);
-        self.building
-            .retain(|each| unbuildable.clone().all(|other| other.action != each.action));
-        self.building.splice(..0, unbuildable.cloned());
-        self.building.truncate(MAX_LISTED_PACKAGE_COUNT);
-        for report in self.building.iter_mut().chain(&mut self.package) {
-            let mut others = planned.building.iter().chain(&planned.package);
-            if let Some(other) = others.find(|other| {
-                other.action == report.action && report.status == PackageStatus::Building
-            }) {
-                (report.detail, report.is_unbuildable) =
-                    (other.detail.clone(), other.is_unbuildable);
-            }
-        }
     }
 }

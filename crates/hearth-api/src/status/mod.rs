@@ -1,11 +1,16 @@
 //! Reports on the progress of a release. No install depends on them.
 
 mod client;
+mod conditions;
+mod disputes;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use client::StatusClient;
+pub use conditions::format_yank;
+pub use disputes::describe_dispute;
 use hearth_core::{
-    ActionId, BlobRef, ChannelName, OperatorName, OutputName, PackageName, Platform, Signable,
+    ActionId, Advisory, BlobRef, ChannelName, OperatorName, OutputName, PackageName, Platform,
+    Signable,
 };
 pub use hearth_state::{PackageStatus, Progress};
 use serde::{Deserialize, Serialize};
@@ -15,6 +20,9 @@ use serde::{Deserialize, Serialize};
 pub const RELEASES_PATH: &str = "/v1/releases";
 /// `GET`: a [`NodeStatus`].
 pub const NODE_STATUS_PATH: &str = "/v1/status";
+/// `GET`: `Vec<(KeyIndex, u64)>`, with the milliseconds since each builder key last polled this node.
+/// It covers the time since the node started.
+pub const MACHINES_PATH: &str = "/v1/machines";
 /// The maximum length of each list of packages in a [`ReleaseStatus`].
 pub const MAX_LISTED_PACKAGE_COUNT: usize = 50;
 pub const MAX_LISTED_REGRESSION_COUNT: usize = 1000;
@@ -58,8 +66,6 @@ impl Signable for StatusResponse {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct LoggedStatus {
     pub log_size: u64,
-    /// Whether the report covers an unfinished package that is no longer built.
-    pub is_abandoned: bool,
     pub status: ReleaseStatus,
     pub regressions: Regressions,
 }
@@ -86,6 +92,9 @@ pub struct ReleaseStatus {
     pub blockers: Vec<PackageReport>,
     /// Packages that are being built, those with the longest remaining dependency chain first.
     pub building: Vec<PackageReport>,
+    /// The yanks of the report's packages on the platform of the query.
+    #[serde(default)]
+    pub yanks: Vec<Advisory>,
     /// The predicted time until [`Progress::is_settled`]. Only the active planner has one.
     pub estimated_remaining_ms: Option<u64>,
 }

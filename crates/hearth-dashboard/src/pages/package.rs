@@ -150,6 +150,9 @@ fn explain_status(name: &PackageName, status: PackageStatus, report: Option<&Rep
             }
             PackageStatus::NeedsLocalBuild => "This package, or one that it needs at run time, differs on every build. An install builds that one on your machine.",
             PackageStatus::Building => { "Operators are building this package" @if let Some(reason) = reason { ": " (render_text(reason)) } "." }
+            PackageStatus::Yanked => "This package, or one that it needs at run time, is yanked.",
+            PackageStatus::Unbuildable => "Too few operators have a machine that can build this package.",
+            PackageStatus::Abandoned => "This package is no longer built.",
             PackageStatus::Waiting => "This package is built once its dependencies are.",
             PackageStatus::Blocked => "This package cannot be installed, because one that it is built from has no accepted output.",
             PackageStatus::Disputed => "Operators built different outputs, so none is accepted.",

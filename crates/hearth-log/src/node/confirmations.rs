@@ -10,9 +10,8 @@ use axum::routing::{get, post};
 use hearth_api::log::{CONFIRM_PATH, RELEASE_STATUS_PATH, SIZE_PATH};
 use hearth_api::status::{LoggedStatus, StatusRequest, StatusResponse};
 use hearth_api::{create_confirmation, list_regressions, report_release};
-use hearth_core::{Format, Platform};
+use hearth_core::Platform;
 use hearth_io::{Borsh, HttpError};
-use hearth_state::PackageStatus;
 use hearth_verify::{ConfirmationRequest, MAX_CONFIRMED_ACTION_COUNT, MAX_CONFIRMED_PACKAGE_COUNT};
 use parking_lot::RwLockReadGuard;
 
@@ -94,29 +93,8 @@ fn read_release_status(
         Some(baseline) => list_regressions(lock_state, (channel, status.sequence), baseline)?,
         None => Default::default(),
     };
-    let (state, mut derivations) = (lock_state(), Vec::new());
-    if let Some(logged) = state.get_release(channel, Some(status.sequence))?
-        && !status.progress.is_settled()
-        && (status.is_superseded || logged.release.format != Format::LATEST)
-    {
-        let graph = query
-            .package
-            .as_ref()
-            .map(|name| state.load_build_graph(&logged.release, name, &platform));
-        derivations = match graph.transpose()?.and_then(Result::ok) {
-            Some(graph) => state.list_derivations(&graph)?,
-            None => state.view_release(&logged)?.unfinished,
-        };
-    }
-    let is_abandoned = derivations.iter().any(|(id, derivation)| {
-        matches!(
-            derivation.status,
-            PackageStatus::Waiting | PackageStatus::Building
-        ) && state.get_open_derivation(id).is_none()
-    });
     Ok(Ok(LoggedStatus {
-        log_size: state.get_size(),
-        is_abandoned,
+        log_size: lock_state().get_size(),
         status,
         regressions,
     }))

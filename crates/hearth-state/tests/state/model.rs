@@ -54,6 +54,16 @@ fn recompute_statuses(state: &State<MemoryStore>, release: &Release) -> Vec<Pack
             None => PackageStatus::Building,
         });
     }
+    // The latest release is always built, and an earlier one only where its derivations are open.
+    let is_latest = state.get_channels()[&release.channel].release.body == *release;
+    for (status, id) in statuses.iter_mut().zip(graph.compute_derivation_ids()) {
+        if matches!(status, PackageStatus::Waiting | PackageStatus::Building)
+            && !is_latest
+            && state.get_open_derivation(&id).is_none()
+        {
+            *status = PackageStatus::Abandoned;
+        }
+    }
     statuses
 }
 

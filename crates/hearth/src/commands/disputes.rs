@@ -3,7 +3,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use hearth_api::status::{Dispute, DisputeCost, DisputeStage, ReleaseDisputes, ReleaseStatus};
+use hearth_api::status::{Dispute, DisputeCost, ReleaseDisputes, ReleaseStatus};
 use hearth_core::{ChannelName, OutputName};
 use indicatif::HumanDuration;
 use serde::Serialize;
@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::{format_count, format_release_options, format_table};
 use crate::network::NetworkArguments;
-use crate::release_status::{StatusArguments, WaitArguments, fetch_status, format_package_status};
+use crate::release_status::{StatusArguments, WaitArguments, fetch_status};
 
 /// List the packages of a release that fail or do not reproduce, the most costly first.
 ///
@@ -74,7 +74,7 @@ fn create_report(mut status: ReleaseStatus, ranking: ReleaseDisputes) -> Report 
         progress.disputed_count,
         progress.inconclusive_count,
         progress.failed_count,
-        status.building.len() as u32,
+        progress.unbuildable_count,
         ranking.dispute_count,
     ];
     status.blockers.append(&mut status.building);
@@ -164,7 +164,7 @@ fn format_report(report: &Report, options: &str) -> String {
 fn format_blocker(Dispute { package, .. }: &Dispute) -> [String; 5] {
     [
         package.name.to_string(),
-        format_package_status(package),
+        package.status.as_str().to_owned(),
         package.dependent_count.to_string(),
         package.outputs.len().to_string(),
         package.detail.clone().unwrap_or_default(),
@@ -173,15 +173,9 @@ fn format_blocker(Dispute { package, .. }: &Dispute) -> [String; 5] {
 
 fn format_cost(dispute: &Dispute) -> Option<[String; 6]> {
     let cost @ DisputeCost { local_outputs, .. } = dispute.cost.as_ref()?;
-    let stage = match cost.stage {
-        DisputeStage::Escalating => "not yet",
-        DisputeStage::Output => "agreement on out",
-        DisputeStage::Serial => "serial round",
-        DisputeStage::LocalBuild => "local build",
-    };
     let mut row = [
         dispute.package.name.to_string(),
-        stage.to_owned(),
+        cost.stage.get_label().to_owned(),
         Vec::from_iter(local_outputs.iter().map(OutputName::as_str)).join(", "),
         format!(
             "about {}",
