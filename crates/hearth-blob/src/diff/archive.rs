@@ -238,7 +238,7 @@ mod tests {
             |bytes| liblzma::encode_all(bytes, 1).unwrap(),
         ];
         let expected = ".\n  (decompressed)\n    app.jar\n      lib.a\n        stamp.o\n          \
-            bytes 13 to 13\n            -  at 10:15\n            +  at 10:16\n";
+            @@ -1 +1 @@\n          -built at 10:15\n          +built at 10:16\n";
         for compress in compressors {
             let text = diff_files(&compress(&left), &compress(&right));
             let lines = text

@@ -1,6 +1,7 @@
 //! The files and byte ranges in which two unpacked blobs differ.
 
 mod archive;
+mod text;
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -13,6 +14,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 
 use self::archive::{MAX_EXPANDED_BYTES, find_section, read_members};
+use self::text::diff_text;
 
 /// Further files are counted but not listed.
 const MAX_LISTED_FILES: usize = 200;
@@ -45,6 +47,8 @@ pub struct FileDifference {
     pub differing_byte_count: u64,
     pub range_count: u64,
     pub ranges: Vec<ByteRange>,
+    /// A unified diff. Empty unless both files are text.
+    pub lines: Vec<String>,
     /// Empty unless both files are archives.
     pub members: TreeDifference,
 }
@@ -180,11 +184,12 @@ impl FileDifference {
             differing_byte_count: 0,
             range_count: 0,
             ranges: Vec::new(),
+            lines: Vec::new(),
             members: TreeDifference::default(),
         }
     }
 
-    /// Names the section of each range, and compares the members if both files are archives.
+    /// Names the section of each range, and compares the lines of text files and the members of archives.
     fn compare_structure(
         &mut self,
         [left, right]: [&[u8]; 2],
@@ -194,6 +199,7 @@ impl FileDifference {
         for range in &mut self.ranges {
             range.section = find_section(left, range.offset);
         }
+        self.lines = diff_text(left, right).unwrap_or_default();
         let mut expand =
             |bytes| (depth < MAX_ARCHIVE_DEPTH).then(|| read_members(bytes, remaining_bytes))?;
         let Some((left, right)) = expand(left).zip(expand(right)) else {
@@ -313,6 +319,10 @@ impl fmt::Display for TreeDifference {
                     .try_for_each(|line| writeln!(formatter, "  {line}"))?;
                 continue;
             }
+            if !file.lines.is_empty() {
+                (file.lines.iter()).try_for_each(|line| writeln!(formatter, "  {line}"))?;
+                continue;
+            }
             for range in &file.ranges {
                 let section = String::from_iter(
                     range
@@ -369,15 +379,18 @@ mod tests {
             vec![
                 ("equal", create_file("a")),
                 ("gone\x1b", create_file("")),
-                ("stamp", create_file("built at 10:15\n")),
+                ("stamp", create_file("built at 10:15\0")),
+                ("text", create_file("a\nb\n")),
             ],
             vec![
                 ("equal", create_file("a")),
-                ("stamp", create_file("built at 11:16\n")),
+                ("stamp", create_file("built at 11:16\0")),
+                ("text", create_file("a\nc\n")),
             ],
         );
         let expected = "gone\\x1b\n  - file of 0 bytes\n  + absent\n\
-            stamp\n  bytes 10 to 13\n    - ilt at 10:15\\n\n    + ilt at 11:16\\n\n";
+            stamp\n  bytes 10 to 13\n    - ilt at 10:15\\x00\n    + ilt at 11:16\\x00\n\
+            text\n  @@ -1,2 +1,2 @@\n   a\n  -b\n  +c\n";
         assert_eq!(difference.to_string(), expected);
     }
 

@@ -35,6 +35,7 @@ struct Report<'a> {
     platform: &'a Platform,
     channel: &'a ChannelName,
     release_sequence: u64,
+    /// Of the package itself, or else of one in its runtime closure.
     yank: Option<Yank>,
     runtime_dependencies: Vec<&'a OutputRef>,
     build_dependencies: Vec<&'a OutputRef>,
@@ -122,6 +123,10 @@ fn describe_package<'a>(
         status: &output.status,
         witnesses: list_witnesses(graph, package, output),
     };
+    let closure = graph.to_closure_of([&recipe.name.clone().into()]).ok();
+    let yank = (graph.find_yank(&recipe.name, &recipe.version)).or_else(|| {
+        (closure.iter().flatten()).find_map(|each| graph.find_yank(&each.name, &each.version))
+    });
     Report {
         name: &recipe.name,
         version: &recipe.version,
@@ -131,16 +136,11 @@ fn describe_package<'a>(
         platform: &recipe.platform,
         channel: &graph.release.channel,
         release_sequence: graph.release.sequence,
-        yank: graph
-            .find_yank(&recipe.name, &recipe.version)
-            .map(Yank::from),
+        yank: yank.map(Yank::from),
         runtime_dependencies: recipe.list_runtime_dependencies().collect(),
         build_dependencies: build_dependencies.map(|(name, _)| name).collect(),
         outputs: package.outputs.iter().map(create_row).collect(),
-        closure: graph
-            .to_closure_of([&recipe.name.clone().into()])
-            .ok()
-            .map(|closure| summarize_closure(&closure, store)),
+        closure: closure.map(|closure| summarize_closure(&closure, store)),
     }
 }
 

@@ -11,5 +11,6 @@ mod local_builds;
 mod offline;
 mod project;
 mod publish;
+mod status;
 mod store;
 mod upgrade;
