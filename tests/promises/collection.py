@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cache
 
-from formats import encode_nar_strings, prefix_domain
+from formats import ENCODED_DOMAINS, encode_nar_strings, prefix_domain
 from primitives import compute_blake3
 
 PLATFORM = "x86_64-linux"
@@ -80,25 +80,26 @@ class Package:
         )
 
     @cache  # noqa: B019 (a run has few packages)
-    def compute_recipe_id(self) -> bytes:
+    def compute_recipe_id(self, format_version: int) -> bytes:
         kind, cause = KINDS.index(self.nondeterminism_kind), CAUSES.index(self.nondeterminism_cause)
         job = struct.pack("<BQQIBB", 2, CPU_MS, self.output_bytes, self.get_nondeterminism_ppm(), kind, cause)
         job += b"\0" if self.embeds_dependencies else b"\1" + encode_list([])
         if self.source:
             archive = encode_nar_strings(b"nix-archive-1", b"(", b"type", b"regular", b"contents", self.source, b")")
             job = b"\1" + compute_blake3(archive) + struct.pack("<Q", len(archive))
-        header = b"\2\0\0\x80" + b"".join(map(encode_string, (self.name, self.version, PLATFORM))) + bytes(4)
+        header = bytes([format_version, 0, 0, 0x80]) + ENCODED_DOMAINS[format_version]
+        header += b"".join(map(encode_string, (self.name, self.version, PLATFORM))) + bytes(4)
         dependencies = [
             encode_string(name) + bytes([0, name in self.runtime_dependencies]) for name in self.list_dependencies()
         ]
         outputs = [b"\3doc" + encode_list([encode_string(DOC_PATH)])] if "doc" in self.list_output_names() else []
-        return hash_value("recipe", header + encode_list(dependencies) + encode_list(outputs) + b"\0" + job)
+        return hash_value("recipe", header + encode_list(dependencies) + encode_list(outputs) + b"\0" + job, format_version)
 
-    def compute_package_id(self) -> bytes:
+    def compute_package_id(self, format_version: int) -> bytes:
         metadata = b"".join(map(encode_string, (self.description, "", ""))) + struct.pack(
             "<QQQI", DEFAULT_DEMAND, 0, 0, 0
         )
-        return hash_value("package", self.compute_recipe_id() + metadata)
+        return hash_value("package", self.compute_recipe_id(format_version) + metadata)
 
     def compute_path_bit(self, depth: int) -> int:
         path = hash_value("trie-path", encode_string(self.name) + encode_string(PLATFORM))
@@ -128,21 +129,25 @@ def create_packages(versions: list[str], source: bytes, description: str) -> lis
     ]
 
 
-def compute_trie_link(packages: list[Package], depth: int = 0) -> bytes:
+def compute_trie_link(packages: list[Package], format_version: int, depth: int = 0) -> bytes:
     if len(packages) < 2:
-        return b"\1" + packages[0].compute_package_id() if packages else b"\0"
+        return b"\1" + packages[0].compute_package_id(format_version) if packages else b"\0"
     halves = ([package for package in packages if package.compute_path_bit(depth) == bit] for bit in (0, 1))
-    return b"\2" + hash_value("trie-node", b"".join(compute_trie_link(half, depth + 1) for half in halves), version=1)
+    links = b"".join(compute_trie_link(half, format_version, depth + 1) for half in halves)
+    return b"\2" + hash_value("trie-node", links, version=1)
 
 
-def resolve_actions(packages: list[Package], get_content: Callable[[str], bytes | None]) -> dict[str, str]:
+def resolve_actions(
+    packages: list[Package], format_version: int, get_content: Callable[[str], bytes | None]
+) -> dict[str, str]:
     """Returns the action of each package whose inputs are known. `get_content` gives an action's encoded `out`."""
     actions: dict[str, str] = {}
     closure_ids: dict[str, bytes] = {}
     for package in packages:
         if all(name in closure_ids for name in package.list_dependencies()):
             inputs = encode_list([closure_ids[name] for name in package.list_dependencies()])
-            actions[package.name] = hash_value("action", package.compute_recipe_id() + inputs).hex()
+            spec = package.compute_recipe_id(format_version) + inputs
+            actions[package.name] = hash_value("action", spec, format_version).hex()
             if content := get_content(actions[package.name]):
                 runtime_ids = encode_list([closure_ids[name] for name in sorted(package.runtime_dependencies)])
                 node = b"\2" + encode_string(package.name) + b"\0" + content + runtime_ids

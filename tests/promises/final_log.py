@@ -19,7 +19,11 @@ class FinalLog:
         self.leaves, self.replica_keys = leaves, replica_keys
         self.tree = MerkleTree(leaves)
         self.network_id = formats.compute_network_id(leaves[0])
-        self.collections = {compute_trie_link(packages): packages for packages in collections}
+        self.collections = {
+            compute_trie_link(packages, format_version): packages
+            for packages in collections
+            for format_version in formats.ENCODED_DOMAINS
+        }
         self.releases: dict[tuple[str, int], Release] = {}
         self.delegations: dict[int, tuple[int, bytes]] = {}
         self.records: dict[str, list[LoggedRecord]] = defaultdict(list)
@@ -59,7 +63,10 @@ class FinalLog:
 
     @cache  # noqa: B019 (a run has few logs)
     def resolve_release(self, channel: str, sequence: int, size: int) -> dict[str, str]:
-        return resolve_actions(self.get_packages(channel, sequence), lambda action: self.get_content(action, size))
+        if not (packages := self.get_packages(channel, sequence)):
+            return {}
+        format_version = self.releases[channel, sequence].format_version
+        return resolve_actions(packages, format_version, lambda action: self.get_content(action, size))
 
     def is_package_bound(self, channel: str, sequence: int, name: str, size: int) -> bool:
         return bool(self.find_binding(self.resolve_release(channel, sequence, size).get(name, ""), size))

@@ -16,6 +16,8 @@ BASE, SERIAL = 0, 1
 BLOB, EMPTY, LOCAL = 0, 1, 2
 CONTENT_BYTES = {BLOB: 40, EMPTY: 0, LOCAL: 32}
 FRAME_BYTES = 512 << 10
+# What follows the prefix of a recipe or a release, by format version. A devnet has only trust domain 0.
+ENCODED_DOMAINS = {2: b"", 3: bytes(4)}
 
 
 class Reader:
@@ -78,15 +80,17 @@ def decode_scheduled_actions(leaf: bytes) -> list[str]:
 @dataclass(frozen=True)
 class Release:
     index: int
+    format_version: int
     channel: str
     sequence: int
     root: bytes
 
     @classmethod
     def decode_leaf(cls, index: int, leaf: bytes) -> "Release":
-        reader = Reader(leaf, 6)
+        format_version = leaf[2]
+        reader = Reader(leaf, 6 + len(ENCODED_DOMAINS[format_version]))
         channel, sequence, _ = reader.read_string().decode(), reader.read_integer(8), reader.read_integer(8)
-        return cls(index, channel, sequence, reader.read_bytes(33))
+        return cls(index, format_version, channel, sequence, reader.read_bytes(33))
 
 
 @dataclass(frozen=True)

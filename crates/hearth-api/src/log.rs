@@ -26,6 +26,10 @@ pub const AMENDMENTS_PATH: &str = "/v1/amendments";
 /// `POST`: `Vec<ObjectId>` to one `bool` each, which is true if the log holds the object. A lagging
 /// replica may answer false.
 pub const HAS_OBJECTS_PATH: &str = "/v1/has-objects";
+/// `POST`: at most [`MAX_BUILD_COUNT_QUERY_LENGTH`] pairs of a `TrustDomain` and a `TriePath` to the
+/// `BuildCounts` of those that a release has held, linearizably.
+pub const BUILD_COUNTS_PATH: &str = "/v1/build-counts";
+pub const MAX_BUILD_COUNT_QUERY_LENGTH: usize = 1024;
 /// `POST`: `Vec<TrieLink>` to `Vec<Object>`: the object of each link, and the trie nodes up to
 /// [`SUBTREE_DEPTH`] levels below it.
 pub const SUBTREES_PATH: &str = "/v1/subtrees";

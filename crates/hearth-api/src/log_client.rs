@@ -17,9 +17,10 @@ use reqwest::RequestBuilder;
 use serde::{Deserialize, Serialize};
 
 use crate::log::{
-    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH,
-    ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState, MAX_RECORD_QUERY_LENGTH, RECORDS_PATH,
-    REVOKED_KEYS_PATH, Receipt, Rejection, SIZE_PATH, STATE_PATH, SUBTREES_PATH,
+    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, ActionHistory, AppendResult, BUILD_COUNTS_PATH,
+    CHECKPOINT_PATH, ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState,
+    MAX_BUILD_COUNT_QUERY_LENGTH, MAX_RECORD_QUERY_LENGTH, RECORDS_PATH, REVOKED_KEYS_PATH,
+    Receipt, Rejection, SIZE_PATH, STATE_PATH, SUBTREES_PATH,
 };
 use crate::replica_set::{CallOptions, ReplicaSet};
 
@@ -284,6 +285,20 @@ impl LogClient {
         (flags.len() == ids.len())
             .then_some(flags)
             .ok_or(LogError::InvalidResponse)
+    }
+
+    /// Omits the packages that no release of the domain has held.
+    pub async fn fetch_build_counts(
+        &self,
+        packages: &[(hearth_core::TrustDomain, hearth_core::TriePath)],
+    ) -> Result<Vec<hearth_state::BuildCounts>, LogError> {
+        let mut counts = Vec::with_capacity(packages.len());
+        for chunk in packages.chunks(MAX_BUILD_COUNT_QUERY_LENGTH) {
+            counts.append(&mut decode_body(
+                &self.post_query(BUILD_COUNTS_PATH, &chunk).await?,
+            )?);
+        }
+        Ok(counts)
     }
 
     pub async fn fetch_action(

@@ -6,11 +6,8 @@ use hearth_core::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-const NETWORK: NetworkId = NetworkId([7; 32]);
-
-fn create_key(number: u8) -> SecretKey {
-    SecretKey::from_seed([number; 32])
-}
+mod support;
+use support::{NETWORK, create_charter, create_key};
 
 fn create_recipe(format: Format, name: &str, version: String, dependencies: &[String]) -> Recipe {
     let source = BlobRef {
@@ -49,43 +46,6 @@ fn create_record(format: Format, action: [u8; 32], size: u64) -> Record {
 
 fn generate_format() -> impl Strategy<Value = Format> {
     prop_oneof![Just(Format::V1), Just(Format::V2)]
-}
-
-fn create_charter() -> Charter {
-    let create_replica = |id: u8| Replica {
-        id: id.into(),
-        url: format!("http://127.0.0.1:{id}"),
-        key: create_key(10 + id).public_key(),
-        cosigner_key: create_key(20 + id).public_key(),
-        vrf_key: (0..=u8::MAX)
-            .map(|byte| {
-                VrfKey(std::array::from_fn(
-                    |index| if index == 0 { byte } else { 0 },
-                ))
-            })
-            .filter(VrfKey::is_valid)
-            .nth(id.into())
-            .unwrap(),
-    };
-    Charter {
-        origin: "example.org/hearth".into(),
-        sequence: 0,
-        curators: Quorum {
-            threshold: 2,
-            keys: [1, 2, 3].map(|n| create_key(n).public_key()).into(),
-        },
-        channels: [(
-            "stable".parse().unwrap(),
-            [create_key(4).public_key()].into(),
-        )]
-        .into(),
-        replicas: (1..=3).map(create_replica).collect(),
-        services: Services {
-            mirror_urls: Vec::new(),
-            schedulers: Vec::new(),
-            target_policy: DrawPolicy::DEFAULT,
-        },
-    }
 }
 
 fn generate_entry() -> impl Strategy<Value = Entry> {

@@ -51,6 +51,8 @@ pub struct LogAudit {
     pub evidence_count: u64,
     /// The operators that contradict an accepted result, most contradictions first.
     pub dissenters: Vec<Dissenter>,
+    /// The packages with far more builds than versions and rebuilds.
+    pub inflated_packages: Vec<hearth_state::BuildCounts>,
 }
 
 /// A nondeterministic build contradicts an accepted result as a forgery does, so compare an
@@ -132,6 +134,7 @@ impl<S: LogStore + Send> Auditor<S> {
         });
         Ok(LogAudit {
             dissenters,
+            inflated_packages: self.machine.get_state().list_inflated_packages()?,
             ..self.audit.clone()
         })
     }

@@ -7,6 +7,7 @@
 pub mod fixture;
 
 mod action;
+mod build_counts;
 mod derivation;
 mod edges;
 mod event;
@@ -25,6 +26,7 @@ mod votes;
 mod yanks;
 
 pub use action::{Action, ActionOrigin, ActionStatus, Draw, RecordSummary};
+pub use build_counts::BuildCounts;
 pub use derivation::{Derivation, Phase, ResolvedOutput, Speculation};
 pub use event::Event;
 pub use graph::{GraphError, GraphPackage, PackageGraph, PackageIndex};

@@ -251,6 +251,9 @@ impl<S: Store> State<S> {
             last_sequence: None,
         });
         let stored = DerivationKey(member.id).read_row(&self.store)?;
+        if let (None, Some(domain)) = (&stored, release.domain) {
+            self.count_build(domain, &member)?;
+        }
         let mut derivation = stored.unwrap_or_else(|| Arc::new(member.derivation));
         if derivation.phase != Phase::Final {
             derivation = Arc::new(self.evaluate_derivation(&derivation, &Evaluations::new())?);

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
     ActionId, ActionSpec, Advisory, BlobId, ClosureId, ClosureNode, DerivationId, Entry, Level,
-    NetworkId, Object, ObjectId, Signed, TriePath,
+    NetworkId, Object, ObjectId, Signed, TriePath, TrustDomain,
 };
 use hearth_store::Key;
 
-use crate::{Action, Channel, Derivation, DerivationUse, LoggedRelease};
+use crate::{Action, BuildCounts, Channel, Derivation, DerivationUse, LoggedRelease};
 
 /// Raise it when a row's encoding or meaning changes. Every role then rebuilds its state from the log.
 pub(crate) const TABLES_VERSION: u32 = 2;
@@ -64,4 +64,7 @@ define_tables! {
     /// By how much a release's number of final derivations that need a local build exceeds its
     /// parent's.
     18: LocalBuildsKey(ChannelIndex, u64) => i64;
+    19: BuildCountsKey(TrustDomain, TriePath) => BuildCounts;
+    /// The id of each counted recipe, and a hash of each counted version.
+    20: ReleasedKey([u8; 32]) => ();
 }

@@ -2,7 +2,7 @@
 
 use hearth_api::LogClient;
 use hearth_api::log::Receipt;
-use hearth_core::{Charter, NetworkId, Roster, Submission};
+use hearth_core::{Charter, NetworkId, Roster, Submission, TrustDomains};
 
 use crate::context::Context;
 use crate::network::{Network, NetworkArguments, convert_log_error};
@@ -11,6 +11,7 @@ pub(crate) struct NetworkState {
     pub(crate) id: NetworkId,
     pub(crate) genesis: Charter,
     pub(crate) charter: Charter,
+    pub(crate) domains: TrustDomains,
     pub(crate) roster: Roster,
     log: LogClient,
 }
@@ -21,9 +22,11 @@ impl NetworkState {
         context: &Context,
     ) -> anyhow::Result<Self> {
         let Network { genesis, log, .. } = arguments.connect(context)?;
-        let (charter, roster, _) = log.fetch_heads(&genesis).await.map_err(convert_log_error)?;
+        let (charter, roster, state) =
+            log.fetch_heads(&genesis).await.map_err(convert_log_error)?;
         Ok(Self {
             id: genesis.compute_network_id(),
+            domains: state.derive_domains(&genesis),
             genesis,
             charter,
             roster,

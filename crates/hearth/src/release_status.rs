@@ -230,7 +230,7 @@ pub(crate) fn require_finished(LoggedStatus { status, .. }: &LoggedStatus) -> an
             ),
         ),
         None => (
-            anyhow!("{release} has format version 1, which is no longer built"),
+            anyhow!("{release} has an older format version, which is no longer built"),
             "publish its collection again".to_owned(),
         ),
     };

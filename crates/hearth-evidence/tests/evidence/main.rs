@@ -1,6 +1,7 @@
 //! The writer, the assembler and the verifier together, on logs that the tests compose.
 
 mod confirmation;
+mod domains;
 mod files;
 mod history;
 mod policies;

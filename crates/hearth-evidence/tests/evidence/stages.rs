@@ -177,6 +177,35 @@ fn a_later_stage_without_a_dispute_proof_is_refused_even_if_the_log_binds_it() {
 }
 
 #[test]
+fn the_outputs_of_a_binding_need_their_vouchers_together() {
+    let recipes = [add_doc_output(create_recipe("lib", &[]))];
+    let mut log = publish_recipes(5, &recipes);
+    let action = log.schedule_recipe(&recipes[0]);
+    let create_outputs = |variants: [u32; 2]| {
+        let names = recipes[0].list_output_names().cloned();
+        names.zip(variants.map(|variant| compute_output(&action, variant)))
+    };
+    // Three operators vouch for each bound output, and only two for both.
+    for (key, variants) in (0..).zip([[0, 1], [0, 1], [0, 2], [3, 1]]) {
+        let outputs = create_outputs(variants).collect();
+        let record = Record::new(action, Level::Base, Outcome::Success { outputs });
+        log.append_record(KeyIndex(key), record);
+    }
+    let outputs = create_outputs([0, 1]).map(|(name, blob)| (name, Content::Blob(blob)));
+    log.append_entry(&Entry::Binding(Binding {
+        outputs: outputs.collect(),
+        ..create_binding(action, Content::Empty)
+    }));
+    for output in ["lib", "lib:doc"] {
+        let refusal = verify_output(&log, &Policy::default(), output).find_refusal();
+        assert!(matches!(
+            refusal.unwrap().status,
+            Status::BelowPolicy { .. }
+        ));
+    }
+}
+
+#[test]
 fn no_policy_accepts_another_output_than_the_bound_one() {
     let (mut log, [lib, _]) = publish_pair(400, DrawPolicy::THREE);
     let action = log.schedule_recipe(&lib);

@@ -10,10 +10,11 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::log::{
-    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH,
-    EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_BODY_BYTES, MAX_RECORD_QUERY_LENGTH,
-    MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery,
-    ReplicaStatus, STATE_PATH, STATUS_PATH, SUBTREE_DEPTH, SUBTREES_PATH,
+    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, BUILD_COUNTS_PATH, CHECKPOINT_PATH,
+    CheckpointQuery, ENTRIES_PATH, EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_BODY_BYTES,
+    MAX_BUILD_COUNT_QUERY_LENGTH, MAX_RECORD_QUERY_LENGTH, MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS,
+    RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery, ReplicaStatus, STATE_PATH, STATUS_PATH,
+    SUBTREE_DEPTH, SUBTREES_PATH,
 };
 use hearth_core::{ActionId, Object, ObjectId, Signed, TrieLink};
 use hearth_io::{Borsh, HttpError};
@@ -54,6 +55,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route(RECORDS_PATH, post(list_records))
         .merge(super::confirmations::create_router())
         .route(STATUS_PATH, get(get_status))
+        .route(BUILD_COUNTS_PATH, post(list_build_counts))
         .route(HAS_OBJECTS_PATH, post(check_objects))
         .route(SUBTREES_PATH, post(list_subtrees))
         .route(&format!("{ACTIONS_PATH}/{{action}}"), get(get_action))
@@ -240,6 +242,31 @@ async fn check_objects(
         Ok(flags)
     };
     Ok(Borsh(node.run_read(check).await?).into_response())
+}
+
+async fn list_build_counts(
+    State(node): NodeState,
+    Borsh(packages): Borsh<Vec<(hearth_core::TrustDomain, hearth_core::TriePath)>>,
+) -> Result<Response, NodeError> {
+    if packages.len() > MAX_BUILD_COUNT_QUERY_LENGTH {
+        let message = format!("a query names at most {MAX_BUILD_COUNT_QUERY_LENGTH} packages");
+        return Err(HttpError::bad_request(message).into());
+    }
+    node.check_recovered()?;
+    node.wait_for_barrier().await?;
+    let list = move |node: &Node| {
+        let mut counts = Vec::with_capacity(packages.len());
+        for (domain, path) in packages {
+            counts.extend(
+                node.machine
+                    .read()
+                    .get_state()
+                    .get_build_counts(domain, path)?,
+            );
+        }
+        Ok(counts)
+    };
+    Ok(Borsh(node.run_read(list).await?).into_response())
 }
 
 async fn list_subtrees(

@@ -461,6 +461,59 @@ fn version_1_operations_replay_and_the_leader_refuses_new_ones() {
 }
 
 #[test]
+fn a_release_has_the_domain_of_its_channel() {
+    let mut log = Log::new(4);
+    let format = (Format::V3, Some(TrustDomain(1)));
+    let result = log.submit(|network| network.create_release_in(format, 2, TrieLink::Empty));
+    assert!(matches!(result, Err(Rejection::Invalid(cause)) if cause.contains("trust domain")));
+}
+
+#[test]
+fn every_replica_refuses_older_formats_after_the_first_version_3_release() {
+    let mut log = Log::without_release(4);
+    let recipe = Recipe {
+        format: RecipeFormat::V2,
+        job: Job::Synthetic(SyntheticJob::default()),
+        ..create_recipe("old", create_blob(0))
+    };
+    let recipe_id = recipe.compute_id();
+    let (action, _) = resolve_action(recipe_id, &recipe, |_| None).unwrap();
+    let object = create_object(recipe);
+    let root = TrieLink::Package(object.compute_id());
+    let create_schedule = |network: &Network, log_size| {
+        let schedule = Schedule {
+            log_size,
+            actions: vec![(DerivationId::new(&recipe_id, &[]), action)],
+            ..Schedule::default()
+        };
+        Submission::Schedule(network.sign("scheduler", 0, schedule))
+    };
+    for submission in [
+        log.network.create_objects(vec![object]),
+        log.network.create_release_in((Format::V2, None), 1, root),
+        create_schedule(&log.network, 0),
+    ] {
+        let operation = Operation::Submit(submission);
+        let screened = log.machine.screen_operation(&operation).unwrap();
+        assert!(matches!(screened, Some(Err(Rejection::Invalid(_)))));
+        log.apply(operation).unwrap();
+    }
+    log.append_seed();
+    log.submit(|network| network.create_release(2, TrieLink::Empty))
+        .unwrap();
+    for submission in [
+        log.network.create_release_in((Format::V2, None), 3, root),
+        log.network.create_v1_schedule([0]),
+    ] {
+        assert!(matches!(
+            log.submit(|_| submission),
+            Err(Rejection::Invalid(_))
+        ));
+    }
+    audit_leaves(&log.network.genesis, &log.list_leaves()).unwrap();
+}
+
+#[test]
 fn a_record_has_the_format_and_the_outputs_of_its_action() {
     let mut log = Log::new(4);
     let outputs = Outputs::from_iter([("undeclared".parse().unwrap(), create_blob(0))]);

@@ -1,5 +1,6 @@
 //! The state against logs of a few packages, and against a model that recomputes everything.
 
+mod domains;
 mod model;
 mod network;
 mod redraws;

@@ -106,11 +106,26 @@ impl Proposal {
                     text += &format!("Operator {} is {name}, root key {key}, {weights}\n", id.0);
                 }
             }
-            Change::Amendment(amendment) => {
-                text += "The charter gets this section:\n";
-                text +=
-                    &toml::to_string_pretty(&amendment.body.change).context("invalid change")?;
-            }
+            Change::Amendment(amendment) => match &amendment.body.change {
+                CharterChange::Domain {
+                    channel,
+                    joins: Some(other),
+                } => {
+                    text += &format!(
+                        "Channel {channel} joins the trust domain of {other}, and accepts its builds\n"
+                    );
+                }
+                CharterChange::Domain {
+                    channel,
+                    joins: None,
+                } => {
+                    text += &format!("Channel {channel} moves to a new trust domain\n");
+                }
+                change => {
+                    text += "The charter gets this section:\n";
+                    text += &toml::to_string_pretty(change).context("invalid change")?;
+                }
+            },
         }
         Ok(text)
     }

@@ -1,13 +1,14 @@
+use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
-use hearth_core::{Charter, DrawPolicy, PublicKey};
+use hearth_core::{ChannelName, Charter, CharterChange, DrawPolicy, PublicKey};
 use hearth_io::load_toml;
 
 use super::proposal::save_proposal;
 use crate::admin::{Founding, FoundingReport, NodeRequest, Proposal, find_charter_change};
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
-use crate::format::format_table;
+use crate::format::{format_names, format_table};
 use crate::governance::NetworkState;
 use crate::network::NetworkArguments;
 
@@ -21,12 +22,28 @@ pub(crate) struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     Create(CreateArguments),
-    /// Print the current charter as TOML.
+    /// Print the current charter as TOML, and its trust domains.
     Show(NetworkArguments),
     /// Write a proposal that amends the charter to match an edited copy.
     Propose {
         /// The output of `hearth network show`, with one section changed.
         file: PathBuf,
+        /// The proposal file to write.
+        #[arg(long, short, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Write a proposal that moves a channel to another trust domain.
+    ///
+    /// The channels of a domain share builds, and have the same publishers. The channel's next
+    /// release builds everything that the domain lacks.
+    ProposeDomain {
+        /// The channel to move.
+        channel: ChannelName,
+        /// A channel with the same publishers, whose domain to join [default: a new domain].
+        #[arg(long, value_name = "CHANNEL")]
+        join: Option<ChannelName>,
         /// The proposal file to write.
         #[arg(long, short, value_name = "FILE")]
         output: PathBuf,
@@ -71,11 +88,17 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     match arguments.command {
         Command::Create(arguments) => create_network(arguments, context),
         Command::Show(network) => {
-            let charter = context
-                .block_on(NetworkState::fetch(&network, context))?
-                .charter;
-            let text = toml::to_string_pretty(&charter)?;
-            context.print_report(&charter, |_| text)
+            let network = context.block_on(NetworkState::fetch(&network, context))?;
+            let (mut report, domains) = (
+                serde_json::json!(network.charter),
+                network.domains.group_channels(),
+            );
+            report["domains"] = serde_json::json!(domains);
+            let mut text = toml::to_string_pretty(&network.charter)? + "\n";
+            for (domain, channels) in domains {
+                let _ = writeln!(text, "# Trust domain {domain}: {}", format_names(&channels));
+            }
+            context.print_report(&report, |_| text)
         }
         Command::Propose {
             file,
@@ -86,11 +109,50 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             let network = context.block_on(NetworkState::fetch(&network, context))?;
             let change = find_charter_change(&network.charter, &edited)
                 .with_exit_status(ExitStatus::InvalidInput)?;
-            let authority = network.charter.get_authority(&change);
-            let proposal = Proposal::from_charter_change(network.id, &network.charter, change);
-            save_proposal(&proposal, &authority, &output, context)
+            propose_change(&network, change, &output, context)
+        }
+        Command::ProposeDomain {
+            channel,
+            join,
+            output,
+            network,
+        } => {
+            let network = context.block_on(NetworkState::fetch(&network, context))?;
+            let change = CharterChange::Domain {
+                channel,
+                joins: join,
+            };
+            (network.charter.apply_change(change.clone()))
+                .with_exit_status(ExitStatus::InvalidInput)?;
+            propose_change(&network, change, &output, context)
         }
     }
+}
+
+fn propose_change(
+    network: &NetworkState,
+    change: CharterChange,
+    output: &Path,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let mut domains = network.domains.clone();
+    domains.apply_change(&change);
+    for (domain, channels) in domains.group_channels() {
+        for channel in channels {
+            if let Some(previous) = network
+                .domains
+                .get_domain(channel)
+                .filter(|each| *each != domain)
+            {
+                context.print_warning(format_args!(
+                    "channel {channel} moves from trust domain {previous} to {domain}, and its next release builds everything that domain {domain} lacks"
+                ));
+            }
+        }
+    }
+    let authority = network.charter.get_authority(&change);
+    let proposal = Proposal::from_charter_change(network.id, &network.charter, change);
+    save_proposal(&proposal, &authority, output, context)
 }
 
 fn create_network(arguments: CreateArguments, context: &Context) -> anyhow::Result<()> {

@@ -97,6 +97,8 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
         .await
         .map_err(convert_log_error)?;
     let channel = network.select_channel(arguments.build.channel.clone(), &charter, context)?;
+    let domain = state.derive_domains(&network.genesis).get_domain(&channel);
+    let collection = collection.to_domain(domain.unwrap_or_default())?;
     let release = state
         .releases
         .get(&channel)

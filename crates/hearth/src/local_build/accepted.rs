@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use hearth_collection::{Collection, Difference};
-use hearth_core::{ActionId, ChannelName, Content, OutputName, OutputRef};
+use hearth_core::{ActionId, ChannelName, Content, OutputName, OutputRef, resolve_action};
 use hearth_transfer::Fetcher;
-use hearth_verify::Query;
+use hearth_verify::{Query, VerifiedGraph};
 
 use crate::client::convert_client_error;
 use crate::context::Context;
@@ -38,9 +38,10 @@ impl AcceptedOutputs {
         let Some((_, release)) = state.releases.get(&channel) else {
             return Ok(None);
         };
-        let difference = Difference::fetch(&network.log, collection, release.body.root).await?;
+        let comparable = collection.to_domain(release.body.domain.unwrap_or_default())?;
+        let difference = Difference::fetch(&network.log, &comparable, release.body.root).await?;
         let new_names: BTreeSet<_> = (difference.added.iter().chain(&difference.changed))
-            .map(|index| &collection.get_graph().get_package(*index).recipe.name)
+            .map(|index| &comparable.get_graph().get_package(*index).recipe.name)
             .collect();
         outputs.retain(|output| !new_names.contains(&output.package));
         if outputs.is_empty() {
@@ -55,19 +56,48 @@ impl AcceptedOutputs {
             .fetch_graph(query)
             .await
             .map_err(convert_client_error)?;
-        let actions = graph.packages.iter().filter_map(|package| {
-            let outputs = package
-                .outputs
-                .iter()
-                .filter_map(|output| Some((output.name.clone(), output.content?)));
-            Some((package.action?, outputs.collect()))
-        });
         Ok(Some(Self {
-            actions: actions.collect(),
+            actions: index_by_local_action(&graph, collection),
             fetcher: Fetcher::new(
                 client.get_http().clone(),
                 client.list_blob_sources(&graph.charter),
             ),
         }))
     }
+}
+
+/// Indexes the usable outputs of `graph` by the ids that their actions have in the trust domain of
+/// `collection`. A build needs no network, so it may not know the channel's domain.
+fn index_by_local_action(
+    graph: &VerifiedGraph,
+    collection: &Collection,
+) -> HashMap<ActionId, BTreeMap<OutputName, Content>> {
+    let first_package = collection.get_graph().get_packages().first();
+    let domain = first_package.and_then(|each| each.recipe.get_domain());
+    let (mut actions, mut closures) = (HashMap::<_, BTreeMap<_, _>>::new(), HashMap::new());
+    for package in &graph.packages {
+        let recipe = package.package.to_domain(domain.unwrap_or_default()).recipe;
+        let get_closure = |input: &OutputRef| closures.get(input).copied();
+        let Some((action, spec)) = resolve_action(recipe.compute_id(), &recipe, get_closure) else {
+            continue;
+        };
+        for output in &package.outputs {
+            let content = match output.content {
+                None => continue,
+                Some(Content::Local(_)) => Content::Local(action),
+                Some(content) => content,
+            };
+            let closure = spec.create_closure(&recipe, &output.name, content);
+            let name = OutputRef {
+                package: recipe.name.clone(),
+                output: output.name.clone(),
+            };
+            closures.insert(name, closure.compute_id());
+            actions
+                .entry(action)
+                .or_default()
+                .insert(output.name.clone(), content);
+        }
+    }
+    actions
 }

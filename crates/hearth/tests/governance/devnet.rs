@@ -5,7 +5,7 @@ use serde_json::Value;
 use crate::workspace::Workspace;
 
 /// Stops the network even if an assertion fails.
-struct DevnetGuard<'a>(&'a Path);
+pub(crate) struct DevnetGuard<'a>(pub(crate) &'a Path);
 
 impl Drop for DevnetGuard<'_> {
     fn drop(&mut self) {

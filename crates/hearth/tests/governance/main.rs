@@ -1,6 +1,7 @@
 //! Founding, running and changing a network with the command line alone.
 
 mod devnet;
+mod domains;
 mod roster_file;
 mod rotation;
 mod workspace;

@@ -24,7 +24,7 @@ fn propose_roster(workspace: &Workspace, operators: &[(&str, bool)]) {
     workspace.run("roster propose roster.toml --output proposal.json");
 }
 
-fn submit_proposal(workspace: &Workspace, key_files: &[&str]) {
+pub(crate) fn submit_proposal(workspace: &Workspace, key_files: &[&str]) {
     for key_file in key_files {
         // Each signature is necessary.
         workspace.run_expecting(3, "proposal submit proposal.json");

@@ -58,6 +58,10 @@ impl Workspace {
         self.run_expecting(0, arguments)
     }
 
+    pub(crate) fn run_for_stderr(&self, arguments: &str) -> String {
+        String::from_utf8(self.create_command(arguments).output().unwrap().stderr).unwrap()
+    }
+
     /// Starts the node in `directory`, after stopping any that runs there.
     pub(crate) fn start_node(&mut self, role: &str, directory: &str) {
         self.stop_node(directory);

@@ -165,6 +165,7 @@ fn format_report(report: &Report) -> String {
             format_count(actions.len(), "scheduled action")
         );
     }
+    text += &super::builds::format_inflated(&audit.inflated_packages);
     if audit.dissenters.is_empty() {
         return text + "No operator contradicts an accepted result";
     }

@@ -1,3 +1,4 @@
+mod builds;
 mod log;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,6 +61,8 @@ struct Report {
     /// The contested ones first, then those that depend on revoked keys.
     #[serde(rename = "advisories")]
     findings: Vec<Finding>,
+    /// Each package of the build graphs, if the log answered.
+    builds: Vec<builds::PackageBuilds>,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
@@ -174,19 +177,23 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
         .filter_map(|package| package.action)
         .collect();
     let action_count = actions.len();
-    let log_check = match graphs.last() {
+    let log_answers = match graphs.last() {
         Some(graph) => {
             let log = LogClient::new(
                 client.get_http().clone(),
                 &graph.charter,
                 UrlOverrides::default(),
-            );
-            LogCheck::fetch(&log.with_timeout(LOG_TIMEOUT), actions)
-                .await
-                .ok()
+            )
+            .with_timeout(LOG_TIMEOUT);
+            tokio::try_join!(
+                LogCheck::fetch(&log, actions),
+                builds::fetch_builds(&log, &graphs)
+            )
+            .ok()
         }
-        None => Some(LogCheck::default()),
+        None => Some(Default::default()),
     };
+    let (log_check, builds) = log_answers.unzip();
     let is_checked_against_log =
         log_check.is_some() && graphs.iter().all(|graph| graph.freshness.is_conclusive());
     let mut findings = Vec::new();
@@ -242,6 +249,7 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
         changed_packages,
         yanked_packages,
         findings,
+        builds: builds.unwrap_or_default(),
     })
 }
 
@@ -292,6 +300,7 @@ fn format_report(report: &Report) -> String {
     if report.findings.len() > MAX_SHOWN_COUNT {
         text += "  (--json lists more)\n";
     }
+    text += &builds::format_builds(&report.builds);
     for (name, message) in &report.yanked_packages {
         text += &format_table([[format!("{name} is yanked:"), message.clone()]]);
     }
