@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Shows that the checkers of `hearth-bench faults` detect real bugs. For each patch here, or each one
-# named as an argument, it builds a patched copy of HEAD in a temporary directory and runs seeds
-# until the checker of the patch's promise fails. The working tree is never patched.
+# Shows that the checks detect real bugs. For each patch here, or each one named as an argument, it
+# builds a patched copy of HEAD in a temporary directory. The working tree is never patched. A patch
+# names the arguments of the `cargo test` that must fail (`Test:`), or the checker of
+# `hearth-bench faults` that must fail under some seed (`Promise:` and `Faults:`).
 set -euo pipefail
 
 max_seed=5
@@ -15,29 +16,42 @@ mkdir "$source_directory"
 git -C "$patch_directory/../.." archive HEAD | tar -x -C "$source_directory"
 export CARGO_TARGET_DIR=$work_directory/target
 
-undetected_count=0
-for patch in "${patches[@]}"; do
-  name=$(basename "$patch" .patch)
-  promise=$(sed -n 's/^Promise: //p' "$patch")
-  patch --silent -p1 -d "$source_directory" <"$patch"
-  (cd "$source_directory" && cargo build --quiet --release -p hearth-bench)
-  patch --silent --reverse -p1 -d "$source_directory" <"$patch"
-  is_detected=false
+# Whether a test of `cargo test "$@"` fails. A patch that does not compile is not detected.
+detect_by_test() {
+  cargo test "$@" >"$work_directory/output" 2>&1 || true
+  grep '^test .* FAILED$' "$work_directory/output" || { tail "$work_directory/output" && false; }
+}
+
+# Whether the checker of promise "$1" fails under the faults "$2".
+detect_by_faults() {
+  local seed report=$work_directory/report.json
+  cargo build --quiet --release -p hearth-bench || return
   for seed in $(seq "$max_seed"); do
-    report=$work_directory/$name-$seed.json
+    rm -f "$report"
     "$CARGO_TARGET_DIR/release/hearth-bench" faults --seed "$seed" --duration-seconds 12 \
-      --fault "$(sed -n 's/^Faults: //p' "$patch")" --directory "$work_directory" \
-      --report "$report" >"$work_directory/output" 2>&1 || true
-    if jq -e ".violation_counts.$promise > 0" "$report" >/dev/null; then
-      echo "$name: seed $seed breaks $promise $(jq -c .violation_counts "$report")"
-      jq -r "first(.violations[] | select(startswith(\"$promise\")))[:240] | \"  \" + ." "$report"
-      is_detected=true
-      break
+      --fault "$2" --directory "$work_directory" --report "$report" >"$work_directory/output" 2>&1 || true
+    if jq -e ".violation_counts.$1 > 0" "$report" >/dev/null; then
+      echo "seed $seed breaks $1 $(jq -c .violation_counts "$report")"
+      jq -r "first(.violations[] | select(startswith(\"$1\")))[:240] | \"  \" + ." "$report"
+      return
     fi
   done
-  if ! $is_detected; then
-    echo "$name: NOT DETECTED in $max_seed seeds"
+  false
+}
+
+undetected_count=0
+for patch in "${patches[@]}"; do
+  read -ra test_arguments <<<"$(sed -n 's/^Test: //p' "$patch")"
+  detect=(detect_by_test "${test_arguments[@]}")
+  if [ ${#test_arguments[@]} -eq 0 ]; then
+    detect=(detect_by_faults "$(sed -n 's/^Promise: //p' "$patch")" "$(sed -n 's/^Faults: //p' "$patch")")
+  fi
+  printf '%s: ' "$(basename "$patch" .patch)"
+  patch --silent -p1 -d "$source_directory" <"$patch"
+  if ! (cd "$source_directory" && "${detect[@]}"); then
+    echo "NOT DETECTED"
     undetected_count=$((undetected_count + 1))
   fi
+  patch --silent --reverse -p1 -d "$source_directory" <"$patch"
 done
 [ "$undetected_count" -eq 0 ]
