@@ -1,9 +1,12 @@
 //! The lower bound on time to installable: the longer of the critical path and the total work.
 
+use std::collections::BTreeMap;
+
+use hearth_core::{ActionId, Seed};
+use hearth_verify::{DrawRule, Walk};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
-use rand::{Rng, RngExt, SeedableRng};
-use rand_distr::Exp1;
+use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
 use crate::ground_truth::GroundTruth;
@@ -12,6 +15,11 @@ use crate::roster::FleetRoster;
 use crate::workload::{Behaviour, EventKind, Phase, Workload};
 
 const DRAW_SAMPLE_COUNT: usize = 2048;
+/// The search merges the sets of operators whose costs are equal to within the inverse of this.
+const STEPS_PER_COST: f64 = 8.0;
+/// The search reads this multiple of a quorum. A longer prefix has so many skips that it
+/// practically never passes at a lower cost.
+const WINDOW_FACTOR: usize = 10;
 
 /// The bound for one quantile of the scored actions.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
@@ -23,6 +31,7 @@ pub struct Bound {
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
 pub struct LowerBound {
+    /// The typical number of votes that accept an action if no operator is skipped.
     pub threshold: u32,
     pub p50: Bound,
     pub p90: Bound,
@@ -65,7 +74,7 @@ pub fn compute_lower_bound(
             let costs: Vec<_> = (operators.iter())
                 .map(|&(honest_share, _, cost)| (fraction < honest_share).then_some(cost))
                 .collect();
-            sample_acceptance_cost(roster, &costs, &mut rng)
+            compute_acceptance_cost(&roster.rule, &costs, &Seed(rng.random()))
         })
         .collect();
     let mut works: Vec<_> = (ground_truth.list_scored())
@@ -89,7 +98,7 @@ pub fn compute_lower_bound(
         }
     };
     LowerBound {
-        threshold: roster.rule.threshold(),
+        threshold: roster.rule.quorum_size(),
         p50: compute_bound(0.5),
         p90: compute_bound(0.9),
         p99: compute_bound(0.99),
@@ -133,32 +142,40 @@ fn compute_path_lengths(workload: &Workload, ground_truth: &GroundTruth) -> Vec<
     lengths
 }
 
-/// Samples one draw and returns the least total cost of honest operators that would accept it.
+/// Returns a lower bound on the total cost of honest operators that would accept the draw of `seed`.
 /// An operator's cost is its weight / capacity, or `None` if it does not build this action honestly.
-fn sample_acceptance_cost(roster: &FleetRoster, costs: &[Option<f64>], rng: &mut impl Rng) -> f64 {
+fn compute_acceptance_cost(rule: &DrawRule, costs: &[Option<f64>], seed: &Seed) -> f64 {
     let mut sorted_costs: Vec<_> = costs.iter().flatten().copied().collect();
     sorted_costs.sort_by(f64::total_cmp);
-    // Sorting by exponential arrival times is weighted sampling without replacement.
-    let mut order: Vec<_> = (roster.capped_capacities.iter().zip(costs))
-        .map(|(weight, cost)| (rng.sample::<f64, _>(Exp1) / weight, *cost))
-        .collect();
-    order.sort_by(|left, right| left.0.total_cmp(&right.0));
-
-    let sum_cheapest = |sorted: &[f64], count: usize| {
-        sorted
-            .get(..count)
-            .map_or(f64::INFINITY, |c| c.iter().sum())
-    };
-    let mut prefix_costs = Vec::<f64>::new();
-    let mut least_cost = sum_cheapest(&sorted_costs, roster.rule.count_threshold());
-    for ((_, cost), prefix_length) in order.into_iter().zip(1..) {
-        let Some(cost) = cost else { continue };
-        prefix_costs.insert(prefix_costs.partition_point(|&other| other < cost), cost);
-        let voucher_count = (2 * roster.rule.threshold() as usize + prefix_length).div_ceil(3);
-        if sum_cheapest(&sorted_costs, voucher_count) >= least_cost {
-            break;
+    let mut least_cost = (sorted_costs.get(..rule.count_threshold()))
+        .map_or(f64::INFINITY, |cheapest| cheapest.iter().sum());
+    if rule.forgery_risk() == 0.0 {
+        // Whatever passes the draw clause passes the count clause.
+        return least_cost;
+    }
+    // Each entry stands for all sets of one rounded cost: their least cost, and their best progress.
+    let mut states = BTreeMap::from([(0, (0.0, rule.start_walk::<f64>()))]);
+    let order = rule.draw(seed, &ActionId([0; 32]));
+    for operator in order.take(WINDOW_FACTOR * rule.quorum_size() as usize) {
+        let choices = [None]
+            .into_iter()
+            .chain(costs[operator.0 as usize].map(Some));
+        for (total_cost, previous) in std::mem::take(&mut states).into_values() {
+            for cost in choices.clone() {
+                let (total_cost, mut walk) = (total_cost + cost.unwrap_or(0.0), previous);
+                walk.add_operator(operator, cost.is_some());
+                if walk.has_passed() {
+                    least_cost = least_cost.min(total_cost);
+                } else if total_cost < least_cost {
+                    let merge_state = |state: &mut (f64, Walk<'_, f64>)| {
+                        *state = (total_cost.min(state.0), state.1.merge_optimistically(&walk));
+                    };
+                    (states.entry((total_cost * STEPS_PER_COST) as u32))
+                        .and_modify(merge_state)
+                        .or_insert((total_cost, walk));
+                }
+            }
         }
-        least_cost = least_cost.min(sum_cheapest(&prefix_costs, voucher_count));
     }
     least_cost
 }

@@ -47,7 +47,7 @@ impl FleetRoster {
             capped_capacities: (weights.iter())
                 .map(|&weight| f64::from(weight) / WEIGHT_PER_CAPACITY)
                 .collect(),
-            rule: DrawRule::new(weights.clone(), &policy.to_single_draw(Format::V2)),
+            rule: DrawRule::new(weights.clone(), &policy, Format::LATEST),
             weights,
         }
     }

@@ -96,13 +96,14 @@ impl ReleaseReport {
 
     fn compute_excess_risk(graph: &VerifiedGraph, policy: &Policy) -> Option<f64> {
         let policy = policy.draw.filter(|policy| policy.threshold.is_some())?;
-        let policy = policy.to_single_draw(graph.release.format);
+        let format = graph.release.format;
         let platform = &graph
             .packages
             .last()
             .map_or_else(Platform::get_host, |root| root.recipe.platform.clone());
-        let risk = DrawRule::new(graph.roster.get_weights(platform), &policy).forgery_risk();
-        (risk > policy.max_forgery_risk).then_some(risk)
+        let risk =
+            DrawRule::new(graph.roster.get_weights(platform), &policy, format).forgery_risk();
+        (risk > policy.to_single_draw(format).max_forgery_risk).then_some(risk)
     }
 }
 

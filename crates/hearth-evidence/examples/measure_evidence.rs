@@ -74,11 +74,16 @@ fn generate_log(recipes: &[Recipe]) -> TestLog {
     let rule = measure("derive the rule, 400 operators", 1, || {
         DrawRule::new(
             weights.clone(),
-            &DrawPolicy::DEFAULT.to_single_draw(recipes[0].get_format()),
+            &DrawPolicy::DEFAULT,
+            recipes[0].get_format(),
         )
     });
     measure("derive the rule, 4,000 operators", 1, || {
-        DrawRule::new(weights.repeat(10), &DrawPolicy::DEFAULT)
+        DrawRule::new(
+            weights.repeat(10),
+            &DrawPolicy::DEFAULT,
+            recipes[0].get_format(),
+        )
     });
     measure("draw 20 of 400", 100_000, || {
         for index in 0..100_000 {
@@ -89,7 +94,15 @@ fn generate_log(recipes: &[Recipe]) -> TestLog {
             );
         }
     });
-    println!("threshold {}", rule.threshold());
+    let (seed, action) = (hearth_core::Seed([0; 32]), hearth_core::ActionId([0; 32]));
+    measure("judge 12 vouchers", 100_000, || {
+        let judge = rule.create_judge(seed, action);
+        let vouchers = Vec::from_iter(rule.draw(&seed, &action).skip(1).take(12));
+        for _ in 0..100_000 {
+            std::hint::black_box(judge.check_vouchers(vouchers.iter().copied()));
+        }
+    });
+    println!("{rule}");
     log.publish_release(recipes);
     for recipes in recipes.chunks(CONCURRENT_ACTION_COUNT) {
         let actions: Vec<_> = recipes
@@ -97,7 +110,7 @@ fn generate_log(recipes: &[Recipe]) -> TestLog {
             .map(|recipe| log.schedule_recipe(recipe))
             .collect();
         // The second operator of each draw does not answer, which costs one more witness.
-        let witness_count = rule.threshold() as usize + 1;
+        let witness_count = rule.quorum_size() as usize + 1;
         for step in 0..actions.len() + witness_count {
             for rank in (0..=witness_count.min(step))
                 .filter(|rank| *rank != 1 && step - rank < actions.len())

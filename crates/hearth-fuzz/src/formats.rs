@@ -232,7 +232,7 @@ pub(crate) fn check_policy(input: &[u8]) {
     assert!(policy.draw.is_some() || !policy.rules.is_empty());
     assert!(policy.rules.iter().all(|rule| rule.threshold > 0));
     if let Some(draw) = policy.draw {
-        let rule = DrawRule::new((0..30).collect(), &draw);
+        let rule = DrawRule::new((0..30).collect(), &draw, hearth_core::Format::LATEST);
         assert!(rule.threshold() > 0 && (0.0..=1.0).contains(&rule.forgery_risk()));
     }
 }

@@ -9,7 +9,6 @@ use hearth_core::{
 };
 use hearth_verify::{
     ActionDraw, OutputReport, PackageReport, Passage, RecordReport, Status, VerifiedGraph,
-    get_half_points,
 };
 use serde::Serialize;
 
@@ -57,10 +56,14 @@ pub struct DrawExplanation {
     pub roster_sequence: u32,
     pub operator_count: usize,
     pub threshold: u32,
+    /// The odds that the rule requires beside `threshold`. `None` under the score rule.
+    pub required_odds: Option<f64>,
     pub count_threshold: usize,
     pub forgery_risk: f64,
     /// The highest running score.
     pub best_score: f64,
+    /// The highest running odds.
+    pub best_odds: Option<f64>,
     /// The clause that passes on the roster of the draw, if any.
     pub passage: Option<Passage>,
     /// The order, up to where the rule passes, or else up to the last operator that answered.
@@ -73,6 +76,8 @@ pub struct DrawStep {
     pub answer: Answer,
     /// The running score after this operator.
     pub score: f64,
+    /// The running odds after this operator. `None` under the score rule.
+    pub odds: Option<f64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -225,14 +230,15 @@ fn explain_draw(
         .create_judge(draw.seed, action)
         .check_vouchers(vouchers);
 
-    let mut half_points = 0;
+    let mut walk = draw.rule.start_walk::<f64>();
     let create_step = |operator| {
         let answer = answers.get(&operator).copied().unwrap_or(Answer::NoRecord);
-        half_points += get_half_points(answer == Answer::Agrees);
+        walk.add_operator(operator, answer == Answer::Agrees);
         DrawStep {
             operator: get_operator_name(graph, operator),
             answer,
-            score: half_points as f64 / 2.0,
+            score: walk.get_score(),
+            odds: walk.get_odds(),
         }
     };
     let mut steps: Vec<_> = draw
@@ -247,16 +253,18 @@ fn explain_draw(
         .map_or(0, |index| index + 1);
     steps.truncate(match passage {
         Some(Passage::Draw { prefix_length }) => prefix_length,
-        _ => answered_length.max(draw.rule.threshold() as usize),
+        _ => answered_length.max(draw.rule.quorum_size() as usize),
     });
     DrawExplanation {
         seed: draw.seed,
         roster_sequence: draw.roster_sequence,
         operator_count: draw.rule.table().operator_count(),
         threshold: draw.rule.threshold(),
+        required_odds: draw.rule.get_required_odds(),
         count_threshold: draw.rule.count_threshold(),
         forgery_risk: draw.rule.forgery_risk(),
         best_score: steps.iter().map(|step| step.score).fold(0.0, f64::max),
+        best_odds: steps.iter().filter_map(|step| step.odds).reduce(f64::max),
         passage,
         steps,
     }

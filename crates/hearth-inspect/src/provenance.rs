@@ -109,6 +109,7 @@ pub fn export_provenance(
             "seed": draw.seed,
             "rosterSequence": draw.roster_sequence,
             "threshold": draw.rule.threshold(),
+            "requiredOdds": draw.rule.get_required_odds(),
             "forgeryRisk": draw.rule.forgery_risk(),
         })
     });

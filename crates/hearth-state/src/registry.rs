@@ -154,8 +154,8 @@ impl Registry {
                 .collect();
             let weights = (operators.values())
                 .map(|operator| operator.weights.get(platform).copied().unwrap_or(0));
-            let policy = charter.services.target_policy.to_single_draw(format);
-            let rule = Arc::new(DrawRule::new(weights.collect(), &policy));
+            let policy = &charter.services.target_policy;
+            let rule = Arc::new(DrawRule::new(weights.collect(), policy, format));
             self.rules.insert(key, rule.clone());
             rule
         })

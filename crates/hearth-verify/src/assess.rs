@@ -111,7 +111,8 @@ impl<'a> Assessor<'a> {
         let policy = (self.policy.draw).unwrap_or(self.view.charter.services.target_policy);
         let rule = Arc::new(DrawRule::new(
             self.view.get_weights(roster_sequence, &recipe.platform)?,
-            &policy.to_single_draw(recipe.get_format()),
+            &policy,
+            recipe.get_format(),
         ));
         self.rules.insert(key, rule.clone());
         Ok(rule)
@@ -332,7 +333,7 @@ impl<'a> Assessor<'a> {
         if passes(judge) {
             return Ok(true);
         }
-        if resolved.votes.len() >= draw.rule.count_threshold() {
+        if resolved.votes.len() > draw.rule.colluder_count() {
             for sequence in (draw.roster_sequence..self.view.roster.sequence).rev() {
                 if passes(judge.with_later_rule(&*self.get_rule(sequence + 1, resolved.recipe)?)) {
                     return Ok(true);
@@ -349,9 +350,6 @@ impl ResolvedAction<'_> {
     }
 
     fn describe_draw_rule(&self) -> String {
-        format!(
-            "the draw rule with threshold {}",
-            self.draw.rule.threshold()
-        )
+        format!("the draw rule with {}", self.draw.rule)
     }
 }

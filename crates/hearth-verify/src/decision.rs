@@ -41,7 +41,7 @@ impl Judge<'_> {
     pub fn decide_action(&self, action: &ActionVotes<'_>) -> Decision {
         let has_every_answer = self.has_every_answer(action.votes, Level::Base);
         let operators = action.votes.iter().map(|vote| vote.operator);
-        if !has_every_answer && self.check_vouchers(operators).is_none() {
+        if !has_every_answer && !self.can_dissent(operators) {
             return Decision::Build(Level::Base);
         }
         let successes = list_successes(action.votes, Level::Base);

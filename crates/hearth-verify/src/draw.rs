@@ -49,9 +49,17 @@ impl DrawTable {
 
     /// Whether `operator` has a positive weight.
     pub fn contains(&self, operator: OperatorId) -> bool {
-        self.weights
-            .get(operator.0 as usize)
-            .is_some_and(|&weight| weight > 0)
+        self.get_weight(operator) > 0
+    }
+
+    /// Returns 0 for an operator that the roster lacks.
+    #[inline]
+    pub fn get_weight(&self, operator: OperatorId) -> u32 {
+        self.weights.get(operator.0 as usize).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn get_total_weight(&self) -> u64 {
+        self.interval_ends.last().copied().unwrap_or(0)
     }
 
     /// The order for one action. The first `k` of `n` operators cost O(k (k + log n)).
@@ -66,7 +74,7 @@ impl DrawTable {
                 next_word: BUFFERED_WORD_COUNT,
             },
             drawn_intervals: Vec::with_capacity(BUFFERED_WORD_COUNT),
-            remaining_weight: self.interval_ends.last().copied().unwrap_or(0),
+            remaining_weight: self.get_total_weight(),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hearth_core::{ActionId, Content, Level, OperatorId, Outcome, OutputName, Outputs, Seed};
 
-use crate::rule::{DrawRule, Passage, get_half_points};
+use crate::{DrawRule, Passage, Walk};
 
 /// A record that counts, with its key resolved to an operator.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
@@ -99,7 +99,8 @@ impl<'a> Judge<'a> {
     }
 
     /// Whether `output` has two contents or more at `level`, and for each, the vouchers of the
-    /// others pass the rule. Then two honest runs differed. Further votes never undo this.
+    /// others cannot all be colluders. Then two honest runs differed. Further votes never undo
+    /// this. Before format 3, those vouchers must also number `min_operators`.
     pub fn is_disputed(&self, votes: &[Vote], level: Level, output: &OutputName) -> bool {
         self.has_dispute_proof(&list_successes(votes, level), output)
     }
@@ -120,7 +121,7 @@ impl<'a> Judge<'a> {
                 let operators = successes.iter().map(|(operator, _)| *operator);
                 let dissenters =
                     operators.filter(|operator| vouchers.binary_search(operator).is_err());
-                self.check_vouchers(dissenters).is_some()
+                self.can_dissent(dissenters)
             })
     }
 
@@ -140,41 +141,48 @@ impl<'a> Judge<'a> {
                 == operator_count
     }
 
+    /// Whether `operators` are enough for one value of a dispute proof. Every set that passes the
+    /// rule is.
+    pub(crate) fn can_dissent(&self, operators: impl IntoIterator<Item = OperatorId>) -> bool {
+        self.check_clauses(&sort_distinct(operators), DrawRule::get_dissent_threshold)
+            .is_some()
+    }
+
     pub(crate) fn check_sorted(&self, vouchers: &[OperatorId]) -> Option<Passage> {
+        self.check_clauses(vouchers, DrawRule::count_threshold)
+    }
+
+    fn check_clauses(
+        &self,
+        vouchers: &[OperatorId],
+        get_required_count: fn(&DrawRule) -> usize,
+    ) -> Option<Passage> {
         let member_count = self.rule.count_members(vouchers);
         if let Some(prefix_length) = self.find_passing_prefix(vouchers, member_count) {
             return Some(Passage::Draw { prefix_length });
         }
-        if member_count >= self.rule.count_threshold() {
+        if member_count >= get_required_count(self.rule) {
             return Some(Passage::Count);
         }
         let later_rule = self.later_rule?;
-        let required_count = later_rule
-            .count_threshold()
-            .max(self.rule.count_threshold());
+        let required_count = get_required_count(later_rule).max(get_required_count(self.rule));
         (later_rule.count_members(vouchers) >= required_count).then_some(Passage::LaterCount)
     }
 
-    /// Walks at most `3 * member_count` operators: it stops once the vouchers that are still
-    /// ahead cannot lift the score to the threshold.
+    /// Stops only where no longer prefix can pass, so the vouchers of the passing prefix pass
+    /// without the others.
     fn find_passing_prefix(&self, vouchers: &[OperatorId], member_count: usize) -> Option<usize> {
-        let target = i64::from(self.rule.threshold()) * get_half_points(true);
-        let mut best_possible = member_count as i64 * get_half_points(true);
-        if best_possible < target {
+        let mut walk: Walk = self.rule.start_walk();
+        if !walk.can_pass_with(member_count) {
             return None;
         }
-        let mut score = 0;
         for (index, operator) in self.rule.draw(&self.seed, &self.action).enumerate() {
-            let is_voucher = vouchers.binary_search(&operator).is_ok();
-            score += get_half_points(is_voucher);
-            if score >= target {
+            walk.add_operator(operator, vouchers.binary_search(&operator).is_ok());
+            if walk.has_passed() {
                 return Some(index + 1);
             }
-            if !is_voucher {
-                best_possible += get_half_points(false);
-                if best_possible < target {
-                    break;
-                }
+            if !walk.can_pass_with(member_count) {
+                break;
             }
         }
         None

@@ -24,6 +24,7 @@ mod rule;
 mod signatures;
 mod status;
 mod verifier;
+mod walk;
 pub mod weights;
 
 pub use advisories::KnownAdvisories;
@@ -45,6 +46,7 @@ pub use judge::{Judge, Verdict, Vote};
 pub use policy::{CheckpointRule, NamedRule, Policy, Waiver};
 pub use report::{ActionDraw, OutputReport, PackageReport, RecordReport};
 pub use risk::{compute_forgery_risk, count_colluders};
-pub use rule::{DrawRule, Passage, get_half_points};
+pub use rule::{DrawRule, Passage, format_odds};
 pub use status::{Refusal, Status};
 pub use verifier::{Query, Verifier};
+pub use walk::{Magnitude, Walk};

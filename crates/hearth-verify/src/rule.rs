@@ -1,21 +1,22 @@
 //! The draw rule's parameters for one policy, roster and platform.
 
-use hearth_core::{ActionId, DrawPolicy, OperatorId, Seed};
+use std::fmt;
+
+use hearth_core::{ActionId, DrawPolicy, Format, OperatorId, Seed};
 
 use crate::draw::{DrawOrder, DrawTable};
 use crate::judge::Judge;
 use crate::risk::{RiskModel, count_colluders};
+use crate::walk::{Magnitude, Walk};
 
-/// One operator's contribution to the score, in half points: +1 if it vouches, else -1/2.
-pub const fn get_half_points(is_voucher: bool) -> i64 {
-    if is_voucher { 2 } else { -1 }
-}
+/// [`DrawRule::quorum_size`] is the mean over sample draws that take this many votes in all.
+const SAMPLED_VOTE_COUNT: usize = 512;
 
 /// The clause by which a set of vouchers passes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize)]
 #[serde(tag = "clause", rename_all = "snake_case")]
 pub enum Passage {
-    /// The score reaches the threshold after the first `prefix_length` operators of the order.
+    /// The [`Walk`] passes after the first `prefix_length` operators of the order.
     /// Only the vouchers among those are needed as evidence.
     Draw { prefix_length: usize },
     /// The count clause holds for the roster of the draw.
@@ -24,47 +25,116 @@ pub enum Passage {
     LaterCount,
 }
 
-/// A [`DrawPolicy`] applied to one roster's weights on one platform.
+/// A [`DrawPolicy`] applied to one roster's weights on one platform, for the actions of one format.
 ///
-/// Construction takes about 0.1 ms for 400 operators and 5 ms for 4,000, so keep one per roster
+/// Construction takes up to 0.1 ms for 400 operators and 5 ms for 4,000, so keep one per roster
 /// and platform. Every field is identical on every machine.
 #[derive(Debug, Clone, PartialEq)]
 pub struct DrawRule {
     table: DrawTable,
     threshold: u32,
+    has_odds: bool,
     colluder_count: usize,
     min_operators: u32,
+    /// The least number of operators in a dispute proof, whatever `colluder_count` is.
+    min_dissenters: u32,
     forgery_risk: f64,
+    quorum_size: u32,
 }
 
 impl DrawRule {
-    /// `weights` is indexed by operator id, as `Roster::get_weights` returns it.
-    pub fn new(weights: Vec<u32>, policy: &DrawPolicy) -> Self {
+    /// `weights` is indexed by operator id, as `Roster::get_weights` returns it. `format` is the
+    /// actions', and selects exactly one rule: accepting either would add their risks.
+    pub fn new(weights: Vec<u32>, policy: &DrawPolicy, format: Format) -> Self {
+        let policy = policy.to_single_draw(format);
         let table = DrawTable::new(weights);
-        let colluder_count = count_colluders(table.operator_count(), policy.max_colluding_fraction);
-        let model = RiskModel::new(table.weights(), colluder_count);
         let min_operators = policy.min_operators.max(1);
-        let threshold = match policy.threshold {
-            Some(threshold) => threshold.max(min_operators),
-            None => model.derive_threshold(min_operators, policy.max_forgery_risk),
-        };
-        let forgery_risk = model.compute_risk(threshold);
-        Self {
-            table,
-            threshold,
-            colluder_count,
+        let mut rule = Self {
+            threshold: policy.threshold.unwrap_or(0).max(min_operators),
+            has_odds: format >= Format::V3 && policy.threshold.is_none(),
+            colluder_count: count_colluders(table.operator_count(), policy.max_colluding_fraction),
             min_operators,
-            forgery_risk,
+            min_dissenters: if format >= Format::V3 {
+                1
+            } else {
+                min_operators
+            },
+            forgery_risk: policy.max_forgery_risk,
+            quorum_size: 0,
+            table,
+        };
+        if !rule.has_odds {
+            let model = RiskModel::new(rule.table.weights(), rule.colluder_count);
+            if policy.threshold.is_none() {
+                rule.threshold = model.derive_threshold(min_operators, policy.max_forgery_risk);
+            }
+            rule.forgery_risk = model.compute_risk(rule.threshold);
+        } else if !rule.can_pass_below_count() {
+            // This accepts the same sets, and is simpler to explain.
+            rule.threshold = rule.count_threshold() as u32;
+            (rule.has_odds, rule.forgery_risk) = (false, 0.0);
         }
+        rule.quorum_size = rule.estimate_quorum_size();
+        rule
+    }
+
+    /// Returns `false` only if every set that passes the draw clause also passes the count clause.
+    /// No voucher raises the odds more than one of the least weight.
+    fn can_pass_below_count(&self) -> bool {
+        let operators = (0..).map(OperatorId).zip(self.table.weights());
+        let operators = operators.filter(|(_, weight)| **weight > 0);
+        let Some((lightest, _)) = operators.min_by_key(|(_, weight)| **weight) else {
+            return false;
+        };
+        self.count_passing_vouchers(std::iter::repeat(lightest)) < self.count_threshold()
+    }
+
+    /// Returns how many operators of `order` pass by either clause if all of them vouch.
+    pub fn count_passing_vouchers(&self, order: impl Iterator<Item = OperatorId>) -> usize {
+        let mut walk: Walk = self.start_walk();
+        let mut order = order.take(self.count_threshold());
+        let index = order.position(|operator| {
+            walk.add_operator(operator, true);
+            walk.has_passed()
+        });
+        index.map_or(self.count_threshold(), |index| index + 1)
+    }
+
+    fn estimate_quorum_size(&self) -> u32 {
+        if !self.has_odds {
+            return self.threshold.min(self.count_threshold() as u32);
+        }
+        let (mut vote_count, mut draw_count) = (0, 0);
+        while vote_count < SAMPLED_VOTE_COUNT {
+            let order = self.draw(&Seed([0; 32]), &ActionId([draw_count as u8; 32]));
+            vote_count += self.count_passing_vouchers(order);
+            draw_count += 1;
+        }
+        ((vote_count + draw_count / 2) / draw_count) as u32
     }
 
     pub fn table(&self) -> &DrawTable {
         &self.table
     }
 
-    /// The score, in whole points, that a prefix of the order must reach.
+    /// The score, in whole points, that a prefix of the order must reach. Under the odds rule it is
+    /// only `min_operators`; see [`DrawRule::quorum_size`] for the number of votes.
     pub fn threshold(&self) -> u32 {
         self.threshold
+    }
+
+    /// Returns the odds that a prefix of the order must reach too, or `None` under the score rule.
+    pub fn get_required_odds(&self) -> Option<f64> {
+        self.get_odds_risk().map(f64::recip)
+    }
+
+    pub(crate) fn get_odds_risk(&self) -> Option<f64> {
+        self.has_odds.then_some(self.forgery_risk)
+    }
+
+    /// The typical number of votes that pass if no drawn operator is skipped.
+    pub fn quorum_size(&self) -> u32 {
+        self.quorum_size
     }
 
     /// The number of operators that the policy assumes may collude.
@@ -72,7 +142,7 @@ impl DrawRule {
         self.colluder_count
     }
 
-    /// The probability per scheduled action that the colluders alone pass.
+    /// An upper bound on the probability per scheduled action that the colluders alone pass.
     pub fn forgery_risk(&self) -> f64 {
         self.forgery_risk
     }
@@ -80,6 +150,16 @@ impl DrawRule {
     /// The number of this roster's operators that satisfies the count clause.
     pub fn count_threshold(&self) -> usize {
         (self.colluder_count + 1).max(self.min_operators as usize)
+    }
+
+    /// The same for the dissenters of a dispute proof, which only must not all be colluders.
+    pub(crate) fn get_dissent_threshold(&self) -> usize {
+        (self.colluder_count + 1).max(self.min_dissenters as usize)
+    }
+
+    /// Returns the state of the draw clause before the first operator of an order.
+    pub fn start_walk<M: Magnitude>(&self) -> Walk<'_, M> {
+        Walk::new(self)
     }
 
     /// The order of operators for one action.
@@ -98,4 +178,29 @@ impl DrawRule {
             .filter(|&&operator| self.table.contains(operator))
             .count()
     }
+}
+
+impl fmt::Display for DrawRule {
+    /// Writes what the draw clause requires: `threshold 9` or `odds of 20,000,000 to 1`.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.get_required_odds() {
+            Some(odds) => write!(formatter, "odds of {} to 1", format_odds(odds)),
+            None => write!(formatter, "threshold {}", self.threshold),
+        }
+    }
+}
+
+/// Formats `odds` with thousands separators, or with two significant digits if they are below 10 or
+/// above 1e12.
+pub fn format_odds(odds: f64) -> String {
+    if (0.1..10.0).contains(&odds) {
+        return format!("{odds:.1}");
+    } else if !(10.0..=1e12).contains(&odds) {
+        return format!("{odds:.1e}");
+    }
+    let mut text = format!("{odds:.0}");
+    for index in (1..text.len()).rev().skip(2).step_by(3) {
+        text.insert(index, ',');
+    }
+    text
 }

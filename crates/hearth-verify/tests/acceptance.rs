@@ -1,7 +1,8 @@
 //! The draw, the risk model and the judge, against the published table and a naive reference.
 
 use hearth_core::{
-    ActionId, BlobId, BlobRef, Content, DrawPolicy, Level, OperatorId, Outcome, OutputName, Seed,
+    ActionId, BlobId, BlobRef, Content, DrawPolicy, Format, Level, OperatorId, Outcome, OutputName,
+    Seed,
 };
 use hearth_verify::{
     DrawRule, DrawTable, Judge, Passage, Verdict, Vote, compute_forgery_risk, count_colluders,
@@ -11,6 +12,8 @@ use proptest::test_runner::RngSeed;
 
 const DEFAULT: DrawPolicy = DrawPolicy::DEFAULT;
 const THREE: DrawPolicy = DrawPolicy::THREE;
+/// This format derives a threshold from the whole risk.
+const V1: Format = Format::V1;
 const SEED: Seed = Seed([7; 32]);
 
 fn create_action(number: u32) -> ActionId {
@@ -60,9 +63,9 @@ fn risk_matches_the_published_table() {
             expected
         );
     }
-    assert_eq!(DrawRule::new(vec![1; 20], &DEFAULT).threshold(), 3);
-    assert_eq!(DrawRule::new(vec![1; 400], &DEFAULT).threshold(), 8);
-    assert_eq!(DrawRule::new(vec![1; 400], &THREE).threshold(), 3);
+    assert_eq!(DrawRule::new(vec![1; 20], &DEFAULT, V1).threshold(), 3);
+    assert_eq!(DrawRule::new(vec![1; 400], &DEFAULT, V1).threshold(), 8);
+    assert_eq!(DrawRule::new(vec![1; 400], &THREE, V1).threshold(), 3);
 }
 
 #[test]
@@ -77,7 +80,7 @@ fn colluder_count_rounds_up_without_representation_error() {
 #[test]
 fn draw_and_risk_match_golden_vectors() {
     let weights: Vec<u32> = (0..400).map(|index| index % 9).collect();
-    let rule = DrawRule::new(weights, &DEFAULT);
+    let rule = DrawRule::new(weights, &DEFAULT, V1);
     let order: Vec<u32> = rule
         .draw(&SEED, &ActionId([9; 32]))
         .take(6)
@@ -103,7 +106,7 @@ fn risk_matches_monte_carlo_runs_of_the_real_draw() {
     let trial_count = 100_000;
     let get_deviation = |risk: f64| (risk / f64::from(trial_count)).sqrt();
 
-    let equal = DrawRule::new(vec![1; 400], &THREE);
+    let equal = DrawRule::new(vec![1; 400], &THREE, V1);
     let rate = measure_forgery_rate(&equal, &list_operators(0..40), trial_count);
     let risk = equal.forgery_risk();
     assert!(
@@ -111,7 +114,7 @@ fn risk_matches_monte_carlo_runs_of_the_real_draw() {
         "rate {rate}, risk {risk}"
     );
 
-    let uneven = DrawRule::new((0..100).map(|index| 1 + index / 12).collect(), &THREE);
+    let uneven = DrawRule::new((0..100).map(|index| 1 + index / 12).collect(), &THREE, V1);
     let rate = measure_forgery_rate(&uneven, &list_operators(90..100), trial_count);
     let risk = uneven.forgery_risk();
     assert!(
@@ -141,7 +144,7 @@ fn first_drawn_operator_is_proportional_to_weight() {
 
 #[test]
 fn many_votes_of_one_operator_count_once() {
-    let rule = DrawRule::new(vec![1; 4], &DEFAULT);
+    let rule = DrawRule::new(vec![1; 4], &DEFAULT, V1);
     let judge = rule.create_judge(SEED, create_action(0));
     let mut votes = create_votes(&[OperatorId(0); 1_000], Some(1));
     votes.extend(create_votes(&[OperatorId(1), OperatorId(77)], Some(1)));
@@ -155,7 +158,7 @@ fn many_votes_of_one_operator_count_once() {
 
 #[test]
 fn a_later_vote_does_not_replace_the_first() {
-    let rule = DrawRule::new(vec![1; 4], &DEFAULT);
+    let rule = DrawRule::new(vec![1; 4], &DEFAULT, V1);
     let mut votes = create_votes(&[OperatorId(0)], Some(2));
     votes.extend(create_votes(&list_operators(0..3), Some(1)));
     assert_eq!(
@@ -166,7 +169,7 @@ fn a_later_vote_does_not_replace_the_first() {
 
 #[test]
 fn colluders_who_answer_first_and_unasked_prove_nothing() {
-    let rule = DrawRule::new(vec![1; 400], &DEFAULT);
+    let rule = DrawRule::new(vec![1; 400], &DEFAULT, V1);
     let colluders = list_operators(0..40);
     for number in 0..1_000 {
         let action = create_action(number);
@@ -201,7 +204,7 @@ fn colluders_who_answer_first_and_unasked_prove_nothing() {
 #[test]
 fn disputes_failures_and_inconclusive_actions_are_distinguished() {
     let judge_outputs = |outputs: &[Option<u8>]| {
-        let rule = DrawRule::new(vec![1; outputs.len()], &DEFAULT);
+        let rule = DrawRule::new(vec![1; outputs.len()], &DEFAULT, V1);
         let votes: Vec<_> = (0..)
             .zip(outputs)
             .map(|(id, &tag)| create_vote(OperatorId(id), tag))
@@ -227,8 +230,8 @@ fn disputes_failures_and_inconclusive_actions_are_distinguished() {
 
 #[test]
 fn count_clause_of_a_later_roster_uses_the_larger_colluder_count() {
-    let old_rule = DrawRule::new(vec![1; 50], &DEFAULT);
-    let later_rule = DrawRule::new([vec![0; 50], vec![1; 10]].concat(), &DEFAULT);
+    let old_rule = DrawRule::new(vec![1; 50], &DEFAULT, V1);
+    let later_rule = DrawRule::new([vec![0; 50], vec![1; 10]].concat(), &DEFAULT, V1);
     let judge = old_rule.create_judge(SEED, create_action(0));
     assert_eq!(judge.check_vouchers(list_operators(50..60)), None);
     let judge = judge.with_later_rule(&later_rule);
@@ -285,7 +288,7 @@ proptest! {
 
     #[test]
     fn threshold_is_the_smallest_within_the_risk(weights in prop::collection::vec(1u32..9, 1..300)) {
-        let rule = DrawRule::new(weights.clone(), &DEFAULT);
+        let rule = DrawRule::new(weights.clone(), &DEFAULT, V1);
         let get_risk = |threshold| compute_forgery_risk(&weights, rule.colluder_count(), threshold);
         prop_assert!(get_risk(rule.threshold()) <= 1e-7);
         prop_assert!(rule.threshold() == 3 || get_risk(rule.threshold() - 1) > 1e-7);
@@ -293,7 +296,7 @@ proptest! {
 
     #[test]
     fn rule_matches_a_full_walk(vouches in prop::collection::vec(prop::bool::weighted(0.3), 60), number: u32) {
-        let rule = DrawRule::new(vec![1; 60], &DrawPolicy { max_colluding_fraction: 0.4, ..THREE });
+        let rule = DrawRule::new(vec![1; 60], &DrawPolicy { max_colluding_fraction: 0.4, ..THREE }, V1);
         let action = create_action(number);
         let mut score = 0.0;
         let passes_walk = rule.draw(&SEED, &action).any(|operator| {
@@ -310,7 +313,7 @@ proptest! {
         records in prop::collection::vec((0u32..40, prop::option::weighted(0.8, 0u8..3)), 0..80),
         number: u32,
     ) {
-        let rule = DrawRule::new((0..40).map(|id| id % 5).collect(), &DEFAULT);
+        let rule = DrawRule::new((0..40).map(|id| id % 5).collect(), &DEFAULT, V1);
         let judge = rule.create_judge(SEED, create_action(number));
         let votes: Vec<_> = records
             .iter()

@@ -20,7 +20,7 @@ use hearth_core::{
 use hearth_devnet::{Devnet, DevnetOptions, Role};
 use hearth_io::wire::{encode, fetch_borsh};
 use hearth_transfer::{UploadAuthorization, Uploader};
-use hearth_verify::{DrawRule, get_half_points};
+use hearth_verify::DrawRule;
 use rayon::prelude::*;
 
 use super::closure::Package;
@@ -138,7 +138,8 @@ impl Witnesses {
         let roster = devnet.admit_operators(&operators).await?;
         let rule = DrawRule::new(
             roster.get_weights(&Platform::get_host()),
-            &DrawPolicy::DEFAULT.to_single_draw(Format::V2),
+            &DrawPolicy::DEFAULT,
+            Format::LATEST,
         );
         let http = hearth_io::build_client(&Default::default())?;
         let root_keys = operators
@@ -237,11 +238,9 @@ impl Witnesses {
         seed: &Seed,
     ) -> Vec<(OperatorId, Signed<Record>)> {
         let is_disputed = package.is_disputed();
-        let target_half_points =
-            2 * i64::from(self.rule.threshold() + if is_disputed { 2 } else { 0 });
         // A small roster has no operator to spare.
         let may_skip = !is_disputed && self.builder_keys.len() >= 100;
-        let (mut records, mut half_points) = (Vec::new(), 0);
+        let (mut records, judge) = (Vec::new(), self.rule.create_judge(*seed, action));
         for operator in self.rule.draw(seed, &action) {
             let key_bytes = [&action.0[..], &operator.0.to_le_bytes()].concat();
             let is_answering =
@@ -260,8 +259,12 @@ impl Witnesses {
                     sign_output(&self.devnet.network, key, action, output),
                 ));
             }
-            half_points += get_half_points(is_answering);
-            if half_points >= target_half_points {
+            let passes_without = |excluded: Option<OperatorId>| {
+                let operators = records.iter().map(|(operator, _)| *operator);
+                (judge.check_vouchers(operators.filter(|each| Some(*each) != excluded))).is_some()
+            };
+            let is_proved = |(operator, _): &(OperatorId, _)| passes_without(Some(*operator));
+            if passes_without(None) && (!is_disputed || records.iter().all(is_proved)) {
                 break;
             }
         }

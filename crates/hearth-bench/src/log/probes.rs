@@ -64,9 +64,7 @@ impl ProbeReport {
             );
             let seed = draw_seed(&cluster.log, schedule).await?;
             seed_ms.push(get_elapsed_ms(start_time));
-            let records: Vec<_> = generator
-                .sign_records(&seed, action, generator.get_threshold())
-                .collect();
+            let records: Vec<_> = generator.sign_records(&seed, action, 0).collect();
             tally.add(append_records(&cluster.log, &records[1..]).await?);
             let start_time = Instant::now();
             let evidence = wait_for_entry(&cluster.log, tally.log_size, |entry| {

@@ -96,7 +96,7 @@ impl RecordGenerator {
         for result in cluster.log.append_batch(&delegations).await? {
             anyhow::ensure!(!result?.is_duplicate, "the replicas are not fresh");
         }
-        let rule = DrawRule::new(weights, &DrawPolicy::DEFAULT.to_single_draw(Format::V2));
+        let rule = DrawRule::new(weights, &DrawPolicy::DEFAULT, Format::LATEST);
         Ok(Self {
             log: cluster.log.clone(),
             publisher: cluster.create_publisher(seed)?,
@@ -110,11 +110,6 @@ impl RecordGenerator {
 
     pub(super) fn get_action(&self, index: u64) -> Result<ActionId> {
         Ok(resolve_leaf_recipe(&create_action_recipe(index)?).1)
-    }
-
-    /// The number of records after which an action is accepted.
-    pub(super) fn get_threshold(&self) -> usize {
-        self.rule.threshold() as usize
     }
 
     /// Publishes the next `count` packages, and returns the schedules of their actions.
@@ -146,13 +141,18 @@ impl RecordGenerator {
             .collect())
     }
 
-    /// Signs the records of the first `count` operators of the draw.
+    /// Signs the records of the first operators of the draw: those that accept `action`, and
+    /// at least `min_count`.
     pub(super) fn sign_records(
         &self,
         seed: &Seed,
         action: ActionId,
-        count: usize,
+        min_count: usize,
     ) -> impl Iterator<Item = Signed<Record>> {
+        let count = self
+            .rule
+            .count_passing_vouchers(self.rule.draw(seed, &action))
+            .max(min_count);
         let output = BlobRef {
             id: BlobId(hash_in_domain("bench-log-output", &action)),
             size: OUTPUT_BYTES,
@@ -176,7 +176,7 @@ impl RecordGenerator {
         &mut self,
         record_count: usize,
     ) -> Result<Vec<Signed<Record>>> {
-        let records_per_action = self.get_threshold() + SPARE_RECORD_COUNT;
+        let records_per_action = self.rule.quorum_size() as usize + SPARE_RECORD_COUNT;
         let mut draws = Vec::new();
         for schedule in self
             .create_schedules(record_count.div_ceil(records_per_action))

@@ -116,7 +116,7 @@ pub(super) fn render_action(
             @if let Some(rule) = draw.as_ref().map(|draw| &draw.rule) {
                 dt { "Draw" }
                 dd {
-                    (rule.table().operator_count()) " operators on " (action.platform) ", threshold " (rule.threshold())
+                    (rule.table().operator_count()) " operators on " (action.platform) ", " (rule)
                     ", forgery risk " (format!("{:.1e}", rule.forgery_risk()))
                 }
             }

@@ -59,7 +59,7 @@ fn render_warnings(dashboard: &Dashboard, state: &LogState) -> Markup {
     let operator_count = rule.table().operator_count();
     // A draw's score rises only if over a third of the operators answer.
     let required_count =
-        (rule.count_threshold()).min((operator_count / 3 + 1).max(rule.threshold() as usize));
+        (rule.count_threshold()).min((operator_count / 3 + 1).max(rule.quorum_size() as usize));
     let online_count = nodes.iter().find_map(|node| node.online_operator_count);
     html! {
         @if unhealthy_count > 0 { p.warning { a href="/cluster" { "Unhealthy nodes: " (unhealthy_count) } } }

@@ -239,7 +239,8 @@ fn inconclusive_and_failed_actions_cannot_be_waived() {
         let action = log.schedule_recipe(&lib);
         let mut failing_log = log.clone();
         for key in 0..3 {
-            log.add_record(KeyIndex(key), action, Some(key));
+            // The one dissenter may be a colluder.
+            log.add_record(KeyIndex(key), action, Some(key.min(1)));
             failing_log.add_record(KeyIndex(key), action, None);
         }
         if lib.get_format() == hearth_core::Format::V1 {

@@ -219,7 +219,7 @@ fn no_policy_accepts_another_output_than_the_bound_one() {
 
     let (mut log, [lib, _]) = publish_pair(400, DrawPolicy::DEFAULT);
     let action = log.schedule_recipe(&lib);
-    for key in log.list_drawn_keys(&action, 8) {
+    for key in log.list_drawn_keys(&action, 7) {
         log.add_record(key, action, Some(0));
     }
     assert_eq!(
@@ -239,7 +239,8 @@ fn a_waiver_needs_one_operator_for_every_local_runtime_input() {
         create_recipe("tool", &[]),
         app,
     ];
-    let mut log = publish_recipes(4, &recipes);
+    // A dispute among three operators takes a vote of each.
+    let mut log = publish_recipes(3, &recipes);
     let action = log.build_recipe_with(&recipes[0], get_unique_variant);
     log.build_recipe(&recipes[1]);
     log.build_recipe_with(&recipes[2], get_unique_variant);

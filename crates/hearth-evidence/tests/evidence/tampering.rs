@@ -134,7 +134,11 @@ fn a_repeated_schedule_entry_gives_colluders_no_second_draw() {
     let Ok(Entry::Seed(second)) = decode(log.leaves.last().unwrap()) else {
         panic!("expected a seed")
     };
-    let rule = hearth_verify::DrawRule::new(vec![1; 100], &DrawPolicy::THREE);
+    let rule = hearth_verify::DrawRule::new(
+        vec![1; 100],
+        &DrawPolicy::THREE,
+        hearth_core::Format::LATEST,
+    );
     rule.draw(&second.seed, &action)
         .take(3)
         .for_each(|operator| log.add_record(KeyIndex(operator.0), action, Some(6)));

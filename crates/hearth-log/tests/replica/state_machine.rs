@@ -220,7 +220,11 @@ fn revocation_keeps_earlier_votes_and_ends_later_ones() {
 fn a_binding_needs_the_drawn_operators_and_lists_only_them() {
     let mut log = Log::new(100);
     let seed = log.append_seed();
-    let rule = DrawRule::new(vec![1; 100], &DrawPolicy::DEFAULT);
+    let rule = DrawRule::new(
+        vec![1; 100],
+        &DrawPolicy::DEFAULT,
+        hearth_core::Format::LATEST,
+    );
     let order: Vec<u32> = rule
         .draw(&seed, &get_action(0))
         .map(|operator| operator.0)
@@ -229,7 +233,7 @@ fn a_binding_needs_the_drawn_operators_and_lists_only_them() {
         .iter()
         .for_each(|builder| _ = log.append_record(*builder, 0, create_success(1)));
     log.append_record(order[50], 0, create_success(0));
-    let drawn = &order[..rule.threshold() as usize];
+    let drawn = &order[..rule.quorum_size() as usize];
     for builder in drawn {
         assert_eq!(log.list_bindings(), []);
         log.append_record(*builder, 0, create_success(0));

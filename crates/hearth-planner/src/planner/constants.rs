@@ -20,7 +20,7 @@ pub(super) const MAX_VICTIM_AGE_FACTOR: f32 = 2.0;
 pub(super) const BLOCKED_TIMEOUT_MS: Millis = 300_000;
 /// An operator counts with at most this multiple of the median operator's slots. It votes once for
 /// each action, so further slots add little throughput, and they may be a false claim.
-pub(super) const MAX_POOL_FACTOR: f32 = 3.0;
+pub(super) const MAX_POOL_FACTOR: f32 = 8.0;
 
 // Priority
 
@@ -38,7 +38,7 @@ pub(super) const VERTICES_PER_FORECAST_MS: usize = 50;
 
 /// The cost, in builds, of a run of mean length behind a queue of typical length. It moves load to
 /// the operators with idle machines.
-pub(super) const CONGESTION_COST: f32 = 10.0;
+pub(super) const CONGESTION_COST: f32 = 4.0;
 /// The weight of a queue's recent mean in that length. A small operator's queue is often empty by
 /// chance, and skipping others in its favor gains no capacity.
 pub(super) const CONGESTION_SMOOTHING: f32 = 0.8;
@@ -47,7 +47,7 @@ pub(super) const CONGESTION_SMOOTHING: f32 = 0.8;
 pub(super) const LATENESS_COST: f32 = 40.0;
 /// A queued run counts with this share of its cost, so that small changes move no run.
 pub(super) const QUEUED_COST_FACTOR: f32 = 0.65;
-/// Selection reads this multiple of the threshold beyond the shortest passing prefix of the draw.
+/// Selection reads this multiple of a quorum's size beyond the shortest passing prefix of the draw.
 /// A quorum from the whole window takes twice the builds, which no delay has been worth.
 pub(super) const DRAW_WINDOW_FACTOR: usize = 3;
 /// An estimate reads at most this many of an operator's machines, which bounds its CPU time.
@@ -82,9 +82,9 @@ pub(super) const OVER_LIMIT_RETRY_MS: Millis = 3_600_000;
 
 // Speculation
 
-/// Dependents start once this share of the threshold agrees. Fewer votes would let the colluders'
+/// Dependents start once this share of a quorum agrees: two of 7 to 11. One vote would let the colluders'
 /// fast machines choose the one speculative output that the log allows.
-pub(super) const SPECULATION_VOTE_SHARE: f32 = 0.2;
+pub(super) const SPECULATION_VOTE_SHARE: f32 = 0.22;
 /// A run that took less than this share of the expected time may be a forgery. It starts no
 /// dependent and sets no timeout.
 pub(super) const MIN_PLAUSIBLE_SHARE: f32 = 0.2;

@@ -151,17 +151,19 @@ impl Planner {
         };
         let get_candidate = |id| (id, evaluate_operator(id).unwrap_or(Candidate::Unusable));
         let list_candidates = || list_operators(draw).map(get_candidate);
-        let threshold = draw.rule.threshold() as usize;
+        let quorum_size = draw.rule.quorum_size() as usize;
         let build_ms = job.work_ms / fleet.quorum_speed;
         let exposure_ms = build_ms - job.get_build_age_ms(now);
         let margin = match class != Class::Idle && priority.due_ms < URGENCY_FACTOR * build_ms {
-            true => {
-                compute_loss_margin(threshold, self.estimates.get_loss_probability(exposure_ms))
-            }
+            true => compute_loss_margin(
+                quorum_size,
+                self.estimates.get_loss_probability(exposure_ms),
+            ),
             false => 0,
         };
         let mut goal = Goal {
-            threshold: threshold + margin,
+            rule: &draw.rule,
+            margin,
             count_threshold: tally.map_or(1, |_| draw.rule.count_threshold()),
             due_ms: priority.due_ms,
             lateness_cost: f32::from(!job.is_stalled()) * priority.lateness_cost,
@@ -172,14 +174,14 @@ impl Planner {
             && job.count_runs(|run| run.is_started() && run.is_overdue)
                 >= HEDGES_PER_DOUBLING as usize
         {
-            (goal.threshold, goal.count_threshold) = (goal.threshold + 1, goal.count_threshold + 1);
+            (goal.margin, goal.count_threshold) = (goal.margin + 1, goal.count_threshold + 1);
             quorum.members = select_quorum(list_candidates(), &goal).members;
         }
         // The goal only approximates disputes and later rosters. While the judge disagrees with it,
         // operators are added one at a time.
         if quorum.members.is_empty() {
             let is_open = |(_, candidate): &(_, Candidate)| *candidate != Candidate::Agreed;
-            (goal.threshold, goal.count_threshold) = (1, 1);
+            goal.count_threshold = 1;
             quorum = select_quorum(list_candidates().filter(is_open), &goal);
         }
         quorum

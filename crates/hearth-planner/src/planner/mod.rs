@@ -133,7 +133,8 @@ impl Planner {
         for platform in BTreeSet::from_iter(operators.flat_map(|operator| operator.weights.keys()))
         {
             let index = self.fleet.add_platform(platform);
-            self.fleet.platforms[index].threshold = registry.get_latest_rule(platform).threshold();
+            self.fleet.platforms[index].threshold =
+                registry.get_latest_rule(platform).quorum_size();
         }
     }
 

@@ -51,7 +51,7 @@ impl Planner {
         let ActionStatus::Building(level) = action.status else {
             return None;
         };
-        let window_length = DRAW_WINDOW_FACTOR * draw.rule.threshold() as usize;
+        let window_length = DRAW_WINDOW_FACTOR * draw.rule.quorum_size() as usize;
         let window = LazyCell::new(|| Vec::from_iter(list_operators(draw).take(window_length)));
         let is_credible = |operator| {
             !self.estimates.is_suspected(operator)

@@ -1,8 +1,8 @@
-//! The cheapest quorum. Skipping a drawn operator loses half a point of score, which half a build
+//! The cheapest quorum. Skipping a drawn operator lowers the score and the odds, which further builds
 //! must make up, so the selection is the set of the least cost that still passes the draw rule.
 
 use hearth_core::OperatorId;
-use hearth_verify::get_half_points;
+use hearth_verify::{DrawRule, Walk};
 
 use super::constants::DRAW_WINDOW_FACTOR;
 
@@ -18,24 +18,18 @@ pub(super) enum Candidate {
 }
 
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Goal {
-    /// The two clauses of the draw rule.
-    pub threshold: usize,
+pub(super) struct Goal<'a> {
+    pub rule: &'a DrawRule,
+    /// The draw clause must pass with about this many votes to spare.
+    pub margin: usize,
+    /// This many votes of any operators pass too.
     pub count_threshold: usize,
     /// Each millisecond after `due_ms` from now costs `lateness_cost` builds.
     pub due_ms: f32,
     pub lateness_cost: f32,
 }
 
-impl Goal {
-    /// Returns how many of the first `length` operators must vouch.
-    fn count_required(&self, length: usize) -> usize {
-        let [gain, loss] = [true, false].map(|each| get_half_points(each).unsigned_abs() as usize);
-        (self.threshold * gain + length * loss)
-            .div_ceil(gain + loss)
-            .min(self.count_threshold)
-    }
-
+impl Goal<'_> {
     fn compute_lateness_cost(&self, quorum: &Quorum) -> f32 {
         self.lateness_cost * (quorum.finish_ms - self.due_ms).max(0.0)
     }
@@ -58,27 +52,59 @@ impl Quorum {
     }
 }
 
-/// The candidates in draw order, each computed when it is first needed.
-struct Candidates<I> {
-    source: I,
-    known: Vec<(OperatorId, Candidate)>,
+/// The start of the order, from which a quorum is selected.
+struct Window<'a> {
+    candidates: Vec<(OperatorId, Candidate)>,
+    initial_walk: Walk<'a, f64>,
+    count_threshold: usize,
 }
 
-impl<I: Iterator<Item = (OperatorId, Candidate)>> Candidates<I> {
-    fn get_candidate(&mut self, index: usize) -> Option<Candidate> {
-        if index == self.known.len() {
-            self.known.push(self.source.next()?);
-        }
-        Some(self.known[index].1)
+/// A passing prefix of a [`Window`].
+#[derive(Debug, Clone, Copy)]
+struct Prefix {
+    length: usize,
+    cost: f32,
+}
+
+impl Window<'_> {
+    fn has_passed(&self, walk: &Walk<'_, f64>) -> bool {
+        walk.has_passed() || walk.get_voucher_count() >= self.count_threshold
     }
 
-    fn create_quorum(&self, indexes: impl Iterator<Item = usize>, is_sufficient: bool) -> Quorum {
+    fn get_cost(&self, index: usize) -> f32 {
+        match self.candidates[index].1 {
+            Candidate::Available { cost, .. } => cost,
+            _ => 0.0,
+        }
+    }
+
+    /// Returns the shortest passing prefix, unless it costs `max_cost` or more.
+    fn find_prefix(&self, is_voucher: &[bool], max_cost: f32) -> Option<Prefix> {
+        let (mut walk, mut cost) = (self.initial_walk, 0.0);
+        for (index, (&(operator, _), &is_voucher)) in
+            self.candidates.iter().zip(is_voucher).enumerate()
+        {
+            walk.add_operator(operator, is_voucher);
+            if is_voucher {
+                cost += self.get_cost(index);
+                if cost >= max_cost {
+                    break;
+                } else if self.has_passed(&walk) {
+                    let length = index + 1;
+                    return Some(Prefix { length, cost });
+                }
+            }
+        }
+        None
+    }
+
+    fn create_quorum(&self, is_voucher: &[bool], is_sufficient: bool) -> Quorum {
         let mut quorum = Quorum {
             is_sufficient,
             ..Quorum::default()
         };
-        for (operator, candidate) in indexes.map(|index| self.known[index]) {
-            if let Candidate::Available { cost, finish_ms } = candidate {
+        for (&(operator, candidate), is_voucher) in self.candidates.iter().zip(is_voucher) {
+            if let (Candidate::Available { cost, finish_ms }, true) = (candidate, is_voucher) {
                 quorum.members.push((operator, finish_ms));
                 quorum.finish_ms = quorum.finish_ms.max(finish_ms);
                 quorum.cost += cost;
@@ -87,71 +113,96 @@ impl<I: Iterator<Item = (OperatorId, Candidate)>> Candidates<I> {
         quorum
     }
 
-    /// Uses every usable operator until `goal` would be met.
-    fn select_in_draw_order(&mut self, goal: &Goal) -> Quorum {
-        let (mut length, mut usable_count) = (0, 0);
-        while usable_count < goal.count_required(length)
-            && let Some(candidate) = self.get_candidate(length)
-        {
-            length += 1;
-            usable_count += usize::from(candidate != Candidate::Unusable);
+    /// Returns the indexes of the available candidates, by descending cost for what their vote adds.
+    fn rank_candidates(&self, goal: &Goal<'_>) -> Vec<usize> {
+        let needs_count = goal.count_threshold <= goal.rule.quorum_size() as usize;
+        let mut ranking = Vec::with_capacity(self.candidates.len());
+        for (index, &(operator, candidate)) in self.candidates.iter().enumerate() {
+            if let Candidate::Available { cost, .. } = candidate {
+                let value = match needs_count {
+                    true => 1.0,
+                    false => self.initial_walk.estimate_vote_value(operator),
+                };
+                ranking.push((cost / value, index));
+            }
         }
-        self.create_quorum(0..length, usable_count >= goal.count_required(length))
+        ranking.sort_unstable_by(|left, right| {
+            (right.0.total_cmp(&left.0)).then(right.1.cmp(&left.1))
+        });
+        Vec::from_iter(ranking.into_iter().map(|(_, index)| index))
     }
 
-    /// Returns the cheapest passing set among the first `max_length` candidates that finishes
-    /// before `deadline_ms`.
-    fn select_cheapest(
-        &mut self,
-        goal: &Goal,
-        max_length: usize,
-        deadline_ms: f32,
-    ) -> Option<Quorum> {
-        let mut costs: Vec<(f32, usize)> = Vec::with_capacity(max_length);
-        let (mut min_total, mut best) = (f32::INFINITY, None);
-        for index in 0..max_length {
-            let cost = match self.get_candidate(index) {
-                Some(Candidate::Agreed) => 0.0,
-                Some(Candidate::Available { cost, finish_ms }) if finish_ms < deadline_ms => cost,
-                Some(_) => continue,
-                None => break,
-            };
-            costs.insert(costs.partition_point(|each| each.0 <= cost), (cost, index));
-            let required_count = goal.count_required(index + 1);
-            if let Some(cheapest) = costs.get(..required_count) {
-                let total = cheapest.iter().map(|each| each.0).sum();
-                if total < min_total {
-                    (min_total, best) = (total, Some((index, required_count)));
+    /// Returns a passing set that finishes before `deadline_ms`. Where votes have equal value it is
+    /// the cheapest. Otherwise no single addition or removal makes it cheaper.
+    fn select_cheapest(&self, ranking: &mut Vec<usize>, deadline_ms: f32) -> Option<Quorum> {
+        let mut is_voucher = Vec::from_iter(self.candidates.iter().map(|each| match each.1 {
+            Candidate::Agreed => true,
+            Candidate::Available { finish_ms, .. } => finish_ms < deadline_ms,
+            Candidate::Unusable => false,
+        }));
+        ranking.retain(|&index| is_voucher[index]);
+        let mut prefix = self.find_prefix(&is_voucher, f32::INFINITY)?;
+        let (mut best, mut best_vouchers) = (prefix, is_voucher.clone());
+        // Skips ever more candidates, the worst first, until the others no longer pass.
+        for &index in ranking.iter() {
+            is_voucher[index] = false;
+            if index < prefix.length {
+                match self.find_prefix(&is_voucher, f32::INFINITY) {
+                    Some(longer) => prefix = longer,
+                    None => break,
+                }
+                if prefix.cost < best.cost {
+                    best = prefix;
+                    best_vouchers.copy_from_slice(&is_voucher);
                 }
             }
         }
-        let (last_index, required_count) = best?;
-        costs.retain(|each| each.1 <= last_index);
-        costs.truncate(required_count);
-        costs.sort_unstable_by_key(|each| each.1);
-        Some(self.create_quorum(costs.iter().map(|each| each.1), true))
+        // The last vote usually adds more than is needed, which a single change can save.
+        let mut has_improved = true;
+        while std::mem::take(&mut has_improved) {
+            for &index in ranking.iter() {
+                if index < best.length {
+                    best_vouchers[index] ^= true;
+                    match self.find_prefix(&best_vouchers, best.cost) {
+                        Some(cheaper) => (best, has_improved) = (cheaper, true),
+                        None => best_vouchers[index] ^= true,
+                    }
+                }
+            }
+        }
+        Some(self.create_quorum(&best_vouchers[..best.length], true))
     }
 }
 
 /// Returns the quorum with the least cost, lateness included. If none passes, it returns every
 /// usable operator. `candidates` is in draw order.
 pub(super) fn select_quorum(
-    candidates: impl Iterator<Item = (OperatorId, Candidate)>,
-    goal: &Goal,
+    mut candidates: impl Iterator<Item = (OperatorId, Candidate)>,
+    goal: &Goal<'_>,
 ) -> Quorum {
-    let mut candidates = Candidates {
-        source: candidates,
-        known: Vec::new(),
+    let quorum_size = goal.rule.quorum_size() as usize + goal.margin;
+    let mut window = Window {
+        candidates: Vec::with_capacity((DRAW_WINDOW_FACTOR + 2) * quorum_size),
+        initial_walk: goal.rule.start_walk().with_margin(goal.margin),
+        count_threshold: goal.count_threshold,
     };
-    let mut best = candidates.select_in_draw_order(goal);
-    if !best.is_sufficient {
+    let mut walk = window.initial_walk;
+    while !window.has_passed(&walk) {
+        let Some((operator, candidate)) = candidates.next() else {
+            return window.create_quorum(&vec![true; window.candidates.len()], false);
+        };
+        walk.add_operator(operator, candidate != Candidate::Unusable);
+        window.candidates.push((operator, candidate));
+    }
+    let mut best = window.create_quorum(&vec![true; window.candidates.len()], true);
+    let mut min_total = best.cost + goal.compute_lateness_cost(&best);
+    if min_total == 0.0 {
         return best;
     }
-    let max_length = candidates.known.len() + DRAW_WINDOW_FACTOR * goal.threshold;
-    let mut min_total = best.cost + goal.compute_lateness_cost(&best);
-    let mut deadline_ms = f32::INFINITY;
+    (window.candidates).extend(candidates.take(DRAW_WINDOW_FACTOR * quorum_size));
+    let (mut ranking, mut deadline_ms) = (window.rank_candidates(goal), f32::INFINITY);
     // Each earlier deadline takes more builds, until those alone cost more than the best quorum.
-    while let Some(quorum) = candidates.select_cheapest(goal, max_length, deadline_ms)
+    while let Some(quorum) = window.select_cheapest(&mut ranking, deadline_ms)
         && quorum.cost < min_total
     {
         let lateness_cost = goal.compute_lateness_cost(&quorum);
@@ -168,51 +219,101 @@ pub(super) fn select_quorum(
 
 #[cfg(test)]
 mod tests {
+    use hearth_core::{ActionId, DrawPolicy, Format, Seed};
+
     use super::*;
 
-    const GOAL: Goal = Goal {
-        threshold: 3,
-        count_threshold: 41,
-        due_ms: 1_000.0,
-        lateness_cost: 0.001,
-    };
+    const SEED: Seed = Seed([7; 32]);
+
+    fn create_goal(rule: &DrawRule) -> Goal<'_> {
+        Goal {
+            rule,
+            margin: 0,
+            count_threshold: rule.count_threshold(),
+            due_ms: 1_000.0,
+            lateness_cost: 0.001,
+        }
+    }
 
     fn create_candidate(cost: f32, finish_ms: f32) -> Candidate {
         Candidate::Available { cost, finish_ms }
     }
 
-    fn select_ids(first: Candidate, goal: &Goal) -> Vec<u32> {
+    /// Selects from the operators in id order, of which all but the first cost 1.
+    fn select_ids(first: Candidate, goal: &Goal<'_>) -> Vec<u32> {
         let candidates = [first]
             .into_iter()
             .chain([create_candidate(1.0, 100.0); 30]);
         let quorum = select_quorum((0..).map(OperatorId).zip(candidates), goal);
-        let mut ids: Vec<_> = quorum.members.iter().map(|member| member.0.0).collect();
-        ids.sort_unstable();
-        ids
+        Vec::from_iter(quorum.members.iter().map(|member| member.0.0))
     }
 
     #[test]
     fn an_operator_is_skipped_only_if_that_is_worth_the_extra_build() {
-        assert_eq!(select_ids(Candidate::Agreed, &GOAL), [1, 2]);
-        assert_eq!(select_ids(Candidate::Unusable, &GOAL), [1, 2, 3, 4]);
-        assert_eq!(select_ids(create_candidate(1.9, 100.0), &GOAL), [0, 1, 2]);
-        assert_eq!(
-            select_ids(create_candidate(2.1, 100.0), &GOAL),
-            [1, 2, 3, 4]
-        );
-        assert_eq!(select_ids(create_candidate(1.0, 1_900.0), &GOAL), [0, 1, 2]);
-        assert_eq!(
-            select_ids(create_candidate(1.0, 2_100.0), &GOAL),
-            [1, 2, 3, 4]
-        );
+        let rule = DrawRule::new(vec![1; 400], &DrawPolicy::THREE, Format::V3);
+        let select = |first| select_ids(first, &create_goal(&rule));
+        assert_eq!(select(Candidate::Agreed), [1, 2]);
+        assert_eq!(select(Candidate::Unusable), [1, 2, 3, 4]);
+        assert_eq!(select(create_candidate(1.9, 100.0)), [0, 1, 2]);
+        assert_eq!(select(create_candidate(2.1, 100.0)), [1, 2, 3, 4]);
+        assert_eq!(select(create_candidate(1.0, 1_900.0)), [0, 1, 2]);
+        assert_eq!(select(create_candidate(1.0, 2_100.0)), [1, 2, 3, 4]);
     }
 
     #[test]
     fn the_count_clause_makes_skipping_free() {
-        let goal = Goal {
-            count_threshold: 3,
-            ..GOAL
+        let rule = DrawRule::new(vec![1; 20], &DrawPolicy::DEFAULT, Format::V3);
+        let selected = select_ids(create_candidate(1.1, 100.0), &create_goal(&rule));
+        assert_eq!(selected, [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_margin_adds_as_many_votes_under_either_rule() {
+        for format in [Format::V2, Format::V3] {
+            let rule = DrawRule::new(vec![1; 400], &DrawPolicy::DEFAULT, format);
+            let mut goal = create_goal(&rule);
+            goal.margin = 2;
+            let selected = select_ids(create_candidate(1.0, 100.0), &goal);
+            assert_eq!(selected.len(), rule.quorum_size() as usize + 2);
+        }
+    }
+
+    /// The subsets of 14 candidates are few enough to enumerate.
+    #[test]
+    fn a_quorum_passes_the_judge_and_costs_about_the_minimum() {
+        let weights = Vec::from_iter((0..400).map(|index| 1 << (index % 5)));
+        let policy = DrawPolicy {
+            max_forgery_risk: 1e-4,
+            ..DrawPolicy::DEFAULT
         };
-        assert_eq!(select_ids(create_candidate(1.1, 100.0), &goal), [1, 2, 3]);
+        for (format, max_cost_ratio) in [(Format::V2, 1.0001), (Format::V3, 1.02)] {
+            let rule = DrawRule::new(weights.clone(), &policy, format);
+            let get_cost = |operator: &OperatorId| 1.0 + (operator.0 % 7).pow(2) as f32 / 8.0;
+            let (mut total_cost, mut total_min_cost) = (0.0, 0.0);
+            for action in (0..20).map(|index| ActionId([index; 32])) {
+                let order = Vec::from_iter(rule.draw(&SEED, &action).take(14));
+                let candidates = (order.iter())
+                    .map(|operator| (*operator, create_candidate(get_cost(operator), 0.0)));
+                let quorum = select_quorum(candidates, &create_goal(&rule));
+                let members = quorum.members.iter().map(|member| member.0);
+                let judge = rule.create_judge(SEED, action);
+                assert!(quorum.is_sufficient && judge.check_vouchers(members).is_some());
+                let mut min_cost = quorum.cost;
+                for mask in 0..1 << order.len() {
+                    let subset = (0..order.len()).filter(|index| mask >> index & 1 == 1);
+                    let subset = subset.map(|index| order[index]);
+                    let cost = subset.clone().map(|operator| get_cost(&operator)).sum();
+                    if cost < min_cost && judge.check_vouchers(subset).is_some() {
+                        min_cost = cost;
+                    }
+                }
+                total_cost += quorum.cost;
+                total_min_cost += min_cost;
+            }
+            assert!(
+                total_cost <= max_cost_ratio * total_min_cost,
+                "{format:?}: cost {total_cost}, minimum {total_min_cost}"
+            );
+        }
     }
 }

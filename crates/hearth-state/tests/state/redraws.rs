@@ -70,7 +70,7 @@ fn both_draws_together_stay_within_the_policy_risk() {
         .state
         .get_registry()
         .get_latest_rule(&Platform::get_host());
-    assert_eq!(rule.threshold(), 9);
+    assert_eq!(rule.get_required_odds(), Some(2e7));
     assert!(2.0 * rule.forgery_risk() <= 1e-7);
 }
 

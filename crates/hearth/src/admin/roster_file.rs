@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use hearth_core::{
-    DrawPolicy, MAX_ENTRY_BYTES, Operator, OperatorId, OperatorName, Platform, PublicKey, Roster,
-    RosterUpdate, encode,
+    DrawPolicy, Format, MAX_ENTRY_BYTES, Operator, OperatorId, OperatorName, Platform, PublicKey,
+    Roster, RosterUpdate, encode,
 };
 use hearth_io::{Diagnostic, TomlFile};
+use hearth_verify::DrawRule;
 use hearth_verify::weights::choose_weights;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
@@ -40,8 +41,8 @@ pub(crate) struct PlatformPlan {
     pub operator_count: usize,
     /// Capacity above this adds no weight.
     pub capacity_cap: f64,
-    /// The threshold that the policy's risk limit requires with these weights.
-    pub threshold: u32,
+    /// The typical number of votes that an action needs with these weights.
+    pub quorum_size: u32,
 }
 
 #[derive(Debug)]
@@ -98,7 +99,7 @@ impl RosterFile {
         Ok(Self { file, entries })
     }
 
-    /// Returns each entry's weights, with the cap that suits `policy` best on each platform.
+    /// Returns each entry's weights, with the cap that `policy` allows on each platform.
     fn compute_weights(
         &self,
         policy: &DrawPolicy,
@@ -121,14 +122,14 @@ impl RosterFile {
         for (platform, members) in platforms {
             let (indexes, capacities): (Vec<_>, Vec<_>) = members.into_iter().unzip();
             let plan = choose_weights(&capacities, policy);
-            for (&index, weight) in indexes.iter().zip(plan.weights) {
+            for (&index, &weight) in indexes.iter().zip(&plan.weights) {
                 weights[index].insert(platform.clone(), weight);
             }
             plans.push(PlatformPlan {
                 platform: platform.clone(),
                 operator_count: indexes.len(),
                 capacity_cap: plan.cap,
-                threshold: plan.threshold,
+                quorum_size: DrawRule::new(plan.weights, policy, Format::LATEST).quorum_size(),
             });
         }
         (weights, plans)

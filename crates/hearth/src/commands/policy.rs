@@ -3,7 +3,7 @@ use std::path::Path;
 
 use hearth_client::{Settings, load_policy};
 use hearth_core::{Format, MAX_OPERATOR_COUNT, OperatorName, Platform, PublicKey};
-use hearth_verify::{Detail, DrawRule, NamedRule, Policy, Query, VerifiedGraph};
+use hearth_verify::{Detail, DrawRule, NamedRule, Policy, Query, VerifiedGraph, format_odds};
 use serde::Serialize;
 
 use crate::client::{convert_client_error, open_client};
@@ -53,6 +53,9 @@ struct Explanation {
 #[derive(Serialize)]
 struct DrawExplanation {
     threshold: u32,
+    /// `None` under the score rule.
+    required_odds: Option<f64>,
+    quorum_size: u32,
     forgery_risk: f64,
     colluder_count: usize,
     count_threshold: usize,
@@ -129,9 +132,8 @@ fn explain_policy(
     let operator_count = weights.iter().filter(|weight| **weight > 0).count();
     let mut warnings = Vec::new();
     let draw = policy.draw.map(|parameters| {
-        let parameters = parameters.to_single_draw(Format::V2);
-        let rule = DrawRule::new(weights.clone(), &parameters);
-        if rule.forgery_risk() > parameters.max_forgery_risk {
+        let rule = DrawRule::new(weights.clone(), &parameters, Format::LATEST);
+        if rule.forgery_risk() > parameters.to_single_draw(Format::LATEST).max_forgery_risk {
             warnings.push(format!(
                 "colluders can expect to forge {:.1} of every 40,000 actions under this policy",
                 rule.forgery_risk() * 40_000.0
@@ -143,27 +145,18 @@ fn explain_policy(
                 format_count(operator_count, "operator")
             ));
         }
-        let target = graph.map(|graph| {
-            DrawRule::new(
+        if let Some(graph) = graph {
+            let target = DrawRule::new(
                 weights,
-                &graph
-                    .charter
-                    .services
-                    .target_policy
-                    .to_single_draw(Format::V2),
-            )
-        });
-        if let Some(target) = target.filter(|target| {
-            target.threshold() < rule.threshold()
-                && target.count_threshold() > target.threshold() as usize
-        }) {
-            warnings.push(format!(
-                "the network builds only to threshold {}, so most actions will fall short",
-                target.threshold()
-            ));
+                &graph.charter.services.target_policy,
+                Format::LATEST,
+            );
+            warnings.extend(describe_shortfall(&rule, &target));
         }
         DrawExplanation {
             threshold: rule.threshold(),
+            required_odds: rule.get_required_odds(),
+            quorum_size: rule.quorum_size(),
             forgery_risk: rule.forgery_risk(),
             colluder_count: rule.colluder_count(),
             count_threshold: rule.count_threshold(),
@@ -188,6 +181,21 @@ fn explain_policy(
         min_cosigners: policy.checkpoint.min_cosigners,
         warnings,
     }
+}
+
+/// Returns a warning if quorums that pass the network's `target` can fall short of `rule`.
+fn describe_shortfall(rule: &DrawRule, target: &DrawRule) -> Option<String> {
+    let share = if target.quorum_size() < rule.quorum_size() {
+        "most"
+    } else if target.get_required_odds() < rule.get_required_odds()
+        || target.threshold() < rule.threshold()
+    {
+        "some"
+    } else {
+        return None;
+    };
+    (rule.count_threshold() > target.quorum_size() as usize)
+        .then(|| format!("the network builds only to {target}, so {share} actions will fall short"))
 }
 
 fn explain_rule(
@@ -254,20 +262,32 @@ fn format_explanation(explanation: &Explanation) -> String {
     );
     if let Some(DrawExplanation {
         threshold,
+        required_odds,
+        quorum_size,
         forgery_risk,
         colluder_count,
         count_threshold,
     }) = &explanation.draw
     {
-        let _ = writeln!(
-            text,
-            "- Draw: the score in draw order reaches {threshold} (+1 for a voucher, -1/2 for any other operator),"
+        let score = format!(
+            "the score in draw order reaches {threshold} (+1 for a voucher, -1/2 for any other operator)"
         );
+        let _ = match required_odds {
+            Some(odds) => writeln!(
+                text,
+                "- Draw: the odds in draw order reach {} to 1, which takes about {quorum_size} vouchers\n  \
+                 (a voucher raises them, the more the less often it is drawn, and any other operator lowers them),\n  \
+                 and {score},",
+                format_odds(*odds)
+            ),
+            None => writeln!(text, "- Draw: {score},"),
+        };
         let _ = writeln!(text, "  or any {count_threshold} operators vouch.");
+        let colluders = required_odds.map_or("the heaviest", |_| "any");
         let risk = format_risk(*forgery_risk);
         let _ = writeln!(
             text,
-            "  If the heaviest {colluder_count} collude, the forgery risk is {risk} per action."
+            "  If {colluders} {colluder_count} collude, the forgery risk is {risk} per action."
         );
     }
     for rule in &explanation.rules {

@@ -149,9 +149,13 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
         )?;
         separate_old_failures(&arguments.build, &mut report, context).await?;
     }
-    let policy = charter.services.target_policy.to_single_draw(Format::V2);
-    let witness_count =
-        DrawRule::new(roster.get_weights(&Platform::get_host()), &policy).threshold();
+    let policy = &charter.services.target_policy;
+    let witness_count = DrawRule::new(
+        roster.get_weights(&Platform::get_host()),
+        policy,
+        Format::LATEST,
+    )
+    .quorum_size();
     let slot_count = StatusClient::new(network.http, &network.genesis, &charter)
         .fetch_slot_count()
         .await;

@@ -59,8 +59,8 @@ fn propose_update(
     let (update, plans, deferred_count) = roster_file.create_update(&network.roster, policy)?;
     for plan in plans {
         context.print_progress(format_args!(
-            "{}: {} operators, capacity capped at {:.1}, threshold {}",
-            plan.platform, plan.operator_count, plan.capacity_cap, plan.threshold
+            "{}: {} operators, capacity capped at {:.1}, about {} builds per action",
+            plan.platform, plan.operator_count, plan.capacity_cap, plan.quorum_size
         ));
         if plan.operator_count < policy.min_operators as usize {
             context.print_warning(format_args!(

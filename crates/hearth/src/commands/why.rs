@@ -2,7 +2,7 @@ use std::fmt::Write;
 
 use hearth_core::{ChannelName, Job, Level, OutputRef, PackageName};
 use hearth_inspect::{Answer, DrawExplanation, Explanation, explain_output};
-use hearth_verify::{Passage, Status};
+use hearth_verify::{Passage, Status, format_odds};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -242,7 +242,10 @@ fn format_draw(draw: &DrawExplanation) -> String {
             format!("{rank:4}"),
             step.operator.to_string(),
             answer.to_owned(),
-            format!("{:4.1}", step.score),
+            match step.odds {
+                Some(odds) => format!("{:>10} to 1", format_odds(odds)),
+                None => format!("{:4.1}", step.score),
+            },
         ]
     }));
     let DrawExplanation {
@@ -251,17 +254,35 @@ fn format_draw(draw: &DrawExplanation) -> String {
         count_threshold,
         ..
     } = draw;
-    let _ = match draw.passage {
-        Some(Passage::Draw { .. }) => {
+    let odds = draw.best_odds.zip(draw.required_odds);
+    if odds.is_some() {
+        text += "An operator that agrees raises the odds, the more the less often it is drawn. Any other lowers them.\n";
+    }
+    let alternative = format!("or any {count_threshold} operators that agree");
+    let _ = match (draw.passage, odds) {
+        (Some(Passage::Draw { .. }), Some((_, required))) => {
+            writeln!(
+                text,
+                "The odds reach the required {} to 1.",
+                format_odds(required)
+            )
+        }
+        (Some(Passage::Draw { .. }), None) => {
             writeln!(text, "The score reaches the threshold of {threshold}.")
         }
-        Some(_) => writeln!(
+        (Some(_), _) => writeln!(
             text,
             "At least {count_threshold} operators agree, which is more than can collude."
         ),
-        None => writeln!(
+        (None, Some((best, required))) if best.round() < required.round() => writeln!(
             text,
-            "The best score is {best_score}; this roster requires {threshold}, or any {count_threshold} operators that agree."
+            "The best odds are {} to 1; this roster requires {} to 1, {alternative}.",
+            format_odds(best),
+            format_odds(required)
+        ),
+        (None, _) => writeln!(
+            text,
+            "The best score is {best_score}; this roster requires {threshold}, {alternative}."
         ),
     };
     let risk = format_risk(draw.forgery_risk);

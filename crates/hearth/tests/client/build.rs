@@ -182,7 +182,7 @@ fn shell_runs_commands_in_the_sandbox_and_caches_nothing() {
 
 #[test]
 fn challenge_confirms_a_sealed_build_and_not_a_nondeterministic_one() {
-    let network = TestNetwork::start();
+    let network = TestNetwork::start_without_dispute_proofs();
     write_root(&network);
     network.publish(&[
         ROOT_RECIPE.into(),

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::Duration;
 
+use hearth_core::DrawPolicy;
 use hearth_devnet::{Devnet, DevnetOptions, Role};
 use tempfile::TempDir;
 
@@ -116,11 +117,29 @@ impl TestNetwork {
     }
 
     pub(crate) fn start_with_operators(operator_count: usize) -> Self {
+        Self::start_with_policy(operator_count, DrawPolicy::DEFAULT)
+    }
+
+    /// The network and the client assume that two of the three operators may collude, so differing
+    /// runs prove no dispute and end as inconclusive.
+    pub(crate) fn start_without_dispute_proofs() -> Self {
+        let policy = DrawPolicy {
+            max_colluding_fraction: 0.5,
+            ..DrawPolicy::DEFAULT
+        };
+        let network = Self::start_with_policy(3, policy);
+        network.write_file("half.toml", "[draw]\nmax_colluding_fraction = 0.5\n");
+        network.run("init --trust-file network/trust.toml --policy half.toml");
+        network
+    }
+
+    fn start_with_policy(operator_count: usize, target_policy: DrawPolicy) -> Self {
         let (workspace, runtime) = (Workspace::new(), tokio::runtime::Runtime::new().unwrap());
         let options = DevnetOptions {
             replica_count: 1,
             mirror_count: 1,
             operator_count,
+            target_policy,
             ..DevnetOptions::new(workspace.get_path("network"), PROGRAM)
         };
         let devnet = runtime.block_on(Devnet::launch(options)).unwrap();

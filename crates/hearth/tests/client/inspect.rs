@@ -189,7 +189,7 @@ fn dispute_is_ranked_explained_and_compared() {
 
 #[test]
 fn inconclusive_dependency_is_named_as_the_blocker() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start_without_dispute_proofs();
     let unique = "nondeterminism_probability = 1.0\nnondeterminism_kind = \"unique\"";
     network.publish(&[
         format_recipe("libc", "1", &[], ""),

@@ -109,7 +109,7 @@ fn run_shows_the_closure_under_pkg_and_returns_the_exit_status() {
 
 #[test]
 fn refusal_names_the_action_and_installs_nothing() {
-    let network = TestNetwork::start();
+    let network = TestNetwork::start_without_dispute_proofs();
     network.publish(&[
         format_recipe("random", "1", &[], "nondeterminism_kind = 'unique'"),
         format_recipe("app", "1", &["random"], ""),

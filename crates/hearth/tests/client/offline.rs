@@ -49,10 +49,11 @@ fn hash_is_the_blake3_of_the_archive() {
 fn policy_explain_gives_the_threshold_and_the_risk() {
     let workspace = Workspace::new();
     let report = workspace.run_json("policy explain --policy default --operator-count 400");
-    assert_eq!(report["threshold"], 9);
+    assert_eq!(report["required_odds"], 2e7);
+    assert_eq!(report["quorum_size"], 8);
     assert_eq!(
         format!("{:.1e}", report["forgery_risk"].as_f64().unwrap()),
-        "8.1e-9"
+        "5.0e-8"
     );
     workspace.write_file(
         "windows.toml",

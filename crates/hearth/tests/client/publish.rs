@@ -83,7 +83,7 @@ fn collection_that_spans_many_log_entries_is_published_whole() {
 
 #[test]
 fn promote_lists_and_refuses_regressions() {
-    let network = TestNetwork::start();
+    let network = TestNetwork::start_without_dispute_proofs();
     let unique = "nondeterminism_kind = 'unique'";
     let mut recipes = list_sample_recipes("2.36");
     recipes.push(format_recipe("broken", "1", &[], unique));

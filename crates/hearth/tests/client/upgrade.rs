@@ -6,7 +6,7 @@ use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_
 
 #[test]
 fn refused_and_dropped_packages_do_not_stop_an_upgrade() {
-    let network = TestNetwork::start();
+    let network = TestNetwork::start_without_dispute_proofs();
     network.publish(&list_sample_recipes("2.36"));
     network.run("install lua zlib data");
     network.publish(&[
