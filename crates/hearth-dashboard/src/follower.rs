@@ -1,36 +1,50 @@
 //! The one writer of the log's state.
 
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
 use hearth_api::LogFollower;
 use hearth_core::Entry;
 use hearth_store::StoreError;
 use hearth_transfer::Source;
 use tokio::task::block_in_place;
 
-use crate::activity::record_event;
+use crate::activity::{ReadTime, record_event};
 use crate::server::Dashboard;
 
 /// Entries applied under one hold of the write lock.
 const ENTRIES_PER_LOCK: usize = 1_024;
+/// An entry that is read within this time of the last complete page counts as appended now.
+const MAX_FOLLOWING_LAG: Duration = Duration::from_secs(5);
 
 /// Returns only if the state cannot be stored, or the log contradicts the trust file.
 pub(crate) async fn follow_log(dashboard: &Dashboard) -> Result<(), StoreError> {
     let mut follower =
         dashboard.read_state(|state| LogFollower::resume(dashboard.log.clone(), state));
+    let mut caught_up_at = None::<Instant>;
     loop {
-        let entries = follower.fetch_page().await.entries;
+        let page = follower.fetch_page().await;
+        let read_time = ReadTime {
+            unix_seconds: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            is_append_time: caught_up_at.is_some_and(|time| time.elapsed() < MAX_FOLLOWING_LAG),
+        };
+        caught_up_at = page.is_last().then(Instant::now).or(caught_up_at);
         block_in_place(|| {
-            (entries.chunks(ENTRIES_PER_LOCK))
-                .try_for_each(|chunk| apply_entries(dashboard, chunk))?;
+            (page.entries.chunks(ENTRIES_PER_LOCK))
+                .try_for_each(|chunk| apply_entries(dashboard, chunk, read_time))?;
             dashboard.state.write().save().flush()
         })?;
     }
 }
 
-fn apply_entries(dashboard: &Dashboard, entries: &[Entry]) -> Result<(), StoreError> {
+fn apply_entries(
+    dashboard: &Dashboard,
+    entries: &[Entry],
+    read_time: ReadTime,
+) -> Result<(), StoreError> {
     let mut state = dashboard.state.write();
     for entry in entries {
         for event in state.apply_entry(entry)? {
-            record_event(&mut state, &event)?;
+            record_event(&mut state, &event, read_time)?;
         }
         if let Entry::Amendment(_) = entry {
             (dashboard.fetcher).set_sources(Source::list_nodes(

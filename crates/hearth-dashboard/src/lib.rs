@@ -1,7 +1,7 @@
 //! A read-only web view of a network, built by following its log.
 //!
 //! It trusts the replicas and checks no signature, so it informs people and never decides an
-//! install. Pages have no script, and every text from the network is escaped.
+//! install. Every text from the network is escaped, and the only script refreshes the page.
 
 mod activity;
 mod catalog;
@@ -10,6 +10,8 @@ mod follower;
 mod pages;
 mod reports;
 mod server;
+mod shared_requests;
+mod snapshot;
 mod timeline;
 
 pub use server::serve_dashboard;

@@ -1,97 +1,208 @@
-//! What the log does not know about a release: the planner's estimate and reasons for waiting, and
-//! what mirrors serve. Both cost those nodes work, so they are fetched only for a page.
+//! What only the nodes know: the log's current size, what mirrors serve, the planner's estimate and
+//! reasons for waiting, and when machines last polled. It is fetched only for a page.
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use futures::future::join_all;
 use hearth_api::mirror::ReleaseAvailability;
-use hearth_api::status::{LoggedStatus, ReleaseQuery, ReleaseStatus, StatusClient};
-use hearth_state::LoggedRelease;
-use tokio::sync::watch;
+use hearth_api::report_release;
+use hearth_api::scheduler::POLL_WAIT_MS;
+use hearth_api::status::{
+    LoggedStatus, MACHINES_PATH, MAX_STATUS_BYTES, ReleaseDisputes, ReleaseQuery, ReleaseStatus,
+};
+use hearth_core::{ChannelName, KeyIndex, Platform};
+use hearth_io::wire::fetch_borsh;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, timeout};
 
 use crate::server::Dashboard;
+use crate::shared_requests::SharedRequests;
+use crate::snapshot::UnfinishedStatuses;
 
-/// How long a page waits for a report before it is rendered without one.
-pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-const REFRESH_AGE: Duration = Duration::from_secs(2);
-/// An older report is not shown.
-const MAX_AGE: Duration = Duration::from_secs(10);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const LOG_SIZE_INTERVAL: Duration = Duration::from_millis(5);
+/// Of each kind of report, at most this many requests start in each [`REPORT_INTERVAL`].
+const MAX_REPORT_COUNT: usize = 4;
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+const MACHINES_TIMEOUT: Duration = Duration::from_secs(1);
+/// A machine that has not polled for this long is offline.
+const OFFLINE_TIMEOUT: Duration = Duration::from_millis(2 * POLL_WAIT_MS);
 
-pub(crate) struct Report {
-    pub(crate) logged: LoggedStatus,
-    /// `None` if no mirror answered.
-    pub(crate) availability: Option<ReleaseAvailability>,
-    /// `None` if nothing is being built, or no planner answered.
-    pub(crate) planned: Option<ReleaseStatus>,
+/// Selects a report. An entry that makes an earlier report misleading changes the key.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct ReportKey {
+    pub(crate) channel: ChannelName,
+    pub(crate) query: ReleaseQuery,
+    /// The leaf indexes of the channel's yanks.
+    pub(crate) yank_indexes: Vec<u64>,
+    /// The number of accepted packages, once nothing is being built.
+    pub(crate) final_count: Option<u32>,
 }
 
-pub(crate) async fn fetch_report(
-    client: &StatusClient,
-    logged: &LoggedRelease,
-    mut query: ReleaseQuery,
-) -> Option<Report> {
-    query.sequence = Some(logged.release.sequence);
-    let channel = &logged.release.channel;
-    let logged = client
-        .fetch_logged_status(channel, &query)
-        .await
-        .ok()?
-        .ok()?;
-    let fetch_planned = async {
-        match logged.status.progress.is_settled() {
-            true => None,
-            false => client.fetch_planner_status(channel, &query).await,
+pub(crate) struct MirrorReport {
+    pub(crate) availability: ReleaseAvailability,
+    /// As of before the request. The report says nothing about a package that was accepted later.
+    pub(crate) unfinished: Arc<UnfinishedStatuses>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct MachinePresence {
+    pub(crate) is_online: bool,
+    pub(crate) polled_at: Instant,
+}
+
+/// The machines that have polled a scheduler since it started.
+pub(crate) type Machines = HashMap<KeyIndex, MachinePresence>;
+
+pub(crate) struct Reports {
+    log_size: SharedRequests<(), u64>,
+    release_availability: SharedRequests<ReportKey, Arc<MirrorReport>>,
+    /// Apart from the slow requests about whole releases.
+    package_availability: SharedRequests<ReportKey, Arc<MirrorReport>>,
+    planner_status: SharedRequests<ReportKey, Arc<ReleaseStatus>>,
+    disputes: SharedRequests<ReportKey, Arc<ReleaseDisputes>>,
+    machines: SharedRequests<(), Arc<Machines>>,
+}
+
+impl Default for Reports {
+    fn default() -> Self {
+        Self {
+            log_size: SharedRequests::new(1, LOG_SIZE_INTERVAL),
+            release_availability: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
+            package_availability: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
+            planner_status: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
+            disputes: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
+            machines: SharedRequests::new(1, REPORT_INTERVAL),
         }
-    };
-    let (availability, planned) =
-        tokio::join!(client.fetch_availability(&logged, &query), fetch_planned);
-    Some(Report {
-        logged,
-        availability,
-        planned,
-    })
-}
-
-/// The last report on a channel, with the time at which it was requested.
-#[derive(Default)]
-pub(crate) struct ReportCache {
-    latest: watch::Sender<Option<(Instant, Arc<Report>)>>,
-    refresh_lock: Arc<tokio::sync::Mutex<()>>,
+    }
 }
 
 impl Dashboard {
-    /// Returns a recent report on the whole of `logged`, and refreshes it in the background.
-    pub(crate) async fn get_release_report(&self, logged: &LoggedRelease) -> Option<Arc<Report>> {
-        let cache = Arc::clone(
-            self.reports
-                .lock()
-                .entry(logged.release.channel.clone())
-                .or_default(),
-        );
-        let is_usable = |latest: &Option<(Instant, Arc<Report>)>, max_age| {
-            (latest.as_ref()).is_some_and(|(time, report)| {
-                time.elapsed() < max_age && report.logged.status.sequence == logged.release.sequence
-            })
+    /// Returns whether the state holds every entry that was committed before the call.
+    pub(crate) async fn catch_up_with_log(&self) -> bool {
+        let log = self.log.clone();
+        let request = async move { timeout(CATCH_UP_TIMEOUT, log.fetch_size()).await.ok()?.ok() };
+        let wait = async {
+            let log_size = (self
+                .reports
+                .log_size
+                .fetch_since(&(), Instant::now(), request))
+            .await?;
+            let mut applied_size = self.applied_size.subscribe();
+            applied_size
+                .wait_for(|size| *size >= log_size)
+                .await
+                .ok()
+                .map(drop)
         };
-        let mut receiver = cache.latest.subscribe();
-        if !is_usable(&receiver.borrow(), REFRESH_AGE)
-            && let Ok(guard) = cache.refresh_lock.clone().try_lock_owned()
-        {
-            let (client, logged, time) =
-                (self.create_status_client(), logged.clone(), Instant::now());
-            tokio::spawn(async move {
-                if let Some(report) = fetch_report(&client, &logged, ReleaseQuery::default()).await
-                {
-                    cache.latest.send_replace(Some((time, Arc::new(report))));
-                }
-                drop(guard);
+        timeout(CATCH_UP_TIMEOUT, wait).await == Ok(Some(()))
+    }
+
+    fn read_logged_status(&self, key: &ReportKey) -> Option<LoggedStatus> {
+        let platform = key
+            .query
+            .platform
+            .clone()
+            .unwrap_or_else(Platform::get_host);
+        let status = block_in_place(|| {
+            report_release(|| self.state.read(), &key.channel, &key.query, &platform)
+        });
+        Some(LoggedStatus {
+            status: status.ok()?.ok()?,
+            log_size: self.read_state(|state| state.get_size()),
+            regressions: Default::default(),
+        })
+    }
+
+    pub(crate) async fn fetch_mirror_report(
+        self: &Arc<Self>,
+        key: &ReportKey,
+        unfinished: Arc<UnfinishedStatuses>,
+    ) -> Option<Arc<MirrorReport>> {
+        let (dashboard, owned_key) = (self.clone(), key.clone());
+        let request = async move {
+            let (client, logged) = (
+                dashboard.create_status_client(),
+                dashboard.read_logged_status(&owned_key)?,
+            );
+            let availability = client.fetch_availability(&logged, &owned_key.query).await?;
+            Some(Arc::new(MirrorReport {
+                availability,
+                unfinished,
+            }))
+        };
+        let requests = match key.query.package {
+            Some(_) => &self.reports.package_availability,
+            None => &self.reports.release_availability,
+        };
+        requests.fetch_recent(key, request).await
+    }
+
+    pub(crate) async fn fetch_planner_status(&self, key: &ReportKey) -> Option<Arc<ReleaseStatus>> {
+        let (client, channel, query) = (
+            self.create_status_client(),
+            key.channel.clone(),
+            key.query.clone(),
+        );
+        let request = async move {
+            client
+                .fetch_planner_status(&channel, &query)
+                .await
+                .map(Arc::new)
+        };
+        self.reports.planner_status.fetch_recent(key, request).await
+    }
+
+    pub(crate) async fn fetch_disputes(
+        self: &Arc<Self>,
+        key: &ReportKey,
+    ) -> Option<Arc<ReleaseDisputes>> {
+        let (dashboard, owned_key) = (self.clone(), key.clone());
+        let request = async move {
+            let logged = dashboard.read_logged_status(&owned_key)?;
+            dashboard
+                .create_status_client()
+                .fetch_disputes(&logged)
+                .await
+                .map(Arc::new)
+        };
+        self.reports.disputes.fetch_recent(key, request).await
+    }
+
+    /// Returns `None` if no scheduler answers.
+    pub(crate) async fn fetch_machines(&self) -> Option<Arc<Machines>> {
+        let (http, charter) = (self.http.clone(), self.get_charter());
+        let request = async move {
+            let now = Instant::now();
+            let responses = charter.services.schedulers.iter().map(|node| {
+                let request = http.get(format!("{}{MACHINES_PATH}", node.url));
+                fetch_borsh::<Vec<(KeyIndex, u64)>>(
+                    request.timeout(MACHINES_TIMEOUT),
+                    MAX_STATUS_BYTES,
+                )
             });
-        }
-        let latest = tokio::time::timeout(
-            REPORT_TIMEOUT,
-            receiver.wait_for(|latest| is_usable(latest, MAX_AGE)),
-        )
-        .await;
-        Some(latest.ok()?.ok()?.as_ref()?.1.clone())
+            let lists = join_all(Vec::from_iter(responses))
+                .await
+                .into_iter()
+                .flatten();
+            let mut polls = lists.reduce(|left, right| [left, right].concat())?;
+            // The latest poll of each machine is inserted last.
+            polls.sort_by_key(|(_, age_ms)| std::cmp::Reverse(*age_ms));
+            let machines = polls.into_iter().filter_map(|(key, age_ms)| {
+                let age = Duration::from_millis(age_ms);
+                let (is_online, polled_at) = (age < OFFLINE_TIMEOUT, now.checked_sub(age)?);
+                Some((
+                    key,
+                    MachinePresence {
+                        is_online,
+                        polled_at,
+                    },
+                ))
+            });
+            Some(Arc::new(machines.collect()))
+        };
+        self.reports.machines.fetch_recent(&(), request).await
     }
 }

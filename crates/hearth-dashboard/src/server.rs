@@ -1,42 +1,43 @@
 //! The dashboard's shared state and its listener.
 
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
+use hearth_api::LogClient;
 use hearth_api::status::StatusClient;
-use hearth_api::{LogClient, open_state};
-use hearth_core::{ChannelName, Charter, Release};
+use hearth_core::{ChannelName, Charter};
 use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, build_client, create_monitoring_router,
 };
+use hearth_state::YankFinder;
 use hearth_transfer::{Fetcher, Source};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinSet, block_in_place};
 
 use crate::LogState;
-use crate::catalog::Catalog;
+use crate::activity::open_dashboard_state;
+use crate::catalog::{Catalog, Catalogs};
 use crate::cluster::{NodeHealth, Role, poll_nodes};
 use crate::follower::follow_log;
-use crate::reports::ReportCache;
+use crate::reports::{ReportKey, Reports};
+use crate::snapshot::Snapshot;
 use crate::timeline::{Timeline, sample_progress};
 
 /// Diffs and logs that are downloaded at once. Further requests are refused.
 const MAX_DOWNLOAD_COUNT: usize = 4;
-/// The catalog of 60,000 packages takes about 30 MB.
-const MAX_CATALOG_COUNT: usize = 4;
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each holds up to one result for every package of a release.
+const MAX_YANK_FINDER_COUNT: usize = 8;
 
 pub(crate) struct Dashboard {
     genesis: Charter,
     pub(crate) state: RwLock<LogState>,
     pub(crate) applied_size: watch::Sender<u64>,
-    catalogs: quick_cache::sync::Cache<ChannelName, Arc<Mutex<Catalog>>>,
+    catalogs: Catalogs,
+    pub(crate) yank_finders: quick_cache::sync::Cache<ReportKey, Arc<Mutex<YankFinder>>>,
     pub(crate) timelines: Mutex<HashMap<ChannelName, Timeline>>,
-    pub(crate) reports: Mutex<HashMap<ChannelName, Arc<ReportCache>>>,
+    pub(crate) reports: Reports,
     pub(crate) nodes: RwLock<Vec<NodeHealth>>,
     pub(crate) http: reqwest::Client,
     pub(crate) log: LogClient,
@@ -50,18 +51,8 @@ impl Dashboard {
         block_in_place(|| read(&self.state.read()))
     }
 
-    /// Passes the packages of `release` to `read`.
-    pub(crate) fn read_catalog<T>(
-        &self,
-        state: &LogState,
-        release: &Release,
-        read: impl FnOnce(&Catalog) -> T,
-    ) -> anyhow::Result<T> {
-        let Ok(catalog) = (self.catalogs)
-            .get_or_insert_with(&release.channel, || Ok::<_, Infallible>(Arc::default()));
-        let mut catalog = catalog.lock();
-        catalog.update(state, release.root)?;
-        Ok(read(&catalog))
+    pub(crate) fn get_catalog(&self, snapshot: &Snapshot) -> anyhow::Result<Arc<Catalog>> {
+        self.read_state(|state| self.catalogs.get_catalog(state, &snapshot.logged.release))
     }
 
     pub(crate) fn get_charter(&self) -> Arc<Charter> {
@@ -79,13 +70,6 @@ impl Dashboard {
     pub(crate) fn create_status_client(&self) -> StatusClient {
         StatusClient::new(self.http.clone(), &self.genesis, &self.get_charter())
     }
-
-    /// Returns whether the state holds every entry that was committed before the call.
-    pub(crate) async fn catch_up_with_log(&self) -> bool {
-        self.log
-            .wait_until_applied(self.applied_size.subscribe(), CATCH_UP_TIMEOUT)
-            .await
-    }
 }
 
 /// Serves the dashboard of the network of `genesis` until `shutdown`, and keeps the log's state in
@@ -98,16 +82,17 @@ pub async fn serve_dashboard(
 ) -> anyhow::Result<()> {
     let (http, state) = (
         build_client(&ClientOptions::default())?,
-        open_state(state_path, genesis)?,
+        open_dashboard_state(state_path, genesis)?,
     );
     let sources = Source::list_nodes(state.get_registry().get_charter(), str::to_owned);
     let dashboard = Arc::new(Dashboard {
         genesis: genesis.clone(),
         applied_size: watch::Sender::new(state.get_size()),
         state: RwLock::new(state),
-        catalogs: quick_cache::sync::Cache::new(MAX_CATALOG_COUNT),
+        catalogs: Catalogs::default(),
+        yank_finders: quick_cache::sync::Cache::new(MAX_YANK_FINDER_COUNT),
         timelines: Mutex::default(),
-        reports: Mutex::default(),
+        reports: Reports::default(),
         nodes: RwLock::default(),
         log: LogClient::new(http.clone(), genesis, Default::default()),
         fetcher: Fetcher::new(http.clone(), sources),

@@ -30,7 +30,16 @@ pub const MAX_LISTED_REGRESSION_COUNT: usize = 1000;
 pub const MAX_STATUS_BYTES: usize = 16 << 20;
 
 #[derive(
-    Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+    Debug,
+    Clone,
+    Default,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 pub struct ReleaseQuery {
     /// The default is the channel's latest release.

@@ -3,15 +3,19 @@
 use std::collections::HashMap;
 
 use axum::extract::{Path, Query};
-use hearth_core::{ActionId, Content, Level, Outcome, Outputs, VoteStatus};
-use hearth_state::{Action, ActionStatus, RecordSummary};
+use hearth_core::{ActionId, Content, Job, Level, Outcome, Outputs, VoteStatus};
+use hearth_state::{Action, ActionStatus, Conditions, PackageStatus, RecordSummary};
 use maud::{Markup, html};
 
 use super::frame::{Page, PageError, PageResult};
-use super::package::find_derivation;
-use super::widgets::{render_badge, render_operator_link, render_recipe_link, render_table};
+use super::table::{Pager, render_table};
+use super::widgets::{render_badge, render_operator_link, render_package_link, render_status};
 use super::{PageQuery, State};
 use crate::LogState;
+use crate::server::Dashboard;
+use crate::snapshot::Snapshot;
+use hearth_core::Package;
+use std::sync::Arc;
 
 pub(super) fn find_action(state: &LogState, id: &ActionId) -> PageResult<Action> {
     (state.get_action(id)?)
@@ -30,37 +34,66 @@ pub(super) fn format_subject(
     })
 }
 
+/// Returns the package of the action `id`, with each channel's latest release that builds it so.
+fn list_uses(
+    dashboard: &Dashboard,
+    state: &LogState,
+    id: &ActionId,
+) -> PageResult<Vec<(Snapshot, Arc<Package>)>> {
+    let mut uses = Vec::new();
+    if let Some(origin) = find_action(state, id)?.origin {
+        let package = state.get_package(&origin.package)?;
+        let (name, platform) = (&package.recipe.name, &package.recipe.platform);
+        for channel in state.get_channels().keys() {
+            if let Some((_, derivation)) = state.find_member(channel, name, platform)?
+                && state.get_derivation(&derivation)?.action == Some(*id)
+                && let Some(logged) = state.get_release(channel, None)?
+            {
+                let mut snapshot = Snapshot::new(dashboard, state, logged)?;
+                snapshot.select_package(name, platform);
+                uses.push((snapshot, package.clone()));
+            }
+        }
+    }
+    Ok(uses)
+}
+
 pub(super) async fn show_action(
     dashboard: State,
     Path(id): Path<ActionId>,
     Query(query): Query<PageQuery>,
 ) -> PageResult {
+    let uses = dashboard.read_state(|state| list_uses(&dashboard, state, &id))?;
+    let planned = match uses.first() {
+        Some((snapshot, _)) => snapshot.fetch_planned(&dashboard).await,
+        None => None,
+    };
     dashboard.read_state(|state| {
-        let action = find_action(state, &id)?;
+        let (action, users) = (find_action(state, &id)?, state.list_action_derivations(&id));
+        let status = get_verdict(&action).refine(Conditions {
+            is_abandoned: users.iter().all(|id| state.get_open_derivation(id).is_none()),
+            is_unbuildable: planned.is_some_and(|planned| planned.package.as_ref().is_some_and(|each| each.is_unbuildable)),
+            ..Conditions::default()
+        });
         let body = html! {
-            p { (render_badge(get_verdict_name(&action))) }
-            @if let Some(origin) = action.origin {
-                @let recipe = &state.get_package(&origin.package)?.recipe;
-                @for channel in state.get_channels().keys() {
-                    @if find_derivation(state, channel, &recipe.name, &recipe.platform).is_ok_and(|(_, derivation)| derivation.action == Some(id)) {
-                        p { "Builds " (render_recipe_link(channel, recipe)) " in " (channel) "." }
-                    }
-                }
+            p { (render_status(status)) }
+            @for (snapshot, package) in &uses {
+                p { "Builds " (render_package_link(snapshot, &package.recipe.name, &package.recipe.platform)) " in " (snapshot.logged.release.channel) "." }
             }
-            (render_action(state, &id, &action, query.page)?)
+            (render_action(state, &id, &action, Pager::new(query.page))?)
         };
         Ok(Page::new(format!("A build of {}", format_subject(state, &id, &action)?), body))
     })
 }
 
-fn get_verdict_name(action: &Action) -> &'static str {
+fn get_verdict(action: &Action) -> PackageStatus {
     match (action.bound_outputs.get("out"), action.status) {
-        (Some(Content::Local(_)), _) => "built_locally",
-        (Some(_), _) | (_, ActionStatus::Bound) => "accepted",
-        (_, ActionStatus::Disputed) => "disputed",
-        (_, ActionStatus::Failed) => "failed",
-        (_, ActionStatus::Inconclusive) => "inconclusive",
-        (_, ActionStatus::Building(_)) => "building",
+        (Some(Content::Local(_)), _) => PackageStatus::NeedsLocalBuild,
+        (Some(_), _) | (_, ActionStatus::Bound) => PackageStatus::Accepted,
+        (_, ActionStatus::Disputed) => PackageStatus::Disputed,
+        (_, ActionStatus::Failed) => PackageStatus::Failed,
+        (_, ActionStatus::Inconclusive) => PackageStatus::Inconclusive,
+        (_, ActionStatus::Building(_)) => PackageStatus::Building,
     }
 }
 
@@ -68,7 +101,7 @@ pub(super) fn render_action(
     state: &LogState,
     id: &ActionId,
     action: &Action,
-    page: usize,
+    pager: Pager,
 ) -> PageResult<Markup> {
     let draw = state.get_draw(id, action);
     let ranks: HashMap<_, _> = draw
@@ -86,19 +119,22 @@ pub(super) fn render_action(
     let reference = (action.outcomes.iter().filter_map(Outcome::get_outputs))
         .find(|run| run.matches(&action.bound_outputs));
     let render_record = |record: &RecordSummary| {
-        Ok(html! {
-            td { @if let Some(rank) = ranks.get(&record.operator) { (rank) } }
-            td { (render_operator_link(state, record.operator)) }
-            td { @if record.level == Level::Serial { "serial: " } (render_outcome(id, action.get_outcome(record), reference)) }
-            td {
+        Ok([
+            render_operator_link(state, record.operator),
+            html! { @if let Some(rank) = ranks.get(&record.operator) { (rank) } },
+            html! {
+                @if record.level == Level::Serial { "serial: " }
+                (render_outcome(id, action.get_outcome(record), reference)) (render_log_link(state, id, action, record)?)
+            },
+            html! {
                 @match record.vote_status {
                     VoteStatus::Vouches | VoteStatus::FirstFailure => "yes",
                     VoteStatus::Repeated => "no: not the operator's first",
                     VoteStatus::RevokedKey => "no: revoked key",
                 }
-            }
-            td { (record.leaf_index) }
-        })
+            },
+            html! { (record.leaf_index) },
+        ])
     };
     Ok(html! {
         dl {
@@ -122,16 +158,34 @@ pub(super) fn render_action(
             }
         }
         h3 { "Records" }
-        (render_table(&["Draw rank", "Operator", "Outcome", "Counts", "Log index"], &records, page, "", render_record)?)
+        (render_table(["Operator", "Draw rank", "Outcome", "Counts", "Log index"], &records, pager, render_record)?)
     })
 }
 
-/// Links a failure to its log, and each output that differs from that of `reference` to their difference.
+/// Of the successful runs, only those of a command have a log.
+pub(super) fn render_log_link(
+    state: &LogState,
+    id: &ActionId,
+    action: &Action,
+    record: &RecordSummary,
+) -> PageResult<Markup> {
+    let package = action
+        .origin
+        .map(|origin| state.get_package(&origin.package))
+        .transpose()?;
+    Ok(html! {
+        @if let Outcome::Failure { log } = action.get_outcome(record) {
+            a href={ "/actions/" (id) "/logs/" (log.id) } { "log" }
+        } @else if package.is_none_or(|package| matches!(package.recipe.job, Job::Command(_))) {
+            a href={ "/actions/" (id) "/runs/" (record.leaf_index) } { "log" }
+        }
+    })
+}
+
+/// Links each output that differs from that of `reference` to their difference.
 fn render_outcome(action: &ActionId, outcome: &Outcome, reference: Option<&Outputs>) -> Markup {
     match outcome {
-        Outcome::Failure { log } => {
-            html! { (render_badge("failed")) " " a href={ "/actions/" (action) "/logs/" (log.id) } { "log" } }
-        }
+        Outcome::Failure { .. } => html! { (render_badge("failed")) " " },
         Outcome::Success { outputs } => html! {
             @for (name, output) in outputs.iter() {
                 @if !name.is_default() { (name) ": " }

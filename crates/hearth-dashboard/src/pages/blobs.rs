@@ -1,11 +1,11 @@
-//! Pages that download blobs: the difference between two outputs, and a failure's log.
+//! Pages that download blobs: the difference between two outputs, and a run's log.
 
 use std::collections::BTreeSet;
 
 use anyhow::Context;
 use axum::extract::Path;
 use hearth_core::{ActionId, BlobId, BlobRef};
-use hearth_inspect::{ArtifactError, diff_outputs, fetch_log};
+use hearth_inspect::{diff_outputs, fetch_log, fetch_run_log};
 use maud::{Markup, html};
 
 use super::State;
@@ -40,18 +40,22 @@ async fn render_download(
     kind: &str,
     id: &ActionId,
     sources: Markup,
-    download: impl Future<Output = Result<impl ToString, ArtifactError>>,
+    download: impl Future<Output = Result<impl ToString, impl Into<PageError>>>,
 ) -> PageResult {
     let subject =
         dashboard.read_state(|state| format_subject(state, id, &find_action(state, id)?))?;
     let _permit =
         (dashboard.downloads.try_acquire()).context("too many downloads are in progress")?;
-    let text = download.await?.to_string().replace("\r\n", "\n");
+    let text = download
+        .await
+        .map_err(Into::into)?
+        .to_string()
+        .replace("\r\n", "\n");
     let body = html! {
         dl.links { dt { "Action" } dd { a href={ "/actions/" (id) } { code { (format!("{id:.16}")) } } } (sources) }
         pre { (render_text(&anstream::adapter::strip_str(&text).to_string())) }
     };
-    Ok(Page::new(format!("{kind} of {subject}"), body))
+    Ok(Page::new(format!("{kind} of {subject}"), body).without_refresh())
 }
 
 pub(super) async fn show_diff(
@@ -84,4 +88,35 @@ pub(super) async fn show_log(
         download,
     )
     .await
+}
+
+/// Shows the log of the successful run whose record is at `leaf_index`.
+pub(super) async fn show_run_log(
+    dashboard: State,
+    Path((action, leaf_index)): Path<(ActionId, u64)>,
+) -> PageResult {
+    let (network, key, line) = dashboard.read_state(|state| -> PageResult<_> {
+        let records = find_action(state, &action)?.records;
+        let record = (records
+            .iter()
+            .find(|record| record.leaf_index == leaf_index))
+        .ok_or_else(|| {
+            PageError::not_found(format!(
+                "action {action} has no record at leaf {leaf_index}"
+            ))
+        })?;
+        let key = state.get_registry().get_keys()[record.key_index.0 as usize].key;
+        Ok((
+            *state.get_network(),
+            key,
+            html! { dt { "Operator" } dd { (render_operator_link(state, record.operator)) } },
+        ))
+    })?;
+    let urls = &dashboard.get_charter().services.mirror_urls;
+    let download = async {
+        (fetch_run_log(&dashboard.http, urls, &network, action, key).await).ok_or_else(|| {
+            PageError::not_found("no mirror that answers has this log: mirrors keep the log of a successful build while they have space")
+        })
+    };
+    render_download(&dashboard, "Build log", &action, line, download).await
 }

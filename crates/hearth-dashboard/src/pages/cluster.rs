@@ -4,24 +4,28 @@ use axum::extract::Query;
 use maud::html;
 
 use super::frame::{Page, PageResult};
-use super::widgets::{render_badge, render_table, render_text};
+use super::table::{Pager, render_table};
+use super::widgets::{render_badge, render_text_cell};
 use super::{PageQuery, State};
 
 pub(super) async fn show_cluster(dashboard: State, Query(query): Query<PageQuery>) -> PageResult {
     let table = render_table(
-        &["Role", "URL", "Health", "Detail"],
-        &dashboard.nodes.read(),
-        query.page,
-        "",
+        ["Role", "URL", "Health", "Detail"],
+        dashboard.nodes.read().iter(),
+        Pager::new(query.page),
         |node| {
             let (Ok(detail) | Err(detail)) = &node.detail;
-            Ok(html! {
-                td { (format!("{:?}", node.role)) }
-                td { code { (node.url) } }
-                td { (render_badge(if node.detail.is_ok() { "healthy" } else { "unhealthy" })) }
-                td.text { (render_text(detail)) }
-            })
+            Ok([
+                html! { (format!("{:?}", node.role)) },
+                html! { code.name { (node.url) } },
+                render_badge(if node.detail.is_ok() {
+                    "healthy"
+                } else {
+                    "unhealthy"
+                }),
+                render_text_cell(detail),
+            ])
         },
     )?;
-    Ok(Page::new("Cluster", table).with_refresh(true))
+    Ok(Page::new("Cluster", table))
 }

@@ -10,15 +10,16 @@ use maud::{DOCTYPE, Markup, html};
 use super::State;
 use super::widgets::render_text;
 
-const CONTENT_SECURITY_POLICY: &str =
-    "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'";
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; form-action 'self'; frame-ancestors 'none'";
 const MAX_ERROR_BYTES: usize = 64 << 10;
 
 #[derive(Clone)]
 pub(super) struct Page {
     title: String,
+    /// Apart from `body`, so that a refresh keeps what the user has typed.
+    form: Markup,
     body: Markup,
-    /// Whether the browser reloads the page every few seconds.
+    /// Whether the browser requests the page again every few seconds.
     is_refreshed: bool,
 }
 
@@ -26,14 +27,19 @@ impl Page {
     pub(super) fn new(title: impl ToString, body: Markup) -> Self {
         Self {
             title: title.to_string(),
+            form: Markup::default(),
             body,
-            is_refreshed: false,
+            is_refreshed: true,
         }
     }
 
-    pub(super) fn with_refresh(self, is_refreshed: bool) -> Self {
+    pub(super) fn with_form(self, form: Markup) -> Self {
+        Self { form, ..self }
+    }
+
+    pub(super) fn without_refresh(self) -> Self {
         Self {
-            is_refreshed,
+            is_refreshed: false,
             ..self
         }
     }
@@ -80,7 +86,7 @@ pub(super) async fn render_frame(dashboard: State, request: Request, next: Next)
                 p.error { (render_text(&String::from_utf8_lossy(&message))) }
                 p { a href="/" { "Back to the channels" } }
             };
-            Page::new(parts.status.canonical_reason().unwrap_or("Error"), body)
+            Page::new(parts.status.canonical_reason().unwrap_or("Error"), body).without_refresh()
         }
     };
     let status = if is_current {
@@ -95,7 +101,7 @@ pub(super) async fn render_frame(dashboard: State, request: Request, next: Next)
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                @if page.is_refreshed || status == StatusCode::SERVICE_UNAVAILABLE { meta http-equiv="refresh" content="5"; }
+                @if page.is_refreshed || status == StatusCode::SERVICE_UNAVAILABLE { script src="/refresh.js" defer {} }
                 title { (page.title) " · Hearth" }
                 link rel="stylesheet" href="/style.css";
             }
@@ -103,17 +109,21 @@ pub(super) async fn render_frame(dashboard: State, request: Request, next: Next)
                 nav {
                     a.brand href="/" { "Hearth" }
                     a href="/search" { "Search" } a href="/operators" { "Operators" } a href="/cluster" { "Cluster" }
-                    span.muted { (dashboard.get_origin()) " · " (log_size) " log entries" }
+                    span #position.muted data-region { (dashboard.get_origin()) " · " (log_size) " log entries" }
                 }
                 main {
-                    @if !is_current {
-                        p.warning {
-                            "The current status is not known: the dashboard is still reading the log, or cannot reach it. "
-                            "This page shows what the first " (log_size) " entries say, and reloads by itself."
+                    p #disconnected.warning hidden { "The current status is not known: the dashboard does not answer. This page keeps trying." }
+                    div #heading data-region {
+                        @if !is_current {
+                            p.warning {
+                                "The current status is not known: the dashboard is still reading the log, or cannot reach it. "
+                                "This page shows what the first " (log_size) " entries say, and keeps trying."
+                            }
                         }
+                        h1 { (page.title) }
                     }
-                    h1 { (page.title) }
-                    (page.body)
+                    div #form data-region { (page.form) }
+                    div #content data-region { (page.body) }
                 }
             }
         }

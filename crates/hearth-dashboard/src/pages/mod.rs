@@ -3,12 +3,15 @@
 mod action;
 mod blobs;
 mod cluster;
+mod comparison;
+mod disputes;
 mod frame;
 mod operators;
 mod overview;
 mod package;
 mod packages;
 mod releases;
+mod table;
 mod widgets;
 
 use std::sync::Arc;
@@ -27,11 +30,15 @@ pub(crate) fn create_router(dashboard: Arc<Dashboard>) -> Router {
         [(header::CONTENT_TYPE, "text/css")],
         include_str!("style.css"),
     );
+    let script = (
+        [(header::CONTENT_TYPE, "text/javascript")],
+        include_str!("refresh.js"),
+    );
     Router::new()
         .route("/", get(overview::show_overview))
         .route("/search", get(packages::search_packages))
         .route("/channels/{channel}", get(packages::show_packages))
-        .route("/channels/{channel}/disputes", get(packages::show_disputes))
+        .route("/channels/{channel}/disputes", get(disputes::show_disputes))
         .route(
             "/channels/{channel}/packages/{name}",
             get(package::show_package),
@@ -39,7 +46,7 @@ pub(crate) fn create_router(dashboard: Arc<Dashboard>) -> Router {
         .route("/channels/{channel}/releases", get(releases::show_history))
         .route(
             "/channels/{channel}/releases/{sequence}",
-            get(releases::show_release),
+            get(comparison::show_release),
         )
         .route("/actions/{action}", get(action::show_action))
         .route(
@@ -47,6 +54,10 @@ pub(crate) fn create_router(dashboard: Arc<Dashboard>) -> Router {
             get(blobs::show_diff),
         )
         .route("/actions/{action}/logs/{log}", get(blobs::show_log))
+        .route(
+            "/actions/{action}/runs/{leaf_index}",
+            get(blobs::show_run_log),
+        )
         .route("/operators", get(operators::show_operators))
         .route("/operators/{name}", get(operators::show_operator))
         .route("/cluster", get(cluster::show_cluster))
@@ -56,6 +67,7 @@ pub(crate) fn create_router(dashboard: Arc<Dashboard>) -> Router {
             frame::render_frame,
         ))
         .route("/style.css", get(style))
+        .route("/refresh.js", get(script))
         .with_state(dashboard)
 }
 

@@ -4,51 +4,47 @@ use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use hearth_api::status::PackageReport;
-use hearth_core::{ChannelName, Platform};
-use hearth_state::{LoggedRelease, Progress};
+use hearth_api::status::{PackageReport, format_yank};
+use hearth_core::Platform;
+use hearth_state::{PackageStatus, Progress};
 use maud::{Markup, html};
 
 use super::State;
+use super::disputes::render_blockers;
 use super::frame::{Page, PageResult};
-use super::packages::{PackagesQuery, render_blockers, render_search_form};
+use super::packages::{PackagesQuery, render_search_form};
+use super::table::{Pager, render_table};
 use super::widgets::{
-    STATUS_NAMES, format_duration, list_counts, render_package_link, render_table, render_text,
+    format_duration, render_counts, render_package_link, render_text, render_text_cell,
 };
 use crate::LogState;
-use crate::reports::Report;
 use crate::server::Dashboard;
+use crate::snapshot::Snapshot;
 
 const SHOWN_PACKAGE_COUNT: usize = 5;
 
 pub(super) async fn show_overview(dashboard: State) -> PageResult {
-    let mut releases = dashboard.read_state(|state| {
-        let releases = state
-            .get_channels()
-            .keys()
+    let mut snapshots = dashboard.read_state(|state| {
+        let releases = (state.get_channels().keys())
             .filter_map(|name| state.get_release(name, None).transpose());
-        releases.collect::<Result<Vec<_>, _>>()
+        let snapshots = releases.map(|logged| Snapshot::new(&dashboard, state, logged?));
+        snapshots.collect::<Result<Vec<_>, _>>()
     })?;
-    releases.sort_by_key(|logged| Reverse(logged.package_count));
-    let reports = join_all(
-        releases
-            .iter()
-            .map(|logged| dashboard.get_release_report(logged)),
-    )
+    snapshots.sort_by_key(|snapshot| Reverse(snapshot.logged.package_count));
+    join_all(Vec::from_iter(
+        snapshots
+            .iter_mut()
+            .map(|snapshot| snapshot.fetch_reports(&dashboard)),
+    ))
     .await;
     dashboard.read_state(|state| {
+        let form = (snapshots.first()).map(|first| render_search_form(state, &first.logged.release.channel, &PackagesQuery::default()));
         let body = html! {
             (render_warnings(&dashboard, state))
-            @match releases.first() {
-                Some(first) => (render_search_form(state, &first.release.channel, &PackagesQuery::default())),
-                None => p.muted { "No release has been published." },
-            }
-            @for (logged, report) in releases.iter().zip(&reports) {
-                section { (render_release(&dashboard, state, logged, report.as_deref())?) }
-            }
+            @if snapshots.is_empty() { p.muted { "No release has been published." } }
+            @for snapshot in &snapshots { section { (render_release(&dashboard, state, snapshot)?) } }
         };
-        // A reload would clear the search field, so an idle network's page stays as it is.
-        Ok(Page::new("Channels", body).with_refresh(releases.is_empty() || state.list_open_actions().len() > 0))
+        Ok(Page::new("Channels", body).with_form(form.unwrap_or_default()))
     })
 }
 
@@ -72,10 +68,15 @@ fn render_warnings(dashboard: &Dashboard, state: &LogState) -> Markup {
 fn render_release(
     dashboard: &Dashboard,
     state: &LogState,
-    logged: &LoggedRelease,
-    report: Option<&Report>,
+    snapshot: &Snapshot,
 ) -> PageResult<Markup> {
-    let (channel, view) = (&logged.release.channel, state.view_release(logged)?);
+    let Snapshot {
+        logged,
+        view,
+        planned,
+        ..
+    } = snapshot;
+    let channel = &logged.release.channel;
     let mut samples = dashboard
         .timelines
         .lock()
@@ -86,7 +87,12 @@ fn render_release(
     if samples.last().is_some_and(|(_, last)| !last.is_settled()) {
         samples.push((Instant::now(), view.progress));
     }
-    let planned = report.and_then(|report| report.planned.as_ref());
+    let building = planned.iter().flat_map(|status| &status.building);
+    let building = Vec::from_iter(building.take(SHOWN_PACKAGE_COUNT));
+    let yanks = snapshot
+        .yanks
+        .lock()
+        .list_yanks(state, &logged.release, &Platform::get_host())?;
     let has_local_builds = view.progress.needs_local_build_count > 0;
     Ok(html! {
         h2 {
@@ -94,16 +100,9 @@ fn render_release(
             span.muted { " release " (logged.release.sequence) " " (render_text(&logged.release.message)) }
         }
         @if let Some(error) = &logged.error { p.warning { "The release cannot be built: " (error) } }
-        div.counts {
-            @for ((_, status), count) in STATUS_NAMES.iter().zip(list_counts(&view.progress)).filter(|(_, count)| *count > 0) {
-                a class=(status) href={ "/channels/" (channel) "?status=" (status) } { b { (count) } (status) }
-            }
-            @if let Some(count) = report.and_then(count_installable) {
-                span.installable title="Accepted, and served by a mirror now" { b { (count) } "installable" }
-            }
-        }
+        (render_counts(snapshot))
         p {
-            @match (view.progress.is_settled(), planned.and_then(|status| status.estimated_remaining_ms), &samples[..]) {
+            @match (view.progress.is_settled(), planned.as_ref().and_then(|status| status.estimated_remaining_ms), &samples[..]) {
                 (false, Some(ms), _) => { "About " b { (format_duration(Duration::from_millis(ms))) } " left. " }
                 (false, None, _) => "The time left is not known. ",
                 (true, _, [(start, _), .., (end, _)]) => { "The rebuild finished " (format_duration(end.elapsed())) " ago, after " (format_duration(*end - *start)) ". " }
@@ -115,35 +114,31 @@ fn render_release(
             }
         }
         (render_chart(&samples))
-        @if let Some(status) = planned.filter(|status| !view.progress.is_settled() && !status.building.is_empty()) {
+        @if !building.is_empty() {
             h3 { "Waiting for" }
-            (render_building(channel, &status.building[..status.building.len().min(SHOWN_PACKAGE_COUNT)])?)
+            (render_building(snapshot, building)?)
         }
         @if view.unfinished.iter().any(|(_, derivation)| derivation.status.is_blocker()) {
             h3 { "Failures" }
-            (render_blockers(state, channel, &view, SHOWN_PACKAGE_COUNT, 0)?)
+            (render_blockers(state, snapshot, SHOWN_PACKAGE_COUNT, 0)?)
         }
+        @if !yanks.is_empty() { h3 { "Yanks" } }
+        @for yank in yanks.iter().take(SHOWN_PACKAGE_COUNT) { p { (render_text(&format_yank(yank))) } }
+        @if yanks.len() > SHOWN_PACKAGE_COUNT { p.muted { "and " (yanks.len() - SHOWN_PACKAGE_COUNT) " more" } }
     })
 }
 
-fn count_installable(report: &Report) -> Option<u32> {
-    let mut status = report.logged.status.clone();
-    status.apply_availability(Some(report.availability.as_ref()?));
-    Some(status.progress.installable_count)
-}
-
-fn render_building(channel: &ChannelName, reports: &[PackageReport]) -> PageResult<Markup> {
+fn render_building(snapshot: &Snapshot, reports: Vec<&PackageReport>) -> PageResult<Markup> {
     render_table(
-        &["Package", "Dependents", "Reason"],
+        ["Package", "Dependents", "Reason"],
         reports,
-        0,
-        "",
+        Pager::new(0),
         |report| {
-            Ok(html! {
-                td { (render_package_link(channel, &report.name, &Platform::get_host())) }
-                td { (report.dependent_count) }
-                td.text { (render_text(report.detail.as_deref().unwrap_or(""))) }
-            })
+            Ok([
+                render_package_link(snapshot, &report.name, &Platform::get_host()),
+                html! { (report.dependent_count) },
+                render_text_cell(report.detail.as_deref().unwrap_or("")),
+            ])
         },
     )
 }
@@ -155,7 +150,8 @@ fn render_chart(samples: &[(Instant, Progress)]) -> Markup {
     };
     let list_points = |status_index: usize| {
         let format_point = |(time, progress): &(Instant, Progress)| {
-            let count: u32 = list_counts(progress)[..=status_index].iter().sum();
+            let counts = progress.list_counts().take(status_index + 1);
+            let count: u32 = counts.map(|(_, count)| count).sum();
             let x = 1000.0 * (*time - *start).div_duration_f64(*end - *start);
             format!(
                 "{x:.1},{:.2} ",
@@ -164,11 +160,19 @@ fn render_chart(samples: &[(Instant, Progress)]) -> Markup {
         };
         samples.iter().map(format_point).collect::<String>() + "1000,100 0,100"
     };
+    let is_sampled = |status| {
+        samples.iter().any(|(_, progress)| {
+            progress
+                .list_counts()
+                .any(|each| each.0 == status && each.1 > 0)
+        })
+    };
+    let statuses: Vec<PackageStatus> = last.list_counts().map(|(status, _)| status).collect();
     html! {
         figure {
             svg viewBox="0 0 1000 100" preserveAspectRatio="none" role="img" aria-label="Packages by status over time" {
-                @for (index, (_, status)) in STATUS_NAMES.iter().enumerate().rev() {
-                    polygon class=(status) points=(list_points(index)) {}
+                @for (index, status) in statuses.into_iter().enumerate().rev().filter(|(_, status)| is_sampled(*status)) {
+                    polygon class=(status.as_str()) points=(list_points(index)) {}
                 }
             }
             figcaption.muted { span { "0s" } span { (last.package_count) " packages by status" } span { (format_duration(*end - *start)) } }

@@ -1,43 +1,36 @@
-//! One package of a channel's latest release.
+//! One package of a release.
 
-use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use axum::extract::{Path, Query};
-use hearth_api::status::ReleaseQuery;
-use hearth_core::{ChannelName, ObjectId, PackageName, Platform};
+use hearth_api::status::{describe_dispute, format_yank};
+use hearth_core::{ChannelName, DependencyKind, DerivationId, OutputName, PackageName, Platform};
 use hearth_state::{Derivation, PackageStatus, Phase};
 use maud::{Markup, html};
 use serde::Deserialize;
 
 use super::State;
 use super::action::render_action;
+use super::disputes::explain_dispute;
 use super::frame::{Page, PageError, PageResult};
-use super::widgets::{find_release, render_badge, render_package_link, render_status, render_text};
+use super::table::{Pager, render_table};
+use super::widgets::{
+    load_snapshot, render_package_link, render_release_notice, render_status, render_text,
+};
 use crate::LogState;
-use crate::reports::{REPORT_TIMEOUT, Report, fetch_report};
+use crate::catalog::Member;
+use crate::snapshot::Snapshot;
 
 /// The most packages in each list.
 const MAX_LINK_COUNT: usize = 100;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, serde::Serialize)]
 pub(super) struct PackageQuery {
     platform: Option<Platform>,
-    #[serde(default)]
+    /// The default is the latest release.
+    release: Option<u64>,
+    #[serde(default, skip_serializing)]
     page: usize,
-}
-
-/// Returns the package id and the derivation of `name` in the latest valid release of `channel`.
-pub(super) fn find_derivation(
-    state: &LogState,
-    channel: &ChannelName,
-    name: &PackageName,
-    platform: &Platform,
-) -> PageResult<(ObjectId, Arc<Derivation>)> {
-    let (package, id) = (state.find_member(channel, name, platform)?).ok_or_else(|| {
-        PageError::not_found(format!("{channel} has no package {name} for {platform}"))
-    })?;
-    Ok((package, state.get_derivation(&id)?))
 }
 
 pub(super) async fn show_package(
@@ -45,57 +38,68 @@ pub(super) async fn show_package(
     Path((channel, name)): Path<(ChannelName, PackageName)>,
     Query(query): Query<PackageQuery>,
 ) -> PageResult {
-    let platform = query.platform.unwrap_or_else(Platform::get_host);
-    let logged = dashboard.read_state(|state| find_release(state, &channel, None))?;
-    let release_query = ReleaseQuery {
-        sequence: None,
-        package: Some(name.clone()),
-        platform: Some(platform.clone()),
-    };
-    let client = dashboard.create_status_client();
-    let report = tokio::time::timeout(
-        REPORT_TIMEOUT,
-        fetch_report(&client, &logged, release_query),
-    )
-    .await
-    .ok()
-    .flatten();
+    let platform = query.platform.clone().unwrap_or_else(Platform::get_host);
+    let mut snapshot = load_snapshot(&dashboard, &channel, query.release)?;
+    let (catalog, sequence) = (
+        dashboard.get_catalog(&snapshot)?,
+        snapshot.logged.release.sequence,
+    );
+    let member = catalog.find_member(&name, &platform).ok_or_else(|| {
+        PageError::not_found(format!(
+            "{channel} release {sequence} has no package {name} for {platform}"
+        ))
+    })?;
+    snapshot.select_package(&name, &platform);
+    snapshot.fetch_reports(&dashboard).await;
     dashboard.read_state(|state| {
-        let (package, derivation) = find_derivation(state, &channel, &name, &platform)?;
-        let package = state.get_package(&package)?;
-        let dependents = dashboard.read_catalog(state, &logged.release, |catalog| {
-            let entries = (catalog.entries.iter()).filter(|(key, entry)| entry.dependencies.binary_search(&name).is_ok() && key.1 == platform);
-            entries.map(|(key, _)| key.0.clone()).collect()
-        })?;
+        let (package, derivation) = (state.get_package(&member.entry.package)?, state.get_derivation(&member.derivation)?);
+        let status = snapshot.get_status(state, &member.derivation, &name)?;
+        let dependents = (catalog.members.iter().map(|each| &each.entry))
+            .filter(|entry| entry.dependencies.binary_search(&name).is_ok() && entry.platform == platform);
         let lists = [
             (if derivation.phase == Phase::Open { "Waiting for" } else { "Blocked by" }, list_causes(state, &derivation)?),
-            ("Dependencies", package.recipe.dependencies.keys().map(|input| input.package.clone()).collect()),
-            ("Dependents", dependents),
+            ("Dependencies", member.entry.dependencies.iter().cloned().collect()),
+            ("Dependents", dependents.map(|entry| entry.name.clone()).collect()),
         ];
         let metadata = &package.metadata;
         let texts = [("Version", &package.recipe.version), ("License", &metadata.license), ("Homepage", &metadata.homepage)];
         let action = derivation.action.map(|id| state.get_action(&id)).transpose()?.flatten();
         let body = html! {
+            (render_release_notice(&snapshot))
             p { (render_text(&metadata.description)) }
-            p { (explain_status(&name, derivation.status, report.as_ref())) }
-            pre { "hearth install " (name) " --channel " (channel) @if derivation.status == PackageStatus::NeedsLocalBuild { " --build-locally" } }
+            p { (render_status(status)) " " (explain_status(&snapshot, member, status)) }
+            @if let Some(yank) = snapshot.find_yank(state, &member.derivation)? {
+                p.warning {
+                    (render_text(&format_yank(&yank)))
+                    @if yank.package != name { br; "This package needs " (render_package_link(&snapshot, &yank.package, &platform)) " at run time." }
+                }
+            }
+            @if matches!(status, PackageStatus::Installable | PackageStatus::NeedsLocalBuild) {
+                pre {
+                    "hearth install " (name) " " span.option { "--channel " (channel) }
+                    @if !snapshot.is_latest { " " span.option { "--release " (sequence) } }
+                    @if status == PackageStatus::NeedsLocalBuild { " " span.option { "--build-locally" } }
+                }
+            }
             dl {
                 @for (label, text) in texts.into_iter().filter(|(_, text)| !text.is_empty()) { dt { (label) } dd { (render_text(text)) } }
-                dt { "Channel" } dd { a href={ "/channels/" (channel) } { (channel) } }
+                dt { "Channel" }
+                dd { a href={ "/channels/" (channel) } { (channel) } ", " a href={ "/channels/" (channel) "/releases/" (sequence) } { "release " (sequence) } }
                 @for (label, names) in lists.iter().filter(|(_, names)| !names.is_empty()) {
                     dt { (label) }
                     dd.links {
-                        @for name in names.iter().take(MAX_LINK_COUNT) { (render_package_link(&channel, name, &platform)) " " }
+                        @for name in names.iter().take(MAX_LINK_COUNT) { (render_package_link(&snapshot, name, &platform)) " " }
                         @if names.len() > MAX_LINK_COUNT { "and " (names.len() - MAX_LINK_COUNT) " more" }
                     }
                 }
             }
+            (render_disputes(state, &snapshot, member.derivation)?)
             @if let Some((id, action)) = derivation.action.zip(action) {
                 h2 { "Its own build" }
-                (render_action(state, &id, &action, query.page)?)
+                (render_action(state, &id, &action, Pager { query: &serde_urlencoded::to_string(&query)?, ..Pager::new(query.page) })?)
             }
         };
-        Ok(Page::new(&name, body).with_refresh(derivation.phase == Phase::Open))
+        Ok(Page::new(&name, body))
     })
 }
 
@@ -124,36 +128,109 @@ fn list_causes(state: &LogState, root: &Derivation) -> PageResult<BTreeSet<Packa
     Ok(names)
 }
 
-fn explain_status(name: &PackageName, status: PackageStatus, report: Option<&Report>) -> Markup {
-    let is_served = report.and_then(|report| {
-        Some(
-            !report
-                .availability
-                .as_ref()?
-                .unavailable_packages
-                .contains(name),
-        )
-    });
-    let reason =
-        report.and_then(|report| report.planned.as_ref()?.package.as_ref()?.detail.as_ref());
+/// Returns `root`, and each derivation with a local output that an install of `root` builds.
+fn list_local_builds(state: &LogState, root: DerivationId) -> PageResult<HashSet<DerivationId>> {
+    let (mut stack, mut visited) = (
+        vec![(root, OutputName::get_default().clone())],
+        HashSet::new(),
+    );
+    let mut ids = HashSet::from([root]);
+    while let Some((id, name)) = stack.pop() {
+        let derivation = state.get_derivation(&id)?;
+        if let Some(output) = derivation
+            .outputs
+            .get(&name)
+            .filter(|output| output.needs_local_build)
+            && visited.insert((id, name))
+        {
+            // A local build needs every input, and any other install only the runtime inputs.
+            let (recipe, is_local) = (
+                &state.get_package(&derivation.package)?.recipe,
+                output.content.is_local(),
+            );
+            let inputs = (recipe.dependencies.iter().zip(&derivation.dependencies))
+                .filter(|((_, kind), _)| is_local || **kind == DependencyKind::Runtime);
+            stack.extend(inputs.map(|((input, _), id)| (*id, input.output.clone())));
+            ids.extend(is_local.then_some(id));
+        }
+    }
+    Ok(ids)
+}
+
+/// Renders the dispute of `root`, and those that make its install build a package.
+fn render_disputes(
+    state: &LogState,
+    snapshot: &Snapshot,
+    root: DerivationId,
+) -> PageResult<Markup> {
+    let mut disputes = BTreeMap::new();
+    for id in list_local_builds(state, root)? {
+        let derivation = state.get_derivation(&id)?;
+        let recipe = &state.get_package(&derivation.package)?.recipe;
+        let action = derivation
+            .action
+            .map(|id| state.get_action(&id))
+            .transpose()?
+            .flatten();
+        if let Some(cost) = action.and_then(|action| describe_dispute(recipe, &action)) {
+            disputes.insert((recipe.name.clone(), recipe.platform.clone()), cost);
+        }
+    }
+    if disputes.is_empty() {
+        return Ok(html! {});
+    }
+    let (channel, sequence) = (
+        &snapshot.logged.release.channel,
+        snapshot.logged.release.sequence,
+    );
+    let headings = ["Package", "Settled by", "Explanation"];
+    let table = render_table(
+        headings,
+        disputes.iter().take(MAX_LINK_COUNT),
+        Pager::new(0),
+        |((name, platform), cost)| {
+            let explanation = html! {
+                (explain_dispute(cost))
+                span.text {
+                    code { "hearth diff " (name) " " span.option { "--channel " (channel) } @if !snapshot.is_latest { " " span.option { "--release " (sequence) } } }
+                    " shows the bytes that differ."
+                }
+            };
+            Ok([
+                render_package_link(snapshot, name, platform),
+                html! { (cost.stage.get_label()) },
+                explanation,
+            ])
+        },
+    )?;
+    Ok(html! {
+        h2 { "What does not reproduce" }
+        (table)
+        @if disputes.len() > MAX_LINK_COUNT { p.muted { "These are the first " (MAX_LINK_COUNT) " of " (disputes.len()) "." } }
+    })
+}
+
+fn explain_status(snapshot: &Snapshot, member: &Member, status: PackageStatus) -> Markup {
+    let report = snapshot.find_planner_report(&member.derivation);
+    let reason = html! { @if let Some(text) = report.and_then(|report| report.detail.as_ref()) { ": " (render_text(text)) } "." };
+    let agreement =
+        "Enough operators agree on this package and on everything that it is built from. ";
     html! {
-        @if (status, is_served) == (PackageStatus::Installable, Some(true)) { (render_badge("installable")) } @else { (render_status(status)) }
-        " "
         @match status {
-            PackageStatus::Installable | PackageStatus::Accepted => {
-                "Enough operators agree on this package and on everything that it is built from. "
-                @match is_served {
-                    Some(true) => "The mirrors serve it.",
-                    Some(false) => "No mirror serves all of its files yet.",
+            PackageStatus::Installable => { (agreement) "The mirrors serve it." }
+            PackageStatus::Accepted => {
+                "The log has settled this package and everything that it is built from. "
+                @match snapshot.is_served(&member.derivation, &member.entry.name) {
+                    Some(_) => "No mirror serves all of its files now.",
                     None => "Whether the mirrors serve it is not known.",
                 }
             }
-            PackageStatus::NeedsLocalBuild => "This package, or one that it needs at run time, differs on every build. An install builds that one on your machine.",
-            PackageStatus::Building => { "Operators are building this package" @if let Some(reason) = reason { ": " (render_text(reason)) } "." }
-            PackageStatus::Yanked => "This package, or one that it needs at run time, is yanked.",
-            PackageStatus::Unbuildable => "Too few operators have a machine that can build this package.",
-            PackageStatus::Abandoned => "This package is no longer built.",
+            PackageStatus::NeedsLocalBuild => "This package, or one that it needs at run time, does not reproduce. An install builds that one on your machine, and no operator vouches for the result.",
+            PackageStatus::Yanked => "An install refuses this package, because a publisher has withdrawn it or one that it needs.",
+            PackageStatus::Building => { "This package is scheduled, and has no verdict yet" (reason) }
+            PackageStatus::Unbuildable => { "This package cannot be built now" (reason) " The scheduler keeps trying. A maintainer can check the " code { "resources" } " of its recipe." }
             PackageStatus::Waiting => "This package is built once its dependencies are.",
+            PackageStatus::Abandoned => "This package is no longer built, because its release was superseded or has an older format.",
             PackageStatus::Blocked => "This package cannot be installed, because one that it is built from has no accepted output.",
             PackageStatus::Disputed => "Operators built different outputs, so none is accepted.",
             PackageStatus::Failed => "The build fails. Each record below links to its log.",

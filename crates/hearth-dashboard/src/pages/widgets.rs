@@ -2,43 +2,15 @@
 
 use std::time::Duration;
 
-use hearth_core::{ChannelName, OperatorId, PackageName, Platform, Recipe};
+use hearth_core::{ChannelName, OperatorId, PackageName, Platform};
 use hearth_io::hint::escape_control_characters;
-use hearth_state::{LoggedRelease, PackageStatus, Progress};
+use hearth_state::{LoggedRelease, PackageStatus};
 use maud::{Markup, html};
 
 use super::frame::{PageError, PageResult};
 use crate::LogState;
-
-/// The number of rows of a table on one page.
-const PAGE_LENGTH: usize = 200;
-
-/// Each status in the log with its name, which is also a CSS class and a value of `?status=`. Only a
-/// mirror can say that an accepted package is installable.
-pub(super) const STATUS_NAMES: [(PackageStatus, &str); 8] = [
-    (PackageStatus::Installable, "accepted"),
-    (PackageStatus::NeedsLocalBuild, "built_locally"),
-    (PackageStatus::Building, "building"),
-    (PackageStatus::Waiting, "waiting"),
-    (PackageStatus::Blocked, "blocked"),
-    (PackageStatus::Disputed, "disputed"),
-    (PackageStatus::Failed, "failed"),
-    (PackageStatus::Inconclusive, "inconclusive"),
-];
-
-/// Returns the counts in the order of [`STATUS_NAMES`].
-pub(super) fn list_counts(progress: &Progress) -> [u32; 8] {
-    [
-        progress.installable_count,
-        progress.needs_local_build_count,
-        progress.building_count,
-        progress.waiting_count,
-        progress.blocked_count,
-        progress.disputed_count,
-        progress.failed_count,
-        progress.inconclusive_count,
-    ]
-}
+use crate::server::Dashboard;
+use crate::snapshot::Snapshot;
 
 /// Returns a release that can be built.
 pub(super) fn find_release(
@@ -57,9 +29,29 @@ pub(super) fn find_release(
     }
 }
 
+/// Reads release `sequence` of `channel`, or its latest.
+pub(super) fn load_snapshot(
+    dashboard: &Dashboard,
+    channel: &ChannelName,
+    sequence: Option<u64>,
+) -> PageResult<Snapshot> {
+    dashboard.read_state(|state| {
+        Ok(Snapshot::new(
+            dashboard,
+            state,
+            find_release(state, channel, sequence)?,
+        )?)
+    })
+}
+
 /// Renders free text. Markup is escaped by `html!`, and characters that reorder text here.
 pub(super) fn render_text(text: &str) -> Markup {
     html! { (escape_control_characters(text)) }
+}
+
+/// Renders free text that may take several lines of a table's cell.
+pub(super) fn render_text_cell(text: &str) -> Markup {
+    html! { @if !text.is_empty() { span.text { (render_text(text)) } } }
 }
 
 /// Rounds up to seconds, or beyond ten minutes to minutes.
@@ -74,25 +66,60 @@ pub(super) fn render_badge(name: &str) -> Markup {
     html! { span class={ "badge " (name) } { (name) } }
 }
 
-pub(super) fn render_status(status: PackageStatus) -> Markup {
-    html! { @for (_, name) in STATUS_NAMES.iter().filter(|each| each.0 == status) { (render_badge(name)) } }
+pub(super) fn get_status_label(status: PackageStatus) -> &'static str {
+    match status {
+        PackageStatus::NeedsLocalBuild => "needs a local build",
+        _ => status.as_str(),
+    }
 }
 
-pub(super) fn render_package_link(
-    channel: &ChannelName,
-    name: &PackageName,
-    platform: &Platform,
-) -> Markup {
-    let is_foreign = *platform != Platform::get_host();
+pub(super) fn render_status(status: PackageStatus) -> Markup {
+    html! { span class={ "badge " (status.as_str()) } { (get_status_label(status)) } }
+}
+
+/// Renders the number of packages with each status, as links to their lists.
+pub(super) fn render_counts(snapshot: &Snapshot) -> Markup {
+    let release = &snapshot.logged.release;
     html! {
-        a.name href={ "/channels/" (channel) "/packages/" (name) @if is_foreign { "?platform=" (platform.as_str().replace('+', "%2B")) } } {
-            (name) @if is_foreign { " (" (platform) ")" }
+        div.counts {
+            @for (status, count) in snapshot.get_progress().list_counts().filter(|(_, count)| *count > 0) {
+                a class=(status.as_str())
+                    href={ "/channels/" (release.channel) "?status=" (status.as_str()) @if !snapshot.is_latest { "&release=" (release.sequence) } }
+                    title=[(status == PackageStatus::Accepted).then_some("No mirror has confirmed that it serves these now")] {
+                    b { (count) } (get_status_label(status))
+                }
+            }
         }
     }
 }
 
-pub(super) fn render_recipe_link(channel: &ChannelName, recipe: &Recipe) -> Markup {
-    render_package_link(channel, &recipe.name, &recipe.platform)
+pub(super) fn render_release_notice(snapshot: &Snapshot) -> Markup {
+    let release = &snapshot.logged.release;
+    html! {
+        @if !snapshot.is_latest {
+            p.warning { "This page shows release " (release.sequence) ". " a href={ "/channels/" (release.channel) } { (release.channel) " has a later one." } }
+        }
+    }
+}
+
+/// Links to a package of the release of `snapshot`.
+pub(super) fn render_package_link(
+    snapshot: &Snapshot,
+    name: &PackageName,
+    platform: &Platform,
+) -> Markup {
+    let release = &snapshot.logged.release;
+    let platform = (*platform != Platform::get_host()).then_some(platform);
+    let parameters = (
+        ("platform", platform),
+        ("release", (!snapshot.is_latest).then_some(release.sequence)),
+    );
+    let query = serde_urlencoded::to_string(parameters).unwrap_or_default();
+    html! {
+        a.name href={ "/channels/" (release.channel) "/packages/" (name) @if !query.is_empty() { "?" (query) } } {
+            (name) @if let Some(platform) = platform { " (" (platform) ")" }
+        }
+    }
 }
 
 pub(super) fn render_operator_link(state: &LogState, id: OperatorId) -> Markup {
@@ -101,34 +128,4 @@ pub(super) fn render_operator_link(state: &LogState, id: OperatorId) -> Markup {
             a.name href={ "/operators/" (operator.name) } { (operator.name) }
         }
     }
-}
-
-/// Renders one page of `rows` under `headings`, with links to its neighbors. `query` holds the other
-/// query parameters, already encoded.
-pub(super) fn render_table<T>(
-    headings: &[&str],
-    rows: &[T],
-    page: usize,
-    query: &str,
-    render_row: impl Fn(&T) -> PageResult<Markup>,
-) -> PageResult<Markup> {
-    let page = page.min(rows.len().saturating_sub(1) / PAGE_LENGTH);
-    let (start, end) = (page * PAGE_LENGTH, rows.len().min((page + 1) * PAGE_LENGTH));
-    Ok(html! {
-        @if rows.is_empty() { p.muted { "None." } } @else {
-            div.table {
-                table {
-                    thead { tr { @for heading in headings { th { (heading) } } } }
-                    tbody { @for row in &rows[start..end] { tr { (render_row(row)?) } } }
-                }
-            }
-        }
-        @if rows.len() > PAGE_LENGTH {
-            p.pager {
-                @if page > 0 { a href={ "?" (query) "&page=" (page - 1) } { "Previous" } }
-                span.muted { (start + 1) " to " (end) " of " (rows.len()) }
-                @if end < rows.len() { a href={ "?" (query) "&page=" (page + 1) } { "Next" } }
-            }
-        }
-    })
 }

@@ -5,11 +5,11 @@ use std::process::{Command, Stdio};
 
 use crate::harness::{TestNetwork, Workspace};
 
-const ROOT_RECIPE: &str = "[[package]]\nname = 'root'\nimport.path = 'sources/root'\n";
+pub(crate) const ROOT_RECIPE: &str = "[[package]]\nname = 'root'\nimport.path = 'sources/root'\n";
 const READ_RANDOM_BYTES: &str = "head -c 32 /dev/urandom > $out/random";
 
 /// Copies `sh`, `head` and their libraries into the source of the package `root`.
-fn write_root(workspace: &Workspace) {
+pub(crate) fn write_root(workspace: &Workspace) {
     let programs = ["/bin/sh", "/usr/bin/head"];
     let libraries =
         String::from_utf8(Command::new("ldd").args(programs).output().unwrap().stdout).unwrap();
@@ -23,7 +23,12 @@ fn write_root(workspace: &Workspace) {
     }
 }
 
-fn format_command(name: &str, package_fields: &str, script: &str, command_fields: &str) -> String {
+pub(crate) fn format_command(
+    name: &str,
+    package_fields: &str,
+    script: &str,
+    command_fields: &str,
+) -> String {
     format!(
         "[[package]]\nname = '{name}'\n{package_fields}\n[package.command]\nroot = 'root'\nscript = '{script}'\n{command_fields}\n"
     )

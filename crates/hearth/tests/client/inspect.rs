@@ -31,7 +31,7 @@ fn read_builder_key(network: &TestNetwork, index: usize) -> SecretKey {
     read_key_file(&devnet.nodes[devnet.list_indexes(Role::Builder)[index]].get_key_path()).unwrap()
 }
 
-fn get_action(network: &TestNetwork, package: &str) -> ActionId {
+pub(crate) fn get_action(network: &TestNetwork, package: &str) -> ActionId {
     network.run_json(&format!("why {package}"))["action"]
         .as_str()
         .unwrap()
@@ -65,7 +65,7 @@ fn wait_for_variants(network: &TestNetwork, output: &str) -> Vec<PathBuf> {
 }
 
 /// Uploads `nar` and appends a record of it, as builder `index`.
-fn append_record(
+pub(crate) fn append_record(
     network: &TestNetwork,
     index: usize,
     action: ActionId,

@@ -1,0 +1,196 @@
+//! The status of a release and of its packages, for one page: the log's state at one size, with what
+//! a mirror and the planner say.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use hearth_api::status::{PackageReport, ReleaseQuery, ReleaseStatus};
+use hearth_core::{ActionId, Advisory, DerivationId, PackageName, Platform};
+use hearth_state::{
+    Conditions, Derivation, LoggedRelease, PackageStatus, Progress, ReleaseView, YankFinder,
+};
+use hearth_store::StoreError;
+use parking_lot::Mutex;
+
+use crate::LogState;
+use crate::reports::{MirrorReport, ReportKey};
+use crate::server::Dashboard;
+
+/// The status and the action of each derivation that is not final.
+pub(crate) type UnfinishedStatuses = HashMap<DerivationId, (PackageStatus, Option<ActionId>)>;
+
+pub(crate) struct Snapshot {
+    pub(crate) logged: LoggedRelease,
+    pub(crate) is_latest: bool,
+    pub(crate) view: ReleaseView,
+    pub(crate) key: ReportKey,
+    pub(crate) yanks: Arc<Mutex<YankFinder>>,
+    unfinished: Arc<UnfinishedStatuses>,
+    /// `None` if no mirror was asked, or none answered.
+    pub(crate) mirror_report: Option<Arc<MirrorReport>>,
+    /// `None` if nothing is being built, or no planner answered.
+    pub(crate) planned: Option<Arc<ReleaseStatus>>,
+}
+
+impl Snapshot {
+    pub(crate) fn new(
+        dashboard: &Dashboard,
+        state: &LogState,
+        logged: LoggedRelease,
+    ) -> Result<Self, StoreError> {
+        let (channel, sequence) = (&logged.release.channel, logged.release.sequence);
+        let view = state.view_release(&logged)?;
+        let advisories = state.list_advisories(channel)?;
+        let mut key = ReportKey {
+            channel: channel.clone(),
+            query: ReleaseQuery {
+                sequence: Some(sequence),
+                ..ReleaseQuery::default()
+            },
+            yank_indexes: advisories.iter().map(|(index, _)| *index).collect(),
+            final_count: None,
+        };
+        let create_finder = || {
+            YankFinder::new(state, channel)
+                .map(Mutex::new)
+                .map(Arc::new)
+        };
+        let yanks = (dashboard.yank_finders).get_or_insert_with(&key, create_finder)?;
+        key.final_count = (view.progress.is_settled()).then(|| view.progress.count_accepted());
+        let statuses = view
+            .unfinished
+            .iter()
+            .map(|(id, derivation)| (*id, (derivation.status, derivation.action)));
+        Ok(Self {
+            is_latest: state.get_channels()[channel].release.body.sequence == sequence,
+            unfinished: Arc::new(statuses.collect()),
+            mirror_report: None,
+            planned: None,
+            logged,
+            view,
+            key,
+            yanks,
+        })
+    }
+
+    /// Restricts the reports that are fetched later to the build graph of one package.
+    pub(crate) fn select_package(&mut self, name: &PackageName, platform: &Platform) {
+        (self.key.query.package, self.key.query.platform) =
+            (Some(name.clone()), Some(platform.clone()));
+    }
+
+    /// Adds the planner's and a mirror's reports on `self.key`.
+    pub(crate) async fn fetch_reports(&mut self, dashboard: &Arc<Dashboard>) {
+        let mirror_report = dashboard.fetch_mirror_report(&self.key, self.unfinished.clone());
+        (self.mirror_report, self.planned) =
+            tokio::join!(mirror_report, self.fetch_planned(dashboard));
+    }
+
+    pub(crate) async fn fetch_planned(&self, dashboard: &Dashboard) -> Option<Arc<ReleaseStatus>> {
+        match self.view.progress.is_settled() {
+            true => None,
+            false => dashboard.fetch_planner_status(&self.key).await,
+        }
+    }
+
+    /// Returns the counts that `hearth status` prints. The reports must cover the whole release.
+    pub(crate) fn get_progress(&self) -> Progress {
+        let mut progress = self.view.progress;
+        let availability = self
+            .mirror_report
+            .as_ref()
+            .map(|report| &report.availability);
+        (availability.unwrap_or(&Default::default())).refine_progress(&mut progress);
+        if let Some(planned) = &self.planned {
+            progress.set_unbuildable_count(planned.progress.unbuildable_count);
+        }
+        progress
+    }
+
+    /// Returns the planner's report on the package `id`, if that is being built.
+    pub(crate) fn find_planner_report(&self, id: &DerivationId) -> Option<&PackageReport> {
+        let (planned, (_, action)) = (self.planned.as_ref()?, self.unfinished.get(id)?);
+        (planned.package.iter().chain(&planned.building))
+            .find(|report| action.is_some() && report.action == *action)
+    }
+
+    /// Returns the status of the package `id` without its yanks and the mirrors: `Installable` stands
+    /// for every accepted package that needs no local build.
+    pub(crate) fn get_build_status(
+        &self,
+        state: &LogState,
+        id: &DerivationId,
+    ) -> Result<PackageStatus, StoreError> {
+        let status = match self.unfinished.get(id) {
+            Some((status, _)) => *status,
+            // Only a final package's row tells the two final statuses apart.
+            None if self.view.progress.needs_local_build_count > 0 => {
+                state.get_derivation(id)?.status
+            }
+            None => PackageStatus::Installable,
+        };
+        Ok(status.refine(Conditions {
+            is_unbuildable: self
+                .find_planner_report(id)
+                .is_some_and(|report| report.is_unbuildable),
+            ..Conditions::default()
+        }))
+    }
+
+    /// Whether a mirror serves the closure of the accepted package `id`, if that is known.
+    pub(crate) fn is_served(&self, id: &DerivationId, name: &PackageName) -> Option<bool> {
+        let report = self.mirror_report.as_ref()?;
+        if report
+            .unfinished
+            .get(id)
+            .is_some_and(|(status, _)| !status.is_accepted())
+        {
+            return None;
+        }
+        // The mirror lists the package of the query first.
+        let is_queried = self.key.query.package.as_ref() == Some(name);
+        report
+            .availability
+            .is_served(name)
+            .or(is_queried.then_some(true))
+    }
+
+    pub(crate) fn find_yank(
+        &self,
+        state: &LogState,
+        id: &DerivationId,
+    ) -> Result<Option<Arc<Advisory>>, StoreError> {
+        self.yanks.lock().find_yank(state, *id)
+    }
+
+    /// Returns the status that `hearth status NAME` prints.
+    pub(crate) fn get_status(
+        &self,
+        state: &LogState,
+        id: &DerivationId,
+        name: &PackageName,
+    ) -> Result<PackageStatus, StoreError> {
+        let status = self.get_build_status(state, id)?;
+        Ok(status.refine(Conditions {
+            is_yanked: status.is_accepted() && self.find_yank(state, id)?.is_some(),
+            is_unserved: self.is_served(id, name) != Some(true),
+            ..Conditions::default()
+        }))
+    }
+
+    /// Returns the packages that cannot be built, each with its number of unfinished
+    /// dependents, the largest number first.
+    pub(crate) fn rank_blockers(&self) -> Vec<(DerivationId, &Arc<Derivation>, u32)> {
+        let reports = self.planned.iter().flat_map(|planned| &planned.building);
+        let unbuildable = Vec::from_iter(
+            reports
+                .filter(|report| report.is_unbuildable)
+                .map(|report| report.action),
+        );
+        self.view.rank_by_dependents(|derivation| {
+            derivation.status.is_blocker()
+                || derivation.status == PackageStatus::Building
+                    && unbuildable.contains(&derivation.action)
+        })
+    }
+}
