@@ -88,6 +88,10 @@ pub struct Manifest {
     pub roots: BTreeMap<OutputRef, InstalledRoot>,
     /// Exactly the closures of `roots`.
     pub packages: BTreeMap<ClosureId, InstalledPackage>,
+    /// Two releases can give one closure from different actions and versions. These are the
+    /// packages that a root's own release describes differently from `packages`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    shadowed_packages: BTreeMap<OutputRef, BTreeMap<ClosureId, InstalledPackage>>,
 }
 
 impl Manifest {
@@ -106,8 +110,27 @@ impl Manifest {
     }
 
     /// Returns the output that the user installed as `name`.
-    pub(crate) fn find_root_package(&self, name: &OutputRef) -> Option<&InstalledPackage> {
-        self.packages.get(&self.roots.get(name)?.closure_id)
+    pub fn find_root_package(&self, name: &OutputRef) -> Option<&InstalledPackage> {
+        self.find_package_of(name, &self.roots.get(name)?.closure_id)
+    }
+
+    /// Returns the package `id` as the release of `root` describes it.
+    fn find_package_of(&self, root: &OutputRef, id: &ClosureId) -> Option<&InstalledPackage> {
+        (self.shadowed_packages.get(root))
+            .and_then(|packages| packages.get(id))
+            .or_else(|| self.packages.get(id))
+    }
+
+    /// Keeps `replaced`, the former entries of `packages`, for the roots that use them.
+    fn keep_shadowed(&mut self, replaced: &BTreeMap<ClosureId, InstalledPackage>) {
+        for (name, root) in self.roots.iter().filter(|_| !replaced.is_empty()) {
+            for id in self.list_closure([root.closure_id]) {
+                if let Some(package) = replaced.get(&id) {
+                    let packages = self.shadowed_packages.entry(name.clone()).or_default();
+                    packages.entry(id).or_insert_with(|| package.clone());
+                }
+            }
+        }
     }
 
     /// Returns the ids of `roots` and of everything that they need at run time.
@@ -126,15 +149,18 @@ impl Manifest {
         closure
     }
 
-    /// Returns the closure of `root_ids`, which are keys of `packages`, dependencies first.
-    pub(crate) fn to_closure(&self, root_ids: Vec<ClosureId>) -> Vec<ClosurePackage> {
+    /// Returns the closure of `names`, which are keys of `roots`, dependencies first.
+    pub(crate) fn to_closure(&self, names: &BTreeSet<OutputRef>) -> Vec<ClosurePackage> {
         let (mut closure, mut visited_ids) = (Vec::new(), HashSet::new());
-        let mut stack: Vec<_> = root_ids.into_iter().map(|id| (id, false)).collect();
-        while let Some((id, is_expanded)) = stack.pop() {
+        let mut stack: Vec<_> = names
+            .iter()
+            .map(|name| (name, self.roots[name].closure_id, false))
+            .collect();
+        while let Some((root, id, is_expanded)) = stack.pop() {
             if !is_expanded && !visited_ids.insert(id) {
                 continue;
             }
-            let package = &self.packages[&id];
+            let package = (self.find_package_of(root, &id)).expect("`packages` holds each closure");
             let dependencies = package.runtime_dependencies.iter();
             if is_expanded {
                 closure.push(ClosurePackage {
@@ -151,8 +177,8 @@ impl Manifest {
                     waived_by: package.waived_by.clone(),
                 });
             } else {
-                stack.push((id, true));
-                stack.extend(dependencies.map(|id| (*id, false)));
+                stack.push((root, id, true));
+                stack.extend(dependencies.map(|id| (root, *id, false)));
             }
         }
         closure
@@ -171,6 +197,7 @@ impl Manifest {
             .iter()
             .map(|each| ((&each.name, &each.output_name), each.closure_id))
             .collect();
+        let mut replaced = BTreeMap::new();
         for package in closure {
             let installed = InstalledPackage {
                 name: package.name.clone(),
@@ -189,8 +216,13 @@ impl Manifest {
                     .filter(|_| package.is_built_locally)
                     .cloned(),
             };
-            self.packages.insert(package.closure_id, installed);
+            let previous = (self.packages.insert(package.closure_id, installed))
+                .filter(|previous| previous.action != package.action);
+            replaced.extend(previous.map(|previous| (package.closure_id, previous)));
         }
+        self.keep_shadowed(&replaced);
+        self.shadowed_packages
+            .retain(|name, _| !roots.contains(name));
         let has_no_waiver = graph.list_waived().next().is_none();
         for name in roots {
             let closure_id = closure_ids[&(&name.package, &name.output)];
@@ -240,6 +272,7 @@ impl Manifest {
     pub(crate) fn remove_unreachable(&mut self) {
         let reachable_ids = self.list_root_closure();
         self.packages.retain(|id, _| reachable_ids.contains(id));
+        (self.shadowed_packages).retain(|name, _| self.roots.contains_key(name));
     }
 
     pub(crate) fn list_root_closure(&self) -> BTreeSet<ClosureId> {

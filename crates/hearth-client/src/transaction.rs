@@ -112,13 +112,7 @@ impl<'a> Transaction<'a> {
     /// Starts from `manifest`, whose trees are in the store, instead of the current generation.
     pub(crate) fn replace_manifest(&mut self, manifest: Manifest) {
         self.roots = manifest.roots.keys().cloned().collect();
-        self.report.closure = manifest.to_closure(
-            manifest
-                .roots
-                .values()
-                .map(|root| root.closure_id)
-                .collect(),
-        );
+        self.report.closure = manifest.to_closure(&self.roots);
         self.manifest = Cow::Owned(manifest);
     }
 

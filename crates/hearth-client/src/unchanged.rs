@@ -47,31 +47,23 @@ impl Client {
             query.release_sequence.or(known_sequence),
             self.compute_policy_id(),
         );
-        let is_current = |root: &&InstalledRoot| {
+        let is_current = |root: &InstalledRoot| {
             root.channel == query.channel
                 && Some(root.release_sequence) == sequence
                 && root.is_valid_under(&policy_id)
         };
-        let get_closure_id = |name| {
-            Some(
-                current
-                    .manifest
-                    .roots
-                    .get(name)
-                    .filter(is_current)?
-                    .closure_id,
-            )
-        };
-        let Some(root_ids) = query.roots.iter().map(get_closure_id).collect() else {
+        let is_installed = |name| current.manifest.roots.get(name).is_some_and(is_current);
+        if !query.roots.iter().all(is_installed) {
             return Ok(None);
-        };
+        }
+        let roots = query.roots.clone();
         let (store, current) = (Store::new(&self.directories.data), current.clone());
         let list_stored_closure = run_blocking(move || {
             let is_stored = current
                 .manifest
                 .list_trees()
                 .all(|(id, _)| store.contains(id));
-            is_stored.then(|| current.manifest.to_closure(root_ids))
+            is_stored.then(|| current.manifest.to_closure(&roots))
         });
         let head_query = Query {
             roots: BTreeSet::new(),

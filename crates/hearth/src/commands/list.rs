@@ -83,6 +83,8 @@ fn list_packages<'a>(manifest: &'a Manifest, yanks: &[Yank], store: &Store) -> V
             .roots
             .get(&package.to_output_ref())
             .filter(|root| &root.closure_id == id);
+        let package = (root.and_then(|_| manifest.find_root_package(&package.to_output_ref())))
+            .unwrap_or(package);
         let is_waived = package.waived_by.is_some()
             || root.is_some_and(|root| !root.waived_packages.is_empty());
         PackageRow {

@@ -19,6 +19,28 @@ fn refused_and_dropped_packages_do_not_stop_an_upgrade() {
 }
 
 #[test]
+fn releases_with_equal_bytes_keep_their_own_actions_and_versions() {
+    let network = TestNetwork::start();
+    network.write_file("recipes/sources/data/file", "constant");
+    for (version, package) in [("1", "data"), ("2", "app")] {
+        network.publish(&[
+            format!(
+                "[[package]]\nname = 'data'\nversion = '{version}'\nimport.path = 'sources/data'\n"
+            ),
+            format_recipe("app", "1", &["data"], ""),
+        ]);
+        network.run(&format!("install {package}"));
+    }
+    for (package, release) in [("data", "1"), ("app", "2")] {
+        let report = network.run_json(&format!("install {package} --release {release}"));
+        let expected = network.run_json(&format!("why data --release {release}"));
+        assert_eq!(report["closure"][0]["action"], expected["action"]);
+        assert_eq!(report["closure"][0]["version"], release);
+    }
+    assert_eq!(network.run_json("list")[1]["version"], "1");
+}
+
+#[test]
 fn unavailable_output_stops_only_the_packages_that_need_it() {
     let mut network = TestNetwork::start();
     network.publish(&list_sample_recipes("2.36"));
