@@ -85,6 +85,10 @@ impl Collection {
         }))
     }
 
+    pub(crate) fn create_empty() -> Self {
+        Self::from_packages(Vec::<Package>::new()).expect("no package is invalid")
+    }
+
     /// Says where the bytes of a source blob are.
     pub fn add_source(&mut self, source: Source) {
         self.sources.insert(source.get_blob().id, source);

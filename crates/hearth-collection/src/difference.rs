@@ -21,6 +21,8 @@ pub struct Difference {
     pub changed: Vec<PackageIndex>,
     /// Packages that differ only in their metadata.
     pub metadata_only: Vec<PackageIndex>,
+    /// The release's packages for `changed` and `metadata_only`.
+    pub replaced: Vec<Arc<Package>>,
     pub removed: Vec<Arc<Package>>,
 }
 
@@ -57,7 +59,9 @@ impl Difference {
         let mut difference = Self::default();
         for (index, new) in (0..).zip(collection.get_graph().get_packages()) {
             if new_ids.contains(&new.id) {
-                match old_packages.remove(&get_key(&new.package)) {
+                let old_package = old_packages.remove(&get_key(&new.package));
+                difference.replaced.extend(old_package.clone());
+                match old_package {
                     None => difference.added.push(index),
                     Some(old) if old.recipe == new.recipe => difference.metadata_only.push(index),
                     Some(_) => difference.changed.push(index),

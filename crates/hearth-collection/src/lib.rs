@@ -4,6 +4,7 @@
 //! `docs/recipes.md` specifies the file format.
 
 mod collection;
+mod definitions;
 mod difference;
 mod load;
 mod logged_sources;
@@ -13,7 +14,8 @@ mod recipe_file;
 mod source;
 
 pub use collection::{Collection, CollectionError};
+pub use definitions::Selection;
 pub use difference::Difference;
-pub use load::{load_collection, load_collection_for_network};
+pub use load::{CollectionDraft, DownloadProgress, load_collection};
 pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 pub use source::Source;

@@ -1,14 +1,13 @@
 //! Recovers a source from the network when its URL no longer serves it.
 //!
-//! The log names sources by blob id and knows no SHA-256. So this hashes the sources of each
-//! channel's latest release that the collection does not otherwise have.
+//! The log names sources by blob id. So this hashes the sources of each channel's latest release
+//! that state the missing SHA-256, and then those that state none.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides};
-use hearth_core::{BlobRef, Charter, Package, PackageName};
+use hearth_core::{BlobRef, Charter, PackageName};
 use hearth_transfer::Fetcher;
 
 use crate::source::{DownloadCache, Sha256Digest};
@@ -37,10 +36,7 @@ impl SourceSearch {
         let log = LogClient::new(http.clone(), genesis, UrlOverrides::default())
             .with_timeout(LOG_TIMEOUT);
         let (charter, _, state) = log.fetch_heads(genesis).await?;
-        let (empty, mut packages) = (
-            Collection::from_packages(Vec::<Arc<Package>>::new())?,
-            Vec::new(),
-        );
+        let (empty, mut packages) = (Collection::create_empty(), Vec::new());
         for root in HashSet::<_>::from_iter(
             state
                 .releases
@@ -54,12 +50,21 @@ impl SourceSearch {
             http,
             hearth_transfer::Source::list_nodes(&charter, str::to_owned),
         );
-        let blobs = Vec::from_iter(
-            packages
+        let mut blobs = Vec::new();
+        for package in &packages {
+            let digests = package
+                .metadata
+                .source_digests
                 .iter()
-                .flat_map(|package| package.recipe.list_sources()),
-        );
-        for blob in blobs {
+                .chain(std::iter::repeat(&None));
+            for (blob, digest) in package.recipe.list_sources().into_iter().zip(digests) {
+                if digest.is_none_or(|each| self.missing_digests.contains(&Sha256Digest(each))) {
+                    blobs.push((digest.is_none(), blob));
+                }
+            }
+        }
+        blobs.sort_by_key(|(lacks_digest, _)| *lacks_digest);
+        for (_, blob) in blobs {
             if !self.missing_digests.is_empty() && self.known_blobs.insert(blob) {
                 cache
                     .fetch_blob(&fetcher, blob, &mut self.missing_digests)

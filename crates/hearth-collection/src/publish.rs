@@ -88,6 +88,8 @@ pub struct PublishOptions {
     pub supersedes_previous: bool,
     /// `None` keeps the reference operator of the channel's previous release.
     pub reference_operator: Option<OperatorName>,
+    /// The sequence that the channel's latest release must have, with 0 for none.
+    pub previous_sequence: Option<u64>,
 }
 
 impl PublishOptions {
@@ -98,6 +100,7 @@ impl PublishOptions {
             lifetime: DEFAULT_LIFETIME,
             supersedes_previous: true,
             reference_operator: None,
+            previous_sequence: None,
         }
     }
 }
@@ -400,6 +403,16 @@ impl Publisher {
             return Ok(create_publication(release.body.clone(), *index, false));
         }
         let previous_sequence = previous.map_or(0, |(_, release)| release.body.sequence);
+        if let Some(expected) = options
+            .previous_sequence
+            .filter(|each| *each != previous_sequence)
+        {
+            return Err(PublishError::Conflict {
+                channel: options.channel.clone(),
+                expected,
+                actual: previous_sequence,
+            });
+        }
         let release = Release {
             format: Format::LATEST,
             domain: Some(head.domain),

@@ -19,7 +19,7 @@ const MAX_REDIRECT_COUNT: usize = 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Deserialize)]
 #[serde(try_from = "String")]
-pub(crate) struct Sha256Digest([u8; 32]);
+pub(crate) struct Sha256Digest(pub(crate) [u8; 32]);
 
 impl TryFrom<String> for Sha256Digest {
     type Error = String;
@@ -222,9 +222,10 @@ impl DownloadCache {
         &self,
         http: &reqwest::Client,
         origin: &SourceOrigin,
+        on_bytes: impl Fn(u64),
     ) -> Result<Source, SourceError> {
         if let SourceOrigin::Url { url, sha256 } = origin {
-            self.download_file(http, url, *sha256).await?;
+            self.download_file(http, url, *sha256, on_bytes).await?;
         }
         let create_error =
             || SourceError::Download("the cached file changed while in use".to_owned());
@@ -259,6 +260,7 @@ impl DownloadCache {
         http: &reqwest::Client,
         url: &str,
         sha256: Sha256Digest,
+        on_bytes: impl Fn(u64),
     ) -> Result<(), SourceError> {
         let convert_error = |error: reqwest::Error| {
             SourceError::Download(format!("{:#}", anyhow::Error::from(error.without_url())))
@@ -277,6 +279,7 @@ impl DownloadCache {
             if size > MAX_BLOB_BYTES {
                 return Err(BlobError::InvalidSize(size).into());
             }
+            on_bytes(chunk.len() as u64);
             hasher.update(&chunk);
             file.write_all(&chunk)?;
         }

@@ -135,11 +135,12 @@ async fn url_is_downloaded_once_and_equals_the_local_file() {
         ("a.toml", &*format_import("path = \"hello\"")),
         ("hello", "hello\n"),
     ];
-    let expected_root = load_files(&files).await.unwrap().get_root();
+    let get_recipe_id = |collection: Collection| collection.get_graph().get_package(0).recipe_id;
+    let expected_id = get_recipe_id(load_files(&files).await.unwrap());
     for _ in 0..2 {
         assert_eq!(
-            load_directory(directory.path()).await.unwrap().get_root(),
-            expected_root
+            get_recipe_id(load_directory(directory.path()).await.unwrap()),
+            expected_id
         );
     }
 }
@@ -305,4 +306,65 @@ async fn misused_template_is_an_error_at_its_line() {
         );
     }
     insta::assert_snapshot!(errors.join("\n\n"));
+}
+
+#[tokio::test]
+async fn likely_mistakes_in_sizes_and_output_paths_are_errors() {
+    let load_with =
+        async |line: &str| load_files(&[("a.toml", &(format_synthetic("a", "") + line))]).await;
+    for (line, expected) in [
+        ("resources.memory = 8", "has no unit"),
+        ("resources.memory = '4096'", "has no unit"),
+        ("resources.disk = 0.5", "has no unit"),
+        ("resources.disk = -1", "invalid size"),
+        ("outputs.dev = ['lib/*.a']", "is not expanded"),
+        ("outputs.dev = ['share/{man,doc}']", "is not expanded"),
+        ("outputs.dev = ['$out/include']", "is not expanded"),
+        ("outputs.dev = ['include ']", "white space"),
+    ] {
+        let error = load_with(line).await.unwrap_err();
+        assert!(
+            error.contains("a.toml:5:") && error.contains(expected),
+            "{error}"
+        );
+    }
+    let line = "resources = { memory = ' 8 gib', disk = 2000000 }\noutputs.test = ['bin/[']";
+    let collection = load_with(line).await.unwrap();
+    let resources = collection
+        .get_graph()
+        .get_package(0)
+        .package
+        .metadata
+        .resources;
+    assert_eq!(
+        (resources.memory_bytes, resources.disk_bytes),
+        (8 << 30, 2_000_000)
+    );
+}
+
+#[tokio::test]
+async fn oversized_templates_are_refused_before_they_are_copied() {
+    let packages = String::from_iter(
+        (0..10_000)
+            .map(|index| format!("[[package]]\nname = 'p{index}'\ncommand.template = 'large'\n")),
+    );
+    for (fields, expected) in [
+        (
+            format!("script = '{}'", "x".repeat(1 << 20)),
+            "above a recipe's limit",
+        ),
+        (
+            format!(
+                "script = ''\nbuild_dependencies = [{}]",
+                "'a',".repeat(10_000)
+            ),
+            "the copies of the templates",
+        ),
+    ] {
+        let template = format!("[template.large]\nroot = 'a'\n{fields}");
+        let error = load_files(&[("packages.toml", &packages), ("template.toml", &template)])
+            .await
+            .unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
 }

@@ -19,7 +19,7 @@ pub struct Package {
 }
 
 /// Each text is free. Escape it before display.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
 pub struct Metadata {
     pub description: String,
     pub license: String,
@@ -27,6 +27,55 @@ pub struct Metadata {
     /// How often users ask for the package, relative to the others of its channel.
     pub demand: u64,
     pub resources: Resources,
+    /// The SHA-256 of each of [`Recipe::list_sources`] that the publisher downloaded, or empty. It
+    /// lets a maintainer compare a recipe file with the release without downloading its sources.
+    #[serde(skip)]
+    pub source_digests: Vec<Option<[u8; 32]>>,
+}
+
+/// Precedes [`Metadata::source_digests`] unless that is empty. No description has this length.
+const SOURCE_DIGESTS_PREFIX: [u8; 4] = [0xff; 4];
+
+impl BorshSerialize for Metadata {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.source_digests.is_empty() {
+            (SOURCE_DIGESTS_PREFIX, &self.source_digests).serialize(writer)?;
+        }
+        (
+            &self.description,
+            &self.license,
+            &self.homepage,
+            self.demand,
+            self.resources,
+        )
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Metadata {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let first_bytes = <[u8; 4]>::deserialize_reader(reader)?;
+        let (source_digests, unread_bytes) = match first_bytes {
+            SOURCE_DIGESTS_PREFIX => (Vec::deserialize_reader(reader)?, &[][..]),
+            _ => (Vec::new(), &first_bytes[..]),
+        };
+        if source_digests.is_empty() && unread_bytes.is_empty() {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "an empty list of source digests has no prefix",
+            ));
+        }
+        let (description, license, homepage, demand, resources) =
+            BorshDeserialize::deserialize_reader(&mut unread_bytes.chain(reader))?;
+        Ok(Self {
+            description,
+            license,
+            homepage,
+            demand,
+            resources,
+            source_digests,
+        })
+    }
 }
 
 impl Default for Metadata {
@@ -37,6 +86,7 @@ impl Default for Metadata {
             homepage: String::new(),
             demand: 1,
             resources: Resources::default(),
+            source_digests: Vec::new(),
         }
     }
 }
@@ -127,5 +177,29 @@ impl BorshDeserialize for Package {
             package.metadata = Metadata::deserialize_reader(reader)?;
         }
         Ok(package)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{decode, encode};
+
+    #[test]
+    fn source_digests_have_one_encoding_and_change_no_other() {
+        let plain_bytes = encode(&Metadata::default());
+        assert_eq!(
+            plain_bytes,
+            encode(&("", "", "", 1u64, Resources::default()))
+        );
+        let metadata = Metadata {
+            source_digests: vec![None, Some([7; 32])],
+            ..Metadata::default()
+        };
+        assert_eq!(decode::<Metadata>(&encode(&metadata)).unwrap(), metadata);
+        assert!(
+            decode::<Metadata>(&[&SOURCE_DIGESTS_PREFIX[..], &[0; 4], &plain_bytes].concat())
+                .is_err()
+        );
     }
 }

@@ -5,6 +5,7 @@
 
 mod admin;
 mod client;
+mod collection;
 mod commands;
 mod context;
 mod exit;

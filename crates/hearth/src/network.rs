@@ -1,13 +1,12 @@
 //! How maintainers' commands reach the log.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::anyhow;
 use hearth_api::log::{LogState, Rejection};
 use hearth_api::{LogClient, LogError, UrlOverrides, read_trust_file};
 use hearth_client::{Client, Directories, Settings};
-use hearth_collection::{Collection, load_collection_for_network};
 use hearth_core::{ChannelName, Charter};
 use hearth_io::{ClientOptions, build_client};
 
@@ -66,21 +65,6 @@ impl NetworkArguments {
             || context
                 .get_directories()
                 .is_ok_and(|directories| directories.get_trust_path().exists())
-    }
-
-    /// If a network is configured, it supplies the sources that their URLs do not serve.
-    pub(crate) async fn load_collection(
-        &self,
-        directory: &Path,
-        context: &Context,
-    ) -> anyhow::Result<Collection> {
-        // A local build needs no network, so an unreadable trust file is no error here.
-        let network = self.connect(context).ok();
-        let genesis = network.as_ref().map(|network| &network.genesis);
-        Ok(
-            load_collection_for_network(directory, &context.get_directories()?.cache, genesis)
-                .await?,
-        )
     }
 
     /// Reads the trust file. It sends nothing yet.

@@ -1,13 +1,13 @@
 //! The TOML form of recipes, and the checks that need only one package.
 
 mod template;
+mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use bytesize::ByteSize;
 use hearth_core::{
     BlobRef, CommandJob, DependencyKind, Job, Metadata, NondeterminismCause, NondeterminismKind,
     OutputName, OutputRef, Package, PackageName, Platform, Recipe, Resources, SandboxProfile,
@@ -17,7 +17,9 @@ use hearth_io::TomlFile;
 use serde::Deserialize;
 use toml::Spanned;
 
-use self::template::{ParameterName, Template};
+use self::template::ParameterName;
+pub(crate) use self::template::{Template, check_template_sizes};
+use self::values::{OutputPath, Size};
 use crate::source::{Sha256Digest, SourceOrigin};
 
 const DOC_PATHS: &[&str] = &["share/doc", "share/gtk-doc", "share/info", "share/man"];
@@ -31,7 +33,7 @@ pub(crate) struct RecipeFile {
     pub(crate) template: BTreeMap<Spanned<String>, Template>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct PackageTable {
     pub(crate) name: Spanned<PackageName>,
@@ -46,7 +48,7 @@ pub(crate) struct PackageTable {
     demand: Option<u64>,
     #[serde(default)]
     resources: ResourcesTable,
-    outputs: Option<Spanned<BTreeMap<OutputName, BTreeSet<String>>>>,
+    outputs: Option<Spanned<BTreeMap<OutputName, BTreeSet<OutputPath>>>>,
     #[serde(default)]
     skip_serial: bool,
     platform: Option<Platform>,
@@ -61,7 +63,7 @@ pub(crate) struct PackageTable {
     synthetic: Option<SyntheticTable>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RootLayerTable {
     script: Spanned<String>,
@@ -69,15 +71,15 @@ struct RootLayerTable {
     dependencies: Vec<Spanned<OutputRef>>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct ResourcesTable {
-    memory: ByteSize,
-    disk: ByteSize,
+    memory: Size,
+    disk: Size,
     cpu_count: u32,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct CommandTable {
     template: Option<Spanned<String>>,
@@ -104,7 +106,7 @@ enum ProfileName {
     Isolated,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SealTable {
     epoch: Option<u64>,
@@ -127,7 +129,7 @@ impl SealTable {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct SourceTable {
     path: Option<Spanned<PathBuf>>,
@@ -135,7 +137,7 @@ pub(crate) struct SourceTable {
     pub(crate) sha256: Option<Spanned<Sha256Digest>>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SyntheticTable {
     cpu_ms: u64,
@@ -205,6 +207,10 @@ impl PackageTable {
         Ok(())
     }
 
+    pub(crate) fn get_platform(&self) -> Platform {
+        self.platform.clone().unwrap_or_else(Platform::get_host)
+    }
+
     /// Returns every mention of a dependency, including the command's `root`.
     pub(crate) fn list_dependencies(
         &self,
@@ -251,7 +257,15 @@ impl PackageTable {
 
     fn list_outputs(&self) -> BTreeMap<OutputName, BTreeSet<String>> {
         let defaults: &[(&str, &[&str])] = match (&self.outputs, &self.command, &self.synthetic) {
-            (Some(outputs), ..) => return outputs.get_ref().clone(),
+            (Some(outputs), ..) => {
+                let convert = |(name, paths): (&OutputName, &BTreeSet<OutputPath>)| {
+                    (
+                        name.clone(),
+                        paths.iter().map(|path| path.0.clone()).collect(),
+                    )
+                };
+                return outputs.get_ref().iter().map(convert).collect();
+            }
             (_, Some(_), _) => &[("doc", DOC_PATHS), ("debug", &["lib/debug"])],
             (.., Some(job)) if job.nondeterminism_cause == NondeterminismCause::Documentation => {
                 &[("doc", DOC_PATHS)]
@@ -307,7 +321,7 @@ impl PackageTable {
             (None, None, None) => unreachable!("validation requires a job"),
         };
         let recipe = Recipe {
-            platform: self.platform.clone().unwrap_or_else(Platform::get_host),
+            platform: self.get_platform(),
             retry: self.retry,
             dependencies: self
                 .list_dependencies()
@@ -317,7 +331,19 @@ impl PackageTable {
             skips_serial: self.skip_serial,
             ..Recipe::new(self.name.get_ref().clone(), &self.version, job)
         };
+        let get_digest = |source: &SourceTable| {
+            source
+                .url
+                .as_ref()
+                .and(source.sha256.as_ref())
+                .map(|each| each.get_ref().0)
+        };
+        let mut source_digests = Vec::from_iter(self.list_sources().map(get_digest));
+        if source_digests.iter().all(Option::is_none) {
+            source_digests.clear();
+        }
         let metadata = Metadata {
+            source_digests,
             description: self.description.clone(),
             license: self.license.clone(),
             homepage: self.homepage.clone(),

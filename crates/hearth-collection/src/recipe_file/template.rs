@@ -3,11 +3,16 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use hearth_core::{OutputRef, PackageName};
+use hearth_core::{MAX_PACKAGE_BYTES, OutputRef, PackageName};
 use serde::Deserialize;
 use toml::Spanned;
 
 use super::{Defect, PackageTable, RootLayerTable};
+
+/// The limit of the memory that the copies of all templates take.
+const MAX_EXPANDED_BYTES: usize = 4 << 30;
+/// The memory of a dependency or a variable in a loaded recipe, besides its text.
+const ENTRY_BYTES: usize = 100;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,7 +33,7 @@ pub(crate) struct Template {
     runtime_dependencies: Vec<OutputRef>,
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(try_from = "String")]
 pub(crate) struct ParameterName(String);
 
@@ -47,6 +52,73 @@ impl TryFrom<String> for ParameterName {
             )),
         }
     }
+}
+
+impl Template {
+    /// Returns the bytes of text in each copy, and the number of its entries.
+    fn measure_copy(&self) -> (usize, usize) {
+        let layer_dependencies = (self.root_layers.iter())
+            .flat_map(|layer| layer.dependencies.iter().map(Spanned::get_ref));
+        let dependencies = (self
+            .build_dependencies
+            .iter()
+            .chain(&self.runtime_dependencies))
+        .chain(layer_dependencies);
+        let lengths = (dependencies.map(|output| output.package.as_str().len()))
+            .chain(
+                self.root_layers
+                    .iter()
+                    .map(|layer| layer.script.get_ref().len()),
+            )
+            .chain((self.parameters.iter()).map(|(name, value)| name.0.len() + value.len()))
+            .chain((self.environment.iter()).map(|(name, value)| name.len() + value.len()));
+        lengths.fold(
+            (self.script.len(), 0),
+            |(byte_count, entry_count), length| (byte_count + length, entry_count + 1),
+        )
+    }
+}
+
+/// Checks the limits before any template is copied. An error has the index of one of `tables`.
+pub(crate) fn check_template_sizes<'a>(
+    tables: impl Iterator<Item = &'a PackageTable>,
+    templates: &HashMap<String, Template>,
+) -> Result<(), (usize, Defect)> {
+    let sizes: HashMap<_, _> = (templates.iter())
+        .map(|(name, template)| (name, template.measure_copy()))
+        .collect();
+    let mut total_bytes = 0;
+    for (index, table) in tables.enumerate() {
+        let Some(name) = table
+            .command
+            .as_ref()
+            .and_then(|each| each.template.as_ref())
+        else {
+            continue;
+        };
+        let (byte_count, entry_count) = sizes.get(name.get_ref()).copied().unwrap_or_default();
+        total_bytes += byte_count + entry_count * ENTRY_BYTES;
+        let message = if byte_count > MAX_PACKAGE_BYTES {
+            format!(
+                "template {name} has {byte_count} bytes, above a recipe's limit of {MAX_PACKAGE_BYTES}"
+            )
+        } else if total_bytes > MAX_EXPANDED_BYTES {
+            format!(
+                "the copies of the templates need more than the limit of {MAX_EXPANDED_BYTES} bytes"
+            )
+        } else {
+            continue;
+        };
+        return Err((
+            index,
+            (
+                name.span(),
+                message,
+                "move the template's script into a package that it depends on",
+            ),
+        ));
+    }
+    Ok(())
 }
 
 impl PackageTable {

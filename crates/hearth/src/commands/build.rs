@@ -1,19 +1,19 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use hearth_api::scheduler::Build;
 use hearth_blob::{TreeDifference, diff_trees};
-use hearth_collection::Collection;
+use hearth_collection::{Collection, Selection};
 use hearth_core::{
     ActionId, BlobRef, Job, Level, OutputName, OutputRef, Outputs, PackageName, Platform,
-    SandboxProfile,
+    SandboxProfile, TrustDomain,
 };
 use hearth_io::WithHint;
-use hearth_io::toml_file::find_closest_name;
 use hearth_sandbox::Console;
 use serde::Serialize;
 
+use crate::collection::{download_sources, load_draft};
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::format::{format_count, format_names, format_table};
@@ -94,12 +94,24 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 }
 
 async fn build_packages(arguments: &Arguments, context: &Context) -> anyhow::Result<()> {
-    let collection = arguments
-        .build
-        .network
-        .load_collection(&arguments.directory, context)
-        .await?;
-    let targets = find_targets(&collection, &arguments.packages)?;
+    // A local build needs no network, so an unreadable trust file is no error here.
+    let network = arguments.build.network.connect(context).ok();
+    let selection = Selection {
+        names: arguments.packages.clone(),
+        platform: Some(Platform::get_host()),
+    };
+    let draft = load_draft(
+        &arguments.directory,
+        &selection,
+        TrustDomain::default(),
+        context,
+    )?;
+    let collection = download_sources(draft, network.as_ref(), context).await?;
+    let mut targets = Vec::from_iter(collection.get_graph().list_indexes());
+    let names = BTreeSet::from_iter(&arguments.packages);
+    targets.retain(|index| {
+        names.is_empty() || names.contains(&collection.get_graph().get_package(*index).recipe.name)
+    });
     let graph = GraphBuild::new(&arguments.build, &collection, &targets, context)?;
     if arguments.shell {
         if targets.iter().any(|target| *target != targets[0]) {
@@ -163,43 +175,6 @@ fn check_errors(
         context.print_warning(format_args!("cannot build {name}: {error:#}"));
     }
     result
-}
-
-fn find_targets(collection: &Collection, names: &[PackageName]) -> anyhow::Result<Vec<u32>> {
-    let graph = collection.get_graph();
-    let (host, get_recipe) = (Platform::get_host(), |index| {
-        &graph.get_package(index).recipe
-    });
-    if names.is_empty() {
-        return Ok(graph
-            .list_indexes()
-            .filter(|index| get_recipe(*index).platform == host)
-            .collect());
-    }
-    let find_target = |name: &PackageName| {
-        // Another platform's package is refused later, with its platform in the message.
-        let find_foreign = || {
-            graph
-                .list_indexes()
-                .find(|index| get_recipe(*index).name == *name)
-        };
-        graph
-            .find_package(name, &host)
-            .or_else(find_foreign)
-            .ok_or_else(|| {
-                let known_names = graph
-                    .get_packages()
-                    .iter()
-                    .map(|package| package.recipe.name.as_str());
-                let hint = find_closest_name(name.as_str(), known_names)
-                    .map_or("omit the names to build every package".into(), |closest| {
-                        format!("did you mean {closest}?")
-                    });
-                ExitStatus::InvalidInput
-                    .wrap_with_hint(anyhow::anyhow!("no recipe is named {name}"), hint)
-            })
-    };
-    names.iter().map(find_target).collect()
 }
 
 fn build_target(

@@ -3,10 +3,11 @@ use std::time::Duration;
 
 use hearth_api::status::{ReleaseQuery, ReleaseStatus, StatusClient};
 use hearth_collection::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
-use hearth_core::{ChannelName, OperatorName};
+use hearth_core::{ChannelName, OperatorName, PackageName};
 use hearth_transfer::UploadError;
 use serde::Serialize;
 
+use crate::collection::load_next_release;
 use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::{format_count, format_table};
@@ -17,12 +18,14 @@ const SECONDS_PER_DAY: u64 = 24 * 3600;
 
 /// Publish a directory of recipes as the next release of a channel.
 ///
-/// The release holds exactly the packages of the directory. Only what the log lacks is uploaded,
-/// and publishing the same packages again changes nothing.
+/// Unless packages are named, the release holds exactly those of the directory. Only what the log
+/// lacks is downloaded and uploaded, and publishing the same packages again changes nothing.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The directory whose *.toml files define the packages.
     directory: PathBuf,
+    /// Publish only these packages and their dependencies, and keep the channel's others as they are.
+    packages: Vec<PackageName>,
     /// The channel to publish on. It is required if the network has several.
     #[arg(long)]
     channel: Option<ChannelName>,
@@ -33,6 +36,10 @@ pub(crate) struct Arguments {
     release: ReleaseArguments,
     #[command(flatten)]
     wait: WaitArguments,
+    /// With --wait, exit with status 3 if any package of the release failed or is otherwise not
+    /// installable. A yank or the need for a local build is no failure.
+    #[arg(long, requires = "wait")]
+    strict: bool,
 }
 
 /// The options of every command that signs a release.
@@ -110,18 +117,24 @@ struct Report {
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     context.block_on(async {
         let (network, publisher) = arguments.release.publisher.connect(context)?;
-        let collection = arguments
-            .release
-            .publisher
-            .network
-            .load_collection(&arguments.directory, context)
-            .await?;
-        let (charter, _) = network.fetch_heads().await?;
+        let (charter, state) = network.fetch_heads().await?;
+        let channel = require_channel(arguments.channel, &charter)?;
+        let collection = load_next_release(
+            &arguments.directory,
+            &arguments.packages,
+            &network,
+            (&charter, &state),
+            &channel,
+            context,
+        )
+        .await?;
+        let latest_sequence =
+            (state.releases.get(&channel)).map_or(0, |(_, each)| each.body.sequence);
         let options = PublishOptions {
             supersedes_previous: !arguments.keep_previous,
-            ..arguments
-                .release
-                .to_options(require_channel(arguments.channel, &charter)?)
+            // The kept packages must not undo a release that was published meanwhile.
+            previous_sequence: (!arguments.packages.is_empty()).then_some(latest_sequence),
+            ..arguments.release.to_options(channel)
         };
         let publication = publisher
             .publish_collection(&collection, &options)
@@ -146,8 +159,33 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             fetch_status(&client, &options.channel, &query, &arguments.wait, context).await?;
         report.status = Some(logged.status.clone());
         context.print_report(&report, format_report)?;
-        require_finished(&logged)
+        require_finished(&logged)?;
+        match arguments.strict {
+            true => require_accepted(&logged.status),
+            false => Ok(()),
+        }
     })
+}
+
+/// Fails if a finished release has a package that is not installable, even with a local build. A
+/// yank is the publisher's own decision, and no failure.
+fn require_accepted(status: &ReleaseStatus) -> anyhow::Result<()> {
+    let (progress, channel) = (&status.progress, &status.channel);
+    let refused_count = (progress.package_count).saturating_sub(
+        progress.installable_count + progress.needs_local_build_count + progress.yanked_count,
+    );
+    if refused_count == 0 {
+        return Ok(());
+    }
+    let packages = format_count(refused_count as usize, "package");
+    let error = anyhow::anyhow!(
+        "{packages} of {channel} release {} cannot be installed",
+        status.sequence
+    );
+    Err(ExitStatus::Refused.wrap_with_hint(
+        error,
+        format!("`hearth status PACKAGE --channel {channel}` shows the cause"),
+    ))
 }
 
 fn format_report(

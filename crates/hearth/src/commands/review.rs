@@ -6,10 +6,12 @@ use anyhow::anyhow;
 use hearth_api::status::StatusClient;
 use hearth_collection::{Collection, Difference};
 use hearth_core::{ChannelName, Format, PackageName, Platform, TrieLink};
+use hearth_transfer::{Fetcher, Source};
 use hearth_verify::{DrawRule, Query, Status};
 use serde::Serialize;
 
 use crate::client::convert_client_error;
+use crate::collection::load_next_release;
 use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::{format_count, format_names};
@@ -25,6 +27,8 @@ use crate::network::convert_log_error;
 pub(crate) struct Arguments {
     /// The directory whose *.toml files define the packages.
     directory: PathBuf,
+    /// Review a publication of only these packages and their dependencies.
+    packages: Vec<PackageName>,
     /// The number of dependents to build: the nearest first, and then those with the most demand.
     #[arg(long, value_name = "COUNT", default_value_t = 10)]
     dependents: usize,
@@ -86,19 +90,21 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 
 async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::Result<Report> {
     let network = arguments.build.network.connect(context)?;
-    let collection = arguments
-        .build
-        .network
-        .load_collection(&arguments.directory, context)
-        .await?;
     let (charter, roster, state) = network
         .log
         .fetch_heads(&network.genesis)
         .await
         .map_err(convert_log_error)?;
     let channel = network.select_channel(arguments.build.channel.clone(), &charter, context)?;
-    let domain = state.derive_domains(&network.genesis).get_domain(&channel);
-    let collection = collection.to_domain(domain.unwrap_or_default())?;
+    let collection = load_next_release(
+        &arguments.directory,
+        &arguments.packages,
+        &network,
+        (&charter, &state),
+        &channel,
+        context,
+    )
+    .await?;
     let release = state
         .releases
         .get(&channel)
@@ -140,10 +146,15 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
     let mut measured_seconds = BTreeMap::new();
     if !arguments.no_build {
         let targets = select_targets(&collection, &invalidated, arguments.dependents);
+        let source_fetcher = Fetcher::new(
+            network.http.clone(),
+            Source::list_nodes(&charter, str::to_owned),
+        );
         measured_seconds = build_targets(
             &arguments.build,
             &collection,
             &targets,
+            source_fetcher,
             &mut report,
             context,
         )?;
@@ -198,10 +209,12 @@ fn build_targets(
     arguments: &GraphArguments,
     collection: &Collection,
     targets: &[u32],
+    source_fetcher: Fetcher,
     report: &mut Report,
     context: &Context,
 ) -> anyhow::Result<BTreeMap<u32, Option<f64>>> {
-    let graph = GraphBuild::new(arguments, collection, targets, context)?;
+    let mut graph = GraphBuild::new(arguments, collection, targets, context)?;
+    graph.source_fetcher = Some(source_fetcher);
     let results = graph.run_graph(true, |build| {
         match graph
             .store

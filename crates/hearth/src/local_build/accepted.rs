@@ -4,8 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::Context as _;
-use hearth_collection::{Collection, Difference};
-use hearth_core::{ActionId, ChannelName, Content, OutputName, OutputRef, resolve_action};
+use hearth_client::ClientError;
+use hearth_collection::Collection;
+use hearth_core::{
+    ActionId, ChannelName, Content, OutputName, OutputRef, Platform, resolve_action,
+};
+use hearth_evidence::{SearchRequest, search_packages};
 use hearth_transfer::Fetcher;
 use hearth_verify::{Query, VerifiedGraph};
 
@@ -35,19 +39,25 @@ impl AcceptedOutputs {
         let (charter, state) = (tokio::time::timeout(LOG_TIMEOUT, network.fetch_heads()).await)
             .context("the log does not answer")??;
         let channel = network.select_channel(channel, &charter, context)?;
-        let Some((_, release)) = state.releases.get(&channel) else {
-            return Ok(None);
-        };
-        let comparable = collection.to_domain(release.body.domain.unwrap_or_default())?;
-        let difference = Difference::fetch(&network.log, &comparable, release.body.root).await?;
-        let new_names: BTreeSet<_> = (difference.added.iter().chain(&difference.changed))
-            .map(|index| &comparable.get_graph().get_package(*index).recipe.name)
-            .collect();
-        outputs.retain(|output| !new_names.contains(&output.package));
-        if outputs.is_empty() {
+        if !state.releases.contains_key(&channel) {
             return Ok(None);
         }
         let client = arguments.open_client(context, Some(channel.clone()), None)?;
+        // The listing only keeps new packages out of the query, so it need not be verified.
+        let request = SearchRequest {
+            channel: channel.clone(),
+            release_sequence: None,
+            platform: Platform::get_host(),
+            text: String::new(),
+        };
+        let listing = search_packages(client.get_http(), &client.list_evidence_sources()?, request)
+            .await
+            .map_err(|error| convert_client_error(ClientError::Evidence(error)))?;
+        let names = BTreeSet::from_iter(listing.iter().map(|summary| &summary.name));
+        outputs.retain(|output| names.contains(&output.package));
+        if outputs.is_empty() {
+            return Ok(None);
+        }
         let query = Query {
             roots: outputs,
             ..Query::new(channel, [])

@@ -1,6 +1,6 @@
 //! Builds packages of a collection in parallel, after their dependencies.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::num::NonZeroUsize;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Instant;
@@ -9,11 +9,12 @@ use anyhow::{Context as _, anyhow};
 use hearth_api::scheduler::{Build, LocalBuild};
 use hearth_collection::Collection;
 use hearth_core::{
-    ActionId, ActionSpec, ChannelName, ClosureId, ClosureNode, Content, Job, Level, OutputName,
-    OutputRef, Outputs, SealParameters,
+    ActionId, ActionSpec, BlobRef, ChannelName, ClosureId, ClosureNode, Content, Job, Level,
+    OutputName, OutputRef, Outputs, SealParameters,
 };
 use hearth_executor::{LocalStore, Plan, create_task};
 use hearth_io::{CancellationToken, WithHint};
+use hearth_transfer::Fetcher;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
@@ -83,6 +84,9 @@ pub(crate) struct GraphBuild<'a> {
     /// The outputs on which one of `indexes` depends.
     used_outputs: BTreeSet<OutputRef>,
     pub(crate) store: LocalStore,
+    /// Supplies the sources that the collection took from a release.
+    pub(crate) source_fetcher: Option<Fetcher>,
+    sources: HashSet<BlobRef>,
     resolution: Mutex<Resolution>,
     /// Fetched when the first dependency is missing from the store.
     accepted: OnceLock<Option<AcceptedOutputs>>,
@@ -99,10 +103,11 @@ impl<'a> GraphBuild<'a> {
         context: &'a Context,
     ) -> anyhow::Result<Self> {
         let indexes = collection.get_graph().list_build_graph(targets);
-        let mut used_outputs = BTreeSet::new();
+        let (mut used_outputs, mut sources) = (BTreeSet::new(), HashSet::new());
         for &index in &indexes {
             let recipe = &collection.get_graph().get_package(index).recipe;
             check_platform(recipe)?;
+            sources.extend(recipe.list_sources());
             used_outputs.extend(recipe.dependencies.keys().cloned());
         }
         Ok(Self {
@@ -113,6 +118,8 @@ impl<'a> GraphBuild<'a> {
             indexes,
             used_outputs,
             store: open_local_store(context)?,
+            source_fetcher: None,
+            sources,
             resolution: Mutex::default(),
             accepted: OnceLock::new(),
             runtime: Handle::current(),
@@ -334,6 +341,14 @@ impl<'a> GraphBuild<'a> {
                 Some(source) => self.store.insert_content(blob, source.get_content())?,
                 None => other_blobs.push(blob),
             }
+        }
+        if let Some(fetcher) = &self.source_fetcher {
+            let sources =
+                Vec::from_iter(other_blobs.extract_if(.., |blob| self.sources.contains(blob)));
+            (self
+                .runtime
+                .block_on(self.store.fetch_trees(fetcher, &sources)))
+            .with_exit_status(ExitStatus::Unavailable)?;
         }
         if let Some(Some(accepted)) = self.accepted.get() {
             (self

@@ -319,3 +319,19 @@ fn build_succeeds_with_an_absent_trust_file() {
     let text = workspace.run("build recipes program --trust-file absent.toml");
     assert!(text.contains("built in"), "{text}");
 }
+
+#[test]
+fn strict_publication_fails_with_a_failed_package() {
+    let network = TestNetwork::start();
+    write_root(&network);
+    network.publish(&[
+        ROOT_RECIPE.to_owned(),
+        format_command("broken", "", "exit 1", ""),
+    ]);
+    let (exit_code, text) =
+        run_failing(&network, "publish recipes --channel stable --wait --strict");
+    assert!(
+        exit_code == 3 && text.contains("1 package of stable release 1 cannot"),
+        "{text}"
+    );
+}

@@ -1,5 +1,8 @@
 //! The maintainers' commands.
 
+use std::io::{BufRead, BufReader, Write};
+use std::sync::mpsc;
+
 use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_recipes};
 
 #[test]
@@ -123,4 +126,94 @@ fn source_with_a_dead_url_comes_from_the_network() {
         transcript.contains("cannot download the source"),
         "{transcript}"
     );
+}
+
+/// Three files, each with its name as content, and their SHA-256.
+const FILES: [(&str, &str); 3] = [
+    (
+        "a",
+        "ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bb",
+    ),
+    (
+        "b",
+        "3e23e8160039594a33894f6564e1b1348bbd7a0088d42c4acb73eeaed59c009d",
+    ),
+    (
+        "c",
+        "2e7d2c03a9507ae265ecf5b5356885a53393a2029d241394997265a1a25aefc6",
+    ),
+];
+
+/// Answers each request with its path. Returns the URL, and a receiver of the paths.
+fn serve_paths() -> (String, mpsc::Receiver<String>) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let name = head[0].split(['/', ' ']).nth(2).unwrap();
+            sender.send(name.to_owned()).unwrap();
+            write!(stream, "HTTP/1.0 200 OK\r\n\r\n{name}").unwrap();
+        }
+    });
+    (url, receiver)
+}
+
+#[test]
+fn commands_download_only_the_sources_that_they_need() {
+    let (network, (url, requests)) = (TestNetwork::start(), serve_paths());
+    let format_import = |name, (file, sha256)| {
+        format!(
+            "[[package]]\nname = '{name}'\nimport = {{ url = '{url}/{file}', sha256 = '{sha256}' }}\n"
+        )
+    };
+    let write_recipes = |version, second_file| {
+        let recipes = [
+            format_import("first", FILES[0]),
+            format_import("second", second_file),
+            format_recipe("tool", version, &["first"], ""),
+        ];
+        network.write_file("recipes/all.toml", recipes.concat());
+    };
+    let run_uncached = |line: &str, expected_downloads: &str| {
+        hearth_io::remove_tree(&network.get_path("home/cache")).unwrap();
+        let report = network.run_json(line);
+        assert_eq!(
+            String::from_iter(requests.try_iter()),
+            expected_downloads,
+            "{line}"
+        );
+        report
+    };
+    let publish = |names: &str, expected_downloads| {
+        run_uncached(
+            &format!("publish recipes {names} --channel stable --wait --strict"),
+            expected_downloads,
+        )
+    };
+    write_recipes("1", FILES[1]);
+    run_uncached("build recipes tool", "a");
+    assert_eq!(publish("tool", "a")["package_count"], 2);
+    assert_eq!(publish("second", "b")["package_count"], 3);
+    assert_eq!(publish("", "")["is_new"], false);
+
+    write_recipes("2", FILES[1]);
+    let report = run_uncached("review recipes --no-fetch", "");
+    assert_eq!(report["results"], serde_json::json!({"built": ["tool"]}));
+    write_recipes("2", FILES[2]);
+    for (names, expected_downloads, expected) in
+        [("tool", "", &["tool"][..]), ("", "c", &["second", "tool"])]
+    {
+        let report = run_uncached(
+            &format!("review recipes {names} --no-build"),
+            expected_downloads,
+        );
+        let mut changed: Vec<String> = serde_json::from_value(report["changed"].clone()).unwrap();
+        changed.sort();
+        assert_eq!(changed, expected);
+        assert_eq!(report["removed"], serde_json::json!([]));
+    }
+    assert_eq!(publish("tool", "")["uploaded_recipe_count"], 1);
 }

@@ -1,0 +1,63 @@
+//! Values whose likely mistakes would otherwise give a valid recipe with another meaning.
+
+use bytesize::ByteSize;
+use serde::Deserialize;
+
+/// A smaller number without a unit was meant as mebibytes or gibibytes.
+const MIN_UNITLESS_BYTES: u64 = 1 << 20;
+
+/// A number of bytes.
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub(super) struct Size(pub(super) u64);
+
+impl TryFrom<toml::Value> for Size {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        let text = value
+            .as_str()
+            .map_or_else(|| value.to_string(), |text| text.trim().to_owned());
+        match text.parse() {
+            Ok(ByteSize(..MIN_UNITLESS_BYTES)) | Err(_)
+                if text.parse::<f64>().is_ok_and(|number| number > 0.0) =>
+            {
+                Err(format!(
+                    "the size {text} has no unit: write \"{text} GiB\" or \"{text} MiB\""
+                ))
+            }
+            Ok(ByteSize(byte_count)) => Ok(Self(byte_count)),
+            Err(_) => Err(format!(
+                "invalid size {value}: expected a number and a unit, such as \"8 GiB\""
+            )),
+        }
+    }
+}
+
+/// A literal path below `$out`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(try_from = "String")]
+pub(super) struct OutputPath(pub(super) String);
+
+impl TryFrom<String> for OutputPath {
+    type Error = String;
+
+    fn try_from(path: String) -> Result<Self, String> {
+        let has_pair = |[open, close]: [char; 2]| path.contains(open) && path.contains(close);
+        if path.contains(['*', '?'])
+            || has_pair(['[', ']'])
+            || has_pair(['{', '}'])
+            || path.starts_with('$')
+        {
+            return Err(format!(
+                "the output path {path:?} is not expanded: name each file or directory, relative to $out"
+            ));
+        }
+        if path.contains('\\') || path.trim() != path {
+            return Err(format!(
+                "the output path {path:?} has a backslash, or white space at one end"
+            ));
+        }
+        Ok(Self(path))
+    }
+}

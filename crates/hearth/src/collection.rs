@@ -1,0 +1,92 @@
+//! Loads a directory of recipes for `build`, `review` and `publish`.
+
+use std::path::Path;
+
+use anyhow::anyhow;
+use hearth_api::log::LogState;
+use hearth_collection::{Collection, CollectionDraft, DownloadProgress, Selection};
+use hearth_core::{ChannelName, Charter, Format, PackageName, TrustDomain};
+use indicatif::DecimalBytes;
+use parking_lot::Mutex;
+
+use crate::context::Context;
+use crate::exit::ExitStatus;
+use crate::network::{Network, convert_log_error};
+
+pub(crate) fn load_draft(
+    directory: &Path,
+    selection: &Selection,
+    domain: TrustDomain,
+    context: &Context,
+) -> anyhow::Result<CollectionDraft> {
+    let cache_directory = context.get_directories()?.cache;
+    Ok(CollectionDraft::load(
+        directory,
+        &cache_directory,
+        selection,
+        domain,
+    )?)
+}
+
+/// `network` supplies the sources that their URLs do not serve.
+pub(crate) async fn download_sources(
+    draft: CollectionDraft,
+    network: Option<&Network>,
+    context: &Context,
+) -> anyhow::Result<Collection> {
+    let bar = Mutex::new(context.create_progress_bar());
+    let report_progress = |progress: DownloadProgress| {
+        let DownloadProgress {
+            finished_count,
+            total_count,
+            received_bytes,
+        } = progress;
+        let message = format!(
+            "Downloaded {finished_count} of {total_count} sources, {}",
+            DecimalBytes(received_bytes)
+        );
+        bar.lock().update(finished_count, total_count, &message);
+    };
+    Ok(draft
+        .finish(network.map(|each| &each.genesis), &report_progress)
+        .await?)
+}
+
+/// Returns the next release of `channel`: all of `directory`, or else its latest release with the
+/// packages `names` and their dependencies replaced.
+pub(crate) async fn load_next_release(
+    directory: &Path,
+    names: &[PackageName],
+    network: &Network,
+    (charter, state): (&Charter, &LogState),
+    channel: &ChannelName,
+    context: &Context,
+) -> anyhow::Result<Collection> {
+    let selection = Selection {
+        names: names.to_vec(),
+        platform: None,
+    };
+    let domain = state.derive_domains(&network.genesis).get_domain(channel);
+    let mut draft = load_draft(directory, &selection, domain.unwrap_or_default(), context)?;
+    if let Some((_, release)) = state.releases.get(channel) {
+        // One replica supplied the release, and the publisher is about to sign a part of it.
+        let is_usable = release.body.channel == *channel
+            && release.body.format != Format::V1
+            && charter.is_publisher(channel, &release.signer)
+            && release
+                .verify(&network.genesis.compute_network_id())
+                .is_ok();
+        if is_usable {
+            (draft
+                .apply_release(&network.log, release.body.root, !names.is_empty())
+                .await)
+                .map_err(convert_log_error)?;
+        } else if !names.is_empty() {
+            let error = anyhow!(
+                "the latest release of {channel} has format version 1 or no signature of a current publisher, so its packages cannot be kept"
+            );
+            return Err(ExitStatus::Refused.wrap_with_hint(error, "omit the package names once"));
+        }
+    }
+    download_sources(draft, Some(network), context).await
+}
