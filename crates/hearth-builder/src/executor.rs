@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use hearth_core::{Outcome, Resources};
-use hearth_executor::{DerivedCache, Execution, JobOutcome, Options, Plan};
+use hearth_core::{BlobRef, Job, Outcome, Resources};
+use hearth_executor::{DerivedCache, Execution, JobOutcome, Options, Plan, VerifiedTree};
 use hearth_io::{CancellationToken, remove_tree};
 use hearth_sandbox::{Console, Limits};
 use hearth_transfer::run_blocking;
@@ -27,7 +27,8 @@ struct Machine {
 struct FetchedRun {
     machine: Arc<Machine>,
     plan: Plan,
-    inputs: Vec<Arc<CachedInput>>,
+    trees: HashMap<BlobRef, VerifiedTree>,
+    _inputs: Vec<Arc<CachedInput>>,
     cancel: CancellationToken,
     _reservation: Reservation,
 }
@@ -70,13 +71,19 @@ impl HostExecutor {
         let (machine, task) = (self.0.clone(), run.assignment.task.clone());
         let plan = run_blocking(move || Plan::new(&task, &machine.derived)).await?;
         let inputs = self.0.inputs.fetch_inputs(run, plan.list_blobs()).await?;
+        let mut trees = HashMap::new();
+        for (blob, input) in plan.list_blobs().into_iter().zip(&inputs) {
+            let tree = input.get_tree().await;
+            trees.insert(blob, tree.ok_or(RunError::InputUnavailable(blob.id))?);
+        }
         let machine = self.0.clone();
         run_blocking(move || machine.inputs.evict_inputs()).await?;
         Ok(Arc::new(FetchedRun {
             _reservation: self.0.resources.reserve_resources(plan.get_needs()).await?,
             machine: self.0.clone(),
             plan,
-            inputs,
+            trees,
+            _inputs: inputs,
             cancel: run.cancel.clone(),
         }))
     }
@@ -88,11 +95,9 @@ impl FetchedRun {
         step: impl FnOnce(Execution<'_>) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
         run_blocking(move || {
-            let paths = self.inputs.iter().map(|input| input.path.clone());
-            let trees: HashMap<_, _> = self.plan.list_blobs().into_iter().zip(paths).collect();
             step(Execution {
                 plan: &self.plan,
-                trees: &trees,
+                trees: &self.trees,
                 cache: &self.machine.derived,
                 failure_directory: None,
                 options: Options {
@@ -106,6 +111,14 @@ impl FetchedRun {
     }
 }
 
+/// Whether the sandbox sees each signal that the job receives. Otherwise a program outside may have
+/// caused a failure, which is therefore signed only if it repeats.
+fn is_supervised(run: &Run) -> bool {
+    let build = &run.assignment.task.build;
+    !matches!(&build.recipe.job, Job::Command(job)
+        if job.profile.to_level(build.level).get_seal_parameters().is_none())
+}
+
 impl Executor for HostExecutor {
     async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
         let prepare = async {
@@ -114,36 +127,41 @@ impl Executor for HostExecutor {
                 .clone()
                 .run_step(|execution| execution.prepare_job())
                 .await?;
-            Ok::<_, RunError>((fetched, job))
+            Ok::<_, RunError>((fetched, Arc::new(job)))
         };
         let (fetched, job) = run.run_fetch_phase(prepare).await?;
-        Ok(
-            match fetched
-                .run_step(move |execution| execution.run_job(&job))
-                .await?
-            {
-                JobOutcome::Success { trees, log } => {
-                    if let Some(log) = log {
-                        run.publisher.start_uploading_log(run.action, log);
-                    }
-                    BuildResult {
-                        outcome: Outcome::Success {
-                            outputs: trees.get_outputs(),
-                        },
-                        contents: (trees.0.into_iter())
-                            .map(|(_, blob, tree)| (blob, Content::Path(tree.into_path())))
-                            .collect(),
-                    }
+        let run_job = || {
+            let job = job.clone();
+            (fetched.clone()).run_step(move |execution| execution.run_job(&job))
+        };
+        let mut outcome = run_job().await?;
+        if matches!(outcome, JobOutcome::Failure { .. }) && !is_supervised(run) {
+            // The second attempt gets the whole timeout.
+            run.run_fetch_phase(async {}).await;
+            outcome = run_job().await?;
+        }
+        Ok(match outcome {
+            JobOutcome::Success { trees, log } => {
+                if let Some(log) = log {
+                    run.publisher.start_uploading_log(run.action, log);
                 }
-                // The log holds every source, and mirrors copy it from there.
-                JobOutcome::Import(source) => BuildResult {
+                BuildResult {
                     outcome: Outcome::Success {
-                        outputs: source.into(),
+                        outputs: trees.get_outputs(),
                     },
-                    contents: Vec::new(),
+                    contents: (trees.0.into_iter())
+                        .map(|(_, blob, tree)| (blob, Content::Path(tree.into_path())))
+                        .collect(),
+                }
+            }
+            // The log holds every source, and mirrors copy it from there.
+            JobOutcome::Import(source) => BuildResult {
+                outcome: Outcome::Success {
+                    outputs: source.into(),
                 },
-                JobOutcome::Failure { log } => BuildResult::from_failure_log(log),
+                contents: Vec::new(),
             },
-        )
+            JobOutcome::Failure { log } => BuildResult::from_failure_log(log),
+        })
     }
 }

@@ -5,16 +5,17 @@
 use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt};
 use hearth_core::{BlobRef, OutputRef};
+use hearth_executor::VerifiedTree;
 use hearth_io::fs::ignore_not_found;
 use hearth_io::{SizedLru, remove_tree};
 use hearth_sandbox::normalize_tree;
 use hearth_transfer::{DeltaBase, Destination, Fetcher, run_blocking};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use crate::{Run, RunError};
 
@@ -28,9 +29,16 @@ const NAME_EXTENSION: &str = "name";
 pub struct CachedInput {
     pub path: PathBuf,
     blob: BlobRef,
-    /// Set once this process has checked the tree. Trees are not synced, so one from an earlier
-    /// process may be damaged.
-    is_verified: OnceCell<()>,
+    is_fetched: AtomicBool,
+    /// The latest verification by this process. It is locked while the tree is checked or replaced.
+    verified: tokio::sync::Mutex<Option<VerifiedTree>>,
+}
+
+impl CachedInput {
+    /// Returns `None` if the tree has been found damaged since it was fetched.
+    pub(crate) async fn get_tree(&self) -> Option<VerifiedTree> {
+        self.verified.lock().await.clone()
+    }
 }
 
 #[derive(Debug)]
@@ -115,7 +123,7 @@ impl InputCache {
             .filter_map(|(name, base)| Some((base.upgrade()?.blob, name.clone())))
             .collect();
         (inputs.list_values())
-            .filter(|input| input.is_verified.initialized())
+            .filter(|input| input.is_fetched.load(Relaxed))
             .map(|input| (input.blob, names.remove(&input.blob)))
             .collect()
     }
@@ -124,7 +132,7 @@ impl InputCache {
     pub fn restore_inputs(&self, inputs: Vec<(BlobRef, Option<OutputRef>)>) {
         for (blob, name) in inputs {
             let input = self.pin_input(blob);
-            let _ = input.is_verified.set(());
+            input.is_fetched.store(true, Relaxed);
             if let Some(name) = name {
                 self.record_base(name, &input);
             }
@@ -179,7 +187,8 @@ impl InputCache {
             let input = Arc::new(CachedInput {
                 path: self.directory.join(format!("{}-{}", blob.id, blob.size)),
                 blob,
-                is_verified: OnceCell::new(),
+                is_fetched: AtomicBool::new(false),
+                verified: Default::default(),
             });
             inputs.insert(blob, input.clone(), blob.size);
             input
@@ -195,7 +204,15 @@ impl InputCache {
         name: Option<OutputRef>,
     ) -> Result<Arc<CachedInput>, RunError> {
         let input = self.pin_input(blob);
-        let fill_input = || async {
+        let mut verified = input.verified.lock().await;
+        let (path, previous) = (input.path.clone(), verified.clone());
+        let is_present = if self.is_deduplicated {
+            input.is_fetched.load(Relaxed)
+        } else {
+            *verified = run_blocking(move || VerifiedTree::verify(&path, blob, previous)).await;
+            verified.is_some()
+        };
+        if !is_present {
             let pinned_base = name.as_ref().and_then(|name| self.pin_base(name));
             let base =
                 (pinned_base.as_ref().filter(|base| base.blob != blob)).map(|base| DeltaBase {
@@ -203,12 +220,16 @@ impl InputCache {
                     path: base.path.clone(),
                 });
             self.fill_tree(fetcher, blob, base, &input.path).await?;
-            if let Some(name) = name {
-                self.record_base(name, &input);
+            if !self.is_deduplicated {
+                let path = input.path.clone();
+                *verified = Some(run_blocking(move || VerifiedTree::new(path)).await?);
             }
-            Ok::<_, RunError>(())
-        };
-        input.is_verified.get_or_try_init(fill_input).await?;
+        }
+        let was_fetched = input.is_fetched.swap(true, Relaxed);
+        drop(verified);
+        if let Some(name) = name.filter(|_| !was_fetched) {
+            self.record_base(name, &input);
+        }
         Ok(input)
     }
 
@@ -226,17 +247,10 @@ impl InputCache {
                 .fetch_with_base(blob, Destination::Discard, base)
                 .await?);
         }
-        let existing = path.to_owned();
-        let is_intact = run_blocking(move || {
-            hearth_blob::hash_path(&existing).is_ok_and(|found| found == blob)
-                && normalize_tree(&existing).is_ok()
-        });
-        if !self.is_deduplicated && is_intact.await {
-            return Ok(());
-        }
         let temporary = tempfile::tempdir_in(&self.scratch_directory)?;
         if !self.is_deduplicated {
             ignore_not_found(fs_err::rename(path, temporary.path().join("damaged")))?;
+            fs_err::create_dir_all(&self.directory)?;
         }
         let download = temporary.path().join("download");
         let destination = Destination::Path(download.clone());
@@ -308,6 +322,14 @@ mod tests {
         fs_err::write(&first_path, "fir5t").unwrap();
         let cache = open_cache();
         let pinned = cache.fetch_input(&fetcher, first, None).await.unwrap();
+        assert_eq!(fs_err::read_to_string(&pinned.path).unwrap(), "first");
+        let tree = pinned.get_tree().await.unwrap();
+        cache.fetch_input(&fetcher, first, None).await.unwrap();
+        assert_eq!(pinned.get_tree().await.as_ref(), Some(&tree));
+        fs_err::remove_file(&first_path).unwrap();
+        fs_err::write(&first_path, "fir5t").unwrap();
+        cache.fetch_input(&fetcher, first, None).await.unwrap();
+        assert!(tree.check_unchanged().is_err());
         let second_path = cache
             .fetch_input(&fetcher, second, None)
             .await

@@ -19,7 +19,7 @@ pub trait Executor: Send + Sync + 'static {
     fn execute(&self, run: &Run) -> impl Future<Output = Result<BuildResult, RunError>> + Send;
 }
 
-/// Why a run has no outcome. None of these is recorded in the log.
+/// Why an executor has no result.
 #[derive(Debug, thiserror::Error)]
 pub enum RunError {
     #[error("input {0} is unavailable")]
@@ -27,6 +27,9 @@ pub enum RunError {
     /// The run would fail in the same way again on this machine.
     #[error("{0}")]
     LimitExceeded(String),
+    /// The action names an input that no machine can unpack. This one is signed, as a failure.
+    #[error("input {0} is invalid: {1}")]
+    InvalidInput(BlobId, String),
     #[error("{0:#}")]
     Host(anyhow::Error),
 }
@@ -44,6 +47,10 @@ impl From<FetchError> for RunError {
     fn from(error: FetchError) -> Self {
         match error {
             FetchError::Unavailable { blob, .. } => Self::InputUnavailable(blob.id),
+            FetchError::Destination {
+                blob,
+                source: hearth_blob::BlobError::InvalidNar(reason),
+            } => Self::InvalidInput(blob.id, reason),
             other => Self::Host(other.into()),
         }
     }
@@ -153,6 +160,12 @@ impl Run {
                 Err(RunError::LimitExceeded(format!("the build exceeded its timeout of {timeout:?}")))
             }
         };
+        let result = result.or_else(|error| match error {
+            RunError::InvalidInput(..) => Ok(BuildResult::from_failure_log(
+                format!("hearth: {error}\n").into(),
+            )),
+            error => Err(error),
+        });
         match result {
             Ok(build_result) => {
                 let outcome = build_result.outcome.clone();

@@ -8,33 +8,35 @@
 //! ```
 //!
 //! A shared lock on an entry's manifest keeps it from being removed. An entry need not be synced, so each
-//! process hashes an entry before its first use.
+//! process hashes an entry before its first use, and again whenever its metadata has changed.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use hearth_blob::hash_path;
 use hearth_core::{OutputName, Outputs};
 use hearth_io::CancellationToken;
 use hearth_io::fs::ignore_not_found;
 use hearth_sandbox::{HostError, normalize_tree};
 use parking_lot::Mutex;
 
-use crate::{OutputTrees, TemporaryTree};
+use crate::{OutputTrees, TemporaryTree, VerifiedTree};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct DerivedKey(pub [u8; 32]);
 
+type VerifiedTrees = BTreeMap<OutputName, VerifiedTree>;
+
 /// An entry of the cache. It is not evicted while this value exists.
 #[derive(Debug)]
 pub struct DerivedTrees {
     pub outputs: Outputs,
+    pub(crate) trees: VerifiedTrees,
     directory: PathBuf,
     _manifest: File,
 }
@@ -58,7 +60,7 @@ impl DerivedTrees {
 
     /// Returns `None` for an empty output.
     pub fn get_path(&self, name: &OutputName) -> Option<PathBuf> {
-        (self.outputs.contains_key(name)).then(|| self.directory.join("trees").join(name.as_str()))
+        Some(self.trees.get(name)?.get_path().to_owned())
     }
 }
 
@@ -67,7 +69,7 @@ pub struct DerivedCache {
     directory: PathBuf,
     pub(crate) scratch_directory: PathBuf,
     max_bytes: u64,
-    verified_entries: Mutex<HashSet<(PathBuf, Outputs)>>,
+    verified_entries: Mutex<HashMap<PathBuf, (Outputs, VerifiedTrees)>>,
 }
 
 impl DerivedCache {
@@ -105,22 +107,19 @@ impl DerivedCache {
         let Some(outputs) = read_manifest(&directory) else {
             return self.remove_entry(&directory).map(|()| None);
         };
-        let entry = (directory.clone(), outputs.clone());
-        if !self.verified_entries.lock().contains(&entry) {
-            for (name, blob) in outputs.iter() {
-                let path = directory.join("trees").join(name.as_str());
-                if !hash_path(&path).is_ok_and(|found| found == *blob) {
-                    return self.remove_entry(&directory).map(|()| None);
-                }
-                normalize_tree(&path)?;
-            }
-            self.verified_entries.lock().insert(entry);
+        let previous = self.verified_entries.lock().get(&directory).cloned();
+        let (_, mut previous_trees) =
+            (previous.filter(|(known, _)| *known == outputs)).unwrap_or_default();
+        let verify_tree = |(name, blob): (&OutputName, _)| {
+            let path = directory.join("trees").join(name.as_str());
+            let tree = VerifiedTree::verify(&path, blob, previous_trees.remove(name))?;
+            Some((name.clone(), tree))
+        };
+        let trees = outputs.iter().map(|(name, blob)| (name, *blob));
+        match trees.map(verify_tree).collect() {
+            Some(trees) => Ok(Some(self.record_entry(directory, outputs, trees, manifest))),
+            None => self.remove_entry(&directory).map(|()| None),
         }
-        Ok(Some(DerivedTrees {
-            outputs,
-            directory,
-            _manifest: manifest,
-        }))
     }
 
     /// Returns the entry, after calling `build` if it is absent. Concurrent calls share one build.
@@ -168,16 +167,30 @@ impl DerivedCache {
         manifest.lock_shared()?;
         // A crash can leave an entry without a manifest.
         self.remove_entry(&directory)?;
-        self.verified_entries
-            .lock()
-            .insert((directory.clone(), outputs.clone()));
         fs_err::rename(&*staging, &directory)?;
+        let create_tree = |name: &OutputName| {
+            let tree = VerifiedTree::new(directory.join("trees").join(name.as_str()))?;
+            Ok((name.clone(), tree))
+        };
+        let trees = outputs.keys().map(create_tree).collect::<io::Result<_>>()?;
         self.evict_entries()?;
-        Ok(DerivedTrees {
+        Ok(self.record_entry(directory, outputs, trees, manifest))
+    }
+
+    fn record_entry(
+        &self,
+        directory: PathBuf,
+        outputs: Outputs,
+        trees: VerifiedTrees,
+        manifest: File,
+    ) -> DerivedTrees {
+        (self.verified_entries.lock()).insert(directory.clone(), (outputs.clone(), trees.clone()));
+        DerivedTrees {
             outputs,
+            trees,
             directory,
             _manifest: manifest,
-        })
+        }
     }
 
     pub(crate) fn remove_trees(&self, trees: DerivedTrees) -> io::Result<()> {
@@ -203,9 +216,7 @@ impl DerivedCache {
     }
 
     fn remove_entry(&self, directory: &Path) -> io::Result<()> {
-        self.verified_entries
-            .lock()
-            .retain(|(path, _)| path != directory);
+        self.verified_entries.lock().remove(directory);
         let trash = TemporaryTree::new(&self.scratch_directory);
         ignore_not_found(fs_err::rename(directory, &*trash)).map(drop)
     }

@@ -1,18 +1,20 @@
 //! Carries out a plan whose blobs are present. Every function here blocks.
 
 use std::collections::{BTreeMap, HashMap};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context as _, anyhow};
 use hearth_blob::BlobError;
 use hearth_core::{BlobRef, CommandJob, Content, Job, OutputName, Recipe};
 use hearth_io::CancellationToken;
-use hearth_sandbox::{Build, Console, Input, Limits, Mount, Outcome, Target, run_build};
+use hearth_sandbox::{Build, Console, HostError, Input, Limits, Mount, Outcome, Target, run_build};
 
 use crate::outputs::split_tree;
 use crate::plan::LocalCopy;
 use crate::resolve::{Mounts, ResolvedBuild};
-use crate::{DerivedCache, DerivedTrees, OutputTrees, Plan, TemporaryTree, synthetic};
+use crate::{
+    DerivedCache, DerivedTrees, OutputTrees, Plan, TemporaryTree, VerifiedTree, synthetic,
+};
 
 /// How often a local input is built in order to reproduce its bound siblings.
 const MAX_LOCAL_ATTEMPTS: u32 = 3;
@@ -41,8 +43,8 @@ pub enum JobOutcome {
 
 pub struct Execution<'a> {
     pub plan: &'a Plan,
-    /// The normalized tree of each of [`Plan::list_blobs`].
-    pub trees: &'a HashMap<BlobRef, PathBuf>,
+    /// The tree of each of [`Plan::list_blobs`].
+    pub trees: &'a HashMap<BlobRef, VerifiedTree>,
     pub cache: &'a DerivedCache,
     pub options: Options<'a>,
     /// If set, the scratch directory of a failed script replaces this one.
@@ -54,10 +56,19 @@ pub struct PreparedJob(Result<MountedInputs, Vec<u8>>);
 
 struct MountedInputs {
     inputs: Vec<Input>,
+    /// The downloaded trees among `inputs`.
+    trees: Vec<VerifiedTree>,
+    /// The others.
     pins: Vec<DerivedTrees>,
 }
 
 impl MountedInputs {
+    /// Voids a run that may have read other bytes than its action names. Call it after the run.
+    fn check_unchanged(&self) -> Result<(), HostError> {
+        let derived_trees = self.pins.iter().flat_map(|pin| pin.trees.values());
+        (self.trees.iter().chain(derived_trees)).try_for_each(VerifiedTree::check_unchanged)
+    }
+
     fn replace_root(&mut self, job: &CommandJob, root: Option<DerivedTrees>) {
         let input = self
             .inputs
@@ -164,6 +175,7 @@ impl Execution<'_> {
         for (name, blob) in source.outputs.iter() {
             let tree = TemporaryTree::new(&self.cache.scratch_directory);
             copy_tree(&source.get_path(name).unwrap_or_default(), &tree)?;
+            source.trees[name].check_unchanged()?;
             trees.push((name.clone(), *blob, tree));
         }
         Ok(OutputTrees(trees))
@@ -172,6 +184,7 @@ impl Execution<'_> {
     fn prepare_inputs(&self, build: &ResolvedBuild) -> anyhow::Result<PreparedJob> {
         let mut inputs = self.mount_packages(&build.mounts)?;
         if let Job::Command(job) = &build.recipe.job {
+            (inputs.trees).extend(job.sources.values().map(|blob| self.trees[blob].clone()));
             match self.compose_root(build, job)? {
                 Ok(root) => inputs.replace_root(job, root),
                 Err(log) => return Ok(PreparedJob(Err(log))),
@@ -181,7 +194,7 @@ impl Execution<'_> {
     }
 
     fn mount_packages(&self, mounts: &Mounts) -> anyhow::Result<MountedInputs> {
-        let (mut inputs, mut pins) = (Vec::new(), Vec::new());
+        let (mut inputs, mut trees, mut pins) = (Vec::new(), Vec::new(), Vec::new());
         for (name, package) in mounts {
             let find_copy = |action| {
                 let copy = LocalCopy {
@@ -192,6 +205,12 @@ impl Execution<'_> {
                     .with_context(|| format!("the local copy of {name} is damaged"))
             };
             let copy = package.find_local_action().map(find_copy).transpose()?;
+            let blobs = package.outputs.values().filter_map(Content::get_blob);
+            for blob in blobs.filter(|_| copy.is_none()) {
+                // The plan omits the inputs of a root that was cached.
+                let tree = self.trees.get(&blob);
+                trees.push(tree.context("the cached root is damaged")?.clone());
+            }
             // All outputs come from the copy, so that those of two runs are never mixed.
             let list_trees = |is_runtime: bool| {
                 (package.outputs.iter())
@@ -200,7 +219,7 @@ impl Execution<'_> {
                     })
                     .filter_map(|(output, content)| match &copy {
                         Some(copy) => copy.get_path(output),
-                        None => Some(self.trees[&content.get_blob()?].clone()),
+                        None => Some(self.trees[&content.get_blob()?].get_path().to_owned()),
                     })
             };
             inputs.push(Input {
@@ -211,7 +230,11 @@ impl Execution<'_> {
             });
             pins.extend(copy);
         }
-        Ok(MountedInputs { inputs, pins })
+        Ok(MountedInputs {
+            inputs,
+            trees,
+            pins,
+        })
     }
 
     /// Runs the root scripts after the last one whose result is cached. The inner error is a log.
@@ -246,7 +269,9 @@ impl Execution<'_> {
                     cancel: self.options.cancel,
                     console: self.get_background_console(),
                 };
-                Ok(self.run_command(&build, None)?.map(|(trees, _)| trees))
+                let result = self.run_command(&build, None)?;
+                mounted.check_unchanged()?;
+                Ok(result.map(|(trees, _)| trees))
             };
             root = match self
                 .cache
@@ -265,14 +290,30 @@ impl Execution<'_> {
         job: &PreparedJob,
         console: Console<'_>,
     ) -> anyhow::Result<JobOutcome> {
-        let (recipe, scratch_directory) = (&*build.recipe, &self.cache.scratch_directory);
-        let inputs = match &job.0 {
-            Ok(mounted) => &mounted.inputs,
+        let mounted = match &job.0 {
+            Ok(mounted) => mounted,
             Err(log) => return Ok(JobOutcome::Failure { log: log.clone() }),
         };
+        let outcome = self.run_recipe(build, &mounted.inputs, console)?;
+        mounted.check_unchanged()?;
+        Ok(outcome)
+    }
+
+    fn run_recipe(
+        &self,
+        build: &ResolvedBuild,
+        inputs: &[Input],
+        console: Console<'_>,
+    ) -> anyhow::Result<JobOutcome> {
+        let (recipe, scratch_directory) = (&*build.recipe, &self.cache.scratch_directory);
         let job = match &recipe.job {
             Job::Command(job) => job,
             Job::Import(source) => return Ok(JobOutcome::Import(*source)),
+            Job::Synthetic(job) if job.output_bytes > synthetic::MAX_OUTPUT_BYTES => {
+                let (size, limit) = (job.output_bytes, synthetic::MAX_OUTPUT_BYTES);
+                let log = format!("hearth: output_bytes is {size}, and the limit is {limit}\n");
+                return Ok(JobOutcome::Failure { log: log.into() });
+            }
             Job::Synthetic(job) => {
                 let mut trees = Vec::new();
                 for (name, nar) in
@@ -291,7 +332,7 @@ impl Execution<'_> {
         let sources: Vec<_> = (job.sources.iter())
             .map(|(name, blob)| Mount {
                 name: name.to_string(),
-                path: self.trees[blob].clone(),
+                path: self.trees[blob].get_path().to_owned(),
             })
             .collect();
         let build = Build {

@@ -13,6 +13,7 @@ mod plan;
 mod resolve;
 pub mod synthetic;
 mod task;
+mod verified;
 
 pub use derived::{DerivedCache, DerivedTrees};
 pub use error::InvalidTask;
@@ -21,3 +22,4 @@ pub use local::{LocalOutcome, LocalStore};
 pub use outputs::{OutputTrees, TemporaryTree};
 pub use plan::Plan;
 pub use task::{GraphTasks, create_task};
+pub use verified::VerifiedTree;

@@ -27,7 +27,9 @@ use parking_lot::Mutex;
 use crate::derived::DerivedKey;
 use crate::execution::copy_tree;
 use crate::plan::LocalCopy;
-use crate::{DerivedCache, DerivedTrees, Execution, JobOutcome, Options, Plan, TemporaryTree};
+use crate::{
+    DerivedCache, DerivedTrees, Execution, JobOutcome, Options, Plan, TemporaryTree, VerifiedTree,
+};
 
 /// The total size of the local inputs and composed roots that are kept.
 const MAX_DERIVED_BYTES: u64 = 10 << 30;
@@ -47,7 +49,7 @@ pub struct LocalStore {
     scratch_directory: PathBuf,
     derived: DerivedCache,
     _scratch_lock: File,
-    verified_trees: Mutex<HashSet<BlobRef>>,
+    verified_trees: Mutex<HashMap<BlobRef, VerifiedTree>>,
     /// Keeps parallel builds from each copying the same toolchain.
     copy_lock: Mutex<()>,
 }
@@ -114,33 +116,38 @@ impl LocalStore {
         Ok((blob, self.get_tree_path(blob)))
     }
 
-    /// Returns whether the store has an intact tree of `blob`. It removes a damaged one.
-    fn verify_tree(&self, blob: BlobRef) -> io::Result<bool> {
+    /// Returns the intact tree of `blob`. It removes a damaged one.
+    fn find_tree(&self, blob: BlobRef) -> io::Result<Option<VerifiedTree>> {
         let path = self.get_tree_path(blob);
-        if !self.verified_trees.lock().contains(&blob) {
-            if path.symlink_metadata().is_err() {
-                return Ok(false);
-            }
-            if !hash_path(&path).is_ok_and(|found| found == blob) {
-                return remove_tree(&path).map(|()| false);
-            }
-            normalize_tree(&path)?;
-            self.verified_trees.lock().insert(blob);
+        if path.symlink_metadata().is_err() {
+            return Ok(None);
         }
-        Ok(true)
+        let previous = self.verified_trees.lock().get(&blob).cloned();
+        let Some(tree) = VerifiedTree::verify(&path, blob, previous) else {
+            return remove_tree(&path).map(|()| None);
+        };
+        self.verified_trees.lock().insert(blob, tree.clone());
+        Ok(Some(tree))
+    }
+
+    fn verify_tree(&self, blob: BlobRef) -> io::Result<bool> {
+        Ok(self.find_tree(blob)?.is_some())
     }
 
     /// Moves the tree at `path`, whose archive is `blob`, into the store.
     fn insert_tree(&self, blob: BlobRef, path: &Path) -> io::Result<()> {
         normalize_tree(path)?;
-        // Another process may insert the same tree between the check and the rename.
-        if !self.verify_tree(blob)?
-            && let Err(error) = fs_err::rename(path, self.get_tree_path(blob))
-            && !self.verify_tree(blob)?
-        {
-            return Err(error);
+        if !self.verify_tree(blob)? {
+            match fs_err::rename(path, self.get_tree_path(blob)) {
+                Ok(()) => {
+                    let tree = VerifiedTree::new(self.get_tree_path(blob))?;
+                    self.verified_trees.lock().insert(blob, tree);
+                }
+                // Another process inserted the same tree between the check and the rename.
+                Err(_) if self.verify_tree(blob)? => {}
+                Err(error) => return Err(error),
+            }
         }
-        self.verified_trees.lock().insert(blob);
         remove_tree(path)
     }
 
@@ -236,11 +243,19 @@ impl LocalStore {
         &self,
         plan: &Plan,
         options: Options<'_>,
-        run: impl FnOnce(Execution<'_>) -> T,
-    ) -> T {
-        let trees: HashMap<_, _> = (plan.list_blobs().into_iter())
-            .map(|blob| (blob, self.get_tree_path(blob)))
-            .collect();
+        run: impl FnOnce(Execution<'_>) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let mut trees = HashMap::new();
+        for blob in plan.list_blobs() {
+            let tree = self.find_tree(blob)?.with_context(|| {
+                let path = self.get_tree_path(blob);
+                format!(
+                    "the input {} was damaged or deleted; run the command again",
+                    path.display()
+                )
+            })?;
+            trees.insert(blob, tree);
+        }
         run(Execution {
             plan,
             trees: &trees,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use hearth_blob::{BlobError, hash_path};
+use hearth_blob::{BlobError, MAX_BLOB_BYTES, hash_path};
 use hearth_core::{BlobRef, OutputName, Outputs, Recipe};
 use hearth_io::remove_tree;
 
@@ -74,8 +74,16 @@ pub(crate) fn split_tree(
     if fs_err::read_dir(&*tree)?.next().is_some() {
         trees.insert(OutputName::get_default(), tree);
     }
-    let hash_tree =
-        |(name, tree): (&OutputName, TemporaryTree)| Ok((name.clone(), hash_path(&tree)?, tree));
+    let hash_tree = |(name, tree): (&OutputName, TemporaryTree)| match hash_path(&tree)? {
+        blob if blob.size <= MAX_BLOB_BYTES => Ok((name.clone(), blob, tree)),
+        blob => Err(BlobError::Unarchivable {
+            path: tree.to_path_buf(),
+            reason: format!(
+                "`{name}` has {} bytes, and the limit is {MAX_BLOB_BYTES}",
+                blob.size
+            ),
+        }),
+    };
     trees
         .into_iter()
         .map(hash_tree)
@@ -91,7 +99,7 @@ fn contains_path(tree: &Path, path: &Path) -> io::Result<bool> {
 /// Also removes each directory of `source` that held nothing but `path`.
 fn move_path(source: &Path, destination: &Path, path: &Path) -> io::Result<()> {
     fs_err::create_dir_all(destination.join(path.parent().unwrap_or(path)))?;
-    fs_err::rename(source.join(path), destination.join(path))?;
+    merge_tree(&source.join(path), &destination.join(path))?;
     for parent in path.ancestors().skip(1).filter(|parent| *parent != "") {
         match fs_err::remove_dir(source.join(parent)) {
             Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => break,
@@ -99,4 +107,16 @@ fn move_path(source: &Path, destination: &Path, path: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Moves `source` to `destination`, which exists if the output also lists a path below it.
+fn merge_tree(source: &Path, destination: &Path) -> io::Result<()> {
+    if destination.symlink_metadata().is_err() {
+        return fs_err::rename(source, destination);
+    }
+    for entry in Vec::from_iter(fs_err::read_dir(source)?) {
+        let entry = entry?;
+        merge_tree(&entry.path(), &destination.join(entry.file_name()))?;
+    }
+    fs_err::remove_dir(source)
 }

@@ -135,11 +135,6 @@ pub(crate) fn run_job(
     inputs: &[Input],
     cancel: &CancellationToken,
 ) -> anyhow::Result<BTreeMap<OutputName, Vec<u8>>> {
-    anyhow::ensure!(
-        job.output_bytes <= MAX_OUTPUT_BYTES,
-        "output_bytes {} exceeds {MAX_OUTPUT_BYTES}",
-        job.output_bytes
-    );
     let started_at = Instant::now();
     let mut read_inputs = Vec::new();
     for input in inputs.iter().filter(|input| input.distance == 0) {

@@ -414,3 +414,102 @@ fn builds_leave_no_temporary_files() {
         0
     );
 }
+
+#[test]
+fn output_can_list_a_path_and_one_below_it() {
+    let script = "mkdir -p $out/share/doc/html/a; cd $out/share/doc; echo > b; echo > html/a/c; echo > html/d";
+    let mut recipe = create_command("app", &[], script);
+    let paths = recipe.outputs.get_mut("doc").unwrap();
+    paths.insert("share/doc/html/a".into());
+    let mut fixture = Fixture::new();
+    fixture.bind_outputs(&recipe, &[]);
+    let script = "cd /pkg/app/share/doc; echo $(ls -R)";
+    fixture.build_recipe(&create_command("reader", &["app:doc"], script));
+    assert_eq!(fixture.log, ".: b html ./html: a ./html/a: c\n");
+}
+
+/// Returns a fixture with one cached tree of each kind, a recipe that reads them all, and the name
+/// of one file in each.
+fn create_cached_inputs() -> (Fixture, Recipe, [&'static str; 3]) {
+    let mut fixture = Fixture::new();
+    let script = "echo local > $out/local-file; echo > $out/other";
+    fixture.bind_outputs(
+        &create_command("local", &[], script),
+        &["out", "doc", "html"],
+    );
+    fixture.bind_outputs(
+        &create_command("bound", &[], "echo bound > $out/bound-file"),
+        &[],
+    );
+    let script = "cat /pkg/local/local-file /usr/root-file /pkg/bound/bound-file > $out/all
+        echo ready; until [ -e /var/tmp/resume ]; do :; done";
+    let mut recipe = create_command("app", &["local", "bound"], script);
+    if let Job::Command(job) = &mut recipe.job {
+        job.root_scripts = vec!["mkdir -p /usr; echo root > /usr/root-file".into()];
+    }
+    (fixture, recipe, ["local-file", "root-file", "bound-file"])
+}
+
+impl Fixture {
+    fn find_path(&self, name: &str) -> std::path::PathBuf {
+        let entries = walkdir::WalkDir::new(self.directory.path().join("store")).into_iter();
+        let entry = entries.flatten().find(|entry| entry.path().ends_with(name));
+        entry.unwrap().into_path()
+    }
+
+    /// Replaces the file `name` in the store, and returns its former content.
+    fn replace_file(&self, name: &str, content: &[u8]) -> Vec<u8> {
+        let path = self.find_path(name);
+        let previous = std::fs::read(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        std::fs::write(&path, content).unwrap();
+        previous
+    }
+
+    /// Calls `interfere` while the script of [`create_cached_inputs`] waits.
+    fn run_paused(&self, recipe: &Recipe, interfere: impl Fn() + Sync) -> anyhow::Result<Outputs> {
+        let resume = |log: &[u8]| {
+            if log.starts_with(b"ready") {
+                interfere();
+                std::fs::write(self.find_path("var-tmp").join("resume"), "").unwrap();
+            }
+        };
+        let options = Options {
+            limits: &Limits::default(),
+            cancel: &Default::default(),
+            console: Console::Stream(&resume),
+        };
+        let plan = self.store.create_plan(&self.create_task(recipe))?;
+        match self.store.run_plan(&plan, options, None)? {
+            LocalOutcome::Success(outputs) => Ok(outputs),
+            outcome => panic!("{outcome:?}"),
+        }
+    }
+}
+
+#[test]
+fn tree_that_is_damaged_between_runs_is_never_read() {
+    let (fixture, recipe, [local, root, bound]) = create_cached_inputs();
+    let expected = fixture.run_paused(&recipe, || ()).unwrap();
+    for name in [local, root] {
+        fixture.replace_file(name, b"wrong");
+        assert_eq!(fixture.run_paused(&recipe, || ()).unwrap(), expected);
+    }
+    fixture.replace_file(bound, b"wrong\n");
+    let error = fixture.run_paused(&recipe, || ()).unwrap_err().to_string();
+    assert!(error.contains("was damaged"), "{error}");
+}
+
+#[test]
+fn tree_that_changes_during_a_run_voids_it_even_if_it_is_restored() {
+    let (fixture, recipe, names) = create_cached_inputs();
+    for name in names {
+        let interfere = || drop(fixture.replace_file(name, &fixture.replace_file(name, b"wrong")));
+        let error = fixture
+            .run_paused(&recipe, interfere)
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains("changed on this machine's disk"), "{error}");
+    }
+    fixture.run_paused(&recipe, || ()).unwrap();
+}

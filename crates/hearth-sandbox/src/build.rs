@@ -18,8 +18,9 @@ use crate::helper::create_monitor_command;
 use crate::host::{BuildCgroup, HostWatch};
 use crate::protocol::{self, Report, Request, receive_message, send_message};
 use crate::references::list_missing_dependencies;
-use crate::scratch::{prepare_request, validate_build};
-use crate::{HostError, Input, Limits, Resource, normalize_tree};
+use crate::scratch::{GENERATED_TREES, prepare_request, validate_build};
+use crate::tree::check_path_lengths;
+use crate::{HostError, Input, Limits, Resource, TreeSnapshot, normalize_tree};
 
 const CANCELLATION_POLL_INTERVAL: Timespec = Timespec {
     tv_sec: 0,
@@ -119,10 +120,19 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
     }
     let cgroup = BuildCgroup::create(build.limits)?;
     let request = prepare_request(build, root, cgroup.as_ref().map(BuildCgroup::get_directory))?;
+    let generated_trees = (GENERATED_TREES.iter())
+        .map(|name| TreeSnapshot::new(build.scratch_directory.join(name)))
+        .collect::<io::Result<Vec<_>>>()?;
     let (report, mut log) = run_watched(build, &request, cgroup.as_ref())?;
+    (generated_trees.iter()).try_for_each(TreeSnapshot::check_unchanged)?;
     match report {
         Report::Exited(0) => {}
         Report::Exited(exit_code) => return Ok(Outcome::Failure { exit_code, log }),
+        Report::Invalid(reason) => {
+            log.extend(format!("hearth: {reason}\n").bytes());
+            return Ok(Outcome::Failure { exit_code: 1, log });
+        }
+        Report::Signalled(signal) => return Err(HostError::Signalled(signal)),
         Report::LimitExceeded(resource) => return Err(create_limit_error(build, resource)),
         Report::Exhausted(resource) => return Err(HostError::Exhausted(resource)),
         Report::Unsupported(cause) => return Err(HostError::Unsupported(cause)),
@@ -131,7 +141,9 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
         Report::Ready => return Err(HostError::Internal("the build did not finish".into())),
     }
     let output_directory = build.scratch_directory.join(protocol::OUTPUT_DIRECTORY);
-    let defects = match normalize_tree(&output_directory) {
+    let defects = match normalize_tree(&output_directory)
+        .and_then(|()| check_path_lengths(&output_directory))
+    {
         Ok(()) if build.target == Target::Root => Vec::new(),
         Ok(()) => list_missing_dependencies(build, &output_directory)?,
         Err(error) if error.kind() == io::ErrorKind::InvalidData => vec![error.to_string()],

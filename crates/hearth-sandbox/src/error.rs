@@ -1,6 +1,7 @@
 //! Reasons for which a build has no outcome on this machine.
 
 use std::io;
+use std::path::PathBuf;
 
 use crate::Resource;
 
@@ -14,6 +15,10 @@ pub enum HostError {
     /// Unlike a configured limit, a shortage can end, so the same machine may succeed later.
     #[error("this machine ran out of {} during the build", .0.get_description())]
     Exhausted(Resource),
+    #[error("a program outside the sandbox sent signal {0} to the build")]
+    Signalled(i32),
+    #[error("{} changed on this machine's disk during the build", .0.display())]
+    InputChanged(PathBuf),
     #[error("this machine cannot run the sandbox profile: {0}")]
     Unsupported(String),
     #[error(

@@ -49,7 +49,6 @@ pub enum Resource {
     Memory,
     Processes,
     Disk,
-    DirectoryDepth,
 }
 
 impl Limits {
@@ -59,7 +58,6 @@ impl Limits {
             Resource::Memory => self.memory_bytes,
             Resource::Processes => self.process_count,
             Resource::Disk => self.disk_bytes,
-            Resource::DirectoryDepth => MAX_DIRECTORY_DEPTH as u64,
         }
     }
 }
@@ -70,7 +68,7 @@ impl Resource {
             Self::Time => "time",
             Self::Memory => "memory",
             Self::Processes => "processes",
-            Self::Disk | Self::DirectoryDepth => "disk space",
+            Self::Disk => "disk space",
         }
     }
 }
@@ -82,7 +80,6 @@ impl fmt::Display for Resource {
             Self::Memory => "memory_bytes",
             Self::Processes => "process_count",
             Self::Disk => "disk_bytes",
-            Self::DirectoryDepth => "directory depth",
         })
     }
 }

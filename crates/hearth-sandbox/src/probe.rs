@@ -11,6 +11,8 @@ use tokio_util::sync::CancellationToken;
 use crate::{Build, Console, HostError, Input, Limits, Outcome, run_build};
 
 const PROBE_TIMEOUT_SECONDS: u64 = 60;
+/// With the names below it and the longest path of an output, this stays under `PATH_MAX`.
+const MAX_DIRECTORY_BYTES: usize = 512;
 
 /// x86-64 code that writes the result of `time(NULL)` as eight bytes, and exits.
 const PROBE_CODE: &[&[u8]] = &[
@@ -33,6 +35,13 @@ const PROBE_CODE: &[&[u8]] = &[
 /// Use the directory that holds the real inputs and scratch directories, so that a `noexec` mount
 /// is found here and not reported as a build failure.
 pub fn probe(directory: &Path, profile: &SandboxProfile) -> Result<(), HostError> {
+    let length = std::path::absolute(directory)?.as_os_str().len();
+    if length > MAX_DIRECTORY_BYTES {
+        return Err(HostError::Unsupported(format!(
+            "the path of {} has {length} bytes, and the limit is {MAX_DIRECTORY_BYTES}",
+            directory.display()
+        )));
+    }
     fs_err::create_dir_all(directory)?;
     let temporary = tempfile::Builder::new()
         .prefix("probe-")

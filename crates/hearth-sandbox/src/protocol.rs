@@ -9,6 +9,7 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::SandboxProfile;
 
+use crate::limits::MAX_DIRECTORY_DEPTH;
 use crate::{Limits, Resource};
 
 /// The writable directories besides the output: each one's name in the scratch directory, its path
@@ -69,11 +70,23 @@ pub(crate) enum Report {
     Ready,
     /// The shell's exit code, or 128 plus its fatal signal.
     Exited(i32),
+    /// The build exceeded a limit that is the same on every machine.
+    Invalid(String),
+    /// A program outside the sandbox sent this signal to a process of the build.
+    Signalled(i32),
     LimitExceeded(Resource),
     Exhausted(Resource),
     Unsupported(String),
     NamespacesRestricted(String),
     Failed(String),
+}
+
+impl Report {
+    pub(crate) fn from_excess_depth() -> Self {
+        Self::Invalid(format!(
+            "directories nest deeper than {MAX_DIRECTORY_DEPTH} levels"
+        ))
+    }
 }
 
 /// Writes a message in one call, so that messages of two processes do not interleave on a pipe.

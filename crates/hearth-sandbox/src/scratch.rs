@@ -14,8 +14,12 @@ use crate::error::Context;
 use crate::protocol::{self, HostPath, Request};
 use crate::search_paths::{LINK_PACKAGE, create_search_paths};
 use crate::standard_files::create_standard_files;
+use crate::tree::check_path_lengths;
 use crate::writable_root::copy_root;
 use crate::{Build, Input, Target, normalize_tree};
+
+/// The read-only trees in the scratch directory.
+pub(crate) const GENERATED_TREES: [&str; 2] = ["links", "standard-files"];
 
 /// Returns the root input. The inner error is a defect of the recipe, which every machine finds.
 pub(crate) fn validate_build<'a>(build: &Build<'a>) -> io::Result<Result<&'a Input, String>> {
@@ -46,8 +50,17 @@ pub(crate) fn validate_build<'a>(build: &Build<'a>) -> io::Result<Result<&'a Inp
     Ok(
         match build.inputs.iter().find(|input| input.name == build.root) {
             None => Err(format!("the root {:?} is not an input", build.root)),
-            Some(root) if root.has_directory("")? => Ok(root),
-            Some(_) => Err(format!("the root {:?} is not a directory", build.root)),
+            Some(root) if !root.has_directory("")? => {
+                Err(format!("the root {:?} is not a directory", build.root))
+            }
+            Some(root) if build.target != Target::Root => Ok(root),
+            Some(root) => match (root.trees.iter()).try_for_each(|tree| check_path_lengths(tree)) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(format!(
+                    "the root {:?} cannot be copied: {error}",
+                    build.root
+                )),
+                result => result.map(|()| Ok(root))?,
+            },
         },
     )
 }
@@ -62,8 +75,7 @@ pub(crate) fn prepare_request(
     cgroup: Option<&Path>,
 ) -> io::Result<Request> {
     create_scratch_directory(build.scratch_directory)?;
-    let [links, standard_files] =
-        ["links", "standard-files"].map(|name| build.scratch_directory.join(name));
+    let [links, standard_files] = GENERATED_TREES.map(|name| build.scratch_directory.join(name));
     let search_paths = create_search_paths(build, &links)?;
     normalize_tree(&links)?;
     create_standard_files(root, &standard_files)?;

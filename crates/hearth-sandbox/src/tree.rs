@@ -4,13 +4,16 @@ use std::ffi::CStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use hearth_io::tree::visit_tree;
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, SeekFrom, Stat, Timespec, Timestamps};
 
 use crate::error::Context;
+
+/// The longest relative path in an output. It leaves 1 KiB of `PATH_MAX` for the tree's own path.
+const MAX_PATH_BYTES: usize = 3072;
 
 /// The modification time of every input: the earliest epoch, which ZIP archives can store.
 pub(crate) const INPUT_TIMESTAMPS: Timestamps = Timestamps {
@@ -61,6 +64,10 @@ pub fn normalize_tree(path: &Path) -> io::Result<()> {
         if let Some(mode) = mode.filter(|mode| *mode != status.st_mode & 0o7777) {
             fs::chmodat(parent, name, Mode::from_raw_mode(mode), AtFlags::empty())?;
         }
+        // Setting an unchanged time would invalidate another process's snapshot of the tree.
+        if (status.st_mtime, status.st_mtime_nsec) == (hearth_core::STORED_FILE_TIME, 0) {
+            return Ok(());
+        }
         Ok(fs::utimensat(
             parent,
             name,
@@ -69,6 +76,27 @@ pub fn normalize_tree(path: &Path) -> io::Result<()> {
         )?)
     })
     .context(format_args!("normalize {}", path.display()))
+}
+
+/// Fails with [`io::ErrorKind::InvalidData`] if a path in the directory `root` is too long.
+pub(crate) fn check_path_lengths(root: &Path) -> io::Result<()> {
+    let mut directories = vec![PathBuf::new()];
+    while let Some(directory) = directories.pop() {
+        for entry in fs_err::read_dir(root.join(&directory))? {
+            let entry = entry?;
+            let path = directory.join(entry.file_name());
+            let length = path.as_os_str().len();
+            if length > MAX_PATH_BYTES {
+                let message = format!(
+                    "the path {:.60}... has {length} bytes, and the limit is {MAX_PATH_BYTES}",
+                    path.to_string_lossy()
+                );
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+            directories.extend(entry.file_type()?.is_dir().then_some(path));
+        }
+    }
+    Ok(())
 }
 
 /// Normalizes a tree again if it has file time 1, as those of version 1 of the profiles have. The

@@ -9,8 +9,8 @@ use libc::{EAFNOSUPPORT, ENOSYS, EOPNOTSUPP, EPERM, c_long, sock_filter};
 
 use super::resources::FIXED_LIMITS;
 use super::seal::{
-    EMULATED_CALLS, MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS, TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS,
-    is_stub_call,
+    EMULATED_CALLS, MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS, SIGNAL_CALLS, TIMESTAMP_OPTIONS,
+    TIMESTAMP_REQUESTS, is_stub_call,
 };
 use crate::error::{Context, check_errno};
 
@@ -205,11 +205,16 @@ impl Filter {
         for (call, index, values) in [
             (libc::SYS_clock_gettime, 0, &WALL_CLOCKS[..]),
             (libc::SYS_setitimer, 0, &[libc::ITIMER_REAL]),
-            (libc::SYS_kill, 1, &[0]),
+            (libc::SYS_kill, 1, &[0, libc::SIGKILL]),
+            (libc::SYS_setrlimit, 0, &[libc::RLIMIT_CPU as i32]),
             (
                 libc::SYS_prctl,
                 0,
-                &[libc::PR_GET_DUMPABLE, libc::PR_SET_DUMPABLE],
+                &[
+                    libc::PR_GET_DUMPABLE,
+                    libc::PR_SET_DUMPABLE,
+                    libc::PR_SET_PDEATHSIG,
+                ],
             ),
             (
                 libc::SYS_setsockopt,
@@ -220,9 +225,22 @@ impl Filter {
             let values: Vec<_> = values.iter().map(|value| *value as u32).collect();
             self.add_conditional(call, index, BPF_JEQ, &values, TRACE, ALLOW);
         }
+        for (call, index) in SIGNAL_CALLS {
+            let signals = [libc::SIGKILL as u32];
+            self.add_conditional(call, index as u32, BPF_JEQ, &signals, TRACE, ALLOW);
+        }
         // The limits that init does not set to fixed values are the host's or the operator's.
         let fixed_limits = FIXED_LIMITS.map(|(resource, ..)| resource as u32);
-        self.add_conditional(libc::SYS_prlimit64, 1, BPF_JEQ, &fixed_limits, ALLOW, TRACE);
+        let mut untraced_limits = fixed_limits.to_vec();
+        untraced_limits.retain(|&limit| limit != rustix::process::Resource::Cpu as u32);
+        self.add_conditional(
+            libc::SYS_prlimit64,
+            1,
+            BPF_JEQ,
+            &untraced_limits,
+            ALLOW,
+            TRACE,
+        );
         self.add_conditional(libc::SYS_getrlimit, 0, BPF_JEQ, &fixed_limits, ALLOW, TRACE);
         self.add_unconditional(EMULATED_CALLS, TRACE);
         self.add_unconditional(

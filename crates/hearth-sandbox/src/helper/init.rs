@@ -194,6 +194,10 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
         libc::EACCES,
         libc::ELOOP,
         libc::E2BIG,
+        libc::EINVAL,
+        libc::EISDIR,
+        libc::ELIBBAD,
+        libc::ENAMETOOLONG,
     ];
     if !error
         .raw_os_error()

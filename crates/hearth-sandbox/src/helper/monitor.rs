@@ -60,7 +60,7 @@ fn supervise_build(control: &File) -> io::Result<Report> {
     waitpid(Some(init_pid), WaitOptions::empty()).context("wait for init")?;
     Ok(match report? {
         Report::Exited(exit_code) => match DiskMeter::new(&request).advance_scan(usize::MAX) {
-            None => Report::LimitExceeded(Resource::DirectoryDepth),
+            None => Report::from_excess_depth(),
             Some(usage) if usage.bytes > request.limits.disk_bytes => {
                 Report::LimitExceeded(Resource::Disk)
             }

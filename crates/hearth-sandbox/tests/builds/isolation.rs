@@ -62,6 +62,13 @@ fn recipe_defects_are_failures_with_a_log() {
         assert_failure(&fixture, "echo broken; exit 3", 3, "broken");
         assert_failure(&fixture, "kill -9 $$", 137, "");
         assert_failure(&fixture, "mkfifo $out/pipe", 1, "invalid output");
+        let long_path = "mkdir -p $out/$(yes $(printf %0200d 1)/ | head -n 25 | tr -d '\\n')";
+        assert_failure(
+            &fixture,
+            long_path,
+            1,
+            "has 3215 bytes, and the limit is 3072",
+        );
         fixture.inputs[0].trees.pop();
         assert_failure(&fixture, "true", 127, "cannot execute /bin/sh");
     }

@@ -1,6 +1,6 @@
 //! The operator's limits. Every script here is bounded even if its limit is not enforced.
 
-use hearth_sandbox::{Console, HostError, Limits, Resource};
+use hearth_sandbox::{Console, HostError, Limits, Outcome, Resource};
 
 use crate::{Fixture, list_profiles};
 
@@ -136,11 +136,14 @@ fn disk_limit_is_a_host_error() {
 
 #[test]
 fn deep_tree_is_refused_and_removable() {
-    assert_limit_ends_build(
-        &Limits::default(),
-        "mkdir -p $(yes d/ | head -n 3000 | tr -d '\\n')",
-        Resource::DirectoryDepth,
-    );
+    for profile in list_profiles() {
+        let script = "mkdir -p $(yes d/ | head -n 3000 | tr -d '\\n')";
+        let result = Fixture::new(profile).run_script(script);
+        assert!(
+            matches!(&result, Ok(Outcome::Failure { log, .. }) if log.ends_with(b"2560 levels\n")),
+            "{result:?}"
+        );
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod dependencies;
 mod isolation;
 mod limits;
 mod sealing;
+mod signals;
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::symlink;

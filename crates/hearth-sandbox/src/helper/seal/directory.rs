@@ -78,9 +78,10 @@ impl DirectorySnapshots {
             },
         };
         if entries.len() as u64 >= END_OFFSET {
-            return Err(io::Error::other(format!(
-                "a directory has {END_OFFSET} entries or more"
-            )));
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("a directory has {END_OFFSET} entries or more"),
+            ));
         }
         let mut records = Vec::new();
         while let Some(entry) = entries.get(index) {

@@ -95,6 +95,10 @@ impl<'a, 'b> Call<'a, 'b> {
 
     /// Handles a seccomp stop and resumes the thread.
     pub(super) fn handle_entry(mut self) -> io::Result<()> {
+        let arguments = self.get_arguments();
+        if self.shared.own_kills.record_call(self.number, arguments) {
+            return self.tracee.resume(0);
+        }
         let (tracee, process) = (self.tracee, self.task.process.borrow());
         let mut address_space = process.address_space.borrow_mut();
         if !address_space.has_stub() {

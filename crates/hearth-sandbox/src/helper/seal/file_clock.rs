@@ -122,9 +122,10 @@ impl FileClock {
         let real_time = self.wait_for_new_stamp()?;
         let index = self.get_steps().len();
         let step = self.data.steps.get_mut(index).ok_or_else(|| {
-            io::Error::other(format!(
-                "the build needs more than {MAX_STEP_COUNT} distinct file times"
-            ))
+            io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("the build needs more than {MAX_STEP_COUNT} distinct file times"),
+            )
         })?;
         *step = Step {
             real_time,

@@ -17,6 +17,7 @@ mod programs;
 mod random;
 mod random_device;
 mod scheduling;
+mod signals;
 mod stub;
 mod substitute;
 mod timestamps;
@@ -43,6 +44,8 @@ use self::placement::Placement;
 use self::process::{Process, Task};
 pub(super) use self::processor::pin_processor;
 use self::random::RandomStream;
+use self::signals::OwnKills;
+pub(super) use self::signals::SIGNAL_CALLS;
 pub(super) use self::stub::is_stub_call;
 pub(super) use self::timestamps::{TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS};
 use self::tracee::{Registers, Tracee};
@@ -69,6 +72,7 @@ struct Shared<'a> {
     has_socket_timestamps: bool,
     /// The host has refused a write for lack of space.
     is_disk_full: bool,
+    own_kills: OwnKills,
     directories: DirectorySnapshots,
     call_sites: CallSiteCache,
     /// Each open stream of a random device holds a clone.
@@ -112,6 +116,7 @@ impl<'a> Supervisor<'a> {
             writes: WriteHistory::default(),
             has_socket_timestamps: false,
             is_disk_full: false,
+            own_kills: OwnKills::default(),
             directories: DirectorySnapshots::default(),
             call_sites: CallSiteCache::default(),
             random_stream_token: Arc::default(),
@@ -127,13 +132,17 @@ impl<'a> Supervisor<'a> {
         })
     }
 
-    /// Handles stops until the shell exits.
+    /// Handles stops until the shell exits. A handler fails with [`io::ErrorKind::InvalidData`] if
+    /// the build exceeds a limit of the profile.
     pub(super) fn run(&mut self) -> io::Result<Report> {
         loop {
             let (tracee, status) = match self.shared.deferred_statuses.pop_front() {
                 Some(event) => event,
                 None => tracee::wait_for_task()?,
             };
+            if let Some(signal) = self.find_outside_signal(tracee, status) {
+                return Ok(Report::Signalled(signal));
+            }
             if !libc::WIFSTOPPED(status) {
                 if tracee == self.shell {
                     return Ok(create_exit_report(status));
@@ -141,7 +150,9 @@ impl<'a> Supervisor<'a> {
                 self.handle_exit(tracee, status)?;
             } else if let Err(error) = self.handle_stop(tracee, status) {
                 // SIGKILL can end a task at any point of a handler. Its exit status follows.
-                if tracee.is_stopped() {
+                if error.kind() == io::ErrorKind::InvalidData {
+                    return Ok(Report::Invalid(error.to_string()));
+                } else if tracee.is_stopped() {
                     return Err(error).context("seal the build");
                 }
             }
@@ -152,6 +163,19 @@ impl<'a> Supervisor<'a> {
                 return Ok(Report::LimitExceeded(Resource::Processes));
             }
         }
+    }
+
+    /// Returns the signal of the wait status `status`, if a program outside the sandbox sent it.
+    fn find_outside_signal(&mut self, tracee: Tracee, status: i32) -> Option<i32> {
+        if libc::WIFSTOPPED(status) {
+            let signal = libc::WSTOPSIG(status);
+            let is_delivery = status >> 16 == 0 && signal != tracee::SYSCALL_STOP_SIGNAL;
+            return (is_delivery && tracee.has_outside_signal()).then_some(signal);
+        }
+        let is_process = self.tasks.get(&tracee)?.process.borrow().id == tracee.0;
+        let is_killed = libc::WIFSIGNALED(status) && libc::WTERMSIG(status) == libc::SIGKILL;
+        (is_process && !self.shared.own_kills.take_kill(tracee.0) && is_killed)
+            .then_some(libc::SIGKILL)
     }
 
     /// Returns the modification time that the build sees for a file of its own.

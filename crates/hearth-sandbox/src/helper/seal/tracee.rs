@@ -87,6 +87,18 @@ impl Tracee {
         Ok(message)
     }
 
+    /// Returns whether the signal that stopped the thread came from outside the pid namespace.
+    pub(super) fn has_outside_signal(self) -> bool {
+        // SAFETY: the structure holds only integers, the request writes one such structure, and
+        // `si_pid` is its field for these codes.
+        unsafe {
+            let mut signal: libc::siginfo_t = std::mem::zeroed();
+            libc::ptrace(libc::PTRACE_GETSIGINFO, self.0, 0usize, &raw mut signal) == 0
+                && [libc::SI_USER, libc::SI_TKILL, libc::SI_QUEUE].contains(&signal.si_code)
+                && signal.si_pid() == 0
+        }
+    }
+
     pub(super) fn get_registers(self) -> io::Result<Registers> {
         // SAFETY: the structure holds only integers, and the request writes one such structure.
         unsafe {

@@ -106,7 +106,7 @@ impl UsageMeter {
         }
 
         let Some(disk) = self.disk.advance_scan(DIRECTORY_ENTRIES_PER_SAMPLE) else {
-            return Ok(Err(Report::LimitExceeded(Resource::DirectoryDepth)));
+            return Ok(Err(Report::from_excess_depth()));
         };
         let free_space = FreeSpace::measure(Path::new("/build"))?;
         if free_space.inode_count < compute_headroom(disk.entry_count) {
