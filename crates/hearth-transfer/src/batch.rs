@@ -17,7 +17,7 @@ use hearth_core::BlobRef;
 use crate::fetcher::Engine;
 use crate::planner::{Group, Job, Outcome};
 use crate::progress::{Progress, ProgressCheck};
-use crate::ranking::{SourceLease, SourceList};
+use crate::ranking::{BUSY_PAUSE, SourceLease, SourceList};
 use crate::sink::{DestinationSink, Sink};
 use crate::stream::{ByteStream, RequestContext};
 use crate::tasks::Workload;
@@ -76,6 +76,9 @@ pub(crate) async fn fetch_batch(
         stall_timeout,
         ..RequestContext::new(engine.clone())
     };
+    if lease.state.is_paused() {
+        tokio::time::sleep(BUSY_PAUSE).await;
+    }
     let mut entries = Vec::with_capacity(group.jobs.len());
     let result = {
         let mut receive = pin!(receive_entries(

@@ -22,6 +22,9 @@ pub enum Failure {
     /// A cache whose download, or a mirror whose upload, has not finished.
     #[error("is still receiving the blob")]
     Pending,
+    /// The source answered 429.
+    #[error("is overloaded")]
+    Busy,
     #[error("is unavailable: {0}")]
     Unavailable(String),
 }
@@ -80,6 +83,12 @@ impl FetchError {
     pub fn is_pending(&self) -> bool {
         matches!(self, Self::Unavailable { failures, .. }
             if failures.iter().any(|each| each.failure == Failure::Pending))
+    }
+
+    /// Returns whether a source may hold the blob, but refused the request because of its load.
+    pub fn is_busy(&self) -> bool {
+        matches!(self, Self::Unavailable { failures, .. }
+            if failures.iter().any(|each| each.failure == Failure::Busy))
     }
 
     /// Returns whether every source answered that it does not hold the blob.

@@ -19,6 +19,8 @@ const FIRST_DEMOTION: Duration = Duration::from_secs(3);
 const MAX_DEMOTION_DOUBLINGS: u32 = 4;
 /// A source that sent corrupt data is the last resort for this long.
 const CORRUPTION_DEMOTION: Duration = Duration::from_secs(600);
+/// A source that answered 429 gets no request for this long.
+pub(crate) const BUSY_PAUSE: Duration = Duration::from_secs(1);
 /// Assumed for a source until any source has been measured.
 const DEFAULT_LATENCY_SECONDS: f64 = 0.02;
 const DEFAULT_BYTES_PER_SECOND: f64 = 512e3;
@@ -105,6 +107,7 @@ pub(crate) struct Health {
     demotion_count: u32,
     demoted_until: Option<Instant>,
     distrusted_until: Option<Instant>,
+    paused_until: Option<Instant>,
 }
 
 impl Health {
@@ -130,6 +133,19 @@ pub(crate) struct SourceState {
 impl SourceState {
     pub(crate) fn get_location(&self) -> &SourceLocation {
         &self.source.location
+    }
+
+    pub(crate) fn is_paused(&self) -> bool {
+        self.health.lock().paused_until > Some(Instant::now())
+    }
+
+    pub(crate) fn is_mirror(&self) -> bool {
+        matches!(self.source.role, SourceRole::Mirror { .. })
+    }
+
+    /// Returns whether the source has recently stalled, failed or been overtaken.
+    pub(crate) fn is_demoted(&self) -> bool {
+        self.health.lock().demoted_until > Some(Instant::now())
     }
 
     pub(crate) fn record_transfer(&self, byte_count: usize, elapsed: Duration) {
@@ -164,6 +180,10 @@ impl SourceState {
                 health.distrusted_until = Some(now + CORRUPTION_DEMOTION);
             }
             Failure::Slow => health.report.slow_count += 1,
+            Failure::Busy => {
+                health.report.slow_count += 1;
+                health.paused_until = Some(now + BUSY_PAUSE);
+            }
             Failure::Unavailable(_) => health.report.unavailable_count += 1,
         }
         tracing::debug!(source = %self.source.location, %failure, "source failed");

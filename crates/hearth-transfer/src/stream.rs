@@ -71,6 +71,9 @@ impl RequestContext {
             .await
             .map_err(|_| Failure::Slow)?
             .map_err(Failure::from_error)?;
+        if response.status() == StatusCode::TOO_MANY_REQUESTS {
+            return Err(Failure::Busy);
+        }
         if response.status() != StatusCode::ACCEPTED && !response.status().is_server_error() {
             self.engine.record_latency(source, started_at.elapsed());
         }

@@ -1,6 +1,7 @@
 //! Moves work off the async threads.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinError;
@@ -21,6 +22,35 @@ tokio::task_local! {
     /// Each blocking step of the task holds a clone, which outlives a cancellation of the task. So
     /// the channel closes only when no step can write to a destination any more.
     pub(crate) static STEP_GUARD: mpsc::Sender<()>;
+}
+
+/// The steps that wait for one of [`DISK_SLOTS`].
+pub static DISK_QUEUE: WaitCounter = WaitCounter::new();
+
+/// Counts the tasks that wait for a resource, so that a server can refuse work before it queues.
+#[derive(Debug, Default)]
+pub struct WaitCounter(AtomicUsize);
+
+impl WaitCounter {
+    pub const fn new() -> Self {
+        Self(AtomicUsize::new(0))
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    pub async fn wait_for<T>(&self, resource: impl Future<Output = T>) -> T {
+        struct Guard<'a>(&'a AtomicUsize);
+        impl Drop for Guard<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Relaxed);
+            }
+        }
+        self.0.fetch_add(1, Relaxed);
+        let _guard = Guard(&self.0);
+        resource.await
+    }
 }
 
 /// Where a synchronous step runs.
@@ -54,7 +84,7 @@ impl Workload {
         let slot = match self {
             Self::Brief => return step(),
             Self::Compute => COMPUTE_SLOTS.acquire().await.ok(),
-            Self::Disk => DISK_SLOTS.acquire().await.ok(),
+            Self::Disk => DISK_QUEUE.wait_for(DISK_SLOTS.acquire()).await.ok(),
             Self::Blocking => None,
         };
         let guard = STEP_GUARD.try_with(Clone::clone).ok();

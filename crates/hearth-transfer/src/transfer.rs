@@ -21,6 +21,7 @@ use crate::delta::FrameError;
 use crate::fetcher::Engine;
 use crate::frame_reader::{BlobContext, FrameReader};
 use crate::progress::{Progress, ProgressCheck};
+use crate::ranking::SourceState;
 use crate::stream::RequestContext;
 use crate::{Failure, FetchError, SourceFailure, SourceRole};
 
@@ -105,7 +106,9 @@ impl Transfer {
                 }
                 return Ok(frame);
             }
-            if !(self.failures.values()).any(|failure| *failure == Failure::Pending) {
+            if !(self.failures.values())
+                .any(|failure| matches!(failure, Failure::Pending | Failure::Busy))
+            {
                 // Every source failed, possibly because a proxy does not pass deltas.
                 self.blob_context.disable_deltas();
             }
@@ -200,9 +203,19 @@ impl Transfer {
         self.blob_context.sources.states[source_index].source.role == SourceRole::Cache
     }
 
-    fn ask_next_source(&self, race: &mut Race) {
+    fn ask_next_source(&mut self, race: &mut Race) {
+        let states = &self.blob_context.sources.states;
+        for (index, _) in (states.iter().enumerate()).filter(|(_, state)| state.is_paused()) {
+            self.failures.entry(index).or_insert(Failure::Busy);
+        }
+        // When every mirror is slow, a second request would only add to their load.
+        let awaits_mirror = (race.active_indexes.iter()).any(|&index| states[index].is_mirror());
+        let is_congested = |state: &SourceState| {
+            state.is_paused() || (awaits_mirror && state.is_mirror() && state.is_demoted())
+        };
         let is_eligible = |index| {
             !race.asked_indexes.contains(&index)
+                && !is_congested(&states[index])
                 && !matches!(self.failures.get(&index), Some(Failure::Corrupt(_)))
         };
         let BlobContext {
@@ -251,7 +264,9 @@ impl Transfer {
             Duration::from_secs(self.blob_context.blob.size / MIN_FILL_BYTES_PER_SECOND);
         match failure {
             _ if options.retry_window.is_zero() || !failure.is_transient() => Duration::ZERO,
-            Failure::Pending => options.retry_window + options.pending_window + fill_time,
+            Failure::Pending | Failure::Busy => {
+                options.retry_window + options.pending_window + fill_time
+            }
             _ => options.retry_window,
         }
     }

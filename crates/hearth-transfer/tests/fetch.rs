@@ -402,3 +402,49 @@ async fn server_bounds_batches() {
         [0; 4][..]
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_source_gets_no_request_during_its_pause_and_batches_after_it() {
+    let fixture = Fixture::new();
+    let blobs = Vec::from_iter((0..20).map(|size| fixture.insert_blob(size)));
+    let servers = fixture.start_servers(&[Fault::IsBusyOnce]);
+    let options = FetchOptions {
+        retry_window: Duration::from_secs(600),
+        ..get_unhedged_options()
+    };
+    let (fetcher, started_at) = (create_fetcher(&servers, options), std::time::Instant::now());
+    install_blobs(&fixture, &fetcher, &blobs).await.unwrap();
+    assert!(started_at.elapsed() >= Duration::from_secs(1));
+    let request_count = servers[0].get_request_count();
+    install_blobs(&fixture, &fetcher, &blobs).await.unwrap();
+    assert!(servers[0].get_request_count() - request_count < blobs.len() / 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mirrors_that_are_all_slow_get_no_hedged_requests() {
+    let fixture = Fixture::new();
+    let blob = fixture.insert_blob(2 * FRAME_BYTES);
+    let servers = fixture.start_servers(&[Fault::Stalls; 3]);
+    let create_source = |server: &Server| {
+        let charter_url = server.url.clone();
+        Source::new(&server.url, SourceRole::Mirror { charter_url })
+    };
+    let options = FetchOptions {
+        min_hedge_delay: Duration::from_millis(10),
+        ..get_unhedged_options()
+    };
+    let sources = servers.iter().map(create_source).collect();
+    let fetcher = Fetcher::with_options(create_http_client(), sources, options);
+    let count_requests = || servers.iter().map(Server::get_request_count).sum::<usize>();
+    let fetch_blob = || {
+        tokio::time::timeout(
+            Duration::from_secs(1),
+            fetcher.fetch(blob, Destination::Discard),
+        )
+    };
+    // The first transfer finds that each mirror stalls.
+    fetch_blob().await.unwrap_err();
+    let request_count = count_requests();
+    fetch_blob().await.unwrap_err();
+    assert_eq!((request_count, count_requests()), (3, 4));
+}

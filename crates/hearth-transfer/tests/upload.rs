@@ -30,6 +30,7 @@ struct Server {
     /// Requests are refused once `received_bytes` exceeds this.
     max_received_bytes: AtomicU64,
     delay_ms: AtomicU64,
+    max_body_bytes: AtomicU64,
     /// Replaces every response.
     fixed_response: Option<ChunkResponse>,
     _root: tempfile::TempDir,
@@ -47,6 +48,7 @@ impl Server {
             received_bytes: 0.into(),
             max_received_bytes: u64::MAX.into(),
             delay_ms: 0.into(),
+            max_body_bytes: u64::MAX.into(),
             fixed_response,
             _root: root,
         });
@@ -83,6 +85,12 @@ async fn patch_blob(
 ) -> Result<Borsh<ChunkResponse>, HttpError> {
     if server.received_bytes.load(Relaxed) > server.max_received_bytes.load(Relaxed) {
         return Err(HttpError::forbidden("max_received_bytes is exceeded"));
+    }
+    if body.len() as u64 > server.max_body_bytes.load(Relaxed) {
+        return Err(HttpError::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "max_body_bytes is exceeded",
+        ));
     }
     server.received_bytes.fetch_add(body.len() as u64, Relaxed);
     tokio::time::sleep(Duration::from_millis(server.delay_ms.load(Relaxed))).await;
@@ -286,4 +294,15 @@ async fn requests_without_data_keep_a_blob_pending_for_a_bounded_time() {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     assert_eq!(pending_seconds, 300);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn chunks_shrink_to_the_body_limit_of_a_proxy() {
+    let output = Output::new(20);
+    for max_body_bytes in [1 << 20, 100_000] {
+        let server = Server::start(None);
+        server.max_body_bytes.store(max_body_bytes, Relaxed);
+        output.upload_to(&[&server], 0).await.unwrap();
+        output.assert_stored(&server);
+    }
 }

@@ -24,7 +24,7 @@ use hearth_io::{HttpError, Registry};
 use prometheus_client::metrics::counter::Counter;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::BATCH_PATH;
 use crate::tasks::Workload;
@@ -40,7 +40,8 @@ pub const BLOB_ROUTE: &str = "/blobs/{shard}/{id}";
 pub(crate) const SIZE_HEADER: &str = "hearth-size";
 /// Stored blobs up to this size are read and cached whole, and larger ones by the frame.
 const MAX_CACHED_BLOB_BYTES: u64 = 1 << 20;
-const MAX_BATCH_MEMORY_BYTES: usize = 1 << 30;
+/// Further requests get 429. It allows 4,096 slow readers of large blobs.
+const MAX_RESPONSE_MEMORY_BYTES: usize = 4 << 30;
 /// The memory that one cache entry takes besides its bytes.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
 
@@ -113,8 +114,8 @@ pub struct BlobServer {
     directory: BlobDirectory,
     hooks: Arc<dyn ServerHooks>,
     cache: Cache<CacheKey, Bytes, StoredSizeWeighter>,
-    /// One permit for each byte of the batch responses that are being assembled or sent.
-    batch_memory: Arc<Semaphore>,
+    /// One permit for each byte of the responses that are being assembled or sent.
+    response_memory: Arc<Semaphore>,
     deltas: Option<Arc<DeltaEncoder>>,
     delta_saved_bytes: Counter,
     served_count: Counter,
@@ -156,7 +157,7 @@ impl BlobServer {
             directory,
             hooks,
             cache: Cache::with_weighter(estimated_count, cache_bytes, StoredSizeWeighter),
-            batch_memory: Arc::new(Semaphore::new(MAX_BATCH_MEMORY_BYTES)),
+            response_memory: Arc::new(Semaphore::new(MAX_RESPONSE_MEMORY_BYTES)),
             deltas,
             delta_saved_bytes: Counter::default(),
             served_count: Counter::default(),
@@ -236,6 +237,17 @@ impl BlobServer {
             self.hooks.report_corruption(id);
         }
         result
+    }
+
+    fn reserve_memory(&self, size: u64) -> Result<OwnedSemaphorePermit, HttpError> {
+        (self
+            .response_memory
+            .clone()
+            .try_acquire_many_owned(size as u32))
+        .map_err(|_| {
+            let message = format!("unsent responses hold {MAX_RESPONSE_MEMORY_BYTES} bytes");
+            HttpError::new(StatusCode::TOO_MANY_REQUESTS, message)
+        })
     }
 
     /// Opens the blob, and lets the hooks supply it if it is missing or damaged.

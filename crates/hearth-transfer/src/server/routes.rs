@@ -9,12 +9,13 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::StreamExt;
 use hearth_blob::get_max_stored_size;
 use hearth_core::BlobId;
 use hearth_io::HttpError;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{BlobServer, OpenBlob, SIZE_HEADER};
+use super::{BlobServer, MAX_CACHED_BLOB_BYTES, OpenBlob, SIZE_HEADER};
 use crate::batch::{BATCH_CONTENT_TYPE, MAX_BATCH_BYTES, MAX_BATCH_LENGTH, parse_batch_query};
 use crate::segments::MAX_UNSPLIT_FRAME_COUNT;
 use crate::{BASE_HEADER, REPEATS_HEADER};
@@ -49,6 +50,8 @@ pub(super) async fn get_blob(
         let content_range = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
         return Ok((StatusCode::RANGE_NOT_SATISFIABLE, content_range).into_response());
     }
+    // A longer response holds one frame at a time, and the connection may buffer part of another.
+    let memory_permit = server.reserve_memory(size.min(MAX_CACHED_BLOB_BYTES))?;
     server.served_count.inc();
     if let Some(base_id) = get_text(BASE_HEADER).and_then(|text| text.parse().ok())
         && let Some(encoder) = server.deltas.clone()
@@ -57,7 +60,7 @@ pub(super) async fn get_blob(
         && !parts.iter().any(|part| pair.target.is_partial_frame(part))
     {
         let headers = [(header::CONTENT_TYPE, DELTA_CONTENT_TYPE)];
-        let body = server.stream_deltas(encoder, pair, parts);
+        let body = attach_permit(server.stream_deltas(encoder, pair, parts), memory_permit);
         return Ok((StatusCode::IM_USED, headers, body).into_response());
     }
     server.served_bytes.inc_by(range.end - range.start);
@@ -65,10 +68,13 @@ pub(super) async fn get_blob(
     let mut response = create_response(
         range.end - range.start,
         match blob {
-            OpenBlob::Memory(stored) => stored
-                .slice(range.start as usize..range.end as usize)
-                .into(),
-            OpenBlob::Disk(copy) => server.stream_range(id, copy, range),
+            OpenBlob::Memory(stored) => Body::from(Bytes::from_owner(ReservedBody {
+                body: stored.slice(range.start as usize..range.end as usize),
+                _memory_permit: memory_permit,
+            })),
+            OpenBlob::Disk(copy) => {
+                attach_permit(server.stream_range(id, copy, range), memory_permit)
+            }
         },
     );
     if let Some(repeats) = repeats {
@@ -82,6 +88,13 @@ pub(super) async fn get_blob(
         response = (StatusCode::PARTIAL_CONTENT, content_range, response).into_response();
     }
     Ok(response)
+}
+
+/// Releases `permit` when the streamed `body` is dropped.
+fn attach_permit(body: Body, permit: OwnedSemaphorePermit) -> Body {
+    Body::from_stream(body.into_data_stream().inspect(move |_| {
+        let _permit = &permit;
+    }))
 }
 
 /// Returns the value of [`REPEATS_HEADER`] for a blob that clients read in ranges.
@@ -121,17 +134,7 @@ pub(super) async fn get_batch(
         .iter()
         .map(|blob| 4 + get_max_stored_size(blob.size))
         .sum();
-    // Clients take this status to mean that they should ask for the blobs singly.
-    let _memory_permit = (server
-        .batch_memory
-        .clone()
-        .try_acquire_many_owned(max_size as u32))
-    .map_err(|_| {
-        HttpError::new(
-            StatusCode::TOO_MANY_REQUESTS,
-            "too many batches are in progress",
-        )
-    })?;
+    let _memory_permit = server.reserve_memory(max_size)?;
     let entries = server.find_small_blobs(&blobs).await;
     let mut parts = Vec::with_capacity(blobs.len());
     for (blob, entry) in blobs.iter().zip(&entries) {
@@ -158,22 +161,22 @@ pub(super) async fn get_batch(
         .served_count
         .inc_by((parts.len() - missing_count) as u64);
     server.served_bytes.inc_by(body.len() as u64);
-    let body = Bytes::from_owner(BatchBody {
+    let body = Bytes::from_owner(ReservedBody {
         body,
         _memory_permit,
     });
     Ok(([(header::CONTENT_TYPE, BATCH_CONTENT_TYPE)], body).into_response())
 }
 
-/// Counts against the server's batch memory until the client has read it.
-struct BatchBody {
-    body: Vec<u8>,
+/// Counts against the server's response memory until the client has read it.
+struct ReservedBody<T> {
+    body: T,
     _memory_permit: OwnedSemaphorePermit,
 }
 
-impl AsRef<[u8]> for BatchBody {
+impl<T: AsRef<[u8]>> AsRef<[u8]> for ReservedBody<T> {
     fn as_ref(&self) -> &[u8] {
-        &self.body
+        self.body.as_ref()
     }
 }
 

@@ -23,6 +23,12 @@ const MAX_GROWTH_FACTOR: f64 = 4.0;
 /// The upper bounds of the size classes. Each class has its own queue, so a blob waits only behind
 /// blobs of similar size.
 const SIZE_CLASS_BYTES: [u64; 4] = [1 << 20, 16 << 20, 256 << 20, u64::MAX];
+/// The default `client_max_body_size` of nginx.
+const PROXY_BODY_LIMIT_BYTES: u64 = 1 << 20;
+/// The most single-request uploads that one server has to answer at once.
+const MAX_SINGLE_REQUEST_COUNT: usize = 32;
+/// For how long a server that did not answer in time gets no hedged upload.
+const CONGESTION_DURATION: Duration = Duration::from_secs(5);
 /// A server whose rate is this many times below another's is the bottleneck, and not the link.
 const SLOW_SERVER_FACTOR: f64 = 8.0;
 
@@ -73,6 +79,10 @@ pub(super) struct Server {
     pub(super) demoted_until: Mutex<Option<Instant>>,
     /// This uploader's expected share of the unfinished uploads.
     pub(super) queued_bytes: AtomicU64,
+    pub(super) single_request_permits: Semaphore,
+    congested_until: Mutex<Option<Instant>>,
+    /// Lowered when the server, or a proxy before it, refuses a body.
+    max_chunk_bytes: AtomicU64,
     stream_permits: [Semaphore; SIZE_CLASS_BYTES.len()],
 }
 
@@ -90,6 +100,24 @@ impl Server {
     pub(super) fn record_failure(&self) {
         let mut window = self.window.lock();
         window.size = (window.size / 2).clamp(MIN_CHUNK_BYTES, INITIAL_WINDOW_BYTES);
+    }
+
+    pub(super) fn record_congestion(&self) {
+        *self.congested_until.lock() = Some(Instant::now() + CONGESTION_DURATION);
+    }
+
+    pub(super) fn is_congested(&self) -> bool {
+        *self.congested_until.lock() > Some(Instant::now())
+    }
+
+    /// Makes later chunks smaller than `chunk_size`, which got 413. Returns false if none can be.
+    pub(super) fn limit_chunk_size(&self, chunk_size: u64) -> bool {
+        let limit = match chunk_size > PROXY_BODY_LIMIT_BYTES {
+            true => PROXY_BODY_LIMIT_BYTES,
+            false => chunk_size / 2,
+        };
+        (self.max_chunk_bytes).fetch_min(limit.max(MIN_CHUNK_BYTES), Relaxed);
+        chunk_size > MIN_CHUNK_BYTES
     }
 
     /// Waits until a stream of a blob of `blob_size` bytes may send.
@@ -120,6 +148,9 @@ impl Link {
             window: Mutex::new(Window::INITIAL),
             demoted_until: Mutex::default(),
             queued_bytes: AtomicU64::new(0),
+            single_request_permits: Semaphore::new(MAX_SINGLE_REQUEST_COUNT),
+            congested_until: Mutex::default(),
+            max_chunk_bytes: AtomicU64::new(MAX_CHUNK_BYTES),
             stream_permits: std::array::from_fn(|index| Semaphore::new(get_stream_limit(index))),
         };
         let servers = urls.into_iter().map(create_server).collect();
@@ -136,7 +167,8 @@ impl Link {
     }
 
     pub(super) fn get_chunk_size(&self, server: &Server) -> u64 {
-        (server.window.lock().size / self.count_streams()).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)
+        (server.window.lock().size / self.count_streams())
+            .clamp(MIN_CHUNK_BYTES, server.max_chunk_bytes.load(Relaxed))
     }
 
     /// Runs `request`, whose body has `chunk_size` bytes, and adapts the window of `server`.

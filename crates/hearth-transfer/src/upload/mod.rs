@@ -137,7 +137,10 @@ impl Uploader {
                 .iter()
                 .filter_map(Weak::upgrade)
                 .any(|sender| sender.has_response());
-            if let Some(server) = servers.get(position).filter(|_| !has_response) {
+            let is_asked = |server: &&&Server| {
+                !has_response && (attempts.is_empty() || !server.is_congested())
+            };
+            if let Some(server) = servers.get(position).filter(is_asked) {
                 let alternative = servers.get(position + 1).copied();
                 let sender = Arc::new(Sender::new(
                     upload,
@@ -164,7 +167,8 @@ impl Uploader {
                     failures.push(describe_failure(servers[position], error))
                 }
                 Ok(None) => return Err(UploadError::Unavailable { blob, failures }),
-                Err(_) => {}
+                Err(_) => (senders.iter().filter_map(Weak::upgrade))
+                    .for_each(|sender| sender.record_delay()),
             }
         }
     }

@@ -10,7 +10,7 @@ use hearth_core::BlobRef;
 use hearth_io::RequestError;
 use hearth_io::wire::{fetch_borsh, fetch_bytes};
 use parking_lot::Mutex;
-use reqwest::{Method, RequestBuilder, header};
+use reqwest::{Method, RequestBuilder, StatusCode, header};
 use tokio::time::Instant;
 
 use super::content::EncodedBlob;
@@ -55,9 +55,9 @@ impl SendError {
     /// Returns whether the same request may succeed soon.
     pub(super) fn is_transient(&self) -> bool {
         match self {
-            Self::Request(error) => error
-                .get_status()
-                .is_none_or(|status| status.is_server_error()),
+            Self::Request(error) => error.get_status().is_none_or(|status| {
+                status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS
+            }),
             Self::Slow => true,
             Self::InvalidRange { .. } => false,
         }
@@ -150,6 +150,13 @@ impl<'a> Sender<'a> {
         }
     }
 
+    /// Records that the server has not answered in time, unless it has.
+    pub(super) fn record_delay(&self) {
+        if !self.has_response() {
+            self.server.record_congestion();
+        }
+    }
+
     pub(super) fn has_response(&self) -> bool {
         self.progress.lock().last_response_at.is_some()
     }
@@ -167,6 +174,7 @@ impl<'a> Sender<'a> {
     pub(super) async fn send_blob(&self) -> Result<(), SendError> {
         let stored_size = self.upload.encoded.encoding.stored_size;
         if stored_size <= MAX_SINGLE_REQUEST_BYTES {
+            let _permit = self.server.single_request_permits.acquire().await;
             let request = self.create_request(Method::PUT, 0..stored_size);
             return Ok(fetch_bytes(request, MAX_RESPONSE_BYTES).await.map(drop)?);
         }
@@ -277,6 +285,12 @@ impl<'a> Sender<'a> {
             }) => {
                 self.record_response(chunk_size, remaining_bytes.min(stored_size), uploader_count);
                 Ok(Some(assigned_range))
+            }
+            Err(error)
+                if error.get_status() == Some(StatusCode::PAYLOAD_TOO_LARGE)
+                    && self.server.limit_chunk_size(chunk_size) =>
+            {
+                Ok(Some(0..0))
             }
             Err(error) => self.check_resumable(error.into()).map(|()| Some(0..0)),
         }

@@ -34,6 +34,8 @@ pub(crate) enum Fault {
     StallsMidstream,
     Trickles,
     Errors,
+    /// Answers its first request with 429.
+    IsBusyOnce,
 }
 
 pub(crate) struct Server {
@@ -49,7 +51,10 @@ impl Server {
         let router = BlobServer::new(directory.clone(), 0, Arc::new(()))
             .create_router()
             .layer(from_fn(move |request, next| {
-                counter.fetch_add(1, Relaxed);
+                let fault = match (fault, counter.fetch_add(1, Relaxed)) {
+                    (Fault::IsBusyOnce, 1..) => Fault::None,
+                    _ => fault,
+                };
                 apply_fault(fault, request, next)
             }));
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
@@ -71,6 +76,7 @@ async fn apply_fault(fault: Fault, mut request: Request, next: Next) -> Response
         Fault::IgnoresRanges => drop(request.headers_mut().remove(header::RANGE)),
         Fault::Stalls => std::future::pending().await,
         Fault::Errors => return StatusCode::BAD_GATEWAY.into_response(),
+        Fault::IsBusyOnce => return StatusCode::TOO_MANY_REQUESTS.into_response(),
         _ => {}
     }
     let response = next.run(request).await;
