@@ -178,7 +178,14 @@ impl<S: Store> State<S> {
 
     /// Returns the run that rebuilds a bound or speculative output after version 1.
     pub fn find_producer(&self, blob: &BlobId) -> Result<Option<(ActionId, Level)>, StoreError> {
-        ProducerKey(*blob).read_row(&self.store)
+        let row = ProducerKey(*blob).read_row(&self.store)?;
+        Ok(row.map(|producer| (producer.action, producer.level)))
+    }
+
+    /// Returns whether a trust domain uses `blob` whose publishers did not write its producer.
+    pub fn is_shared_between_domains(&self, blob: &BlobId) -> Result<bool, StoreError> {
+        let row = ProducerKey(*blob).read_row(&self.store)?;
+        Ok(row.is_some_and(|producer| producer.is_shared))
     }
 
     /// Returns the actions after version 1 with [`ActionStatus::Building`], including those that no

@@ -27,6 +27,16 @@ macro_rules! define_tables {
     )*};
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Producer {
+    pub(crate) action: ActionId,
+    pub(crate) level: Level,
+    /// Whether a derivation has resolved to `action` for good.
+    pub(crate) is_final: bool,
+    /// Whether a final action of another trust domain has the same output.
+    pub(crate) is_shared: bool,
+}
+
 /// The ordinal of a channel by its first release.
 pub(crate) type ChannelIndex = u32;
 
@@ -46,7 +56,7 @@ define_tables! {
     /// The closure of each bound or speculative output, with an action that produces it.
     8: ClosureKey(ClosureId) => (ClosureNode, ActionId);
     /// The run that rebuilds a bound or speculative output.
-    9: ProducerKey(BlobId) => (ActionId, Level);
+    9: ProducerKey(BlobId) => Producer;
     10: DerivationKey(DerivationId) => Arc<Derivation>;
     /// The uses of each tracked derivation.
     11: UsesKey(DerivationId) => Vec<DerivationUse>;

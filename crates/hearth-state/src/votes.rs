@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use hearth_core::{
-    ActionId, Binding, Content, Format, Level, LoggedRecord, OutputName, SeedEntry, v1,
+    ActionId, Binding, Content, Format, Level, LoggedRecord, OutputName, SeedEntry, TrustDomain, v1,
 };
 use hearth_store::{Key, Store, StoreError};
 use hearth_verify::{ActionVotes, Decision, Passage, Verdict};
 
-use crate::tables::{ActionKey, ClosureKey, OpenActionKey, ProducerKey, SpecKey, UnseededKey};
+use crate::tables::{
+    ActionKey, ClosureKey, OpenActionKey, Producer, ProducerKey, SpecKey, UnseededKey,
+};
 use crate::{Action, ActionStatus, Draw, Event, RecordSummary, State};
 
 impl Draw {
@@ -166,31 +168,59 @@ impl<S: Store> State<S> {
                     }
                 }
             {
-                ProducerKey(blob.id).write_row(&mut self.store, &(id, level));
+                let producer = Producer {
+                    action: id,
+                    level,
+                    is_final: false,
+                    is_shared: false,
+                };
+                ProducerKey(blob.id).write_row(&mut self.store, &producer);
             }
         }
         Ok(())
     }
 
-    /// Makes a derivation's final action the producer of its blobs. A refuted action can have the same
-    /// outputs, but nothing rebuilds its inputs.
+    /// Makes a derivation's final action the producer of its blobs, unless an earlier one is. Its
+    /// inputs were final before it, so no producer needs its own output. A refuted action can have
+    /// the same outputs, but nothing rebuilds its inputs.
     pub(crate) fn index_final_action(&mut self, id: ActionId) -> Result<(), StoreError> {
         let action = ActionKey(id).require_row(&self.store)?;
-        let level = action.get_bound_level();
-        for blob in action
-            .bound_outputs
-            .values()
-            .filter_map(|content| content.get_blob())
-        {
-            if let Some(level) = level
-                && self
-                    .find_producer(&blob.id)?
-                    .is_some_and(|(other, _)| other != id)
-            {
-                ProducerKey(blob.id).write_row(&mut self.store, &(id, level));
+        let Some(level) = action.get_bound_level() else {
+            return Ok(());
+        };
+        for blob in action.bound_outputs.values().filter_map(Content::get_blob) {
+            let Some(previous) = ProducerKey(blob.id).read_row(&self.store)? else {
+                continue;
+            };
+            let producer = if previous.is_final && previous.action != id {
+                let domains = (self.find_domain(previous.action)?).zip(self.find_domain(id)?);
+                let is_shared =
+                    previous.is_shared || domains.is_some_and(|(first, later)| first != later);
+                Producer {
+                    is_shared,
+                    ..previous
+                }
+            } else {
+                Producer {
+                    action: id,
+                    level,
+                    is_final: true,
+                    ..previous
+                }
+            };
+            if producer != previous {
+                ProducerKey(blob.id).write_row(&mut self.store, &producer);
             }
         }
         Ok(())
+    }
+
+    fn find_domain(&self, id: ActionId) -> Result<Option<TrustDomain>, StoreError> {
+        let origin = ActionKey(id).require_row(&self.store)?.origin;
+        let package = origin.map(|origin| self.get_package(&origin.package));
+        Ok(package
+            .transpose()?
+            .and_then(|package| package.recipe.get_domain()))
     }
 
     /// A new roster or target policy can complete a proof, or reopen an inconclusive action.
