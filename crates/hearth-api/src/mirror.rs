@@ -42,10 +42,12 @@ impl Signable for SyncRequest {
 
 /// `GET` with a [`MissingBlobsQuery`]: a [`MissingBlobsPage`].
 pub const MISSING_BLOBS_PATH: &str = "/v1/missing-blobs";
-pub const MAX_MISSING_BLOB_COUNT: usize = 10_000;
+pub const MAX_MISSING_BLOB_COUNT: usize = 1_000;
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct MissingBlobsQuery {
+    /// A page lists only blobs that a record of this builder key names.
+    pub key: Option<PublicKey>,
     /// The `cursor` of this mirror's previous page, or 0 to list from the start.
     #[serde(default)]
     pub cursor: u64,
@@ -109,6 +111,8 @@ pub struct ReleaseAvailability {
 pub const RUN_LOGS_PATH: &str = "/run-logs";
 /// The maximum length of [`RunLog::text`].
 pub const MAX_RUN_LOG_BYTES: usize = 1 << 20;
+/// The most that one request to a mirror carries, apart from chunks. It is nginx's default limit.
+pub const MAX_SENT_BODY_BYTES: usize = 1 << 20;
 /// The maximum size of an encoded `Signed<RunLog>`.
 pub const MAX_SIGNED_RUN_LOG_BYTES: usize = MAX_RUN_LOG_BYTES + 256;
 

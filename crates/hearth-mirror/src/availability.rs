@@ -8,8 +8,7 @@ use std::time::Duration;
 use axum::extract::{Path, Query, State};
 use futures::StreamExt;
 use hearth_api::mirror::{
-    AvailabilityQuery, BlobState, MAX_QUERIED_BLOB_COUNT, MAX_UNAVAILABLE_NAME_COUNT,
-    ReleaseAvailability,
+    AvailabilityQuery, BlobState, MAX_UNAVAILABLE_NAME_COUNT, ReleaseAvailability,
 };
 use hearth_core::{BlobId, ChannelName, DependencyKind, DerivationId, OutputName};
 use hearth_io::{Borsh, HttpError};
@@ -21,6 +20,7 @@ use tokio::time::timeout;
 use crate::Mirror;
 use crate::eviction::Requester;
 use crate::follower::list_members;
+use crate::repair::MAX_QUERY_LENGTH;
 
 /// Each request holds the derivations of one release in memory.
 pub(crate) const MAX_CONCURRENT_REQUEST_COUNT: usize = 2;
@@ -167,7 +167,7 @@ impl Mirror {
     }
 
     async fn remove_ids_stored_by_peers(&self, missing_ids: &mut HashSet<BlobId>) {
-        for ids in Vec::from_iter(missing_ids.iter().copied()).chunks(MAX_QUERIED_BLOB_COUNT) {
+        for ids in Vec::from_iter(missing_ids.iter().copied()).chunks(MAX_QUERY_LENGTH) {
             let (mut answers, other_count) =
                 (self.fetch_peer_states(ids), missing_ids.len() - ids.len());
             while missing_ids.len() > other_count

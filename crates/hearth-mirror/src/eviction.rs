@@ -1,4 +1,4 @@
-//! Keeps the bound blobs within `max_bound_bytes` by dropping recomputable outputs of old releases,
+//! Keeps the bound blobs within `max_bound_bytes` by dropping reproducible outputs of old releases,
 //! oldest first, and has an evicted output rebuilt when it is requested.
 
 use std::collections::HashSet;
@@ -13,6 +13,7 @@ use hearth_core::{BlobId, BlobRef};
 
 use crate::Mirror;
 use crate::follower::{find_recomputable_output, list_members};
+use crate::rebuilds::RebuildCheck;
 use crate::repair::Cause;
 use crate::store::{Retention, budget};
 
@@ -71,28 +72,43 @@ impl Mirror {
         }
         let (live_ids, now) = (self.list_live_blobs()?, get_unix_time().as_secs());
         let (target_size, mut last_sequence) = (max_size - max_size / HEADROOM_DIVISOR, 0);
-        while self.store.update(|update| {
-            for _ in 0..CANDIDATES_PER_TRANSACTION {
-                let Some((sequence, candidate)) =
-                    budget::find_next_candidate(update.writer, last_sequence)?
-                else {
-                    return Ok(false);
-                };
-                // `live_ids` does not cover outputs that were bound after the pass began.
-                if sequence > usage.last_sequence
-                    || budget::get_usage(update.writer)?.size <= target_size
-                {
-                    return Ok(false);
+        let mut rebuilds = RebuildCheck::new(self);
+        loop {
+            let candidates = self.store.database.read(|reader| {
+                match budget::read_usage(reader)?.size > target_size {
+                    true => {
+                        budget::list_candidates(reader, last_sequence, CANDIDATES_PER_TRANSACTION)
+                    }
+                    false => Ok(Vec::new()),
                 }
-                last_sequence = sequence;
-                if !live_ids.contains(&candidate.id) && candidate.protected_until <= now {
-                    update.evict_output(candidate.id)?;
-                    self.repairs.lock().remove_blob(candidate.id);
+            })?;
+            let (mut sequences, previous_sequence) = (Vec::new(), last_sequence);
+            // `live_ids` does not cover outputs that were bound after the pass began.
+            for (sequence, candidate) in candidates {
+                if sequence <= usage.last_sequence {
+                    last_sequence = sequence;
+                    if !live_ids.contains(&candidate.id) && rebuilds.is_evictable(candidate.id)? {
+                        sequences.push(sequence);
+                    }
                 }
             }
-            Ok(true)
-        })? {}
-        Ok(())
+            if last_sequence == previous_sequence {
+                return Ok(());
+            }
+            self.store.update(|update| {
+                for sequence in sequences {
+                    if let Some(candidate) = budget::find_candidate(update.writer, sequence)?
+                        && candidate.protected_until <= now
+                        && !update.is_pinned(candidate.id)?
+                        && budget::get_usage(update.writer)?.size > target_size
+                    {
+                        update.evict_output(candidate.id)?;
+                        self.repairs.lock().remove_blob(candidate.id);
+                    }
+                }
+                Ok(())
+            })?;
+        }
     }
 
     /// Returns the outputs of each channel's latest release, and of the build graph of each

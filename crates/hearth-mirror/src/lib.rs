@@ -4,6 +4,7 @@
 
 pub mod cache;
 
+mod admission;
 mod availability;
 mod config;
 mod disputes;
@@ -14,6 +15,7 @@ mod metrics;
 mod node;
 mod peers;
 mod placement;
+mod rebuilds;
 mod repair;
 mod routes;
 mod run_logs;

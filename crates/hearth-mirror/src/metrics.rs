@@ -9,6 +9,7 @@ use prometheus_client::metrics::gauge::Gauge;
 pub(crate) struct Metrics {
     pub(crate) upload_count: Counter,
     pub(crate) refused_upload_count: Counter,
+    pub(crate) shed_request_count: Counter,
     pub(crate) evicted_count: Counter,
     pub(crate) copied_count: Counter,
     pub(crate) log_size: Gauge,
@@ -29,6 +30,11 @@ impl Metrics {
                 "uploads_refused",
                 "Uploads refused or failed",
                 &self.refused_upload_count,
+            ),
+            (
+                "requests_shed",
+                "Requests refused because of the load",
+                &self.shed_request_count,
             ),
             (
                 "blobs_evicted",

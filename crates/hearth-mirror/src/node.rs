@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::Router;
+use axum::middleware::from_fn_with_state;
 use hearth_api::{LogClient, read_trust_file};
 use hearth_core::{BlobId, Charter, NetworkId};
 use hearth_evidence::EvidenceService;
@@ -14,16 +15,17 @@ use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, build_client, create_monitoring_router,
 };
 use hearth_transfer::server::{BLOB_ROUTE, BlobServer};
-use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole};
+use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole, WaitCounter};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, broadcast, watch};
 
+use crate::admission::{RequestClass, admit_request};
 use crate::follower::StateFile;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
 use crate::repair::{RepairHooks, RepairQueue};
 use crate::run_logs::{self, RunLogStore};
-use crate::store::{BlobStore, Limits, Pool, budget};
+use crate::store::{BlobStore, Limits, Pool, VARIANT_POOLS, budget};
 use crate::upload::{Uploads, create_upload_route};
 use crate::{Config, availability, eviction, routes};
 
@@ -33,6 +35,9 @@ const MAX_BLOCKING_TASK_COUNT: usize = 24;
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// For how long after a failed disk operation the mirror reports itself unhealthy.
 const DISK_ERROR_LIFETIME: Duration = Duration::from_secs(5);
+/// The disk counts as full below this free space, or one part in the next many of a smaller disk.
+const MIN_FREE_BYTES: u64 = 64 << 20;
+const MIN_FREE_DIVISOR: u64 = 16;
 /// A request that falls further behind the insertions returns early.
 const MAX_BUFFERED_INSERTION_COUNT: usize = 4096;
 /// The blob cache is cleared this often, so its size follows the current load and not the uptime.
@@ -91,7 +96,12 @@ pub struct Mirror {
     pub(crate) metrics: Metrics,
     /// The latest failure of a disk operation, with its time.
     disk_error: Mutex<Option<(Instant, io::ErrorKind)>>,
+    /// The free bytes of the file system, if they are too few.
+    disk_shortage: Mutex<Option<u64>>,
     blocking_permits: Arc<Semaphore>,
+    pub(crate) blocking_queue: WaitCounter,
+    /// One for each id of the queries in progress.
+    pub(crate) queried_id_permits: Semaphore,
     config: Config,
     _lock: DirectoryLock,
 }
@@ -157,6 +167,9 @@ impl Mirror {
             has_scanned: AtomicBool::new(false),
             disk_error: Mutex::default(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
+            blocking_queue: WaitCounter::new(),
+            queried_id_permits: Semaphore::new(routes::MAX_PENDING_ID_COUNT),
+            disk_shortage: Mutex::default(),
             config,
             evidence,
             _lock: lock,
@@ -171,10 +184,12 @@ impl Mirror {
         self.metrics.register(&mut registry);
         self.server.register_metrics(&mut registry);
         let mirror = self.clone();
-        Router::new()
-            .route(BLOB_ROUTE, create_upload_route())
-            .merge(routes::create_router())
-            .merge(run_logs::create_router())
+        let create_layer = |class| from_fn_with_state((self.clone(), class), admit_request);
+        let uploads = create_upload_route().route_layer(create_layer(RequestClass::Upload));
+        (routes::create_query_router().merge(run_logs::create_router()))
+            .route_layer(create_layer(RequestClass::Query))
+            .merge(routes::create_repair_router())
+            .route(BLOB_ROUTE, uploads)
             .with_state(self.clone())
             .merge(self.server.create_router())
             .merge(crate::peers::create_router())
@@ -221,11 +236,26 @@ impl Mirror {
     async fn run_flushes(self: &Arc<Self>) {
         loop {
             tokio::time::sleep(FLUSH_INTERVAL).await;
-            let flush = |mirror: &Self| mirror.store.database.flush().and(mirror.update_gauges());
+            let flush = |mirror: &Self| {
+                (mirror
+                    .measure_free_space()
+                    .and(mirror.store.database.flush()))
+                .and(mirror.update_gauges())
+            };
             if let Err(error) = self.run_blocking(flush).await {
                 self.report_disk_error(&error);
             }
         }
+    }
+
+    fn measure_free_space(&self) -> io::Result<()> {
+        let status = rustix::fs::statvfs(&self.config.data_directory)?;
+        // A file system that allocates inodes on demand reports none.
+        let has_inodes = status.f_files == 0 || status.f_favail > 0;
+        let free_bytes = status.f_bavail * status.f_frsize * u64::from(has_inodes);
+        let min_bytes = MIN_FREE_BYTES.min(status.f_blocks * status.f_frsize / MIN_FREE_DIVISOR);
+        *self.disk_shortage.lock() = (free_bytes < min_bytes).then_some(free_bytes);
+        Ok(())
     }
 
     fn update_gauges(&self) -> io::Result<()> {
@@ -241,8 +271,8 @@ impl Mirror {
             .set(repairs.count_lost_outputs() as i64);
         drop(repairs);
         self.store.database.read(|reader| {
-            let variant_size = Pool::PrimaryVariants.read_used_size(reader)?
-                + Pool::SurplusVariants.read_used_size(reader)?;
+            let variant_size = (VARIANT_POOLS.iter().map(|pool| pool.read_used_size(reader)))
+                .sum::<io::Result<u64>>()?;
             metrics
                 .bound_bytes
                 .set(budget::read_usage(reader)?.size as i64);
@@ -261,7 +291,9 @@ impl Mirror {
     ) -> T {
         let (mirror, permit) = (
             self.clone(),
-            self.blocking_permits.clone().acquire_owned().await,
+            self.blocking_queue
+                .wait_for(self.blocking_permits.clone().acquire_owned())
+                .await,
         );
         hearth_transfer::run_blocking(move || (work(&mirror), permit).0).await
     }
@@ -295,8 +327,11 @@ impl Mirror {
         {
             problems.push(format!("a disk operation failed: {kind}"));
         }
+        if let Some(free_bytes) = *self.disk_shortage.lock() {
+            problems.push(format!("the disk is full: {free_bytes} bytes are free"));
+        }
         let repairs = self.repairs.lock();
-        if let damaged_count @ 1.. = repairs.count_damaged_blobs() {
+        if let damaged_count @ 1.. = repairs.count_repairable_blobs(Instant::now()) {
             let lost_count = repairs.count_lost_outputs();
             problems.push(format!("missing or damaged blobs: {damaged_count}; outputs that need a rebuild: {lost_count}"));
         }

@@ -19,12 +19,26 @@ use hearth_io::{Borsh, HttpError};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Mirror;
+use crate::admission::create_overload_error;
 use crate::availability::get_availability;
 use crate::disputes::get_disputes;
 
 const SYNC_WAIT: Duration = Duration::from_millis(200);
 
-pub(crate) fn create_router() -> Router<Arc<Mirror>> {
+/// The ids of all queries in progress. Further queries get 429.
+pub(crate) const MAX_PENDING_ID_COUNT: usize = 4 * MAX_QUERIED_BLOB_COUNT;
+/// A long query yields its thread after this many ids.
+const IDS_PER_STEP: usize = 500;
+
+/// The routes that are never refused: a scheduler's signed requests, and lists that are in memory.
+pub(crate) fn create_repair_router() -> Router<Arc<Mirror>> {
+    Router::new()
+        .route(SYNC_BLOBS_PATH, post(sync_blobs))
+        .route(MISSING_BLOBS_PATH, get(list_missing_blobs))
+        .route(LOST_OUTPUTS_PATH, get(list_lost_outputs))
+}
+
+pub(crate) fn create_query_router() -> Router<Arc<Mirror>> {
     Router::new()
         .route(BLOB_STATES_PATH, post(get_blob_states))
         .route(
@@ -36,9 +50,6 @@ pub(crate) fn create_router() -> Router<Arc<Mirror>> {
             get(get_disputes),
         )
         .route(HAS_BLOBS_PATH, post(check_blobs))
-        .route(SYNC_BLOBS_PATH, post(sync_blobs))
-        .route(MISSING_BLOBS_PATH, get(list_missing_blobs))
-        .route(LOST_OUTPUTS_PATH, get(list_lost_outputs))
 }
 
 fn check_blob_count(count: usize, max_count: usize) -> Result<(), HttpError> {
@@ -63,8 +74,18 @@ async fn get_blob_states(
             (false, _) => BlobState::Missing,
         }
     };
-    let get_states = move |mirror: &Mirror| ids.iter().map(|&id| get_state(mirror, id)).collect();
-    Ok(Borsh(mirror.run_blocking(get_states).await))
+    // A query of one step is limited by the queue of steps alone, so long ones cannot displace it.
+    let permit_count = ids.len().saturating_sub(IDS_PER_STEP) as u32;
+    let _permit = (mirror.queried_id_permits.try_acquire_many(permit_count)).map_err(|_| {
+        create_overload_error(format!("{MAX_PENDING_ID_COUNT} ids are being queried"))
+    })?;
+    let mut states = Vec::with_capacity(ids.len());
+    for ids in ids.chunks(IDS_PER_STEP).map(<[_]>::to_vec) {
+        let get_states =
+            move |mirror: &Mirror| Vec::from_iter(ids.iter().map(|&id| get_state(mirror, id)));
+        states.extend(mirror.run_blocking(get_states).await);
+    }
+    Ok(Borsh(states))
 }
 
 async fn check_blobs(
@@ -131,7 +152,12 @@ async fn list_missing_blobs(
     State(mirror): State<Arc<Mirror>>,
     Query(query): Query<MissingBlobsQuery>,
 ) -> Borsh<MissingBlobsPage> {
-    Borsh(mirror.repairs.lock().list_missing_blobs(query.cursor))
+    Borsh(
+        mirror
+            .repairs
+            .lock()
+            .list_missing_blobs(query.key, query.cursor),
+    )
 }
 
 async fn list_lost_outputs(State(mirror): State<Arc<Mirror>>) -> Borsh<Vec<LostOutput>> {

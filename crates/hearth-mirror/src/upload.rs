@@ -109,7 +109,8 @@ async fn put_blob(
         check_stored_size(blob, stored_size)?;
         let eviction = mirror.begin_upload(operator, blob, stored_size).await?;
         let stream = (body.into_data_stream()).take_until(eviction.clone().cancelled_owned());
-        let result = receive_blob(&mirror.store.directory, blob, Body::from_stream(stream)).await;
+        let result = (receive_blob(&mirror.store.directory, blob, Body::from_stream(stream)).await)
+            .inspect_err(|error| mirror.report_write_error(error));
         mirror.end_upload(operator, blob, result.is_ok()).await?;
         match result {
             Err(_) if eviction.is_cancelled() => Err(create_quota_error(stored_size)),
@@ -148,6 +149,7 @@ async fn patch_blob(
         (receiver
             .receive_chunk(blob, operator.0.into(), request, body)
             .await)
+            .inspect_err(|error| mirror.report_write_error(error))
             .map(Borsh)
     })
     .await
@@ -176,6 +178,13 @@ impl Mirror {
     /// Returns whether an upload of `id` is in progress, or queued at a builder.
     pub(crate) fn is_receiving(&self, id: BlobId) -> bool {
         self.uploads.receiver.is_receiving(id)
+    }
+
+    /// A partial file is deleted after its failed write, so the disk may no longer look full.
+    fn report_write_error(&self, error: &HttpError) {
+        if error.status == StatusCode::INSUFFICIENT_STORAGE {
+            self.report_disk_error(&std::io::ErrorKind::StorageFull.into());
+        }
     }
 
     /// Returns `None` if the blob is stored. Anyone may learn that, so it needs no signature.

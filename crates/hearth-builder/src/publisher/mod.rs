@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hearth_api::log::Rejection;
-use hearth_api::mirror::{MAX_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog, compute_run_log_id};
+use hearth_api::mirror::{
+    MAX_RUN_LOG_BYTES, MAX_SENT_BODY_BYTES, MAX_SIGNED_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog,
+    compute_run_log_id,
+};
 use hearth_api::{Backoff, LogError};
 use hearth_blob::Tree;
 use hearth_core::{ActionId, BlobRef, Level, Outcome, OutputName, Record, Signed, Submission};
@@ -122,7 +125,8 @@ impl Publisher {
 
     /// Uploads the end of a successful command's log once, in the background. Nothing waits for it.
     pub(crate) fn start_uploading_log(&self, action: ActionId, mut text: Vec<u8>) {
-        text.drain(..text.len().saturating_sub(MAX_RUN_LOG_BYTES));
+        let max_length = MAX_SENT_BODY_BYTES - (MAX_SIGNED_RUN_LOG_BYTES - MAX_RUN_LOG_BYTES);
+        text.drain(..text.len().saturating_sub(max_length));
         let signed = Signed::new(
             &self.builder.network,
             &self.builder.options.key,

@@ -1,4 +1,6 @@
 //! Uploads kept outputs again when a mirror lists them as missing, which spares their rebuilds.
+//!
+//! A mirror lists a blob only for the keys that signed it, and each entry is read once.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -10,7 +12,6 @@ use hearth_io::wire::fetch_borsh;
 use hearth_transfer::COPY_COUNT;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
 
 use super::output_store::PinnedOutput;
 use crate::Builder;
@@ -28,8 +29,8 @@ const COPY_BYTES_PER_SECOND: u64 = 10 << 20;
 /// What the polls and the uploads share.
 struct Restorer {
     builder: Builder,
-    /// The position in each mirror's list, by charter URL.
-    cursors: Mutex<HashMap<String, u64>>,
+    /// The position in each mirror's list, by charter URL. It is `None` during a poll.
+    cursors: Mutex<HashMap<String, Option<u64>>>,
     active_blobs: Mutex<HashSet<BlobRef>>,
     upload_permits: Semaphore,
 }
@@ -56,36 +57,34 @@ pub(crate) async fn restore_outputs_forever(builder: &Builder) {
 }
 
 impl Restorer {
+    /// Does nothing while the mirror has not answered the previous poll.
     async fn poll_mirror(self: Arc<Self>, charter_url: String) {
-        let builder = &self.builder;
+        let previous = self.cursors.lock().insert(charter_url.clone(), None);
+        let Some(mut cursor) = previous.unwrap_or(Some(0)) else {
+            return;
+        };
+        let (builder, key) = (&self.builder, self.builder.options.key.public_key());
         let url = builder.options.url_overrides.resolve_url(&charter_url);
-        let deadline = Instant::now() + POLL_INTERVAL;
-        while Instant::now() < deadline {
-            let cursor = self.cursors.lock().get(&charter_url).copied().unwrap_or(0);
-            let request = builder
-                .http
-                .get(format!("{url}{MISSING_BLOBS_PATH}?cursor={cursor}"));
-            let Ok(MissingBlobsPage { blobs, cursor }) =
-                fetch_borsh(request.timeout(REQUEST_TIMEOUT), MAX_PAGE_BYTES).await
-            else {
-                return;
-            };
-            self.cursors.lock().insert(charter_url.clone(), cursor);
-            for &blob in &blobs {
+        let request = builder.http.get(format!(
+            "{url}{MISSING_BLOBS_PATH}?key={key}&cursor={cursor}"
+        ));
+        let result = fetch_borsh(request.timeout(REQUEST_TIMEOUT), MAX_PAGE_BYTES).await;
+        if let Ok(MissingBlobsPage {
+            blobs,
+            cursor: next_cursor,
+        }) = result
+        {
+            cursor = next_cursor;
+            for blob in blobs {
                 if let Some(content) = builder.outputs.pin_output(blob)
                     && self.active_blobs.lock().insert(blob)
                 {
-                    builder.spawn_task(self.clone().restore_output(
-                        blob,
-                        content,
-                        charter_url.clone(),
-                    ));
+                    let url = charter_url.clone();
+                    builder.spawn_task(self.clone().restore_output(blob, content, url));
                 }
             }
-            if blobs.len() < MAX_MISSING_BLOB_COUNT {
-                return;
-            }
         }
+        self.cursors.lock().insert(charter_url, Some(cursor));
     }
 
     /// Uploads in the usual order first, so that the vouchers share the upload. That mirror may claim

@@ -27,7 +27,7 @@ use crate::repair::Cause;
 use crate::store::Table;
 pub(crate) use releases::list_members;
 use retention::Change;
-pub(crate) use retention::find_recomputable_output;
+pub(crate) use retention::{find_recomputable_output, list_signers};
 
 const STATE_FILE: &str = "state.redb";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -210,7 +210,7 @@ impl Mirror {
                 Vec::new()
             };
             if index >= table_position.index {
-                retention::derive_changes(state, &entry, &mut changes)?;
+                retention::derive_changes(state, (index, &entry), &mut changes)?;
             }
             for event in events {
                 if self.has_caught_up.load(Relaxed) {

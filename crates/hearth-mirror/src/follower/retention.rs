@@ -1,10 +1,11 @@
 //! Which blobs each log entry makes a mirror keep. The state may be ahead of the entry.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use hearth_core::{
-    ActionId, Binding, BlobId, BlobRef, Content, Entry, Format, Level, LoggedRecord, Object,
-    OperatorId, OutputName, VoteStatus, hash_in_domain,
+    ActionId, Binding, BlobId, BlobRef, Content, Entry, Format, KeyIndex, Level, LoggedRecord,
+    Object, OperatorId, OutputName, PublicKey, VoteStatus, hash_in_domain,
 };
 use hearth_state::{Action, Event};
 use hearth_store::StoreError;
@@ -19,6 +20,9 @@ pub(super) enum Change {
     /// Replaces the retention of a blob that is not required.
     Reclassify(BlobRef, Retention),
     Claim(OperatorId, BlobId),
+    /// An operator dissented from this bound output.
+    Pin(OperatorId, BlobId),
+    OpenGroup(VariantGroup, ActionId),
     CloseGroup(VariantGroup),
     /// Another output was bound in place of this speculative one.
     Refute(BlobId),
@@ -40,6 +44,10 @@ impl Change {
             Self::Claim(operator, id) => {
                 return update.add_claim(Some(operator), id).map(|()| None);
             }
+            Self::Pin(operator, id) => return update.pin_output(operator, id).map(|()| None),
+            Self::OpenGroup(group, action) => {
+                return update.set_group_action(group, action).map(|()| None);
+            }
             Self::Refute(id) => return update.refute_output(id).map(|()| None),
             Self::CloseGroup(group) => return update.close_group(group).map(|()| None),
         };
@@ -58,13 +66,16 @@ fn create_group(
     hash_in_domain("variant-group", &(action, output, operator))
 }
 
-/// Returns each voucher with its content for `output`, in log order.
+/// Returns each voucher up to the leaf `leaf_index` with its content for `output`, in log order.
 fn list_variants<'a>(
     action: &'a Action,
     output: &'a OutputName,
+    leaf_index: u64,
 ) -> impl Iterator<Item = (OperatorId, Content)> + 'a {
     (action.records.iter())
-        .filter(|record| record.vote_status == VoteStatus::Vouches)
+        .filter(move |record| {
+            record.vote_status == VoteStatus::Vouches && record.leaf_index <= leaf_index
+        })
         .filter_map(|record| {
             Some((
                 record.operator,
@@ -84,7 +95,7 @@ fn require_action(state: &LogState, id: &ActionId) -> Result<Action, StoreError>
 
 pub(super) fn derive_changes(
     state: &LogState,
-    entry: &Entry,
+    (leaf_index, entry): (u64, &Entry),
     changes: &mut Vec<Change>,
 ) -> Result<(), StoreError> {
     match entry {
@@ -119,21 +130,30 @@ pub(super) fn derive_changes(
             derive_vote_changes(
                 state,
                 &require_action(state, &logged.record.action)?,
-                logged,
+                (leaf_index, logged),
                 changes,
             );
+        }
+        Entry::Record(logged) if logged.vote_status == VoteStatus::FirstFailure => {
+            let retention = Retention::FailureLog(logged.record.action, logged.operator);
+            for log in logged.record.outcome.list_blobs() {
+                changes.extend([
+                    Change::Retain(log, retention),
+                    Change::Claim(logged.operator, log.id),
+                ]);
+            }
         }
         _ => {}
     }
     (entry.to_binding()).map_or(Ok(()), |binding| {
-        derive_binding_changes(state, &binding, changes)
+        derive_binding_changes(state, (leaf_index, &binding), changes)
     })
 }
 
 fn derive_vote_changes(
     state: &LogState,
     action: &Action,
-    logged: &LoggedRecord,
+    (leaf_index, logged): (u64, &LoggedRecord),
     changes: &mut Vec<Change>,
 ) {
     let (id, Some(outputs)) = (logged.record.action, logged.record.outcome.get_outputs()) else {
@@ -158,42 +178,47 @@ fn derive_vote_changes(
                 (logged.operator, content),
             ));
         }
+        let bound_content = action.bound_outputs.get(name);
+        let bound_blob = bound_content.and_then(Content::get_blob);
+        if bound_content != Some(&content) {
+            changes.extend(bound_blob.map(|blob| Change::Pin(logged.operator, blob.id)));
+        }
         // Each earlier variant either equals the first, or was retained when it was logged.
-        let Some(first) = list_variants(action, name)
+        let Some(first) = list_variants(action, name, leaf_index)
             .next()
             .filter(|first| first.1 != content)
         else {
             continue;
         };
+        let group = create_group(id, name, None);
+        changes.push(Change::OpenGroup(group, id));
         for (operator, content) in [first, (logged.operator, content)] {
-            let retention = Retention::Variant(create_group(id, name, None), operator);
+            let retention = Retention::Variant(group, operator);
+            // The bound output may have been evicted, and dissent does not restore it.
             changes.extend(
-                content
-                    .get_blob()
+                (content.get_blob().filter(|&blob| Some(blob) != bound_blob))
                     .map(|blob| Change::Retain(blob, retention)),
             );
         }
-        let bound_blob = action.bound_outputs.get(name).and_then(Content::get_blob);
-        changes.extend(bound_blob.map(|blob| Change::Retain(blob, Retention::Irreplaceable(id))));
     }
 }
 
 fn derive_binding_changes(
     state: &LogState,
-    binding: &Binding,
+    (leaf_index, binding): (u64, &Binding),
     changes: &mut Vec<Change>,
 ) -> Result<(), StoreError> {
     let (id, action) = (binding.action, require_action(state, &binding.action)?);
     for (name, &content) in &binding.outputs {
         let (group, variants) = (
             create_group(id, name, None),
-            Vec::from_iter(list_variants(&action, name)),
+            Vec::from_iter(list_variants(&action, name, leaf_index)),
         );
         if content.is_local() {
             changes.extend(
                 variants
                     .iter()
-                    .filter_map(|&variant| retain_waivable_variant(state, id, name, variant)),
+                    .flat_map(|&variant| retain_waivable_variant(state, id, name, variant)),
             );
             continue;
         }
@@ -228,13 +253,19 @@ fn retain_waivable_variant(
     action: ActionId,
     output: &OutputName,
     (operator, content): (OperatorId, Content),
-) -> Option<Change> {
+) -> Vec<Change> {
     let subscription = state.get_registry().get_subscriptions().get(&operator);
     let is_waivable = subscription.is_some_and(|subscription| !subscription.channels.is_empty())
         || (state.get_channels().values())
             .any(|channel| channel.release.body.reference_operator == Some(operator));
-    let retention = Retention::Variant(create_group(action, output, Some(operator)), operator);
-    is_waivable.then_some(Change::Reclassify(content.get_blob()?, retention))
+    let group = create_group(action, output, Some(operator));
+    match content.get_blob().filter(|_| is_waivable) {
+        Some(blob) => vec![
+            Change::OpenGroup(group, action),
+            Change::Reclassify(blob, Retention::Variant(group, operator)),
+        ],
+        None => Vec::new(),
+    }
 }
 
 /// Retains the outputs that a live release uses again, since they may have been evicted.
@@ -275,4 +306,23 @@ pub(crate) fn find_recomputable_output(
         .filter_map(Content::get_blob)
         .find(|blob| blob.id == id);
     Ok(blob.map(|blob| (blob, action)))
+}
+
+/// Returns the key of each operator's latest record of `action` that names `blob`.
+pub(crate) fn list_signers(
+    state: &LogState,
+    action: &ActionId,
+    blob: BlobRef,
+) -> Result<Vec<(PublicKey, KeyIndex)>, StoreError> {
+    // The state may be behind the table, if its file was lost.
+    let Some(action) = state.get_action(action)? else {
+        return Ok(Vec::new());
+    };
+    let keys = state.get_registry().get_keys();
+    let indexes: BTreeMap<_, _> = (action.records.iter())
+        .filter(|record| action.get_outcome(record).list_blobs().contains(&blob))
+        .map(|record| (record.operator, record.key_index))
+        .collect();
+    let find_key = |index: KeyIndex| Some((keys.get(index.0 as usize)?.key, index));
+    Ok(indexes.into_values().filter_map(find_key).collect())
 }

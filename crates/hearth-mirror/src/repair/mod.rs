@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -25,7 +26,9 @@ use hearth_transfer::server::{Fill, ServerHooks};
 use tokio::task::JoinSet;
 
 use crate::Mirror;
+use crate::admission::RequestClass;
 use crate::eviction::Requester;
+use crate::follower::list_signers;
 use crate::store::{BlobRow, Owner, Retention};
 use queue::Failure;
 pub(crate) use queue::{Cause, MissingBlob, RepairQueue};
@@ -34,7 +37,7 @@ const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 /// The remaining copies are reserved, so that a repair does not delay new blobs.
 const MAX_CONCURRENT_REPAIR_COUNT: usize = 32;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
-const MAX_QUERY_LENGTH: usize = 5_000;
+pub(crate) const MAX_QUERY_LENGTH: usize = 5_000;
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(20);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -160,7 +163,11 @@ impl Mirror {
             Err(FetchError::Destination { source, .. }) => Err(source.into()),
             Err(error) => {
                 tracing::debug!(%error, "cannot copy a blob");
-                (self.repairs.lock()).record_failure(Instant::now(), blob.id, Failure::Unavailable);
+                let failure = match error.is_busy() {
+                    true => Failure::Receiving,
+                    false => Failure::Unavailable,
+                };
+                (self.repairs.lock()).record_failure(Instant::now(), blob.id, failure);
                 return;
             }
         };
@@ -181,8 +188,12 @@ impl Mirror {
         let mut answers = self.fetch_peer_states(&ids);
         let (mut receiving_ids, mut default_failure) = (HashSet::new(), Failure::Absent);
         while let Some(answer) = answers.next().await {
-            if answer.is_err() {
-                default_failure = Failure::Unavailable;
+            match answer.as_ref().map_err(RequestError::get_status) {
+                Err(Some(StatusCode::TOO_MANY_REQUESTS)) => default_failure = Failure::Receiving,
+                Err(_) if default_failure == Failure::Absent => {
+                    default_failure = Failure::Unavailable
+                }
+                _ => {}
             }
             let mut repairs = self.repairs.lock();
             for (&id, state) in ids.iter().zip(answer.unwrap_or_default()) {
@@ -194,7 +205,7 @@ impl Mirror {
             }
             self.repairs_changed.notify_one();
         }
-        let (mut abandoned_ids, now) = (ids, Instant::now());
+        let (mut abandoned_ids, now) = (ids.clone(), Instant::now());
         abandoned_ids.retain(|&id| {
             let is_receiving = receiving_ids.contains(&id) || self.is_receiving(id);
             let failure = if is_receiving {
@@ -204,11 +215,31 @@ impl Mirror {
             };
             self.repairs.lock().record_query_failure(now, id, failure)
         });
+        let find_blob = |id| self.repairs.lock().find_unaddressed_blob(id);
+        let listed_blobs = Vec::from_iter(ids.into_iter().filter_map(find_blob));
+        if !listed_blobs.is_empty() {
+            self.run_blocking(|mirror| mirror.address_listings(listed_blobs))
+                .await;
+        }
         for id in abandoned_ids {
             // After a failure, a scan queues the blob again.
             let _ = self
                 .run_blocking(move |mirror| mirror.store.update(|update| update.forget_blob(id)))
                 .await;
+        }
+    }
+
+    /// Lists each of `blobs` for the latest builder of each operator that signed it. It blocks.
+    fn address_listings(&self, blobs: Vec<MissingBlob>) {
+        for MissingBlob { blob, retention } in blobs {
+            let list_signers = || match self.store.find_action(retention)? {
+                Some(action) => self.state.read(|state| list_signers(state, &action, blob)),
+                None => Ok(Vec::new()),
+            };
+            // After a failure, the next query repeats the lookup.
+            if let Ok(keys) = list_signers() {
+                self.repairs.lock().set_signers(blob.id, keys);
+            }
         }
     }
 
@@ -270,6 +301,9 @@ impl ServerHooks for RepairHooks {
         };
         Box::pin(async move {
             match self.0.upgrade() {
+                Some(mirror) if mirror.check_capacity(RequestClass::Query).is_err() => {
+                    Fill::Pending
+                }
                 Some(mirror) if mirror.run_blocking(request_blob).await => Fill::Pending,
                 _ => Fill::Missing,
             }

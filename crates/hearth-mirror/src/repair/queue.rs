@@ -7,16 +7,22 @@ use std::time::{Duration, Instant};
 use hearth_api::mirror::{
     LostOutput, MAX_LOST_OUTPUT_COUNT, MAX_MISSING_BLOB_COUNT, MissingBlobsPage,
 };
-use hearth_core::{BlobId, BlobRef};
+use hearth_core::{BlobId, BlobRef, KeyIndex, OperatorId, PublicKey};
 
 use crate::store::Retention;
 
 /// Further blobs are left for a scan to find.
 const MAX_ENTRY_COUNT: usize = 1 << 18;
+/// The most entries that only records call for, for one operator and in all. So records that name
+/// blobs which do not exist displace no required blob, and few of another operator.
+const MAX_OPERATOR_ENTRY_COUNT: usize = 1 << 10;
+const MAX_RECORD_ENTRY_COUNT: usize = MAX_ENTRY_COUNT / 4;
 /// A blob is queried again after this fraction of its time in the queue, within the next two bounds.
 const QUERY_DELAY_DIVISOR: u32 = 4;
 const MIN_QUERY_DELAY: Duration = Duration::from_millis(20);
 const MAX_QUERY_DELAY: Duration = Duration::from_millis(500);
+/// The upper bound for a blob that only records call for.
+const MAX_RECORD_QUERY_DELAY: Duration = Duration::from_secs(30);
 /// Added to the delay for each entry, so that a peer is asked about 20,000 ids a second at most.
 const QUERY_DELAY_PER_ENTRY: Duration = Duration::from_micros(50);
 /// Builders are asked for a blob that has been unavailable for this long.
@@ -26,6 +32,9 @@ const RELISTING_INTERVAL: Duration = Duration::from_secs(60);
 /// two of their polls, and restarts while they are restoring other damaged blobs.
 const REFILL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REFILL_DURATION: Duration = Duration::from_secs(120);
+/// Lost blobs stop making the mirror unhealthy when none has been lost or restored for this long.
+/// No other mirror has them either, and a rebuild may never reproduce them.
+const RESTORATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A peer's claim to be receiving a blob is believed for this long, plus its size at the next rate.
 const RECEIVING_TIMEOUT: Duration = Duration::from_secs(3600);
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
@@ -67,15 +76,16 @@ pub(super) enum Failure {
     Absent,
     /// No peer delivered it, and some gave no valid answer.
     Unavailable,
-    /// An upload to this mirror or to a peer is pending.
+    /// An upload to this mirror or to a peer is pending, or a peer is too busy to answer.
     Receiving,
     /// This mirror could not write the file.
     Write,
 }
 
-#[derive(Clone, Copy)]
 struct Listing {
     cursor: u64,
+    /// The builders that are asked. `None` until they have been looked up.
+    keys: Option<Vec<KeyIndex>>,
     first_at: Instant,
     renewed_at: Instant,
 }
@@ -93,6 +103,28 @@ struct Entry {
     /// Whether builders were asked for this damaged blob, and no rebuild was.
     awaits_refill: bool,
     is_lost: bool,
+    /// Whether every peer said, in its latest answer, that it lacks the blob.
+    is_absent: bool,
+}
+
+impl Entry {
+    fn is_damaged(&self) -> bool {
+        self.is_damage && self.missing.retention.is_required()
+    }
+
+    fn is_lost_everywhere(&self) -> bool {
+        self.is_damaged() && self.is_lost && self.is_absent
+    }
+
+    fn list_positions(&self) -> impl Iterator<Item = (KeyIndex, u64)> {
+        (self.listing.iter()).flat_map(|listing| {
+            listing
+                .keys
+                .iter()
+                .flatten()
+                .map(|key| (*key, listing.cursor))
+        })
+    }
 }
 
 #[derive(Default)]
@@ -102,11 +134,20 @@ pub(crate) struct RepairQueue {
     waiting: BTreeSet<(Instant, BlobId)>,
     /// By [`Cause`].
     ready: [BTreeSet<(Instant, BlobId)>; 4],
-    listed: BTreeMap<u64, BlobRef>,
+    /// By builder and cursor.
+    listed: BTreeMap<(KeyIndex, u64), BlobRef>,
     /// Those that a reader has not requested, and those that one has.
     lost: [BTreeMap<BlobId, LostOutput>; 2],
     damaged_count: usize,
+    lost_everywhere_count: usize,
+    /// Of the entries that only records call for.
+    operator_entry_counts: HashMap<OperatorId, usize>,
+    record_entry_count: usize,
+
+    key_indexes: HashMap<PublicKey, KeyIndex>,
     last_cursor: u64,
+    /// When a damaged blob was last declared lost, or a lost one arrived.
+    restoration_changed_at: Option<Instant>,
     refilled_at: Option<Instant>,
 }
 
@@ -125,6 +166,20 @@ impl RepairQueue {
 
     pub(crate) fn count_damaged_blobs(&self) -> usize {
         self.damaged_count
+    }
+
+    /// Counts the damaged blobs, without the lost ones once their restoration has stopped.
+    pub(crate) fn count_repairable_blobs(&self, now: Instant) -> usize {
+        match self.restoration_changed_at {
+            Some(time) if now >= time + RESTORATION_TIMEOUT => {
+                self.damaged_count - self.lost_everywhere_count
+            }
+            _ => self.damaged_count,
+        }
+    }
+
+    pub(crate) fn is_lost(&self, id: BlobId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.is_lost)
     }
 
     pub(crate) fn count_lost_outputs(&self) -> usize {
@@ -146,6 +201,13 @@ impl RepairQueue {
 
     /// Adds `missing`, or raises its priority to that of `cause`.
     pub(crate) fn add_blob(&mut self, now: Instant, missing: MissingBlob, cause: Cause) {
+        if let Some(operator) = missing.retention.get_operator()
+            && !self.entries.contains_key(&missing.blob.id)
+            && (self.record_entry_count >= MAX_RECORD_ENTRY_COUNT
+                || self.operator_entry_counts.get(&operator) >= Some(&MAX_OPERATOR_ENTRY_COUNT))
+        {
+            return;
+        }
         let previous = self.remove_entry(missing.blob.id);
         if self.entries.len() >= MAX_ENTRY_COUNT {
             let Some(&id) = self.lost[0].keys().next() else {
@@ -163,7 +225,15 @@ impl RepairQueue {
             listing: None,
             awaits_refill: false,
             is_lost: false,
+            is_absent: false,
         });
+        if entry.missing.retention != missing.retention {
+            // Other builders may hold it now, and its delays start again.
+            (entry.listing, entry.added_at) = (None, now);
+            if let Phase::Waiting(due_at) = &mut entry.phase {
+                *due_at = now.min(*due_at);
+            }
+        }
         // Damage tends to come in bulk, so it is queried in batches. A new blob is probably at a peer.
         if cause > entry.cause && matches!(entry.phase, Phase::Waiting(_)) {
             entry.phase = Phase::ReadyToCopy;
@@ -179,11 +249,10 @@ impl RepairQueue {
 
     /// Removes `id`, which has just been uploaded or copied.
     pub(crate) fn record_arrival(&mut self, now: Instant, id: BlobId) {
-        if self
-            .remove_entry(id)
-            .is_some_and(|entry| entry.awaits_refill)
-        {
-            self.refilled_at = Some(now);
+        match self.remove_entry(id) {
+            Some(entry) if entry.awaits_refill => self.refilled_at = Some(now),
+            Some(entry) if entry.is_lost_everywhere() => self.restoration_changed_at = Some(now),
+            _ => {}
         }
     }
 
@@ -230,6 +299,8 @@ impl RepairQueue {
             return false;
         };
         let (age, MissingBlob { blob, retention }) = (now - entry.added_at, entry.missing);
+        let was_lost_everywhere = entry.is_lost_everywhere();
+        entry.is_absent = failure == Failure::Absent;
         let receiving_timeout =
             RECEIVING_TIMEOUT + Duration::from_secs(blob.size / MIN_UPLOAD_BYTES_PER_SECOND);
         if failure == Failure::Write || (failure == Failure::Receiving && age < receiving_timeout) {
@@ -239,7 +310,7 @@ impl RepairQueue {
             }
             (entry.unavailable_since, entry.listing, entry.is_lost) = (now, None, false);
         } else if now >= entry.unavailable_since + LISTING_DELAY {
-            let listed_at = self.renew_listing(now, &mut entry.listing);
+            let listed_at = Self::renew_listing(now, &mut entry.listing);
             let is_final = failure == Failure::Absent || retention == Retention::Unbound;
             if is_final && !retention.is_bound() && now >= listed_at + OPTIONAL_BLOB_TIMEOUT {
                 return true;
@@ -253,7 +324,16 @@ impl RepairQueue {
             entry.is_damage |= entry.is_lost && entry.cause != Cause::Restoration;
             entry.awaits_refill = entry.is_damage && !entry.is_lost;
         }
-        let max_delay = MAX_QUERY_DELAY + QUERY_DELAY_PER_ENTRY * self.entries.len() as u32;
+        if entry.is_lost_everywhere() && !was_lost_everywhere {
+            self.restoration_changed_at = Some(now);
+        }
+        let max_delay = match retention.get_operator() {
+            Some(_) => MAX_RECORD_QUERY_DELAY,
+            None => {
+                let entry_count = self.entries.len() - self.record_entry_count;
+                MAX_QUERY_DELAY + QUERY_DELAY_PER_ENTRY * entry_count as u32
+            }
+        };
         entry.phase =
             Phase::Waiting(now + (age / QUERY_DELAY_DIVISOR).clamp(MIN_QUERY_DELAY, max_delay));
         self.insert_entry(entry);
@@ -261,12 +341,12 @@ impl RepairQueue {
     }
 
     /// Returns the time of the first listing.
-    fn renew_listing(&mut self, now: Instant, listing: &mut Option<Listing>) -> Instant {
-        let first_at = listing.map_or(now, |listing| listing.first_at);
-        if listing.is_none_or(|listing| now >= listing.renewed_at + RELISTING_INTERVAL) {
-            self.last_cursor += 1;
+    fn renew_listing(now: Instant, listing: &mut Option<Listing>) -> Instant {
+        let first_at = listing.as_ref().map_or(now, |listing| listing.first_at);
+        if (listing.as_ref()).is_none_or(|listing| now >= listing.renewed_at + RELISTING_INTERVAL) {
             *listing = Some(Listing {
-                cursor: self.last_cursor,
+                cursor: 0,
+                keys: None,
                 first_at,
                 renewed_at: now,
             });
@@ -274,15 +354,42 @@ impl RepairQueue {
         first_at
     }
 
-    pub(crate) fn list_missing_blobs(&self, cursor: u64) -> MissingBlobsPage {
+    /// Returns the blob `id` if its listing waits for [`Self::set_signers`].
+    pub(super) fn find_unaddressed_blob(&self, id: BlobId) -> Option<MissingBlob> {
+        let entry = self.entries.get(&id)?;
+        (entry.listing.as_ref()?.keys.is_none()).then_some(entry.missing)
+    }
+
+    /// Lists `id` for the builders whose records name it.
+    pub(super) fn set_signers(&mut self, id: BlobId, keys: Vec<(PublicKey, KeyIndex)>) {
+        let Some(mut entry) = self.remove_entry(id) else {
+            return;
+        };
+        if let Some(listing) = &mut entry.listing {
+            self.last_cursor += 1;
+            listing.cursor = self.last_cursor;
+            listing.keys = Some(keys.iter().map(|(_, index)| *index).collect());
+            self.key_indexes.extend(keys);
+        }
+        self.insert_entry(entry);
+    }
+
+    pub(crate) fn list_missing_blobs(
+        &self,
+        key: Option<PublicKey>,
+        cursor: u64,
+    ) -> MissingBlobsPage {
         let cursor = if cursor > self.last_cursor { 0 } else { cursor };
         let mut page = MissingBlobsPage {
             blobs: Vec::new(),
             cursor,
         };
-        for (&cursor, &blob) in self.listed.range(cursor + 1..).take(MAX_MISSING_BLOB_COUNT) {
-            page.cursor = cursor;
-            page.blobs.push(blob);
+        if let Some(&index) = key.and_then(|key| self.key_indexes.get(&key)) {
+            let blobs = self.listed.range((index, cursor + 1)..=(index, u64::MAX));
+            for (&(_, cursor), &blob) in blobs.take(MAX_MISSING_BLOB_COUNT) {
+                page.cursor = cursor;
+                page.blobs.push(blob);
+            }
         }
         page
     }
@@ -312,8 +419,11 @@ impl RepairQueue {
             }
             Phase::Querying | Phase::Copying => false,
         };
-        self.listed
-            .extend(entry.listing.map(|listing| (listing.cursor, blob)));
+        (self.listed).extend(entry.list_positions().map(|position| (position, blob)));
+        if let Some(operator) = retention.get_operator() {
+            *self.operator_entry_counts.entry(operator).or_default() += 1;
+            self.record_entry_count += 1;
+        }
         if let (true, Some(action)) = (entry.is_lost, retention.get_action()) {
             let output = LostOutput {
                 action,
@@ -321,7 +431,8 @@ impl RepairQueue {
             };
             self.lost[usize::from(entry.cause >= Cause::Request)].insert(blob.id, output);
         }
-        self.damaged_count += usize::from(entry.is_damage && retention.is_required());
+        self.damaged_count += usize::from(entry.is_damaged());
+        self.lost_everywhere_count += usize::from(entry.is_lost_everywhere());
         self.entries.insert(blob.id, entry);
     }
 
@@ -331,11 +442,16 @@ impl RepairQueue {
             self.waiting.remove(&(due_at, id));
         }
         self.ready[entry.cause as usize].remove(&(entry.added_at, id));
-        if let Some(listing) = entry.listing {
-            self.listed.remove(&listing.cursor);
+        for position in entry.list_positions() {
+            self.listed.remove(&position);
+        }
+        if let Some(operator) = entry.missing.retention.get_operator() {
+            *self.operator_entry_counts.entry(operator).or_default() -= 1;
+            self.record_entry_count -= 1;
         }
         self.lost[usize::from(entry.cause >= Cause::Request)].remove(&id);
-        self.damaged_count -= usize::from(entry.is_damage && entry.missing.retention.is_required());
+        self.damaged_count -= usize::from(entry.is_damaged());
+        self.lost_everywhere_count -= usize::from(entry.is_lost_everywhere());
         Some(entry)
     }
 }

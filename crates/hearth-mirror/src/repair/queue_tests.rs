@@ -1,4 +1,5 @@
-use hearth_core::{ActionId, OperatorId};
+use hearth_core::ActionId;
+use hearth_evidence::fixture::derive_key;
 
 use super::*;
 
@@ -11,6 +12,10 @@ fn create_output(number: usize) -> MissingBlob {
         blob: BlobRef { id, size: 100 },
         retention: Retention::Recomputable(ActionId(id.0)),
     }
+}
+
+fn get_key(number: u32) -> PublicKey {
+    derive_key(&number.to_string()).public_key()
 }
 
 /// Advances `now` by `duration`, and ends every query with `failure`. Returns the blobs given up.
@@ -28,6 +33,9 @@ fn fail_queries(
                 .record_query_failure(due_at, blob.id, failure)
                 .then_some(blob),
         );
+        if queue.find_unaddressed_blob(blob.id).is_some() {
+            queue.set_signers(blob.id, vec![(get_key(0), KeyIndex(0))]);
+        }
     }
     *now = end;
     abandoned
@@ -47,19 +55,32 @@ fn builders_are_asked_before_the_scheduler_and_not_during_an_upload() {
     let (mut queue, mut now, output) = (RepairQueue::new(100), Instant::now(), create_output(0));
     queue.add_blob(now, output, Cause::Damage);
     fail_queries(&mut queue, &mut now, 600 * SECOND, Failure::Receiving);
-    assert_eq!(queue.list_missing_blobs(0).blobs, []);
+    assert_eq!(queue.list_missing_blobs(Some(get_key(0)), 0).blobs, []);
     fail_queries(&mut queue, &mut now, 4 * SECOND, Failure::Absent);
-    let page = queue.list_missing_blobs(0);
+    let page = queue.list_missing_blobs(Some(get_key(0)), 0);
     assert_eq!(
         (page.blobs, list_lost_blobs(&queue)),
         (vec![output.blob], vec![])
     );
-    assert_eq!(queue.list_missing_blobs(page.cursor).blobs, []);
-    assert_eq!(queue.list_missing_blobs(u64::MAX).blobs, [output.blob]);
+    assert_eq!(
+        queue
+            .list_missing_blobs(Some(get_key(0)), page.cursor)
+            .blobs,
+        []
+    );
+    assert_eq!(
+        queue.list_missing_blobs(Some(get_key(0)), u64::MAX).blobs,
+        [output.blob]
+    );
     fail_queries(&mut queue, &mut now, 3 * SECOND, Failure::Absent);
     assert_eq!(list_lost_blobs(&queue), [output.blob]);
     fail_queries(&mut queue, &mut now, RELISTING_INTERVAL, Failure::Absent);
-    assert_eq!(queue.list_missing_blobs(page.cursor).blobs, [output.blob]);
+    assert_eq!(
+        queue
+            .list_missing_blobs(Some(get_key(0)), page.cursor)
+            .blobs,
+        [output.blob]
+    );
 }
 
 #[test]
@@ -125,7 +146,12 @@ fn a_withheld_variant_is_no_damage_and_is_given_up_once_every_peer_has_answered(
         (0, 0)
     );
     assert_eq!(
-        fail_queries(&mut queue, &mut now, SECOND, Failure::Absent),
+        fail_queries(
+            &mut queue,
+            &mut now,
+            MAX_RECORD_QUERY_DELAY,
+            Failure::Absent
+        ),
         [variant.blob]
     );
 }
@@ -154,4 +180,56 @@ fn a_full_queue_admits_a_blob_only_in_exchange_for_a_lost_output() {
         [0, MAX_ENTRY_COUNT, MAX_ENTRY_COUNT + 1].map(is_queued),
         [false, true, false]
     );
+}
+
+#[test]
+fn withheld_variants_take_a_bounded_share_of_the_queue() {
+    let (mut queue, now) = (RepairQueue::new(0), Instant::now());
+    let mut add_variants = |operator: u32| {
+        for number in 0..2 * MAX_OPERATOR_ENTRY_COUNT {
+            let variant = MissingBlob {
+                retention: Retention::Variant([0; 32], OperatorId(operator)),
+                ..create_output((operator as usize + 1) << 20 | number)
+            };
+            queue.add_blob(now, variant, Cause::Replication);
+        }
+        queue.count_entries()
+    };
+    assert_eq!(add_variants(0), MAX_OPERATOR_ENTRY_COUNT);
+    assert_eq!(
+        (1..100).map(add_variants).max(),
+        Some(MAX_RECORD_ENTRY_COUNT)
+    );
+    queue.add_blob(now, create_output(0), Cause::Replication);
+    assert_eq!(queue.count_entries(), MAX_RECORD_ENTRY_COUNT + 1);
+    assert!(!queue.is_congested());
+}
+
+#[test]
+fn an_output_that_no_rebuild_reproduces_stays_listed_but_is_no_lasting_damage() {
+    let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
+    (0..2).for_each(|number| queue.add_blob(now, create_output(number), Cause::Damage));
+    fail_queries(
+        &mut queue,
+        &mut now,
+        2 * RESTORATION_TIMEOUT,
+        Failure::Unavailable,
+    );
+    assert_eq!(queue.count_repairable_blobs(now), 2);
+    fail_queries(
+        &mut queue,
+        &mut now,
+        RESTORATION_TIMEOUT / 2,
+        Failure::Absent,
+    );
+    queue.record_arrival(now, create_output(1).blob.id);
+    fail_queries(
+        &mut queue,
+        &mut now,
+        RESTORATION_TIMEOUT - SECOND,
+        Failure::Absent,
+    );
+    assert_eq!(queue.count_repairable_blobs(now), 1);
+    assert_eq!(queue.count_repairable_blobs(now + SECOND), 0);
+    assert_eq!(list_lost_blobs(&queue), [create_output(0).blob]);
 }

@@ -48,16 +48,21 @@ pub(crate) fn get_usage(writer: &Writer) -> io::Result<Usage> {
     Ok(writer.get(USAGE, &())?.unwrap_or_default())
 }
 
-/// Returns the oldest candidate after `sequence`, with its own sequence.
-pub(crate) fn find_next_candidate(
-    writer: &Writer,
+/// Returns the oldest `max_count` candidates after `sequence`, each with its own sequence.
+pub(crate) fn list_candidates(
+    reader: &Reader,
     sequence: u64,
-) -> io::Result<Option<(u64, Candidate)>> {
-    let row = writer
-        .iter_after(EVICTION_ORDER, Some(sequence.to_be_bytes()))?
-        .next()
-        .transpose()?;
-    Ok(row.map(|(sequence, candidate)| (u64::from_be_bytes(sequence), candidate)))
+    max_count: usize,
+) -> io::Result<Vec<(u64, Candidate)>> {
+    (reader.iter_after(EVICTION_ORDER, Some(sequence.to_be_bytes()))?)
+        .take(max_count)
+        .map(|row| row.map(|(sequence, candidate)| (u64::from_be_bytes(sequence), candidate)))
+        .collect()
+}
+
+/// Returns the candidate with `sequence`, unless its blob has been charged again since.
+pub(crate) fn find_candidate(writer: &Writer, sequence: u64) -> io::Result<Option<Candidate>> {
+    writer.get(EVICTION_ORDER, &sequence.to_be_bytes())
 }
 
 /// Replaces the charge for `id`. An evictable blob becomes the newest candidate.

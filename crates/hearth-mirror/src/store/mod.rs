@@ -13,7 +13,7 @@ use std::io;
 use std::path::Path;
 
 use hearth_blob::{BlobDirectory, BlobError};
-use hearth_core::{BlobId, BlobRef, OperatorId};
+use hearth_core::{ActionId, BlobId, BlobRef, OperatorId};
 use hearth_io::CancellationToken;
 use hearth_io::fs::ignore_not_found;
 use parking_lot::Mutex;
@@ -21,8 +21,8 @@ use prometheus_client::metrics::counter::Counter;
 
 pub(crate) use database::{Database, Table, Writer};
 pub(crate) use quota::{Item, Owner, Pool};
-use rows::{BLOBS, Fingerprint};
-pub(crate) use rows::{BlobRow, Limits, Retention, Update, VariantGroup};
+use rows::{BLOBS, Fingerprint, GROUP_ACTIONS};
+pub(crate) use rows::{BlobRow, Limits, Retention, Update, VARIANT_POOLS, VariantGroup};
 
 const DATABASE_FILE: &str = "blobs.redb";
 /// Has its one row once the table reflects the whole log. Until then a blob without a row may be
@@ -79,6 +79,7 @@ impl BlobStore {
                         self.directory.remove(id)?;
                         self.evicted_count.inc();
                     }
+                    Item::Pin(_) => {}
                     Item::Upload(..) => drop(
                         self.reservations
                             .lock()
@@ -93,6 +94,17 @@ impl BlobStore {
 
     pub(crate) fn find_row(&self, id: BlobId) -> io::Result<Option<BlobRow>> {
         self.database.read(|reader| reader.get(BLOBS, &id))
+    }
+
+    /// Returns an action whose records name a blob with `retention`.
+    pub(crate) fn find_action(&self, retention: Retention) -> io::Result<Option<ActionId>> {
+        match retention {
+            Retention::Variant(group, _) => {
+                (self.database).read(|reader| reader.get(GROUP_ACTIONS, &group))
+            }
+            Retention::FailureLog(action, _) => Ok(Some(action)),
+            _ => Ok(retention.get_action()),
+        }
     }
 
     /// Lists the first `max_count` rows whose ids follow `start`.

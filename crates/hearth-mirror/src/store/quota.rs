@@ -30,6 +30,8 @@ pub(crate) enum Pool {
     PrimaryVariants,
     SurplusVariants,
     RunLogs,
+    /// Bound outputs that late dissent keeps from eviction.
+    Pins,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -37,6 +39,8 @@ pub(crate) enum Item {
     /// A temporary file, charged at its declared size.
     Upload(OperatorId, BlobId),
     Blob(BlobId),
+    /// Keeps a bound output from eviction. Dropping the charge deletes nothing.
+    Pin(BlobId),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -63,6 +67,10 @@ impl Pool {
 
     pub(crate) fn contains(self, reader: &Reader, item: Item) -> io::Result<bool> {
         Ok(reader.get(ALLOCATIONS, &(self, item))?.is_some())
+    }
+
+    pub(crate) fn is_charged(self, writer: &Writer, item: Item) -> io::Result<bool> {
+        Ok(writer.get(ALLOCATIONS, &(self, item))?.is_some())
     }
 
     /// Charges `item` to `owner`, and returns the items to delete, which may include `item`.

@@ -16,13 +16,18 @@ use super::quota::{Item, Owner, Pool};
 const PRIMARY_VARIANT_COUNT: usize = 3;
 
 pub(super) const BLOBS: Table<BlobId, BlobRow> = Table::new(b'b');
+/// The pools that share `max_variant_bytes`. Each gets what the earlier ones leave.
+pub(crate) const VARIANT_POOLS: [Pool; 3] =
+    [Pool::PrimaryVariants, Pool::SurplusVariants, Pool::Pins];
 /// The primary variants of each group, or `None` once one of its outputs is accepted.
 const PRIMARY_VARIANTS: Table<VariantGroup, Option<Vec<BlobId>>> = Table::new(b'v');
+
+pub(super) const GROUP_ACTIONS: Table<VariantGroup, ActionId> = Table::new(b'w');
 
 /// Identifies the outputs that compete for one binding.
 pub(crate) type VariantGroup = [u8; 32];
 
-/// Why a mirror keeps a blob, in increasing order of precedence.
+/// Why a mirror keeps a blob. The order of the variants is part of the encoding.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Retention {
     /// An upload that the log does not require. It is not replicated.
@@ -31,23 +36,26 @@ pub(crate) enum Retention {
     Variant(VariantGroup, OperatorId),
     /// An output of this action that dependents are being built against before its binding.
     Speculative(ActionId),
-    /// A bound output that another run of this action reproduces. It may be evicted.
+    /// A bound output of this action. It may be evicted if another run can reproduce it.
     Recomputable(ActionId),
-    /// A bound output that had dissent, or of a version 1 action. A rebuild is only a last resort.
+    /// A bound output that another run may not reproduce. A rebuild is only a last resort.
     Irreplaceable(ActionId),
     /// A source or a provisional output, which the log's replicas hold too.
     Source,
+    /// The log of an operator's failed run of this action. It shares the space of unbound blobs.
+    FailureLog(ActionId, OperatorId),
 }
 
 impl Retention {
     fn get_precedence(self) -> u8 {
         match self {
             Self::Unbound => 0,
-            Self::Variant(..) => 1,
-            Self::Speculative(_) => 2,
-            Self::Recomputable(_) => 3,
-            Self::Irreplaceable(_) => 4,
-            Self::Source => 5,
+            Self::FailureLog(..) => 1,
+            Self::Variant(..) => 2,
+            Self::Speculative(_) => 3,
+            Self::Recomputable(_) => 4,
+            Self::Irreplaceable(_) => 5,
+            Self::Source => 6,
         }
     }
 
@@ -64,13 +72,24 @@ impl Retention {
             Self::Speculative(action)
             | Self::Recomputable(action)
             | Self::Irreplaceable(action) => Some(action),
-            Self::Unbound | Self::Variant(..) | Self::Source => None,
+            Self::Unbound | Self::FailureLog(..) | Self::Variant(..) | Self::Source => None,
+        }
+    }
+
+    /// Returns the operator whose record alone calls for the blob.
+    pub(crate) fn get_operator(self) -> Option<OperatorId> {
+        match self {
+            Self::FailureLog(_, operator) | Self::Variant(_, operator) => Some(operator),
+            _ => None,
         }
     }
 
     /// Whether installs or builds need the blob, so that no quota applies to it.
     pub(crate) fn is_required(self) -> bool {
-        !matches!(self, Self::Unbound | Self::Variant(..))
+        !matches!(
+            self,
+            Self::Unbound | Self::FailureLog(..) | Self::Variant(..)
+        )
     }
 }
 
@@ -131,6 +150,7 @@ impl Update<'_, '_> {
             || matches!(
                 (old_retention, retention),
                 (Retention::Variant(..), Retention::Variant(..))
+                    | (Retention::FailureLog(..), Retention::FailureLog(..))
             )
         {
             return Ok(None);
@@ -184,6 +204,30 @@ impl Update<'_, '_> {
         }
     }
 
+    /// Keeps the recomputable output `id`, from which `operator` dissented after its binding, for as
+    /// long as that operator has a share of the space that variants leave. An evicted output stays evicted.
+    pub(crate) fn pin_output(&mut self, operator: OperatorId, id: BlobId) -> io::Result<()> {
+        match self.writer.get(BLOBS, &id)? {
+            Some(row) if matches!(row.retention, Retention::Recomputable(_)) => {
+                let size = row.file.map_or(row.nar_size, |file| file.size);
+                self.charge_item(Pool::Pins, Some(operator), Item::Pin(id), size)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn is_pinned(&self, id: BlobId) -> io::Result<bool> {
+        Pool::Pins.is_charged(self.writer, Item::Pin(id))
+    }
+
+    pub(crate) fn set_group_action(
+        &mut self,
+        group: VariantGroup,
+        action: ActionId,
+    ) -> io::Result<()> {
+        self.writer.insert(GROUP_ACTIONS, &group, &action)
+    }
+
     /// Deletes the output `id`, and stops expecting it.
     pub(crate) fn evict_output(&mut self, id: BlobId) -> io::Result<()> {
         budget::release_blob(self.writer, id)?;
@@ -195,7 +239,7 @@ impl Update<'_, '_> {
     /// Keeps `id` for as long as `owner` has space in its quota.
     pub(crate) fn add_claim(&mut self, owner: Owner, id: BlobId) -> io::Result<()> {
         let pools: &[Pool] = match self.writer.get(BLOBS, &id)?.map(|row| row.retention) {
-            Some(Retention::Unbound) => &[Pool::Unbound],
+            Some(Retention::Unbound | Retention::FailureLog(..)) => &[Pool::Unbound],
             Some(Retention::Variant(..)) => &[Pool::PrimaryVariants, Pool::SurplusVariants],
             _ => &[],
         };
@@ -260,6 +304,11 @@ impl Update<'_, '_> {
         self.writer.insert(BLOBS, &id, &row)?;
         let (pool, file) = match (row.retention, row.file) {
             (Retention::Unbound, Some(file)) => (Pool::Unbound, file),
+            (Retention::FailureLog(_, operator), Some(file)) => {
+                owners.retain(Option::is_some);
+                owners.push(Some(operator));
+                (Pool::Unbound, file)
+            }
             (Retention::Variant(group, operator), Some(file)) => {
                 owners.retain(Option::is_some);
                 owners.push(Some(operator));
@@ -302,25 +351,19 @@ impl Update<'_, '_> {
         item: Item,
         size: u64,
     ) -> io::Result<()> {
-        let Limits {
-            max_unbound_bytes,
-            max_variant_bytes,
-            ..
-        } = self.limits;
-        let get_surplus_capacity = |writer: &Writer| {
-            io::Result::Ok(
-                max_variant_bytes.saturating_sub(Pool::PrimaryVariants.get_used_size(writer)?),
-            )
-        };
-        let capacity = match pool {
-            Pool::PrimaryVariants => max_variant_bytes,
-            Pool::SurplusVariants => get_surplus_capacity(self.writer)?,
-            _ => max_unbound_bytes,
-        };
-        let mut evicted = pool.allocate(self.writer, capacity, owner, item, size)?;
-        if pool == Pool::PrimaryVariants {
-            let capacity = get_surplus_capacity(self.writer)?;
-            evicted.extend(Pool::SurplusVariants.shrink_to(self.writer, capacity)?);
+        let mut evicted = Vec::new();
+        if VARIANT_POOLS.contains(&pool) {
+            let mut capacity = self.limits.max_variant_bytes;
+            for other in VARIANT_POOLS {
+                evicted.extend(match other == pool {
+                    true => pool.allocate(self.writer, capacity, owner, item, size)?,
+                    false => other.shrink_to(self.writer, capacity)?,
+                });
+                capacity = capacity.saturating_sub(other.get_used_size(self.writer)?);
+            }
+        } else {
+            let capacity = self.limits.max_unbound_bytes;
+            evicted = pool.allocate(self.writer, capacity, owner, item, size)?;
         }
         for item in evicted {
             if let Item::Blob(id) = item {

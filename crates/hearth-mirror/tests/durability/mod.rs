@@ -1,17 +1,21 @@
 //! Lost and damaged files, lost tables, and the replication of blobs that no rebuild reproduces.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use hearth_api::mirror::{
-    HAS_BLOBS_PATH, MISSING_BLOBS_PATH, MissingBlobsPage, SYNC_BLOBS_PATH, SyncRequest,
+    HAS_BLOBS_PATH, MAX_QUERIED_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage, SYNC_BLOBS_PATH,
+    SyncRequest,
 };
 use hearth_blob::{BlobDirectory, Durability, get_blob_path};
-use hearth_core::{BlobRef, Entry, OperatorId, Recipe, Subscription};
+use hearth_core::{
+    BlobRef, Entry, KeyIndex, Level, OperatorId, Outcome, Recipe, Record, Subscription,
+};
 use hearth_evidence::fixture::{create_recipe, get_channel};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
 
-use crate::common::{Network, OPERATOR_COUNT, append_vote, wait_until};
+use crate::common::{Network, OPERATOR_COUNT, append_vote, get_key, wait_until};
 use crate::{AMPLE_BYTES, create_nar, list_lost_outputs, upload_output};
 
 pub(crate) async fn check_blobs(
@@ -37,6 +41,20 @@ async fn sync_blob(
         .http
         .post(network.get_url(mirror_index, SYNC_BLOBS_PATH));
     fetch_borsh(request.body(body), 1 << 20).await
+}
+
+pub(crate) async fn list_missing_blobs(
+    network: &Network,
+    mirror_index: usize,
+    key_number: u8,
+) -> Vec<BlobRef> {
+    let path = format!(
+        "{MISSING_BLOBS_PATH}?key={}",
+        get_key(key_number).public_key()
+    );
+    let request = network.http.get(network.get_url(mirror_index, &path));
+    let page: MissingBlobsPage = fetch_borsh(request, 1 << 20).await.unwrap();
+    page.blobs
 }
 
 pub(crate) async fn wait_for_health(network: &Network, mirror_index: usize, expected_text: &str) {
@@ -124,10 +142,7 @@ async fn outputs_that_every_mirror_lost_are_requested_from_builders_and_then_reb
             network.http.get(blob_url).send().await.unwrap().status(),
             202
         );
-        let url = network.get_url(index, MISSING_BLOBS_PATH);
-        let fetch_page =
-            async || fetch_borsh::<MissingBlobsPage>(network.http.get(&url), 1 << 20).await;
-        wait_until(async || fetch_page().await.unwrap().blobs.len() == 2).await;
+        wait_until(async || list_missing_blobs(&network, index, 0).await.len() == 2).await;
     }
     upload_output(&network, 0, 100).await.unwrap();
     for index in 0..3 {
@@ -256,4 +271,58 @@ async fn only_a_scheduler_gets_an_unbound_output_copied() {
             .unwrap(),
         [false]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_blob_is_listed_only_for_the_builders_that_signed_it() {
+    let network = Network::start(1, AMPLE_BYTES).await;
+    let [output, withheld] = [100, 101].map(|size| create_nar(size).0);
+    let action = network.bind_output(output).await;
+    network
+        .update_log(|log| append_vote(log, 4, action, withheld.into()))
+        .await;
+    for (key_number, expected) in [(4, withheld), (0, output), (3, output), (4, withheld)] {
+        wait_until(async || !list_missing_blobs(&network, 0, key_number).await.is_empty()).await;
+        assert_eq!(
+            list_missing_blobs(&network, 0, key_number).await,
+            [expected]
+        );
+    }
+    assert_eq!(list_missing_blobs(&network, 0, 7).await, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failure_log_is_copied_to_three_mirrors() {
+    let network = Network::start(3, AMPLE_BYTES).await;
+    let failure_log = upload_output(&network, 0, 100).await.unwrap();
+    let recipe = create_recipe("broken", &[]);
+    network
+        .update_log(|log| {
+            log.publish_release(std::slice::from_ref(&recipe));
+            let outcome = Outcome::Failure { log: failure_log };
+            let record = Record::new(log.schedule_recipe(&recipe), Level::Base, outcome);
+            log.append_record(KeyIndex(0), record);
+        })
+        .await;
+    wait_for_copies(&network, &[failure_log]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_queries_beyond_the_capacity_are_refused_while_uploads_go_on() {
+    let network = Network::start(1, AMPLE_BYTES).await;
+    let body = bytes::Bytes::from(encode(&vec![create_nar(0).0.id; MAX_QUERIED_BLOB_COUNT]));
+    let send_query = async |_| {
+        let request = network.http.post(network.get_url(0, HAS_BLOBS_PATH));
+        request
+            .body(body.clone())
+            .send()
+            .await
+            .unwrap()
+            .status()
+            .as_u16()
+    };
+    let queries = futures::future::join_all((0..12).map(send_query));
+    let (statuses, outputs) = tokio::join!(queries, store_outputs(&network, [100]));
+    assert_eq!(BTreeSet::from_iter(statuses), [200, 429].into());
+    assert_eq!(check_blobs(&network, 0, &outputs).await, [true]);
 }

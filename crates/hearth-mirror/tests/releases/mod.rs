@@ -2,12 +2,14 @@
 
 use hearth_api::mirror::{AVAILABILITY_PATH, LostOutput, ReleaseAvailability};
 use hearth_blob::get_blob_path;
-use hearth_core::{BlobRef, DependencyKind, Outputs, Schedule};
+use hearth_core::{
+    BlobRef, CommandJob, DependencyKind, Job, Outputs, Recipe, SandboxProfile, Schedule,
+};
 use hearth_evidence::fixture::{convert_to_v1, create_recipe, parse_name};
 use hearth_io::wire::fetch_borsh;
 
 use crate::common::{Network, append_vote, bind_outputs, wait_until};
-use crate::durability::{check_blobs, wait_for_health};
+use crate::durability::{check_blobs, list_missing_blobs, wait_for_health};
 use crate::{AMPLE_BYTES, create_nar, list_lost_outputs, upload_output};
 
 async fn list_unavailable_packages(
@@ -52,8 +54,9 @@ async fn only_recomputable_outputs_of_old_releases_are_evicted() {
             let recipes = ["dissented", "speculative", "old", "kept", "latest"]
                 .map(|name| create_recipe(name, &[]));
             log.publish_release(&recipes[..4]);
-            let action = bind_outputs(log, &recipes[0], dissented.into());
+            let action = log.schedule_recipe(&recipes[0]);
             append_vote(log, 4, action, create_nar(0).0.into());
+            (0..4).for_each(|number| append_vote(log, number, action, dissented.into()));
             let speculative_outputs = vec![(log.schedule_recipe(&recipes[1]), speculative.into())];
             log.append_schedule(Schedule {
                 speculative_outputs,
@@ -210,4 +213,126 @@ async fn a_package_is_unavailable_while_no_mirror_stores_an_output_of_its_runtim
             .await
             .ends_with("of 1000 log entries")
     );
+}
+
+/// Its first dependency is its root.
+fn create_command(name: &str, dependencies: &[&str], profile: SandboxProfile) -> Recipe {
+    let job = CommandJob {
+        script: String::new(),
+        environment: Default::default(),
+        sources: Default::default(),
+        root: parse_name(dependencies[0]),
+        root_scripts: Vec::new(),
+        profile,
+    };
+    Recipe {
+        job: Job::Command(job),
+        ..create_recipe(name, dependencies)
+    }
+}
+
+/// Binds each of `outputs` in a release of `recipes`.
+async fn bind_release(network: &Network, recipes: &[Recipe], outputs: &[BlobRef]) {
+    network
+        .update_log(|log| {
+            log.publish_release(recipes);
+            for (recipe, &output) in recipes.iter().zip(outputs) {
+                bind_outputs(log, recipe, output.into());
+            }
+        })
+        .await;
+}
+
+async fn replace_release(network: &Network) {
+    let recipes = [create_recipe("other", &[])];
+    network
+        .update_log(|log| log.publish_release(&recipes))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_is_evicted_only_if_it_is_sealed_and_its_inputs_can_be_had() {
+    let network = Network::start_with(1, |config| config.max_bound_bytes = Some(1)).await;
+    let [root, isolated, orphan, sealed] = upload_outputs(&network, 100).await;
+    let recipes = [
+        create_recipe("root", &[]),
+        create_command("isolated", &["root"], SandboxProfile::ISOLATED),
+        create_command("lost", &["root"], SandboxProfile::ISOLATED),
+        create_command("orphan", &["lost"], SandboxProfile::default()),
+        create_command("sealed", &["isolated"], SandboxProfile::default()),
+    ];
+    let outputs = [root, isolated, create_nar(0).0, orphan, sealed];
+    bind_release(&network, &recipes, &outputs).await;
+    wait_until(async || list_lost_outputs(&network, 0).await.len() == 1).await;
+    replace_release(&network).await;
+    wait_until(async || !network.directories[0].contains(sealed.id)).await;
+    assert_eq!(
+        check_blobs(&network, 0, &outputs).await,
+        [false, true, false, true, false]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_evicted_output_is_rebuilt_by_its_first_producer_and_not_by_a_copy() {
+    let network = Network::start_with(1, |config| config.max_bound_bytes = Some(1)).await;
+    let [output] = upload_outputs(&network, 100).await;
+    let recipes = [
+        create_recipe("library", &[]),
+        create_recipe("copy", &["library"]),
+    ];
+    let action = network
+        .update_log(|log| {
+            log.publish_release(&recipes);
+            recipes
+                .each_ref()
+                .map(|recipe| bind_outputs(log, recipe, output.into()))[0]
+        })
+        .await;
+    replace_release(&network).await;
+    wait_until(async || !network.directories[0].contains(output.id)).await;
+    network
+        .fetch_text(0, &format!("/{}", get_blob_path(output.id)))
+        .await;
+    wait_until(async || !list_lost_outputs(&network, 0).await.is_empty()).await;
+    assert_eq!(
+        list_lost_outputs(&network, 0).await,
+        [LostOutput { action, output }]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_dissent_keeps_outputs_within_the_variant_budget_and_restores_none() {
+    let network = Network::start_with(1, |config| {
+        (config.max_bound_bytes, config.max_variant_bytes) = (Some(1), Some(250_000))
+    })
+    .await;
+    let outputs: [_; 5] = upload_outputs(&network, 100_000).await;
+    let evicted_action = network.bind_output(outputs[0]).await;
+    let recipes = ["a", "b", "c", "d"].map(|name| create_recipe(name, &[]));
+    let withheld = create_nar(0).0;
+    network
+        .update_log(|log| {
+            log.publish_release(&recipes);
+            for (recipe, &output) in recipes.iter().zip(&outputs[1..]) {
+                let action = bind_outputs(log, recipe, output.into());
+                append_vote(log, 4, action, withheld.into());
+            }
+        })
+        .await;
+    replace_release(&network).await;
+    let expected = [false, false, false, true, true];
+    wait_until(async || check_blobs(&network, 0, &outputs).await == expected).await;
+
+    let later_withheld = create_nar(1).0;
+    network
+        .update_log(|log| append_vote(log, 4, evicted_action, later_withheld.into()))
+        .await;
+    wait_until(async || {
+        list_missing_blobs(&network, 0, 4)
+            .await
+            .contains(&later_withheld)
+    })
+    .await;
+    assert_eq!(list_missing_blobs(&network, 0, 0).await, []);
+    assert_eq!(check_blobs(&network, 0, &outputs).await, expected);
 }
