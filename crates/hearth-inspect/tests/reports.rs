@@ -69,6 +69,9 @@ fn explanation_walks_the_draw_up_to_the_threshold() {
         (draw.passage, steps.len(), draw.best_score),
         (Some(Passage::Draw { prefix_length: 14 }), 14, 9.5)
     );
+    // The odds start at 0.9 + 0.1, and a skip divides those by 10 and by 2.
+    assert!((draw.steps[0].odds.unwrap() - 0.14).abs() < 1e-9);
+    assert!(draw.steps[12].odds < draw.required_odds && draw.best_odds >= draw.required_odds);
     assert_eq!(draw.steps[1].operator, get_name(keys[1]));
     let outputs: Vec<_> = explanation
         .outputs

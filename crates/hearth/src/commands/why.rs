@@ -12,7 +12,7 @@ use crate::inspection::{Inspection, PackageArguments, format_group};
 /// The number of outputs, and of failure logs, that the text lists.
 const MAX_SHOWN_GROUP_COUNT: usize = 8;
 
-/// Show why a package is accepted or not: the draw, each operator's answer, the score and the risk.
+/// Show why a package is accepted or not: the draw, each operator's answer, the odds and the risk.
 ///
 /// Everything shown is verified. If a dependency blocks the package, that one is explained too.
 #[derive(clap::Args)]
@@ -288,4 +288,50 @@ fn format_draw(draw: &DrawExplanation) -> String {
     let risk = format_risk(draw.forgery_risk);
     let _ = writeln!(text, "The forgery risk of this rule is {risk} per action.");
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_inspect::DrawStep;
+
+    use super::*;
+
+    #[test]
+    fn a_draw_under_the_odds_rule_shows_the_odds_and_what_is_missing() {
+        let create_step = |(name, answer, odds): (&str, _, _)| DrawStep {
+            operator: name.parse().unwrap(),
+            answer,
+            score: 1.0,
+            odds: Some(odds),
+        };
+        let steps = [
+            ("north", Answer::Agrees, 1234.5),
+            ("south", Answer::NoRecord, 150.0),
+        ];
+        let mut draw = DrawExplanation {
+            seed: hearth_core::Seed([0; 32]),
+            roster_sequence: 1,
+            operator_count: 400,
+            threshold: 3,
+            required_odds: Some(2e7),
+            count_threshold: 41,
+            forgery_risk: 5e-8,
+            best_score: 1.0,
+            best_odds: Some(1234.5),
+            passage: None,
+            steps: steps.map(create_step).into(),
+        };
+        let text = format_draw(&draw);
+        assert!(
+            text.contains("   1  north  agrees          1,234 to 1\n"),
+            "{text}"
+        );
+        assert!(
+            text.contains("The best odds are 1,234 to 1; this roster requires 20,000,000 to 1,")
+        );
+        draw.best_odds = draw.required_odds;
+        assert!(format_draw(&draw).contains("The best score is 1; this roster requires 3,"));
+        draw.passage = Some(Passage::Draw { prefix_length: 2 });
+        assert!(format_draw(&draw).contains("The odds reach the required 20,000,000 to 1."));
+    }
 }
