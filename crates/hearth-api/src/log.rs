@@ -1,7 +1,8 @@
 //! The log's API. Every replica also serves C2SP tlog-tiles (`/checkpoint`, `/tile/...`) and source
 //! blobs under the paths that a mirror uses.
 //!
-//! A replica that is recovering, or cannot meet a read's consistency, answers 503.
+//! A replica that is recovering, or cannot meet a read's consistency, answers 503. One that is
+//! overloaded answers 429.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,6 +50,8 @@ pub const REVOKED_KEYS_PATH: &str = "/v1/revoked-keys";
 pub const CONFIRM_PATH: &str = "/v1/confirm";
 /// `POST`: a [`crate::status::StatusRequest`] to this replica's linearizable `Signed<StatusResponse>`.
 pub const RELEASE_STATUS_PATH: &str = "/v1/release-status";
+/// `POST`: `(ChannelName, ReleaseQuery)` to a [`crate::status::ProgressResponse`].
+pub const RELEASE_PROGRESS_PATH: &str = "/v1/release-progress";
 /// `GET`: the linearizable number of leaves, as a `u64`.
 pub const SIZE_PATH: &str = "/v1/size";
 /// `GET`: a [`ReplicaStatus`] as JSON, also during recovery.

@@ -4,6 +4,7 @@ pub mod client;
 pub mod fs;
 pub mod hint;
 pub mod key_file;
+pub mod load;
 pub mod server;
 pub mod toml_file;
 pub mod tree;

@@ -204,10 +204,28 @@ async fn start_planner(node: &Node) {
 async fn keep_session(node: &Node, url: &str) -> Infallible {
     let mut backoff = Backoff::new(FIRST_SESSION_DELAY, MAX_SESSION_DELAY);
     loop {
-        if let Err(error) = link::run_session(node, url).await {
+        let result = tokio::select! {
+            result = link::run_session(node, url) => result,
+            never = probe_planner_forever(node, url) => match never {},
+        };
+        if let Err(error) = result {
             tracing::warn!("the session with the planner at {url} ended: {error:#}");
         }
         backoff.wait().await;
+    }
+}
+
+/// A planner whose driver thread is busy still answers this, and so is not sent the node's builders.
+async fn probe_planner_forever(node: &Node, url: &str) -> Infallible {
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        let request = node
+            .http
+            .get(format!("{url}/health"))
+            .timeout(REQUEST_TIMEOUT);
+        if fetch_bytes(request, MAX_RESPONSE_BYTES).await.is_ok() {
+            node.election.record_session_contact();
+        }
     }
 }
 

@@ -11,6 +11,7 @@ mod metrics;
 mod mirror_tasks;
 mod node;
 mod order_batch;
+mod queries;
 mod routes;
 mod status;
 

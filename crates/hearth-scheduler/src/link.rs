@@ -25,8 +25,11 @@ const ESTIMATES_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const MAX_LINK_BODY_BYTES: usize = 128 << 20;
 /// How long the planner holds a request for orders.
 const ORDER_WAIT_MS: Millis = 400;
-/// Either end gives the session up after this much silence.
+/// The planner gives a session up after this much silence.
 const SESSION_TIMEOUT_MS: Millis = 2_000;
+/// A new session costs the planner a snapshot, so a dispatcher waits for one that is only busy. The
+/// election, and not this timeout, notices a planner that is lost.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 /// A batch ends once its tasks hold this many closure nodes and orders.
 const MAX_BATCH_WEIGHT: usize = 50_000;
 
@@ -253,12 +256,9 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
             LinkRequest { session, message },
         ));
         let request = node.http.post([url, LINK_PATH].concat()).body(body);
-        fetch_borsh::<OrderBatch>(
-            request.timeout(Duration::from_millis(SESSION_TIMEOUT_MS)),
-            MAX_LINK_BODY_BYTES,
-        )
-        .await
-        .inspect(|_| node.election.record_session_contact())
+        fetch_borsh::<OrderBatch>(request.timeout(REQUEST_TIMEOUT), MAX_LINK_BODY_BYTES)
+            .await
+            .inspect(|_| node.election.record_session_contact())
     };
     send_message(Message::Attach).await?;
     let _guard = SessionGuard(node);

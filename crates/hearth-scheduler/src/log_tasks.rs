@@ -47,12 +47,12 @@ pub(crate) async fn follow_log_forever(node: &Node) -> Infallible {
                 Ok((driver.state.get_size(), driver.get_current_charter()))
             });
             let (size, charter) = result.await;
-            node.applied_size.send_replace(size);
             let get_sequence =
                 |charter: &Option<Arc<Charter>>| charter.as_ref().map(|each| each.sequence);
             if get_sequence(&charter) != get_sequence(&node.charter.borrow()) {
                 node.charter.send_replace(charter);
             }
+            node.applied_size.send_replace(size);
             if has_entries {
                 node.election.record_progress(Duty::ReadLog);
             }

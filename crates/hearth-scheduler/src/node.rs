@@ -25,6 +25,7 @@ type Command = Box<dyn FnOnce(&mut Driver) -> Result<(), StoreError> + Send>;
 /// What the node's tasks share.
 pub(crate) struct Node {
     pub config: Config,
+    pub genesis: Charter,
     pub network: NetworkId,
     pub key: SecretKey,
     pub http: reqwest::Client,
@@ -73,6 +74,7 @@ impl Node {
                 }
             })?;
         let node = Arc::new(Self {
+            genesis: genesis.clone(),
             network: genesis.compute_network_id(),
             log: LogClient::new(http.clone(), genesis, config.url_overrides.clone()),
             config,

@@ -2,23 +2,18 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
 
-use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::extract::{DefaultBodyLimit, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use axum::{Extension, Json, Router};
+use axum::routing::post;
+use axum::{Extension, Router};
 use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::scheduler::{POLL_PATH, Poll, PollResponse};
-use hearth_api::status::{
-    LoggedStatus, MACHINES_PATH, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseQuery,
-    ReleaseStatus, StatusClient,
-};
-use hearth_core::{ChannelName, KeyIndex, PublicKey, Signed};
+use hearth_core::{PublicKey, Signed};
 use hearth_io::wire::encode_compressed;
 use hearth_io::{Borsh, HttpError, create_monitoring_router};
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::link::{ESTIMATES_PATH, EstimatesRequest, LINK_PATH, LinkRequest};
 use crate::node::Node;
@@ -29,13 +24,10 @@ pub(crate) const NOT_READY_MESSAGE: &str =
 const MAX_POLL_BYTES: usize = 1 << 20;
 /// A snapshot of 25,000 busy machines takes about 4 MB.
 const MAX_REPORT_BYTES: usize = 16 << 20;
-/// A release report is charged this many times as long as it took. Anyone may ask for one, and
-/// this keeps them to a fifth of the driver thread.
-const REPORT_CHARGE_FACTOR: u32 = 5;
-/// Reports wait only for the charge beyond this, so a few in a row are not delayed.
-const REPORT_BURST: Duration = Duration::from_secs(4);
-
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The memory for polls that wait for the driver thread. Beyond it the node answers 429.
+const MAX_QUEUED_POLL_BYTES: usize = 64 << 20;
+/// A poll counts for at least this, so that a full queue is about a second of work.
+const MIN_POLL_CHARGE_BYTES: usize = 2 << 10;
 
 pub(crate) fn create_router(node: Arc<Node>) -> Router {
     let health_node = node.clone();
@@ -45,11 +37,11 @@ pub(crate) fn create_router(node: Arc<Node>) -> Router {
         health_node.election.check_duties()?;
         Ok(health_node.election.check_planner_link()?)
     });
-    let charged_until = Extension(Arc::new(Mutex::new(Instant::now())));
+    let poll_memory = Extension(Arc::new(Semaphore::new(MAX_QUEUED_POLL_BYTES)));
     Router::new()
         .route(
             POLL_PATH,
-            post(handle_poll).layer(DefaultBodyLimit::max(MAX_POLL_BYTES)),
+            post(handle_poll).layer((DefaultBodyLimit::max(MAX_POLL_BYTES), poll_memory)),
         )
         .route(
             LINK_PATH,
@@ -57,12 +49,7 @@ pub(crate) fn create_router(node: Arc<Node>) -> Router {
         )
         .route(HEARTBEATS_PATH, post(exchange_heartbeats))
         .route(ESTIMATES_PATH, post(get_estimates))
-        .route(NODE_STATUS_PATH, get(get_node_status))
-        .route(MACHINES_PATH, get(list_machines))
-        .route(
-            &format!("{RELEASES_PATH}/{{channel}}"),
-            get(get_release_status).layer(charged_until),
-        )
+        .merge(crate::queries::create_router())
         .with_state(node)
         .merge(monitoring)
 }
@@ -82,8 +69,12 @@ impl Drop for DisconnectGuard<'_> {
     }
 }
 
-async fn handle_poll(State(node): State<Arc<Node>>, Borsh(poll): Borsh<Signed<Poll>>) -> Response {
-    let answer = answer_poll(&node, poll).await;
+async fn handle_poll(
+    State(node): State<Arc<Node>>,
+    Extension(memory): Extension<Arc<Semaphore>>,
+    Borsh(poll): Borsh<Signed<Poll>>,
+) -> Response {
+    let answer = answer_poll(&node, memory, poll).await;
     // A builder that is refused or redirected polls another node next. Its idle connection would
     // hold one of this node's descriptors, and a refused builder would hold one on every node.
     let is_leaving = !matches!(&answer, Ok(response) if response.redirect_url.is_none());
@@ -91,15 +82,33 @@ async fn handle_poll(State(node): State<Arc<Node>>, Borsh(poll): Borsh<Signed<Po
     (headers, answer.map(|body| encode_compressed(&body))).into_response()
 }
 
-async fn answer_poll(node: &Node, poll: Signed<Poll>) -> Result<PollResponse, HttpError> {
+async fn answer_poll(
+    node: &Node,
+    memory: Arc<Semaphore>,
+    poll: Signed<Poll>,
+) -> Result<PollResponse, HttpError> {
     (node.election.check_planner_link()).map_err(HttpError::unavailable)?;
+    let charge = borsh::object_length(&poll)
+        .unwrap_or(0)
+        .max(MIN_POLL_CHARGE_BYTES);
+    let permit = (memory.try_acquire_many_owned(charge as u32)).map_err(|_| {
+        HttpError::overloaded(format!(
+            "{MAX_QUEUED_POLL_BYTES} bytes of polls are waiting"
+        ))
+    })?;
     poll.verify(&node.network).map_err(HttpError::forbidden)?;
     let mut guard = DisconnectGuard {
         node,
         poll: Some((poll.signer, poll.body.sequence)),
     };
     let (sender, receiver) = oneshot::channel();
-    node.send_command(move |driver| driver.handle_poll(&poll.signer, &poll.body, sender));
+    node.send_command(move |driver| {
+        // A builder that has given up repeats everything in its next poll.
+        if !sender.is_closed() {
+            driver.handle_poll(&poll.signer, &poll.body, sender);
+        }
+        drop(permit);
+    });
     let response = receiver.await;
     guard.poll = None;
     response.unwrap_or_else(|_| Ok(PollResponse::default()))
@@ -162,76 +171,10 @@ async fn get_estimates(
     })
 }
 
-async fn get_node_status(State(node): State<Arc<Node>>) -> Json<NodeStatus> {
-    Json(node.call(|driver| driver.get_node_status()).await)
-}
-
-async fn list_machines(State(node): State<Arc<Node>>) -> Borsh<Vec<(KeyIndex, u64)>> {
-    let machines = node.call(|driver| {
-        let times = driver.poll_times.iter();
-        Vec::from_iter(times.map(|(key, time)| (*key, driver.now - time)))
-    });
-    Borsh(machines.await)
-}
-
-/// Waits until the state holds every entry that was committed before the call, so that a node that
-/// is cut off from the log gives no stale answer.
-async fn catch_up_with_log(node: &Node) -> Result<(), HttpError> {
-    (node.log.wait_until_applied(node.applied_size.subscribe(), CATCH_UP_TIMEOUT).await).then_some(()).ok_or_else(|| HttpError::unavailable(format!("the status is not known: this node did not catch up with the log within {CATCH_UP_TIMEOUT:?}")))
-}
-
-#[derive(serde::Deserialize)]
-struct MirrorQuery {
-    /// Reports every bound package as accepted, and none as installable.
-    #[serde(default)]
-    skip_mirrors: bool,
-}
-
-async fn get_release_status(
-    State(node): State<Arc<Node>>,
-    Extension(charged_until): Extension<Arc<Mutex<Instant>>>,
-    Path(channel): Path<ChannelName>,
-    Query(query): Query<ReleaseQuery>,
-    Query(MirrorQuery { skip_mirrors }): Query<MirrorQuery>,
-) -> Result<Json<ReleaseStatus>, HttpError> {
-    catch_up_with_log(&node).await?;
-    let mut charged_until = charged_until.lock_owned().await;
-    let charge = charged_until.saturating_duration_since(Instant::now());
-    tokio::time::sleep(charge.saturating_sub(REPORT_BURST)).await;
-    node.call(|driver| driver.require_ready()).await?;
-    let mirror_query = query.clone();
-    let report = node.try_call(move |driver| {
-        let started_at = Instant::now();
-        let report = driver.report_release(&channel, &query);
-        *charged_until =
-            started_at.max(*charged_until) + started_at.elapsed() * REPORT_CHARGE_FACTOR;
-        report
-    });
-    let status = report.await.map_err(HttpError::not_found)?;
-    let log_size = *node.applied_size.borrow();
-    let mut logged = LoggedStatus {
-        regressions: Default::default(),
-        log_size,
-        status,
-    };
-    let mut availability = None;
-    if !skip_mirrors {
-        let http = node.http.clone();
-        let client = node.call(|driver| {
-            let registry = driver.state.get_registry();
-            StatusClient::new(http, registry.get_charter_at(0), registry.get_charter())
-        });
-        availability = client
-            .await
-            .fetch_availability(&logged, &mirror_query)
-            .await;
-    }
-    logged.status.apply_availability(availability.as_ref());
-    Ok(Json(logged.status))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use axum::http::StatusCode;
     use hearth_core::{DrawPolicy, Platform, Scheduler, SecretKey};
     use hearth_io::wire::{encode, fetch_bytes};

@@ -17,10 +17,8 @@ use crate::format::{format_count, format_table};
 use crate::network::{Network, convert_log_error};
 use crate::progress::ProgressBar;
 
-/// Polls are this many times as far apart as one takes, so a large release costs a replica little.
-const POLL_IDLE_FACTOR: u32 = 20;
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The delay after a poll that the log did not answer.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long a wait continues while the log or every mirror is unavailable.
 const MAX_OUTAGE: Duration = Duration::from_secs(120);
 /// The number of packages in each list of the text report.
@@ -127,16 +125,23 @@ async fn wait_for_release(
     let (started_at, mut bar) = (Instant::now(), context.create_progress_bar());
     let mut last_answer_at = started_at;
     loop {
-        let poll_time = Instant::now();
-        let result = client.fetch_logged_status(channel, query).await;
-        let next_poll_time = poll_time
-            + (poll_time.elapsed() * POLL_IDLE_FACTOR).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        let is_last_poll = started_at.elapsed() >= timeout;
+        let (result, poll_delay) = match client.poll_logged_status(channel, query).await {
+            // A wait does not time out on a report that may be outdated.
+            Ok((Ok(logged), delay)) if !logged.has_ended() && is_last_poll => {
+                (client.fetch_logged_status(channel, query).await, delay)
+            }
+            Ok((logged, delay)) => (Ok(logged), delay),
+            Err(error) => (Err(error), RETRY_DELAY),
+        };
+        let next_poll_time =
+            Instant::now() + poll_delay.min(timeout.saturating_sub(started_at.elapsed()));
         let outage = match result {
             Err(error) => Some(convert_log_error(error)),
             Ok(logged) => {
                 let mut logged = logged.map_err(convert_unknown_name)?;
                 let is_abandoned = logged.status.progress.abandoned_count > 0;
-                let has_ended = is_abandoned || logged.status.progress.is_settled();
+                let has_ended = logged.has_ended();
                 let availability = if has_ended {
                     client.fetch_availability(&logged, query).await
                 } else {
@@ -149,8 +154,7 @@ async fn wait_for_release(
                 }
                 if !has_ended
                     && let Ok(Some(planned)) =
-                        timeout_at(next_poll_time, client.fetch_planner_status(channel, query))
-                            .await
+                        timeout_at(next_poll_time, client.poll_planner_status(channel, query)).await
                 {
                     status.add_planner_details(&planned);
                 }
@@ -168,14 +172,12 @@ async fn wait_for_release(
         };
         match outage {
             None => last_answer_at = Instant::now(),
-            Some(error)
-                if last_answer_at.elapsed() > MAX_OUTAGE || started_at.elapsed() >= timeout =>
-            {
+            Some(error) if last_answer_at.elapsed() > MAX_OUTAGE || is_last_poll => {
                 return Err(error);
             }
             Some(_) => {}
         }
-        if started_at.elapsed() >= timeout {
+        if is_last_poll {
             let error = anyhow!(
                 "the release is not installable after {} s",
                 timeout.as_secs()

@@ -11,10 +11,10 @@ use hearth_io::wire::fetch_bytes;
 use rand::seq::SliceRandom;
 
 use super::{
-    LoggedStatus, MAX_STATUS_BYTES, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseDisputes,
-    ReleaseQuery, ReleaseStatus, StatusRequest, StatusResponse,
+    LoggedStatus, MAX_POLL_DELAY, MAX_STATUS_BYTES, NODE_STATUS_PATH, NodeStatus, ProgressResponse,
+    RELEASES_PATH, ReleaseDisputes, ReleaseQuery, ReleaseStatus, StatusRequest, StatusResponse,
 };
-use crate::log::RELEASE_STATUS_PATH;
+use crate::log::{RELEASE_PROGRESS_PATH, RELEASE_STATUS_PATH};
 use crate::mirror::{AVAILABILITY_PATH, AvailabilityQuery, DISPUTES_PATH, ReleaseAvailability};
 use crate::{LogClient, LogError, UrlOverrides};
 
@@ -53,6 +53,29 @@ impl StatusClient {
         query: &ReleaseQuery,
     ) -> Result<Result<LoggedStatus, String>, LogError> {
         self.query_log(channel, query, None).await
+    }
+
+    /// One poll of a wait. Returns a recent report while the release is being built, and otherwise
+    /// that of [`Self::fetch_logged_status`], with the delay until the next poll.
+    pub async fn poll_logged_status(
+        &self,
+        channel: &ChannelName,
+        query: &ReleaseQuery,
+    ) -> Result<(Result<LoggedStatus, String>, Duration), LogError> {
+        let body = self
+            .log
+            .post_query(RELEASE_PROGRESS_PATH, &(channel, query))
+            .await?;
+        let response: ProgressResponse =
+            borsh::from_slice(&body).map_err(|_| LogError::InvalidResponse)?;
+        let result = match serde_json::from_str::<Result<LoggedStatus, String>>(&response.json) {
+            Ok(Ok(logged)) if !logged.has_ended() => Ok(logged),
+            _ => self.fetch_logged_status(channel, query).await?,
+        };
+        Ok((
+            result,
+            MAX_POLL_DELAY.min(Duration::from_millis(response.poll_delay_ms.into())),
+        ))
     }
 
     /// Returns the status of `release`, which the log holds, with its regressions from `baseline`.
@@ -176,6 +199,25 @@ impl StatusClient {
         channel: &ChannelName,
         query: &ReleaseQuery,
     ) -> Option<ReleaseStatus> {
+        self.query_planner(channel, query, "skip_mirrors=true")
+            .await
+    }
+
+    /// [`Self::fetch_planner_status`] for a progress bar. The report may be up to 10 s old.
+    pub async fn poll_planner_status(
+        &self,
+        channel: &ChannelName,
+        query: &ReleaseQuery,
+    ) -> Option<ReleaseStatus> {
+        self.query_planner(channel, query, "is_watcher=true").await
+    }
+
+    async fn query_planner(
+        &self,
+        channel: &ChannelName,
+        query: &ReleaseQuery,
+        mode: &str,
+    ) -> Option<ReleaseStatus> {
         let (schedulers, query) = (
             &self.charter.services.schedulers,
             serde_urlencoded::to_string(query).ok()?,
@@ -184,7 +226,7 @@ impl StatusClient {
             // The index advances first, so a call that is cancelled leaves a silent scheduler.
             let index = self.scheduler_index.fetch_add(1, Relaxed) % schedulers.len();
             let url = format!(
-                "{}{RELEASES_PATH}/{channel}?skip_mirrors=true&{query}",
+                "{}{RELEASES_PATH}/{channel}?{mode}&{query}",
                 schedulers[index].url
             );
             if let Ok(body) = fetch_bytes(

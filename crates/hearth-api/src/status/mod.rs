@@ -4,6 +4,8 @@ mod client;
 mod conditions;
 mod disputes;
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use client::StatusClient;
 pub use conditions::format_yank;
@@ -26,6 +28,8 @@ pub const MACHINES_PATH: &str = "/v1/machines";
 /// The maximum length of each list of packages in a [`ReleaseStatus`].
 pub const MAX_LISTED_PACKAGE_COUNT: usize = 50;
 pub const MAX_LISTED_REGRESSION_COUNT: usize = 1000;
+/// The longest that a watcher waits between two polls.
+pub const MAX_POLL_DELAY: Duration = Duration::from_secs(30);
 /// The maximum size of a response.
 pub const MAX_STATUS_BYTES: usize = 16 << 20;
 
@@ -71,12 +75,28 @@ impl Signable for StatusResponse {
     const DOMAIN: &'static str = "release-status";
 }
 
+/// A report for a progress bar. It is not signed, and may be up to 10 s old.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProgressResponse {
+    /// When to ask again. It grows with the number of watchers, so their load does not.
+    pub poll_delay_ms: u32,
+    /// As in [`StatusResponse::json`].
+    pub json: String,
+}
+
 /// A replica's report. It counts every accepted package as installable.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct LoggedStatus {
     pub log_size: u64,
     pub status: ReleaseStatus,
     pub regressions: Regressions,
+}
+
+impl LoggedStatus {
+    /// Whether the log has nothing more to say about the release.
+    pub fn has_ended(&self) -> bool {
+        self.status.progress.abandoned_count > 0 || self.status.progress.is_settled()
+    }
 }
 
 /// The packages of a release that are not installable, although they are in a baseline release.

@@ -119,6 +119,6 @@ impl Node {
     }
 }
 
-fn create_overload_error() -> NodeError {
+pub(super) fn create_overload_error() -> NodeError {
     HttpError::overloaded("the append queue is full").into()
 }

@@ -15,6 +15,8 @@ use hearth_io::HttpError;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::ingress::MAX_QUEUE_DELAY;
+
 /// The request bytes that one address has in progress: about 12,000 records.
 const MAX_ADDRESS_BYTES: u32 = 2 << 20;
 /// A request counts for at most this, so that one large request does not block the address's other
@@ -69,7 +71,14 @@ impl AddressLimits {
             .queued_bytes
             .get_semaphore(address)
             .acquire_many_owned(charge);
-        Ok((buffer, permit.await.ok()))
+        let permit = tokio::time::timeout(MAX_QUEUE_DELAY, permit)
+            .await
+            .map_err(|_| {
+                HttpError::overloaded(format!(
+                    "{address} has {MAX_ADDRESS_BYTES} bytes of requests in progress"
+                ))
+            })?;
+        Ok((buffer, permit.ok()))
     }
 }
 
@@ -104,8 +113,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn unfinished_bodies_hold_only_the_memory_that_they_fill() {
+    #[tokio::test]
+    async fn unfinished_bodies_hold_only_the_memory_that_they_fill() {
         let (limits, address) = (AddressLimits::default(), [192, 0, 2, 1].into());
         let start_request = |sent_size: usize| {
             let prefix = futures::stream::iter([std::io::Result::Ok(vec![0; sent_size])]);
@@ -131,8 +140,8 @@ mod tests {
         assert_eq!(send_request(100 << 10), Ok(()));
     }
 
-    #[test]
-    fn a_full_address_blocks_only_itself() {
+    #[tokio::test]
+    async fn a_full_address_blocks_only_itself() {
         let limits = AddressLimits::default();
         let try_acquire = |address: &str| {
             limits

@@ -2,18 +2,24 @@
 //! decided in one or more [rounds](super::round).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hearth_api::log::MAX_APPEND_LENGTH;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 
 use super::Node;
+use super::appends::create_overload_error;
 use super::pacer::{COMMAND_INTERVAL, Pacer};
-use super::round::{MAX_GROUP_BYTES, Request, commit_round, prepare_round};
+use super::round::{GroupPermits, MAX_GROUP_BYTES, Request, commit_round, prepare_round};
 
-/// Requests that wait for a group. Beyond it the leader answers 503.
+/// Requests that wait for a group. Beyond it the leader answers 429.
 pub(super) const MAX_QUEUED_REQUEST_COUNT: usize = 32_768;
-/// The total body size of the requests in progress. Beyond it the leader answers 503.
+/// The total body size of the requests in progress. Beyond it the leader answers 429.
 pub(super) const MAX_QUEUED_BYTES: usize = 256 << 20;
+/// A request that has waited this long for a group is shed, so an overload leaves no backlog.
+pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// Submissions between screening and their result: 128,000 a second if a commit takes 256 ms.
+const MAX_CONCURRENT_SUBMISSION_COUNT: usize = 32_768;
 /// Groups between screening and their result: one for each [`COMMAND_INTERVAL`] of a commit that
 /// takes 256 ms.
 const MAX_CONCURRENT_GROUP_COUNT: usize = 64;
@@ -25,9 +31,10 @@ const UNPACED_GROUP_LENGTH: usize = 64;
 
 pub(super) async fn run_ingress(node: Arc<Node>, mut queue: mpsc::Receiver<Request>) {
     let group_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_GROUP_COUNT));
+    let submission_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_SUBMISSION_COUNT));
     let mut pacer = Pacer::new(tokio::time::Instant::now());
     while let Ok(permit) = group_permits.clone().acquire_owned().await {
-        let Some(first) = queue.recv().await else {
+        let Some(first) = receive_request(&mut queue).await else {
             return;
         };
         let is_congested =
@@ -44,7 +51,10 @@ pub(super) async fn run_ingress(node: Arc<Node>, mut queue: mpsc::Receiver<Reque
         let mut requests = vec![first];
         while length < MAX_APPEND_LENGTH && bytes < MAX_GROUP_BYTES {
             let request = match queue.try_recv() {
-                Ok(request) => request,
+                Ok(request) => match shed_late_request(request) {
+                    Some(request) => request,
+                    None => continue,
+                },
                 Err(_) if delay.is_zero() || length >= sufficient_length => break,
                 Err(_) => tokio::select! {
                     Some(request) = queue.recv() => request,
@@ -57,11 +67,35 @@ pub(super) async fn run_ingress(node: Arc<Node>, mut queue: mpsc::Receiver<Reque
         }
         pacer.count_command(tokio::time::Instant::now());
         requests.retain(|request| !request.reply.is_closed());
-        node.spawn(process_group(node.clone(), requests, permit));
+        let Ok(submissions) = submission_permits
+            .clone()
+            .acquire_many_owned(length as u32)
+            .await
+        else {
+            return;
+        };
+        node.spawn(process_group(node.clone(), requests, [permit, submissions]));
     }
 }
 
-async fn process_group(node: Arc<Node>, mut requests: Vec<Request>, permit: OwnedSemaphorePermit) {
+async fn receive_request(queue: &mut mpsc::Receiver<Request>) -> Option<Request> {
+    loop {
+        if let Some(request) = shed_late_request(queue.recv().await?) {
+            return Some(request);
+        }
+    }
+}
+
+/// A `Schedule` is never shed: it is small, and every later record depends on one.
+fn shed_late_request(request: Request) -> Option<Request> {
+    if request.received_at.elapsed() < MAX_QUEUE_DELAY || request.is_schedule() {
+        return Some(request);
+    }
+    let _ = request.reply.send(Err(create_overload_error()));
+    None
+}
+
+async fn process_group(node: Arc<Node>, mut requests: Vec<Request>, permit: GroupPermits) {
     // Later rounds are rare and must not hold up other groups.
     let mut permit = Some(permit);
     while !requests.is_empty() {

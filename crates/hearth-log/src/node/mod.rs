@@ -14,6 +14,8 @@ mod metrics;
 mod pacer;
 mod peer;
 mod quota;
+mod reads;
+mod release_status;
 mod round;
 mod routes;
 mod seeds;
@@ -72,8 +74,8 @@ struct Node {
     append_queue: mpsc::Sender<round::Request>,
     queued_bytes: Arc<Semaphore>,
     address_limits: fairness::AddressLimits,
-    /// Public reads that may use a blocking thread at once.
-    read_permits: Arc<Semaphore>,
+    reads: reads::ReadQueues,
+    release_reports: release_status::ReleaseReports,
     /// Held while a checkpoint beyond `size` waits for this replica to catch up.
     deferred_checkpoint: Arc<Semaphore>,
     buckets: Mutex<quota::Buckets>,

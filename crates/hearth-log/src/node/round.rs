@@ -20,6 +20,9 @@ use crate::{Operation, StoreError};
 /// A group closes at this size, and a command takes no submission past it.
 pub(super) const MAX_GROUP_BYTES: usize = 2 << 20;
 
+/// A group's share of the limits on concurrent groups and on their submissions.
+pub(super) type GroupPermits = [OwnedSemaphorePermit; 2];
+
 type Reply = Result<Vec<AppendResult>, NodeError>;
 
 pub(super) struct Request {
@@ -27,6 +30,7 @@ pub(super) struct Request {
     slots: Vec<Slot>,
     /// The first slot that has not been screened.
     next_index: usize,
+    pub received_at: Instant,
     pub reply: oneshot::Sender<Reply>,
     queued_bytes: OwnedSemaphorePermit,
     /// Kept here, so that disconnecting does not free the client's share of the queue.
@@ -54,6 +58,7 @@ impl Request {
             Self {
                 slots,
                 next_index: 0,
+                received_at: Instant::now(),
                 reply,
                 queued_bytes,
                 _address_permit: address_permit,
@@ -68,6 +73,13 @@ impl Request {
 
     pub(super) fn get_bytes(&self) -> usize {
         self.queued_bytes.num_permits()
+    }
+
+    pub(super) fn is_schedule(&self) -> bool {
+        matches!(
+            self.slots[..],
+            [Slot::Waiting(Operation::Submit(Submission::Schedule(_)))]
+        )
     }
 
     pub(super) fn is_screened(&self) -> bool {
@@ -221,7 +233,7 @@ pub(super) async fn commit_round(
     node: &Arc<Node>,
     requests: &mut [Request],
     mut round: Round,
-    permit: &mut Option<OwnedSemaphorePermit>,
+    permit: &mut Option<GroupPermits>,
 ) -> Result<(), NodeError> {
     let required_blobs: Vec<_> = round
         .operations

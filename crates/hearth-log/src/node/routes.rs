@@ -11,7 +11,7 @@ use axum::{Extension, Json, Router};
 use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, BUILD_COUNTS_PATH, CHECKPOINT_PATH,
-    CheckpointQuery, ENTRIES_PATH, EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_BODY_BYTES,
+    CheckpointQuery, ENTRIES_PATH, EntriesQuery, EntryPage, HAS_OBJECTS_PATH,
     MAX_BUILD_COUNT_QUERY_LENGTH, MAX_RECORD_QUERY_LENGTH, MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS,
     RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery, ReplicaStatus, STATE_PATH, STATUS_PATH,
     SUBTREE_DEPTH, SUBTREES_PATH,
@@ -26,8 +26,8 @@ use tower_http::compression::{CompressionLayer, CompressionLevel};
 use super::{Node, NodeError};
 use crate::StoreError;
 
-/// Keeps readers from taking the threads and the memory that appends need.
-pub(super) const MAX_CONCURRENT_READ_COUNT: usize = 16;
+/// The largest body of a request other than an append: 8,000 ids.
+const MAX_QUERY_BYTES: usize = 256 << 10;
 const MAX_PAGE_LENGTH: u64 = 16_384;
 const MAX_PAGE_BYTES: u64 = 4 << 20;
 /// How long a read waits for a checkpoint that is recent enough.
@@ -54,12 +54,13 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route(REVOKED_KEYS_PATH, get(get_revoked_keys))
         .route(RECORDS_PATH, post(list_records))
         .merge(super::confirmations::create_router())
+        .merge(super::release_status::create_router())
         .route(STATUS_PATH, get(get_status))
         .route(BUILD_COUNTS_PATH, post(list_build_counts))
         .route(HAS_OBJECTS_PATH, post(check_objects))
         .route(SUBTREES_PATH, post(list_subtrees))
         .route(&format!("{ACTIONS_PATH}/{{action}}"), get(get_action))
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(DefaultBodyLimit::max(MAX_QUERY_BYTES))
         .with_state(node)
 }
 
@@ -90,6 +91,10 @@ async fn get_entries(
     let log_size = *size.borrow();
     let range =
         query.start.min(log_size)..query.start.saturating_add(MAX_PAGE_LENGTH).min(log_size);
+    let queue = match range.end - range.start < MAX_PAGE_LENGTH {
+        true => &node.reads.new_entries,
+        false => &node.reads.queries,
+    };
     let read_page = move |node: &Node| {
         let bundle = node.files.read_bundle(range, MAX_PAGE_BYTES)?;
         let leaves =
@@ -100,19 +105,10 @@ async fn get_entries(
         })
         .into_response())
     };
-    node.run_read(read_page).await
+    node.run_read(queue, read_page).await
 }
 
 impl Node {
-    pub(super) async fn run_read<T: Send + 'static>(
-        self: &Arc<Self>,
-        read: impl FnOnce(&Self) -> Result<T, StoreError> + Send + 'static,
-    ) -> Result<T, NodeError> {
-        // The permit outlives a request that its client abandons.
-        let permit = self.read_permits.clone().acquire_owned().await;
-        self.run_blocking(move |node| (read(node), permit).0).await
-    }
-
     /// Returns a cosigned checkpoint of at least `min_size`. Without `min_size` it covers every
     /// entry that was acknowledged or shown by any replica before the call.
     async fn wait_for_checkpoint(
@@ -176,7 +172,7 @@ async fn read_tile(node: &Arc<Node>, path: &str) -> Result<(TileKind, Vec<u8>), 
     if !tile.is_in_tree(*node.size.borrow()) {
         return Err(HttpError::not_found(format!("this replica does not have {tile} yet")).into());
     }
-    node.run_read(move |node| Ok((tile.kind, node.files.read_tile(tile)?)))
+    node.run_query(move |node| Ok((tile.kind, node.files.read_tile(tile)?)))
         .await
 }
 
@@ -184,7 +180,7 @@ async fn get_state(State(node): NodeState) -> Result<Response, NodeError> {
     node.check_recovered()?;
     node.wait_for_barrier().await?;
     let read_state = |node: &Node| Ok(node.machine.read().to_log_state());
-    Ok(Borsh(node.run_read(read_state).await?).into_response())
+    Ok(Borsh(node.run_query(read_state).await?).into_response())
 }
 
 async fn get_amendments(State(node): NodeState) -> Result<Response, NodeError> {
@@ -192,13 +188,13 @@ async fn get_amendments(State(node): NodeState) -> Result<Response, NodeError> {
     node.wait_for_barrier().await?;
     let read_amendments =
         |node: &Node| Ok(node.machine.read().get_registry().get_amendments().to_vec());
-    Ok(Borsh(node.run_read(read_amendments).await?).into_response())
+    Ok(Borsh(node.run_query(read_amendments).await?).into_response())
 }
 
 async fn get_revoked_keys(State(node): NodeState) -> Result<Response, NodeError> {
     node.check_recovered()?;
     node.wait_for_barrier().await?;
-    node.run_read(|node| {
+    node.run_query(|node| {
         Ok(Borsh(node.machine.read().get_registry().get_revoked_keys()).into_response())
     })
     .await
@@ -241,7 +237,7 @@ async fn check_objects(
         }
         Ok(flags)
     };
-    Ok(Borsh(node.run_read(check).await?).into_response())
+    Ok(Borsh(node.run_query(check).await?).into_response())
 }
 
 async fn list_build_counts(
@@ -266,7 +262,7 @@ async fn list_build_counts(
         }
         Ok(counts)
     };
-    Ok(Borsh(node.run_read(list).await?).into_response())
+    Ok(Borsh(node.run_query(list).await?).into_response())
 }
 
 async fn list_subtrees(
@@ -296,7 +292,7 @@ async fn list_subtrees(
         }
         Ok(objects)
     };
-    Ok(Borsh(node.run_read(read).await?).into_response())
+    Ok(Borsh(node.run_query(read).await?).into_response())
 }
 
 async fn list_records(
@@ -326,7 +322,7 @@ async fn list_records(
         }
         Ok(Borsh(page).into_response())
     };
-    node.run_read(read_page).await
+    node.run_query(read_page).await
 }
 
 async fn get_action(
@@ -339,7 +335,7 @@ async fn get_action(
         let signed = node
             .wait_for_checkpoint(min_size, CHECKPOINT_TIMEOUT)
             .await?;
-        node.run_read(move |node| {
+        node.run_query(move |node| {
             node.machine
                 .read()
                 .read_action(action, signed.checkpoint.size)

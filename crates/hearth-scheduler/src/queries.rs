@@ -1,0 +1,161 @@
+//! The queries that anyone may send. Each kind has at most one command at the driver thread, and
+//! requests share its result, so they delay polls and planning by a bounded share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::routing::get;
+use axum::{Extension, Json, Router};
+use bytes::Bytes;
+use hearth_api::UnknownName;
+use hearth_api::status::{
+    LoggedStatus, MACHINES_PATH, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseQuery,
+    ReleaseStatus, StatusClient,
+};
+use hearth_core::ChannelName;
+use hearth_io::HttpError;
+use hearth_io::load::{Report, ReportCache};
+use hearth_io::wire::encode;
+use tokio::time::Instant;
+
+use crate::driver::Driver;
+use crate::node::Node;
+use crate::routes::NOT_READY_MESSAGE;
+
+/// Current reports on one channel take at most a tenth of the driver thread, and those for its
+/// watchers a hundredth.
+const QUERY_CHARGE_FACTOR: u32 = 10;
+const WATCHER_CHARGE_FACTOR: u32 = 100;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+
+type ReleaseCache = Arc<ReportCache<Result<ReleaseStatus, UnknownName>>>;
+
+struct Queries {
+    machines: Arc<ReportCache<Bytes>>,
+    node_status: tokio::sync::Mutex<()>,
+    /// By channel and by whether they serve watchers.
+    release_caches: parking_lot::Mutex<BTreeMap<(ChannelName, bool), ReleaseCache>>,
+}
+
+#[derive(serde::Deserialize)]
+struct ReportMode {
+    /// Reports every bound package as accepted, and none as installable.
+    #[serde(default)]
+    skip_mirrors: bool,
+    /// Asks for the planner's recent report. It implies `skip_mirrors`.
+    #[serde(default)]
+    is_watcher: bool,
+}
+
+pub(crate) fn create_router() -> Router<Arc<Node>> {
+    Router::new()
+        .route(NODE_STATUS_PATH, get(get_node_status))
+        .route(
+            &format!("{RELEASES_PATH}/{{channel}}"),
+            get(get_release_status),
+        )
+        .route(MACHINES_PATH, get(list_machines))
+        .layer(Extension(Arc::new(Queries {
+            machines: ReportCache::new(WATCHER_CHARGE_FACTOR),
+            node_status: Default::default(),
+            release_caches: Default::default(),
+        })))
+}
+
+async fn list_machines(
+    State(node): State<Arc<Node>>,
+    Extension(queries): Extension<Arc<Queries>>,
+) -> Result<Bytes, HttpError> {
+    let encode_machines = |driver: &mut Driver| {
+        Report::compute(|| {
+            let ages = (driver.poll_times.iter()).map(|(key, time)| (*key, driver.now - time));
+            Ok(encode(&Vec::from_iter(ages)).into())
+        })
+    };
+    let compute = async move { node.call(encode_machines).await };
+    let report = queries
+        .machines
+        .get_report(Vec::new(), Report::is_recent, compute);
+    Ok(report.await?.value.clone())
+}
+
+async fn get_node_status(
+    State(node): State<Arc<Node>>,
+    Extension(queries): Extension<Arc<Queries>>,
+) -> Json<NodeStatus> {
+    let _guard = queries.node_status.lock().await;
+    Json(node.call(|driver| driver.get_node_status()).await)
+}
+
+/// Waits until the state holds every entry that was committed before the call, so that a node that
+/// is cut off from the log gives no stale answer.
+async fn catch_up_with_log(node: &Node) -> Result<(), HttpError> {
+    let applied_size = node.applied_size.subscribe();
+    match node
+        .log
+        .wait_until_applied(applied_size, CATCH_UP_TIMEOUT)
+        .await
+    {
+        true => Ok(()),
+        false => Err(HttpError::unavailable(format!(
+            "the status is not known: this node did not catch up with the log within {CATCH_UP_TIMEOUT:?}"
+        ))),
+    }
+}
+
+async fn get_release_status(
+    State(node): State<Arc<Node>>,
+    Extension(queries): Extension<Arc<Queries>>,
+    Path(channel): Path<ChannelName>,
+    Query(query): Query<ReleaseQuery>,
+    Query(ReportMode {
+        skip_mirrors,
+        is_watcher,
+    }): Query<ReportMode>,
+) -> Result<Json<ReleaseStatus>, HttpError> {
+    if !is_watcher {
+        catch_up_with_log(&node).await?;
+    } else if node.planner_url.borrow().is_some() {
+        return Err(HttpError::unavailable("this node is not the planner"));
+    }
+    let charter = node.charter.borrow().clone();
+    let charter = charter.ok_or_else(|| HttpError::unavailable(NOT_READY_MESSAGE))?;
+    if !charter.channels.contains_key(&channel) {
+        return Err(HttpError::not_found(UnknownName::Release(channel)));
+    }
+    let charge_factor = if is_watcher {
+        WATCHER_CHARGE_FACTOR
+    } else {
+        QUERY_CHARGE_FACTOR
+    };
+    let cache = (queries
+        .release_caches
+        .lock()
+        .entry((channel.clone(), is_watcher)))
+    .or_insert_with(|| ReportCache::new(charge_factor))
+    .clone();
+    let (owned_node, owned_query, caught_up_at) = (node.clone(), query.clone(), Instant::now());
+    let compute = async move {
+        let report = owned_node.try_call(move |driver| {
+            Report::compute(|| driver.report_release(&channel, &owned_query))
+        });
+        Ok(report.await)
+    };
+    let is_usable =
+        |report: &Report<_>| report.started_at >= caught_up_at || is_watcher && report.is_recent();
+    let report = cache.get_report(encode(&query), is_usable, compute).await?;
+    let mut logged = LoggedStatus {
+        regressions: Default::default(),
+        log_size: *node.applied_size.borrow(),
+        status: report.value.clone().map_err(HttpError::not_found)?,
+    };
+    let mut availability = None;
+    if !skip_mirrors && !is_watcher {
+        let client = StatusClient::new(node.http.clone(), &node.genesis, &charter);
+        availability = client.fetch_availability(&logged, &query).await;
+    }
+    logged.status.apply_availability(availability.as_ref());
+    Ok(Json(logged.status))
+}
