@@ -26,6 +26,10 @@ pub enum Command {
     Install(crate::install::InstallCommand),
     /// Run load with random faults, and check the history against the five promises.
     Faults(crate::faults::FaultsCommand),
+    /// Time small releases during each single cut link and lost node.
+    SingleFaults(crate::progress::SingleFaultsCommand),
+    /// Time a rebuild and small releases beside watchers and floods of queries.
+    Overload(crate::progress::OverloadCommand),
     /// Publish thousands of releases, and measure what grows with history.
     Age(crate::age::AgeCommand),
     /// Run many cold installs a second.
@@ -59,6 +63,8 @@ impl Command {
             Self::Log(command) => command.run(),
             Self::Install(command) => command.run(),
             Self::Faults(command) => command.run(),
+            Self::SingleFaults(command) => command.run(),
+            Self::Overload(command) => command.run(),
             Self::Age(command) => command.run(),
             Self::Crowd(command) => command.run(),
             Self::Fetch(command) => command.run(),

@@ -17,6 +17,7 @@ pub mod log;
 mod network;
 mod outputs;
 mod process;
+pub mod progress;
 mod recipes;
 pub mod remote;
 pub mod report;

@@ -17,7 +17,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 
 /// The bytes that one party sends to another on the connections that one of the two opened.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Flow {
+pub(crate) struct Flow {
     pub sender: usize,
     pub receiver: usize,
     pub is_request: bool,
@@ -27,14 +27,14 @@ pub(super) struct Flow {
 type BlockedFlows = BTreeMap<usize, BTreeSet<Flow>>;
 
 #[derive(Default)]
-pub(super) struct Links {
+pub(crate) struct Links {
     blocked: watch::Sender<BlockedFlows>,
     proxies: JoinSet<()>,
 }
 
 impl Links {
     /// Returns the URLs through which party `dialer` reaches the parties at `urls`.
-    pub(super) async fn connect_party(
+    pub(crate) async fn connect_party(
         &mut self,
         dialer: usize,
         urls: &[String],
@@ -62,7 +62,7 @@ impl Links {
     }
 
     /// Replaces the flows that fault `owner` blocks.
-    pub(super) fn set_blocked(&self, owner: usize, flows: BTreeSet<Flow>) {
+    pub(crate) fn set_blocked(&self, owner: usize, flows: BTreeSet<Flow>) {
         self.blocked
             .send_modify(|blocked| drop(blocked.insert(owner, flows)));
     }

@@ -9,7 +9,7 @@ mod fleet;
 mod history;
 mod injector;
 mod installs;
-mod links;
+pub(crate) mod links;
 mod load;
 mod report;
 mod scheduled;
