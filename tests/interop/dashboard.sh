@@ -5,12 +5,17 @@ set -euo pipefail
 # shellcheck source=tests/interop/lib/common.sh
 source "$(dirname "$0")/lib/common.sh"
 require_program chromium chromium fonts-dejavu-core
+require_program chromedriver chromium-driver
 require_program busybox busybox-static
 
 directory=$(mktemp -d)
 cd "$directory"
 dashboard_pid=
+driver_pid=
+session_url=
 clean_up() {
+  [ -z "$session_url" ] || curl -s -X DELETE "$session_url" >/dev/null
+  [ -z "$driver_pid" ] || kill "$driver_pid"
   [ -z "$dashboard_pid" ] || kill "$dashboard_pid"
   "$HEARTH" devnet down --directory network
   rm -rf "$directory"
@@ -26,11 +31,37 @@ start_dashboard() {
   read -r url <url.fifo
 }
 
+browser_options=(--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
+  --disable-component-update --disable-sync)
+[ "$(id -u)" -ne 0 ] || browser_options+=(--no-sandbox)
+
+# Starts a WebDriver session with a screen of 390 px, whose page stays open between the checks.
+start_browser() {
+  chromedriver --port=0 >driver.log &
+  driver_pid=$!
+  wait_until grep 'started successfully' driver.log
+  local driver_url
+  driver_url=http://127.0.0.1:$(sed -n 's/.*started successfully on port \([0-9]*\).*/\1/p' driver.log)
+  session_url=$driver_url/session/$(
+    jq -n '{capabilities: {alwaysMatch: {"goog:chromeOptions": {args: $ARGS.positional,
+      mobileEmulation: {deviceMetrics: {width: 390, height: 844}}}}}}' --args -- "${browser_options[@]}" |
+      curl -sf --json @- "$driver_url/session" | jq -r .value.sessionId
+  )
+}
+
+open_page() { jq -n --arg url "$url$1" '{$url}' | curl -sf --json @- "$session_url/url" >/dev/null; }
+
+# Succeeds if the JavaScript expression "$1" is true in the open page.
+check_expression() {
+  jq -n --arg script "return $1" '{$script, args: []}' | curl -sf --json @- "$session_url/execute/sync" |
+    jq -e '.value == true' >/dev/null
+}
+
+shows_text() { check_expression "document.body.innerText.includes('$1')"; }
+
 # load_page NAME PATH writes the DOM that Chromium builds to NAME.html.
 load_page() {
-  local options=(--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
-    --disable-component-update --disable-sync "--user-data-dir=$directory/chromium" "--window-size=1200,860")
-  [ "$(id -u)" -ne 0 ] || options+=(--no-sandbox)
+  local options=("${browser_options[@]}" "--user-data-dir=$directory/chromium" "--window-size=1200,860")
   [ -z "${SCREENSHOT_DIRECTORY:-}" ] || options+=("--screenshot=$SCREENSHOT_DIRECTORY/$1.png")
   timeout 60 chromium "${options[@]}" --dump-dom "$url$2" >"$1.html" 2>/dev/null
   if grep -qE '<(script>|img)' "$1.html"; then
@@ -52,6 +83,10 @@ has_text() { [[ $(curl -s "$url$1") == *"$2"* ]]; }
 "$HEARTH" devnet up --directory network >/dev/null
 start_dashboard
 wait_until has_text / installable
+start_browser
+open_page /
+field="document.querySelector('input[type=search]')"
+check_expression "$field.focus(), document.execCommand('insertText', false, 'half typed')"
 
 markup='<script>alert(1)</script><img src=x>'
 escaped='&lt;script&gt;alert(1)&lt;/script&gt;&lt;img src=x&gt;'
@@ -62,14 +97,30 @@ name = "shell"
 import = { path = "sources/shell" }
 
 [[package]]
+name = "a_name_that_is_far_too_long_for_one_line_of_a_narrow_screen_and_has_no_hyphen"
+description = "A package whose build succeeds"
+command = { root = "shell", script = "echo compiled; echo >\$out/file" }
+
+[[package]]
 name = "broken"
 description = "$markup"
 command = { root = "shell", script = "echo '$markup'; echo 'in \\u001b[31mred\\u001b[0m'; exit 1" }
 TOML
 sed -i 's/"1.0"/"2.0"/' network/collection/core.toml
 "$HEARTH" publish network/collection --channel stable --message "$markup" --wait --timeout 120 >/dev/null
-wait_until has_text / '<b>18</b>installable'
+wait_until has_text / '<b>19</b>installable'
 wait_until has_text / '<b>1</b>failed'
+
+# The page that was opened on the idle network has followed the rebuild, and kept the typed text.
+wait_until shows_text '19\ninstallable'
+check_expression "$field.value == 'half typed' && document.activeElement == $field" ||
+  report_failure "a refresh cleared the search field"
+for path in / /channels/stable /channels/stable/{disputes,releases/2,packages/clock} /operators{,/operator-1} /cluster; do
+  open_page "$path"
+  check_expression "[...document.querySelectorAll('html, .table, pre')].every(each => each.scrollWidth <= 390)" ||
+    report_failure "page $path is wider than 390 px"
+done
+open_page /
 
 load_page overview /
 expect_text overview "$escaped"
@@ -108,11 +159,14 @@ expect_text action 'badge accepted'
 
 # A restarted dashboard answers 503 or "accepted", and nothing in between.
 kill "$dashboard_pid"
+wait_until shows_text 'the dashboard does not answer'
 start_dashboard
 curl -sf --retry 100 --retry-delay 1 --retry-max-time 60 "$url$action_path" >restarted.html
 expect_text restarted 'badge accepted'
 
+open_page /
 kill "$(jq '[.nodes[] | select(.role == "mirror")][0].pid' network/devnet.json)"
+wait_until shows_text 'Unhealthy nodes: 1'
 wait_until has_text /cluster unhealthy
 load_page cluster /cluster
 expect_text cluster leader
