@@ -15,6 +15,8 @@ pub enum Command {
     Generate(crate::generate::GenerateCommand),
     /// Run a workload on the planner and the dispatchers in virtual time.
     Simulate(crate::simulate::SimulateCommand),
+    /// Simulate small random networks with faults, and demand a verdict for every action.
+    Liveness(crate::simulate::liveness::LivenessCommand),
     /// Run a workload on real node processes.
     Run(Box<crate::run::RunCommand>),
     /// Run some of the builders of a `run` command.
@@ -74,6 +76,7 @@ impl Command {
             Self::Hearth { arguments } => {
                 Ok(hearth::run(["hearth".into()].into_iter().chain(arguments)))
             }
+            Self::Liveness(command) => command.run(),
             Self::Simulate(command) => command.run(),
         }
     }

@@ -15,6 +15,7 @@ use hearth_planner::Millis;
 use hearth_planner::protocol::{JobId, NodeIndex};
 use rand::RngExt;
 
+use super::network::Endpoint;
 use super::transfer::{Fetch, InputCache};
 use super::world::{Event, World};
 use crate::behaviour::{OutputVariant, RunScript, choose_run_script, sample_work_ms};
@@ -31,6 +32,7 @@ pub(super) struct Run {
     action: ActionId,
     task: Arc<Task>,
     script: RunScript,
+    timeout_ms: Millis,
     pub fetch: Fetch,
     /// When every input is fetched or built.
     build_starts_at: Millis,
@@ -43,8 +45,10 @@ pub(super) struct Builder {
     speed: f64,
     pub slot_count: u32,
     pub is_online: bool,
-    /// Before this time the machine reaches no node, and its runs continue.
-    pub disconnected_until: Millis,
+    pub start_count: u32,
+    /// Before this time each run ends with a host error.
+    pub faulty_until: Millis,
+    pub capacity: Resources,
     pub node: NodeIndex,
     sequence: u64,
     pub runs: Vec<Run>,
@@ -75,7 +79,9 @@ impl Builder {
             speed: machine.speed,
             slot_count: machine.slots * slot_multiplier,
             is_online: false,
-            disconnected_until: 0,
+            start_count: 0,
+            faulty_until: 0,
+            capacity: Resources::default(),
             node,
             sequence: 0,
             runs: Vec::new(),
@@ -166,18 +172,20 @@ impl World<'_> {
             return;
         }
         if is_online {
+            builder.start_count += 1;
             return self.send_poll(key);
         }
         builder.runs.clear();
         builder.cache.retain_downloads(std::iter::empty());
         builder.unreported_runs.clear();
         builder.sequence += 1;
-        let node = builder.node;
-        self.send_message(Event::Disconnect { node, key });
-    }
-
-    pub(super) fn is_disconnected(&self, key: KeyIndex) -> bool {
-        self.now < self.builders[key.0 as usize].disconnected_until
+        let (node, sequence) = (builder.node, builder.sequence);
+        let event = Event::Disconnect {
+            node,
+            key,
+            sequence,
+        };
+        self.send_message(Endpoint::Machine(key), Endpoint::Scheduler(node), event);
     }
 
     fn send_poll(&mut self, key: KeyIndex) {
@@ -199,7 +207,7 @@ impl World<'_> {
             platform: Platform::clone(&self.platform),
             profiles: Vec::new(),
             slot_count: builder.slot_count,
-            capacity: Resources::default(),
+            capacity: builder.capacity,
             is_accepting_runs: true,
             active_runs: builder.runs.iter().map(describe_run).collect(),
             finished_runs: builder
@@ -210,7 +218,11 @@ impl World<'_> {
         });
         let node = builder.node;
         self.reserve_message(key, Direction::Upload, &poll);
-        self.send_message(Event::Poll { node, key, poll });
+        let (from, to) = (Endpoint::Machine(key), Endpoint::Scheduler(node));
+        match self.get_outage_ms(from, to) {
+            0 => self.send_message(from, to, Event::Poll { node, key, poll }),
+            _ => self.fail_poll(node, key),
+        }
     }
 
     /// Polls `next_node` from now on, unless the builder has already left `failed_node`.
@@ -234,9 +246,8 @@ impl World<'_> {
         sequence: u64,
         response: PollResponse,
     ) {
-        let is_disconnected = self.is_disconnected(key);
         let builder = &mut self.builders[key.0 as usize];
-        if !builder.is_online || is_disconnected || builder.node != node {
+        if !builder.is_online || builder.node != node {
             return;
         }
         builder
@@ -281,6 +292,7 @@ impl World<'_> {
             action,
             task: task.clone(),
             script,
+            timeout_ms: assignment.timeout_ms,
             fetch: Fetch::default(),
             build_starts_at: self.now,
         };
@@ -339,8 +351,9 @@ impl World<'_> {
                 });
             starts_at = starts_at.max(*ready_at);
         }
-        self.builders[key.0 as usize].runs[index].build_starts_at = starts_at;
-        let build_ms = self.sample_build_ms(key, &task.build);
+        let run = &mut self.builders[key.0 as usize].runs[index];
+        run.build_starts_at = starts_at;
+        let build_ms = run.timeout_ms.min(self.sample_build_ms(key, &task.build));
         self.push_event(
             starts_at - self.now + build_ms,
             Event::Finish { key, lease },
@@ -383,6 +396,17 @@ impl World<'_> {
             return;
         };
         let run = builder.runs.swap_remove(index);
+        if self.now < builder.faulty_until {
+            builder.report_run(self.now, &run, RunResult::HostError("scripted".to_owned()));
+            return self.send_poll(key);
+        } else if self.now.saturating_sub(run.build_starts_at) >= run.timeout_ms {
+            builder.report_run(
+                self.now,
+                &run,
+                RunResult::LimitExceeded("timeout".to_owned()),
+            );
+            return self.send_poll(key);
+        }
         let missing_input = run.fetch.pending_inputs.last().map(|input| input.blob.id);
         let mut succeed = |variant| Outcome::Success {
             outputs: self.compute_run_outputs(&run, variant),
@@ -404,7 +428,7 @@ impl World<'_> {
         for blob in outcomes.iter().flat_map(Outcome::list_blobs) {
             builder.cache.insert_blob(blob);
         }
-        let outage_ms = builder.disconnected_until.saturating_sub(self.now);
+        let outage_ms = self.get_outage_ms(Endpoint::Machine(key), Endpoint::Log);
         for outcome in outcomes {
             let record = Record::new(run.action, run.task.build.level, outcome);
             if matches!(run.script, RunScript::Withhold(_)) {

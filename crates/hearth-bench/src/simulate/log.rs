@@ -3,8 +3,10 @@
 use anyhow::Result;
 use hearth_core::{KeyIndex, Record, Schedule};
 use hearth_planner::Millis;
+use hearth_planner::protocol::NodeIndex;
 use hearth_state::Event as LogEvent;
 
+use super::network::Endpoint;
 use super::world::{Event, World};
 
 /// How long the log has no leader after it loses one.
@@ -14,7 +16,8 @@ impl World<'_> {
     /// Sends an append to the log after `delay_ms`.
     pub(super) fn append(&mut self, delay_ms: Millis, event: Event) {
         let wait_ms = delay_ms.max(self.log_available_at.saturating_sub(self.now));
-        self.push_event(wait_ms + self.options.log_latency_ms, event);
+        let jitter_ms = self.sample_latency_ms() - self.options.network_latency_ms;
+        self.push_event(wait_ms + self.options.log_latency_ms + jitter_ms, event);
     }
 
     pub(super) fn fail_log_leader(&mut self) {
@@ -57,15 +60,44 @@ impl World<'_> {
         self.deliver_log_events(&events)
     }
 
+    fn notify_planner(&mut self, index: NodeIndex, events: &[LogEvent]) -> Result<()> {
+        let now = self.now;
+        self.call_planner(index, |planner, state| {
+            (events.iter()).try_for_each(|event| planner.handle_event(now, state, event))
+        })
+    }
+
+    /// Applies the new entries to the node's own state, if it has one and can reach the log.
+    pub(super) fn read_log(&mut self, index: NodeIndex) -> Result<()> {
+        let is_reachable =
+            self.get_round_trip_outage_ms(Endpoint::Scheduler(index), Endpoint::Log) == 0;
+        while let node = &mut self.nodes[usize::from(index)]
+            && is_reachable
+            && node.fault.is_none()
+            && let Some(state) = &mut node.own_state
+            && let Some(entry) = self.log.entries.get(state.get_size() as usize)
+        {
+            let events = state.apply_entry(entry)?;
+            self.notify_planner(index, &events)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn deliver_log_events(&mut self, events: &[LogEvent]) -> Result<()> {
-        if self.is_restored || self.options.setup_file.is_none() {
+        let mut keeps_entries = self.options.setup_file.is_some() && !self.is_restored;
+        for index in 0..self.options.scheduler_count {
+            if self.nodes[usize::from(index)].own_state.is_some() {
+                keeps_entries = true;
+                let delay_ms = self.sample_latency_ms();
+                self.push_event(delay_ms, Event::ReadLog(index));
+            } else {
+                self.notify_planner(index, events)?;
+            }
+        }
+        if !keeps_entries {
             self.log.entries.clear();
         }
         for event in events {
-            self.measure(|world| match &mut world.planner {
-                Some((_, planner)) => planner.handle_event(world.now, &world.log.state, event),
-                None => Ok(()),
-            })?;
             if let LogEvent::Bound(id) = event
                 && let Some(action) = self.log.state.get_action(id)?
             {

@@ -4,9 +4,11 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use hearth_core::{BlobId, BlobRef, KeyIndex, Record};
+use hearth_planner::protocol::NodeIndex;
 use hearth_planner::{Millis, Replication};
 
 use super::builder::truncate_id;
+use super::network::Endpoint;
 use super::transfer::CHUNK_BYTES;
 use super::world::{Event, World};
 use crate::link::Direction;
@@ -21,8 +23,8 @@ pub(super) struct Mirrors {
     /// Bound outputs that are not stored.
     missing_outputs: BTreeSet<BlobId>,
     partial_uploads: HashMap<u64, PartialUpload>,
-    /// What the planner has asked about blobs that are not stored.
-    open_queries: HashMap<u64, Replication>,
+    /// What the planners have asked about blobs that are not stored.
+    open_queries: HashMap<u64, BTreeSet<(NodeIndex, Replication)>>,
 }
 
 #[derive(Debug, Default)]
@@ -35,6 +37,8 @@ struct PartialUpload {
 #[derive(Debug)]
 pub(super) struct Upload {
     key: KeyIndex,
+    /// A restart of the builder ends the upload.
+    start_count: u32,
     /// Uploaded from last to first.
     blobs: Vec<BlobRef>,
     has_chunk_in_flight: bool,
@@ -82,29 +86,27 @@ impl World<'_> {
             self.mirrors.missing_outputs.remove(&blob.id);
             self.mirrors.partial_uploads.remove(&truncate_id(&blob.id));
             self.observer.observe_stored_blob(self.now, &blob.id);
-            if let Some(replication) = self.mirrors.open_queries.remove(&truncate_id(&blob.id)) {
-                self.query_blob(blob, replication);
+            let queries = self.mirrors.open_queries.remove(&truncate_id(&blob.id));
+            for (node, replication) in queries.unwrap_or_default() {
+                self.query_blob(node, blob, replication);
             }
         }
     }
 
     /// A copy to the other mirrors takes one more round trip, and a sync as long as the log's.
-    pub(super) fn query_blob(&mut self, blob: BlobRef, replication: Replication) {
-        let round_trip_ms = 2 * self.options.network_latency_ms;
+    pub(super) fn query_blob(&mut self, node: NodeIndex, blob: BlobRef, replication: Replication) {
+        if self.get_round_trip_outage_ms(Endpoint::Scheduler(node), Endpoint::Mirrors) > 0 {
+            return;
+        }
         if self.mirrors.has_blob(&blob.id) {
+            let round_trip_ms = 2 * self.sample_latency_ms();
             let copy_ms = Millis::from(replication == Replication::Complete)
                 * (round_trip_ms + self.options.log_latency_ms);
-            self.push_event(
-                round_trip_ms + copy_ms,
-                Event::ConfirmBlob(Box::new(blob), replication),
-            );
+            let event = Event::ConfirmBlob(node, Box::new(blob), replication);
+            self.push_event(round_trip_ms + copy_ms, event);
         } else {
-            let query = self
-                .mirrors
-                .open_queries
-                .entry(truncate_id(&blob.id))
-                .or_insert(replication);
-            *query = replication.max(*query);
+            let queries = self.mirrors.open_queries.entry(truncate_id(&blob.id));
+            queries.or_default().insert((node, replication));
         }
     }
 
@@ -112,6 +114,7 @@ impl World<'_> {
     pub(super) fn start_upload(&mut self, key: KeyIndex, record: Record) {
         self.continue_upload(Box::new(Upload {
             key,
+            start_count: self.builders[key.0 as usize].start_count,
             blobs: record.outcome.list_blobs(),
             has_chunk_in_flight: false,
             record: Some((record, self.now + MAX_RECORD_DELAY_MS)),
@@ -119,11 +122,12 @@ impl World<'_> {
     }
 
     pub(super) fn continue_upload(&mut self, mut upload: Box<Upload>) {
-        let builder = &self.builders[upload.key.0 as usize];
-        let (is_online, outage_ms) = (
-            builder.is_online,
-            builder.disconnected_until.saturating_sub(self.now),
+        let (builder, machine) = (
+            &self.builders[upload.key.0 as usize],
+            Endpoint::Machine(upload.key),
         );
+        let is_online = builder.is_online && builder.start_count == upload.start_count;
+        let outage_ms = self.get_round_trip_outage_ms(machine, Endpoint::Mirrors);
         let mut delay_ms = 0;
         while delay_ms == 0
             && let Some(&blob) = upload.blobs.last()
@@ -155,12 +159,12 @@ impl World<'_> {
             return;
         }
         let is_due = |(_, deadline): &mut (_, Millis)| {
-            outage_ms == 0 && (delay_ms == 0 || self.now + delay_ms > *deadline)
+            delay_ms + outage_ms == 0 || self.now + delay_ms + outage_ms > *deadline
         };
         if let Some((record, _)) = upload.record.take_if(is_due) {
             self.reserve_message(upload.key, Direction::Upload, &record);
             self.append(
-                2 * self.options.network_latency_ms,
+                self.get_outage_ms(machine, Endpoint::Log) + 2 * self.options.network_latency_ms,
                 Event::AppendRecord(upload.key, Box::new(record)),
             );
         }

@@ -1,11 +1,14 @@
-//! `hearth-bench simulate`: the product's planner, dispatchers, state and judge in virtual time.
+//! `hearth-bench simulate`: the product's election, planner, dispatchers, state and judge in virtual time.
 //!
 //! The log, the mirrors, the network and the builders are models with fixed latencies, and only
 //! links limit throughput. The same workload and options give the same rollout figures.
 
 mod builder;
+mod election;
+pub mod liveness;
 mod log;
 mod mirrors;
+mod network;
 mod observer;
 mod saved_setup;
 mod schedulers;

@@ -7,11 +7,12 @@ use anyhow::Result;
 use hearth_core::{ActionId, BlobId, ChannelName, DerivationId, Level, OperatorId, OutputName};
 use hearth_planner::Millis;
 use hearth_planner::protocol::{Class, JobId, Order};
-use hearth_state::{ActionStatus, Event, MemoryStore, PackageStatus, Phase};
+use hearth_state::{ActionStatus, Event, PackageStatus, Phase};
 use serde::Serialize;
 
 use super::builder::compute_blob_id;
 use super::mirrors::Mirrors;
+use super::world::State;
 use crate::behaviour::OutputVariant;
 use crate::ground_truth::GroundTruth;
 use crate::installability::OutputBinding;
@@ -19,8 +20,6 @@ use crate::report::select_quantile;
 use crate::rollout::RolloutMeasurements;
 use crate::roster::PolicyName;
 use crate::workload::Workload;
-
-type State = hearth_state::State<MemoryStore>;
 
 /// About the time to acceptance of an empty build on an idle network.
 const SLOWDOWN_OVERHEAD_MS: f64 = 25.0;

@@ -32,9 +32,8 @@ impl World<'_> {
             violations.is_empty(),
             "setup has violations: {violations:?}"
         );
-        let (_, planner) = self
-            .planner
-            .as_ref()
+        let (planner, _) = self
+            .find_planner()
             .context("setup ended without a planner")?;
         let directory = path.parent().context("the path names no file")?;
         let file = tempfile::NamedTempFile::new_in(Path::new(".").join(directory))?;
@@ -77,7 +76,7 @@ impl World<'_> {
                 .map(|action| (action, 0))
                 .collect();
         }
-        (self.planner, self.is_restored) = (None, true);
-        self.elect_planner()
+        self.is_restored = true;
+        Ok(())
     }
 }

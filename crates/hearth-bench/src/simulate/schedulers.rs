@@ -1,61 +1,109 @@
-//! The scheduler nodes: the real state machines, with a model of their links and their election.
+//! The scheduler nodes: the real state machines, and the messages between them.
 
 use std::time::Instant;
 
 use anyhow::Result;
 use hearth_api::scheduler::{Poll, PollResponse};
 use hearth_core::KeyIndex;
+use hearth_planner::election::{Election, HEARTBEAT_INTERVAL_MS, Role};
 use hearth_planner::protocol::{NodeIndex, Order, Report};
-use hearth_planner::{Dispatcher, Effects, Millis, Planner};
+use hearth_planner::{Dispatcher, Effects, Limits, Millis, Planner};
 use rand::RngExt;
 
 use super::builder::POLL_TIMEOUT_MS;
-use super::world::{Event, World};
+use super::election::{ActivePlanner, Session};
+use super::network::Endpoint::{Log, Machine, Mirrors, Scheduler};
+use super::world::{Event, State, World};
 use crate::workload::FaultKind;
 
-/// How long the other nodes take to notice a crashed node, and one that is cut off.
-const CRASH_DETECTION_MS: Millis = 100;
-const PARTITION_DETECTION_MS: Millis = 2_800;
 /// How long a builder waits before it tries the next node.
 const RECONNECT_DELAY_MS: Millis = 50;
 const SITE_OUTAGE_MS: Millis = 45_000;
 /// How often the real scheduler asks the mirrors for lost outputs.
 const LOST_OUTPUT_INTERVAL_MS: Millis = 1_000;
 
-#[derive(Debug)]
 pub(super) struct Node {
-    dispatcher: Dispatcher,
-    fault: Option<FaultKind>,
-    /// Messages of an earlier session with the planner are dropped.
-    session: u32,
+    pub limits: Limits,
+    /// Without one, the node sees each entry when the log appends it.
+    pub own_state: Option<State>,
+    pub election: Election,
+    pub role: Role,
+    pub dispatcher: Dispatcher,
+    pub session: Option<Session>,
+    pub planner: Option<ActivePlanner>,
+    /// A partitioned node is also paused, as in `run`.
+    pub fault: Option<FaultKind>,
     /// For each machine, the sequence of its held poll.
     held_polls: Vec<Option<u64>>,
 }
 
-impl Node {
-    pub(super) fn new(index: NodeIndex, first_lease_id: u64, machine_count: usize) -> Self {
-        let dispatcher = Dispatcher::new(index, first_lease_id);
-        Self {
-            dispatcher,
+impl World<'_> {
+    pub(super) fn create_node(&mut self, index: NodeIndex) -> Node {
+        Node {
+            limits: self.settings.limits,
+            own_state: None,
+            election: Election::new(self.now, index, self.options.scheduler_count.into()),
+            role: Role::Standby,
+            dispatcher: Dispatcher::new(index, self.rng.random()),
+            session: None,
+            planner: None,
             fault: None,
-            session: 0,
-            held_polls: vec![None; machine_count],
+            held_polls: vec![None; self.builders.len()],
         }
     }
-}
 
-impl World<'_> {
+    pub(super) fn list_running_nodes(&self) -> Vec<NodeIndex> {
+        let nodes = (0..).zip(&self.nodes);
+        Vec::from_iter(nodes.filter_map(|(index, node)| node.fault.is_none().then_some(index)))
+    }
+
+    /// Returns the running node whose planner has the most sessions.
+    fn find_planner_node(&self) -> Option<NodeIndex> {
+        let count_sessions = |index| {
+            let active = self.nodes[usize::from(index)].planner.as_ref()?;
+            Some((active.sessions.len(), index))
+        };
+        let nodes = self.list_running_nodes().into_iter();
+        Some(nodes.filter_map(count_sessions).max()?.1)
+    }
+
+    pub(super) fn find_planner(&self) -> Option<(&Planner, &State)> {
+        let node = &self.nodes[usize::from(self.find_planner_node()?)];
+        let state = node.own_state.as_ref().unwrap_or(&self.log.state);
+        Some((&node.planner.as_ref()?.planner, state))
+    }
+
     /// Runs `work` and adds its duration to the scheduler's CPU time.
-    pub(super) fn measure<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+    fn measure<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
         let started_at = Instant::now();
         let value = work(self);
         self.observer.add_scheduler_time(started_at.elapsed());
         value
     }
 
+    /// Calls `work` if the node has a planner.
+    pub(super) fn call_planner<T: Default>(
+        &mut self,
+        index: NodeIndex,
+        work: impl FnOnce(&mut Planner, &State) -> Result<T, hearth_state::StoreError>,
+    ) -> Result<T> {
+        if self.nodes[usize::from(index)].planner.is_none() {
+            return Ok(T::default());
+        }
+        self.measure(|world| {
+            let node = &mut world.nodes[usize::from(index)];
+            let state = node.own_state.as_ref().unwrap_or(&world.log.state);
+            let result = (node.planner.as_mut()).map(|active| work(&mut active.planner, state));
+            Ok(result.transpose()?.unwrap_or_default())
+        })
+    }
+
     pub(super) fn handle_poll(&mut self, node: NodeIndex, key: KeyIndex, poll: &Poll) {
         let (now, operator) = (self.now, self.builders[key.0 as usize].operator);
-        if self.nodes[usize::from(node)].fault.is_some() || self.is_disconnected(key) {
+        let Node {
+            fault, election, ..
+        } = &self.nodes[usize::from(node)];
+        if fault.is_some() || election.is_cut_from_planner(now) {
             return self.fail_poll(node, key);
         }
         let (redirect, is_held) = self.measure(|world| {
@@ -67,52 +115,78 @@ impl World<'_> {
             )
         });
         if let Some(next_node) = redirect {
-            self.send_message(Event::SwitchNode {
+            let event = Event::SwitchNode {
                 key,
                 failed_node: node,
                 next_node,
-            });
-        } else if is_held
-            && let Some(sequence) =
-                self.nodes[usize::from(node)].held_polls[key.0 as usize].replace(poll.sequence)
-        {
-            self.send_message(Event::Response {
-                node,
-                key,
-                sequence,
-                response: Box::<PollResponse>::default(),
-            });
+            };
+            return self.answer_machine(node, key, event);
+        }
+        let answered_sequence = match is_held {
+            true => self.nodes[usize::from(node)].held_polls[key.0 as usize].replace(poll.sequence),
+            false => Some(poll.sequence),
+        };
+        if let Some(sequence) = answered_sequence {
+            self.answer_poll(node, key, sequence, PollResponse::default());
         }
     }
 
-    fn fail_poll(&mut self, node: NodeIndex, key: KeyIndex) {
-        let delay_ms = match self.nodes[usize::from(node)].fault {
-            _ if self.is_disconnected(key) => POLL_TIMEOUT_MS,
-            Some(FaultKind::Partition) => POLL_TIMEOUT_MS,
-            _ => RECONNECT_DELAY_MS,
+    fn answer_poll(
+        &mut self,
+        node: NodeIndex,
+        key: KeyIndex,
+        sequence: u64,
+        response: PollResponse,
+    ) {
+        let event = Event::Response {
+            node,
+            key,
+            sequence,
+            response: Box::new(response),
         };
-        let next_node = (node + 1) % self.options.scheduler_count;
+        self.answer_machine(node, key, event);
+    }
+
+    fn answer_machine(&mut self, node: NodeIndex, key: KeyIndex, event: Event) {
+        match self.get_outage_ms(Scheduler(node), Machine(key)) {
+            0 => self.send_message(Scheduler(node), Machine(key), event),
+            _ => self.fail_poll(node, key),
+        }
+    }
+
+    /// Makes the machine try the next node, at once if this one refuses and otherwise after a timeout.
+    pub(super) fn fail_poll(&mut self, node: NodeIndex, key: KeyIndex) {
+        let is_silent = self.nodes[usize::from(node)].fault == Some(FaultKind::Partition)
+            || self.get_round_trip_outage_ms(Machine(key), Scheduler(node)) > 0;
         self.push_event(
-            delay_ms,
+            if is_silent {
+                POLL_TIMEOUT_MS
+            } else {
+                RECONNECT_DELAY_MS
+            },
             Event::SwitchNode {
                 key,
                 failed_node: node,
-                next_node,
+                next_node: (node + 1) % self.options.scheduler_count,
             },
         );
     }
 
-    pub(super) fn handle_disconnect(&mut self, node: NodeIndex, key: KeyIndex) {
+    pub(super) fn handle_disconnect(&mut self, node: NodeIndex, key: KeyIndex, sequence: u64) {
         let node = &mut self.nodes[usize::from(node)];
-        node.held_polls[key.0 as usize] = None;
-        node.dispatcher.handle_disconnect(self.now, key);
+        let held_poll = &mut node.held_polls[key.0 as usize];
+        if held_poll.take_if(|held| *held <= sequence).is_some() {
+            node.dispatcher.handle_disconnect(self.now, key);
+        }
     }
 
-    pub(super) fn deliver_orders(&mut self, node: NodeIndex, session: u32, orders: Vec<Order>) {
+    pub(super) fn deliver_orders(&mut self, node: NodeIndex, session: u64, orders: Vec<Order>) {
         self.measure(|world| {
             let node = &mut world.nodes[usize::from(node)];
-            for order in orders.into_iter().filter(|_| node.session == session) {
-                node.dispatcher.handle_order(world.now, order);
+            if node.fault.is_none() && node.session.is_some_and(|own| own.id == session) {
+                for order in orders {
+                    node.dispatcher.handle_order(world.now, order);
+                }
             }
         });
     }
@@ -120,190 +194,148 @@ impl World<'_> {
     pub(super) fn deliver_reports(
         &mut self,
         node: NodeIndex,
-        session: u32,
+        session: Session,
         reports: Vec<Report>,
     ) -> Result<()> {
-        self.measure(|world| {
-            if let Some((_, planner)) = &mut world.planner
-                && world.nodes[usize::from(node)].session == session
-            {
-                for report in reports {
-                    planner.handle_report(world.now, &world.log.state, node, report)?;
-                }
-            }
-            Ok(())
+        let (now, receiver) = (self.now, &self.nodes[usize::from(session.peer)]);
+        let other_end = (receiver.planner.as_ref()).and_then(|active| active.sessions.get(&node));
+        if receiver.fault.is_some() || other_end.is_none_or(|other_end| other_end.id != session.id)
+        {
+            return Ok(());
+        }
+        self.call_planner(session.peer, |planner, state| {
+            (reports.into_iter())
+                .try_for_each(|report| planner.handle_report(now, state, node, report))
         })
     }
 
     pub(super) fn tick_schedulers(&mut self) -> Result<()> {
-        self.measure(|world| {
-            for node in world.nodes.iter_mut().filter(|node| node.fault.is_none()) {
-                node.dispatcher.handle_tick(world.now);
+        let now = self.now;
+        if now.is_multiple_of(HEARTBEAT_INTERVAL_MS) {
+            self.hold_elections()?;
+        }
+        for index in self.list_running_nodes() {
+            self.read_log(index)?;
+            self.measure(|world| world.nodes[usize::from(index)].dispatcher.handle_tick(now));
+            self.call_planner(index, |planner, state| planner.handle_tick(now, state))?;
+            if now.is_multiple_of(LOST_OUTPUT_INTERVAL_MS) {
+                let lost_outputs = match self.get_round_trip_outage_ms(Scheduler(index), Mirrors) {
+                    0 => self.mirrors.list_lost_outputs(),
+                    _ => Vec::new(),
+                };
+                self.call_planner(index, |planner, state| {
+                    planner.set_lost_outputs(state, &lost_outputs)
+                })?;
             }
-            if let Some((_, planner)) = &mut world.planner {
-                planner.handle_tick(world.now, &world.log.state)?;
-                if world.now % LOST_OUTPUT_INTERVAL_MS == 0 {
-                    planner
-                        .set_lost_outputs(&world.log.state, &world.mirrors.list_lost_outputs())?;
-                }
-            }
-            Ok(())
-        })
+        }
+        Ok(())
     }
 
     /// Turns what the state machines have produced into events.
     pub(super) fn flush_schedulers(&mut self) -> Result<()> {
-        while self.flush_batch()? {}
+        for index in 0..self.options.scheduler_count {
+            while self.nodes[usize::from(index)].fault.is_none() && self.flush_node(index)? {}
+        }
         Ok(())
     }
 
-    /// Returns whether the planner has more work.
-    fn flush_batch(&mut self) -> Result<bool> {
-        let planner_node = self.planner.as_ref().map(|(node, _)| *node);
-        let get_delay = |node| {
-            if Some(node) == planner_node {
-                0
-            } else {
-                self.options.network_latency_ms
-            }
-        };
-        let effects = self.measure(|world| match &mut world.planner {
-            Some((_, planner)) => planner.flush(world.now, &world.log.state),
-            None => Ok(Effects::default()),
-        })?;
-        let mut orders = vec![Vec::new(); self.nodes.len()];
-        for (node, order) in effects.orders {
-            self.observer.observe_order(&order);
-            orders[usize::from(node)].push(order);
-        }
+    /// Returns whether the node's planner has more work.
+    fn flush_node(&mut self, index: NodeIndex) -> Result<bool> {
+        let now = self.now;
+        let effects: Effects =
+            self.call_planner(index, |planner, state| planner.flush(now, state))?;
         if effects.schedule.count_items() > 0 {
-            self.append(0, Event::AppendSchedule(Box::new(effects.schedule)));
+            let outage_ms = self.get_outage_ms(Scheduler(index), Log);
+            self.append(outage_ms, Event::AppendSchedule(Box::new(effects.schedule)));
         }
         for (blob, replication) in effects.blob_queries {
-            self.query_blob(blob, replication);
+            self.query_blob(index, blob, replication);
         }
-        for (node, orders) in (0..).zip(orders) {
-            let session = self.nodes[usize::from(node)].session;
-            if self.nodes[usize::from(node)].fault.is_some() {
-                continue;
+        let mut batches = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for (node, order) in effects.orders {
+            self.observer.observe_order(&order);
+            batches.entry(node).or_default().push(order);
+        }
+        for (node, orders) in batches {
+            let active = self.nodes[usize::from(index)].planner.as_ref();
+            if let Some(session) = active.and_then(|active| active.sessions.get(&node)) {
+                let event = Event::Orders {
+                    node,
+                    session: session.id,
+                    orders,
+                };
+                self.send_message(Scheduler(index), Scheduler(node), event);
             }
-            if !orders.is_empty() {
-                self.push_event(
-                    get_delay(node),
-                    Event::Orders {
-                        node,
-                        session,
-                        orders,
-                    },
-                );
+        }
+        let responses = self.measure(|world| world.nodes[usize::from(index)].dispatcher.flush(now));
+        for (key, response) in responses {
+            if let Some(sequence) = self.nodes[usize::from(index)].held_polls[key.0 as usize].take()
+            {
+                self.answer_poll(index, key, sequence, response);
             }
-            let responses =
-                self.measure(|world| world.nodes[usize::from(node)].dispatcher.flush(world.now));
-            for (key, response) in responses {
-                if let Some(sequence) =
-                    self.nodes[usize::from(node)].held_polls[key.0 as usize].take()
-                {
-                    self.send_message(Event::Response {
-                        node,
-                        key,
-                        sequence,
-                        response: Box::new(response),
-                    });
-                }
-            }
-            let reports = self.nodes[usize::from(node)].dispatcher.take_reports();
-            if !reports.is_empty() && planner_node.is_some() {
-                self.push_event(
-                    get_delay(node),
-                    Event::Reports {
-                        node,
-                        session,
-                        reports,
-                    },
-                );
-            }
+        }
+        let node = &mut self.nodes[usize::from(index)];
+        let reports = node.dispatcher.take_reports();
+        if let Some(session) = node.session.filter(|_| !reports.is_empty()) {
+            let event = Event::Reports {
+                node: index,
+                session,
+                reports,
+            };
+            self.send_message(Scheduler(index), Scheduler(session.peer), event);
         }
         Ok(effects.has_more_work)
     }
 
-    /// Takes the planner's node down. After `duration_ms` it returns with empty state from a
-    /// crash, and with outdated state from a partition.
     pub(super) fn fail_planner(&mut self, kind: FaultKind, duration_ms: Millis) {
-        let Some((node, planner)) = self.planner.take() else {
-            return;
-        };
-        self.estimates = planner.get_estimates().clone();
-        let state = &mut self.nodes[usize::from(node)];
-        (state.fault, state.session) = (Some(kind), state.session + 1);
-        if kind == FaultKind::Crash {
-            state.dispatcher = Dispatcher::new(node, self.rng.random());
+        if let Some(node) = self.find_planner_node() {
+            self.fail_node(node, kind, duration_ms);
         }
+    }
+
+    /// Stops a running node. After `duration_ms` it returns with only its log state from a crash,
+    /// and with outdated state from a partition.
+    pub(super) fn fail_node(&mut self, index: NodeIndex, kind: FaultKind, duration_ms: Millis) {
+        if kind == FaultKind::Crash {
+            self.stop_planner(index);
+        } else if let Some(active) = &self.nodes[usize::from(index)].planner {
+            self.estimates = active.planner.get_estimates().clone();
+        }
+        let node = &mut self.nodes[usize::from(index)];
+        node.fault = Some(kind);
+        node.held_polls.fill(None);
         for key in (0..self.builders.len() as u32).map(KeyIndex) {
-            if self.builders[key.0 as usize].node == node {
-                self.fail_poll(node, key);
+            if self.builders[key.0 as usize].node == index {
+                self.fail_poll(index, key);
             }
         }
-        let detection_ms = match kind {
-            FaultKind::Crash => CRASH_DETECTION_MS,
-            FaultKind::Partition => PARTITION_DETECTION_MS,
-        };
-        self.push_event(detection_ms, Event::Elect);
-        self.push_event(duration_ms, Event::Recover(node));
+        self.push_event(duration_ms, Event::Recover(index));
     }
 
     /// Cuts off the planner's node, the log's leader and the machines of their site. Those machines
     /// finish their runs, and publish the records after the outage.
     pub(super) fn disconnect_site(&mut self) {
-        let Some(&(site, _)) = self.planner.as_ref() else {
+        let Some(site) = self.find_planner_node() else {
             return;
         };
         self.fail_log_leader();
-        self.fail_planner(FaultKind::Partition, SITE_OUTAGE_MS);
+        self.fail_node(site, FaultKind::Partition, SITE_OUTAGE_MS);
         for index in (usize::from(site)..self.builders.len()).step_by(self.nodes.len()) {
-            let builder = &mut self.builders[index];
-            builder.disconnected_until = self.now + SITE_OUTAGE_MS;
-            let node = builder.node;
-            if node != site {
-                self.fail_poll(node, KeyIndex(index as u32));
-            }
+            let key = KeyIndex(index as u32);
+            (self.network).isolate_endpoint(Machine(key), self.now + SITE_OUTAGE_MS);
         }
     }
 
-    pub(super) fn recover_node(&mut self, node: NodeIndex) -> Result<()> {
-        self.nodes[usize::from(node)].fault = None;
-        self.attach_node(node);
-        self.elect_planner()
-    }
-
-    /// Starts a planner on the first working node, unless there is one.
-    pub(super) fn elect_planner(&mut self) -> Result<()> {
-        let nodes = (0..)
-            .zip(&self.nodes)
-            .filter(|(_, node)| node.fault.is_none());
-        let nodes: Vec<NodeIndex> = nodes.map(|(index, _)| index).collect();
-        if let Some(&first) = nodes.first().filter(|_| self.planner.is_none()) {
-            let mut planner = Planner::new(
-                self.now,
-                &self.log.state,
-                self.settings.limits,
-                self.estimates.clone(),
-            )?;
-            if !self.settings.has_speculation {
-                planner.disable_speculation();
-            }
-            self.planner = Some((first, planner));
-            nodes.into_iter().for_each(|node| self.attach_node(node));
-        }
-        Ok(())
-    }
-
-    fn attach_node(&mut self, index: NodeIndex) {
-        if let Some((_, planner)) = &mut self.planner {
-            planner.attach_node(self.now, index);
+    pub(super) fn recover_node(&mut self, index: NodeIndex) {
+        if self.nodes[usize::from(index)].fault.take() == Some(FaultKind::Crash) {
+            let restarted = self.create_node(index);
             let node = &mut self.nodes[usize::from(index)];
-            node.session += 1;
-            node.dispatcher.stop_redirecting();
-            node.dispatcher.report_snapshot(self.now);
+            *node = Node {
+                limits: node.limits,
+                own_state: node.own_state.take(),
+                ..restarted
+            };
+            self.heartbeats.remove(&Scheduler(index));
         }
     }
 }

@@ -87,9 +87,8 @@ pub(super) fn run_rebuild(world: &mut World, bound_ms: f64) -> Result<()> {
     let world = script.world;
     world.advance_to(world.now + CONVERGENCE_MS)?;
     let known_count = world
-        .planner
-        .as_ref()
-        .map(|(_, planner)| planner.count_work(&world.log.state).machine_count);
+        .find_planner()
+        .map(|(planner, state)| planner.count_work(state).machine_count);
     if let Some(known_count) = known_count.filter(|count| *count != world.builders.len() as u64) {
         world.observer.measurements.violations.add(format!(
             "the planner knows {known_count} of {} machines",
@@ -101,8 +100,9 @@ pub(super) fn run_rebuild(world: &mut World, bound_ms: f64) -> Result<()> {
 
 fn is_settled(world: &World) -> bool {
     world.mirrors.has_every_output()
-        && (world.planner.as_ref())
-            .is_some_and(|(_, planner)| planner.count_work(&world.log.state).open_action_count == 0)
+        && world
+            .find_planner()
+            .is_some_and(|(planner, state)| planner.count_work(state).open_action_count == 0)
 }
 
 impl<'w, 'a> Script<'w, 'a> {
@@ -237,9 +237,8 @@ impl<'w, 'a> Script<'w, 'a> {
         };
         self.next_trace_at = world.now + interval_ms;
         let status = world
-            .planner
-            .as_ref()
-            .map(|(_, planner)| planner.count_work(&world.log.state))
+            .find_planner()
+            .map(|(planner, state)| planner.count_work(state))
             .unwrap_or_default();
         let run_count: usize = world
             .builders

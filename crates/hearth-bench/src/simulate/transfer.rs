@@ -13,6 +13,7 @@ use hearth_planner::Millis;
 use hearth_transfer::MIN_DELTA_BLOB_BYTES;
 
 use super::builder::truncate_id;
+use super::network::Endpoint;
 use super::world::{Event, World};
 use crate::link::{Direction, Link};
 
@@ -24,6 +25,8 @@ const FETCH_CONCURRENCY: usize = 8;
 /// How long a fetch looks for a blob that no mirror has.
 const FETCH_FAILURE_MS: Millis = 1_000;
 const FETCH_RETRY_DELAY_MS: Millis = 50;
+/// The timeout of a request to a mirror that is cut off.
+const MAX_FETCH_RETRY_DELAY_MS: Millis = 3_000;
 /// What a real delta takes besides the changed bytes: the blob's header, framing and the interface.
 const DELTA_OVERHEAD_BYTES: u64 = 128;
 /// HTTP headers and a signature.
@@ -223,7 +226,7 @@ impl World<'_> {
 
     /// Downloads chunks until one has to wait for a link. After the last one, starts the build.
     pub(super) fn continue_fetch(&mut self, key: KeyIndex, lease: LeaseId) {
-        let outage_ms = (self.builders[key.0 as usize].disconnected_until).saturating_sub(self.now);
+        let outage_ms = self.get_round_trip_outage_ms(Endpoint::Machine(key), Endpoint::Mirrors);
         let mut delay_ms = 0;
         while delay_ms == 0 {
             let builder = &mut self.builders[key.0 as usize];
@@ -256,7 +259,7 @@ impl World<'_> {
                 return self.start_build(key, lease);
             } else if fetch.retry_ms < FETCH_FAILURE_MS {
                 fetch.retry_ms += FETCH_RETRY_DELAY_MS;
-                FETCH_RETRY_DELAY_MS.max(outage_ms)
+                outage_ms.clamp(FETCH_RETRY_DELAY_MS, MAX_FETCH_RETRY_DELAY_MS)
             } else {
                 return self.finish_run(key, lease);
             };

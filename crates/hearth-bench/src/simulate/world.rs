@@ -3,18 +3,21 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
+use hearth_api::heartbeat::Heartbeat;
 use hearth_api::scheduler::{LeaseId, Poll, PollResponse};
 use hearth_core::{
     BlobRef, KeyIndex, OperatorId, Outcome, Platform, Recipe, Record, Schedule, Seed,
 };
 use hearth_planner::protocol::{JobId, NodeIndex, Order, Report};
-use hearth_planner::{Estimates, Millis, Planner, Replication, TICK_INTERVAL_MS};
+use hearth_planner::{Estimates, Millis, Replication, TICK_INTERVAL_MS};
 use hearth_state::fixture::UnsignedLog;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::builder::{Builder, compute_outputs};
+use super::election::Session;
 use super::mirrors::{Mirrors, Upload};
+use super::network::{Endpoint, NEVER, Network};
 use super::observer::{Details, Observer};
 use super::schedulers::Node;
 use super::{Settings, SimulateOptions};
@@ -29,6 +32,8 @@ use crate::workload::{Behaviour, Package, Workload, strip_rename_suffix};
 /// The most colluders that publish an unassigned record for one action: the first in its draw.
 /// It bounds the simulator's memory, and binds only above 400 operators.
 const MAX_UNASSIGNED_RECORD_COUNT: usize = 40;
+
+pub(super) type State = hearth_state::State<hearth_state::MemoryStore>;
 
 #[derive(Debug)]
 pub(super) enum Event {
@@ -47,6 +52,7 @@ pub(super) enum Event {
     Disconnect {
         node: NodeIndex,
         key: KeyIndex,
+        sequence: u64,
     },
     SwitchNode {
         key: KeyIndex,
@@ -64,12 +70,12 @@ pub(super) enum Event {
     },
     Orders {
         node: NodeIndex,
-        session: u32,
+        session: u64,
         orders: Vec<Order>,
     },
     Reports {
         node: NodeIndex,
-        session: u32,
+        session: Session,
         reports: Vec<Report>,
     },
     AppendSchedule(Box<Schedule>),
@@ -77,10 +83,12 @@ pub(super) enum Event {
         schedule_index: u64,
     },
     AppendRecord(KeyIndex, Box<Record>),
-    ConfirmBlob(Box<BlobRef>, Replication),
+    ConfirmBlob(NodeIndex, Box<BlobRef>, Replication),
+    Heartbeats(Endpoint, BTreeMap<NodeIndex, Heartbeat>),
+    ReadLog(NodeIndex),
     DisconnectSite,
-    Elect,
     Recover(NodeIndex),
+    StartMachine(KeyIndex),
 }
 
 pub(super) struct World<'a> {
@@ -92,7 +100,6 @@ pub(super) struct World<'a> {
     pub now: Millis,
     events: BTreeMap<Millis, Vec<Event>>,
     pub rng: Xoshiro256PlusPlus,
-    /// The log, which every node sees at the same time.
     pub log: UnsignedLog,
     /// The log has no leader before this time.
     pub log_available_at: Millis,
@@ -114,7 +121,10 @@ pub(super) struct World<'a> {
     /// Colluders share one script, so this one says whether they forge an action.
     first_colluder: Option<OperatorId>,
     pub nodes: Vec<Node>,
-    pub planner: Option<(NodeIndex, Planner)>,
+    pub network: Network,
+    /// The newest heartbeat of each node that the log and each node have received.
+    pub heartbeats: HashMap<Endpoint, BTreeMap<NodeIndex, Heartbeat>>,
+    pub session_count: u64,
     /// What the standby nodes have copied from the planner.
     pub estimates: Estimates,
     pub observer: Observer,
@@ -173,9 +183,7 @@ impl<'a> World<'a> {
             is_setup: true,
             is_restored: false,
             has_collusion_started: false,
-            nodes: (0..options.scheduler_count)
-                .map(|index| Node::new(index, rng.random(), builders.len()))
-                .collect(),
+            nodes: Vec::new(),
             first_colluder: builders
                 .iter()
                 .find(|builder| {
@@ -191,26 +199,27 @@ impl<'a> World<'a> {
             builders,
             operator_keys,
             rng,
-            planner: None,
+            network: Network::default(),
+            heartbeats: HashMap::new(),
+            session_count: 0,
             estimates: Estimates::default(),
             observer: Observer::new(workload, options.policy),
         };
         world.log.reference_operator = world.subscribers.first().copied();
-        world.elect_planner()?;
+        world.nodes =
+            Vec::from_iter((0..options.scheduler_count).map(|index| world.create_node(index)));
         world.push_event(0, Event::Tick);
         (0..world.builders.len() as u32).for_each(|index| world.set_online(KeyIndex(index), true));
         Ok(world)
     }
 
     pub(super) fn push_event(&mut self, delay_ms: Millis, event: Event) {
-        self.events
-            .entry(self.now + delay_ms)
-            .or_default()
-            .push(event);
-    }
-
-    pub(super) fn send_message(&mut self, event: Event) {
-        self.push_event(self.options.network_latency_ms, event);
+        if self.now + delay_ms < NEVER {
+            self.events
+                .entry(self.now + delay_ms)
+                .or_default()
+                .push(event);
+        }
     }
 
     /// Handles every event up to and including `time`.
@@ -245,7 +254,11 @@ impl<'a> World<'a> {
                 sequence,
                 response,
             } => self.handle_response(node, key, sequence, *response),
-            Event::Disconnect { node, key } => self.handle_disconnect(node, key),
+            Event::Disconnect {
+                node,
+                key,
+                sequence,
+            } => self.handle_disconnect(node, key, sequence),
             Event::SwitchNode {
                 key,
                 failed_node,
@@ -265,8 +278,14 @@ impl<'a> World<'a> {
                 reports,
             } => self.deliver_reports(node, session, reports)?,
             Event::DisconnectSite => self.disconnect_site(),
-            Event::Elect => self.elect_planner()?,
-            Event::Recover(node) => self.recover_node(node)?,
+            Event::Heartbeats(receiver, heartbeats) => {
+                for (node, heartbeat) in heartbeats {
+                    self.store_heartbeat(receiver, node, heartbeat);
+                }
+            }
+            Event::ReadLog(node) => self.read_log(node)?,
+            Event::StartMachine(key) => self.set_online(key, true),
+            Event::Recover(node) => self.recover_node(node),
             Event::AppendSchedule(schedule) => self.append_schedule(*schedule)?,
             Event::AppendSeed { schedule_index } => {
                 let events = self
@@ -275,10 +294,11 @@ impl<'a> World<'a> {
                 self.deliver_log_events(&events)?;
             }
             Event::AppendRecord(key, record) => self.append_record(key, *record)?,
-            Event::ConfirmBlob(blob, replication) => {
-                if let Some((_, planner)) = &mut self.planner {
+            Event::ConfirmBlob(node, blob, replication) => {
+                self.call_planner(node, |planner, _| {
                     planner.confirm_blob(*blob, replication);
-                }
+                    Ok(())
+                })?
             }
         }
         Ok(())
