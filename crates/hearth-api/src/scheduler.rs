@@ -21,6 +21,9 @@ pub const POLL_WAIT_MS: u64 = 3_000;
 /// The maximum size of a [`PollResponse`].
 pub const MAX_POLL_RESPONSE_BYTES: usize = 64 << 20;
 
+/// The most finished runs in one poll. A builder takes no new run once it has half as many.
+pub const MAX_FINISHED_RUN_COUNT: usize = 2_048;
+
 /// Identifies one run. Ids from different scheduler processes do not collide.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -43,7 +46,8 @@ pub struct Poll {
     pub is_accepting_runs: bool,
     /// Runs that hold a slot or wait for one.
     pub active_runs: Vec<ActiveRun>,
-    /// Runs that ended, repeated until a poll that lists them is answered.
+    /// Runs that ended, the oldest first. Each is repeated until a poll that lists it is answered, and
+    /// until its record and its upload are done. A run that is neither listed nor in the log is lost.
     pub finished_runs: Vec<FinishedRun>,
 }
 

@@ -1,14 +1,14 @@
 //! The loop that polls a scheduler and supervises the runs that it assigns.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use hearth_api::Backoff;
 use hearth_api::scheduler::{
-    ActiveRun, Assignment, FinishedRun, LeaseId, MAX_POLL_RESPONSE_BYTES, POLL_PATH, POLL_WAIT_MS,
-    Poll, PollResponse, RunResult,
+    ActiveRun, Assignment, FinishedRun, LeaseId, MAX_FINISHED_RUN_COUNT, MAX_POLL_RESPONSE_BYTES,
+    POLL_PATH, POLL_WAIT_MS, Poll, PollResponse, RunResult,
 };
 use hearth_core::{ActionId, Level, Signed};
 use hearth_io::wire::{encode, fetch_compressed};
@@ -46,9 +46,17 @@ struct Lease {
     cancel: CancellationToken,
 }
 
+/// A run that polls list although it has freed its slot.
+struct EndedRun {
+    run: FinishedRun,
+    /// It has a strong count until the record and the uploads are done.
+    publisher: Weak<()>,
+    /// The sequence of the last poll before the run ended.
+    last_sequence: u64,
+}
+
 struct AnsweredPoll {
     sequence: u64,
-    reported_leases: Vec<LeaseId>,
     result: Result<PollResponse, RequestError>,
 }
 
@@ -57,11 +65,12 @@ pub(crate) struct Poller<E> {
     executor: Arc<E>,
     slots: Arc<Semaphore>,
     leases: BTreeMap<LeaseId, Lease>,
-    runs: JoinSet<FinishedRun>,
-    unreported_runs: Vec<FinishedRun>,
+    runs: JoinSet<(FinishedRun, Weak<()>)>,
+    ended_runs: Vec<EndedRun>,
     finished_leases: VecDeque<LeaseId>,
     polls: JoinSet<AnsweredPoll>,
     sequence: u64,
+    answered_sequence: u64,
     scheduler_index: usize,
     /// Consecutive polls that failed or were redirected.
     failure_count: u32,
@@ -80,10 +89,11 @@ impl<E: Executor> Poller<E> {
             executor,
             leases: BTreeMap::new(),
             runs: JoinSet::new(),
-            unreported_runs: Vec::new(),
+            ended_runs: Vec::new(),
             finished_leases: VecDeque::new(),
             polls: JoinSet::new(),
             sequence: 0,
+            answered_sequence: 0,
             scheduler_index: rand::random::<u16>().into(),
             failure_count: 0,
             failure_backoff: Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY),
@@ -120,6 +130,9 @@ impl<E: Executor> Poller<E> {
         }
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.sequence = (unix_time.as_micros() as u64).max(self.sequence + 1);
+        self.ended_runs.retain(|each| {
+            each.last_sequence >= self.answered_sequence || each.publisher.strong_count() > 0
+        });
         let options = &self.builder.options;
         let describe_lease = |(id, lease): (&LeaseId, &Lease)| {
             let (phase, build_ms) = lease.clock.read_progress();
@@ -139,9 +152,14 @@ impl<E: Executor> Poller<E> {
             profiles: options.profiles.clone(),
             slot_count: options.slot_count,
             capacity: options.capacity,
-            is_accepting_runs: backlog <= MAX_UPLOAD_BACKLOG,
+            is_accepting_runs: backlog <= MAX_UPLOAD_BACKLOG
+                && self.ended_runs.len() < MAX_FINISHED_RUN_COUNT / 2,
             active_runs: self.leases.iter().map(describe_lease).collect(),
-            finished_runs: self.unreported_runs.clone(),
+            finished_runs: self
+                .ended_runs
+                .iter()
+                .map(|each| each.run.clone())
+                .collect(),
         };
         let url = options
             .url_overrides
@@ -154,14 +172,9 @@ impl<E: Executor> Poller<E> {
             .timeout(POLL_TIMEOUT)
             .body(body);
         let sequence = self.sequence;
-        let reported_leases = self.unreported_runs.iter().map(|run| run.lease).collect();
         self.polls.spawn(async move {
             let result = fetch_compressed(request, MAX_POLL_RESPONSE_BYTES).await;
-            AnsweredPoll {
-                sequence,
-                reported_leases,
-                result,
-            }
+            AnsweredPoll { sequence, result }
         });
         self.next_poll_at = None;
     }
@@ -195,8 +208,7 @@ impl<E: Executor> Poller<E> {
         } else {
             SHORT_RUN_DELAY
         };
-        self.unreported_runs
-            .retain(|run| !poll.reported_leases.contains(&run.lease));
+        self.answered_sequence = self.answered_sequence.max(poll.sequence);
         response
             .assignments
             .into_iter()
@@ -254,18 +266,20 @@ impl<E: Executor> Poller<E> {
         );
         let (executor, slots) = (self.executor.clone(), self.slots.clone());
         self.runs.spawn(async move {
+            let publisher = run.publisher.watch_lifetime();
             let result = run.complete(&*executor, &slots).await;
-            FinishedRun {
+            let run = FinishedRun {
                 lease,
                 action,
                 level,
                 build_ms: clock.read_progress().1,
                 result,
-            }
+            };
+            (run, publisher)
         });
     }
 
-    fn finish_run(&mut self, run: FinishedRun) {
+    fn finish_run(&mut self, (run, publisher): (FinishedRun, Weak<()>)) {
         let metrics = &self.builder.metrics;
         match &run.result {
             RunResult::Completed(_) => metrics.completed_runs.inc(),
@@ -276,7 +290,11 @@ impl<E: Executor> Poller<E> {
             self.finished_leases.pop_front();
         }
         self.finished_leases.push_back(run.lease);
-        self.unreported_runs.push(run);
+        self.ended_runs.push(EndedRun {
+            run,
+            publisher,
+            last_sequence: self.sequence,
+        });
         // A retry keeps its backoff.
         if self.failure_count == 0 || self.next_poll_at.is_none() {
             self.next_poll_at = Some(Instant::now());

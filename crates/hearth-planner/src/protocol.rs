@@ -1,5 +1,5 @@
-//! The messages between the planner and the dispatchers. Each direction is an ordered stream. If
-//! either loses a message, the dispatcher attaches again and reports its whole state.
+//! The messages between the planner and the dispatchers. Reports state what is, and are repeated. The
+//! planner corrects each difference with an order, so a lost or reordered message costs only time.
 //!
 //! A job and an operator identify a run: an operator has one vote at each level of an action,
 //! however many keys and machines it has.
@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_api::scheduler::{RunResult, Task};
+use hearth_api::scheduler::{LeaseId, RunResult, Task};
 use hearth_core::{ActionId, KeyIndex, Level, OperatorId, Platform, Resources, SandboxProfile};
 
 use crate::Millis;
@@ -83,6 +83,8 @@ pub(crate) const CLASS_COUNT: usize = Class::Idle as usize + 1;
 /// A priority class. A dispatcher starts a run of an earlier class first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Class {
+    /// A run that has its flow's minimum share, or for which a slot was just freed.
+    Reserved,
     /// A small release of a channel that has less than its fair share.
     Express,
     /// A run that has no slack, or whose flow has less than its fair share.
@@ -95,6 +97,8 @@ pub enum Class {
 /// One operator's queued run of a task.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Ticket {
+    /// A planner numbers its tickets in the order in which it sends them.
+    pub id: u64,
     pub operator: OperatorId,
     pub class: Class,
     /// Orders the runs of one class, the smallest first.
@@ -110,7 +114,7 @@ pub struct Ticket {
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Order {
-    /// Queues each ticket, replacing a queued one. A run in progress is reported again instead.
+    /// Queues each ticket, replacing a queued one, unless its operator has the run in progress.
     Enqueue {
         job: JobId,
         task: Arc<Task>,
@@ -118,35 +122,53 @@ pub enum Order {
     },
     /// Removes the run from the queue. If it has started, it continues.
     Dequeue { job: JobId, operator: OperatorId },
-    /// Removes the run from the queue, or stops it without a report.
-    Cancel { job: JobId, operator: OperatorId },
-    /// Asks for a [`Report::Online`] of the machine, if it polls this node.
-    Describe { machine: KeyIndex },
+    /// Stops a run in progress.
+    Cancel { machine: KeyIndex, lease: LeaseId },
     /// The learned speed of a machine.
     SetSpeed(KeyIndex, f32),
-    /// Removes every queued run.
-    ClearQueues,
-    /// The nodes among which operators are sharded.
-    SetNodes(Vec<NodeIndex>),
+    /// Names the nodes among which operators are sharded, and asks for each [`Report::Queue`].
+    Synchronize {
+        nodes: Vec<NodeIndex>,
+        last_ticket_id: u64,
+    },
+}
+
+/// Orders the states of one machine across nodes: the sequence of its latest poll, and the number of
+/// earlier reports of that poll.
+pub type Version = (u64, u32);
+
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Report {
+    /// Sent for each poll, and whenever the machine's leases change.
+    Machine(KeyIndex, MachineState),
+    /// The machine stopped polling this node. The planner would notice that by itself, but later.
+    Offline(KeyIndex, Version),
+    /// Every queued run of the operator, with its ticket's id.
+    Queue {
+        operator: OperatorId,
+        last_ticket_id: u64,
+        runs: Vec<(JobId, u64)>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Report(pub KeyIndex, pub MachineEvent);
+pub struct MachineState {
+    pub version: Version,
+    pub offer: Arc<Offer>,
+    /// The speed by which the dispatcher places runs.
+    pub speed: f32,
+    /// Every run that is not cancelled.
+    pub runs: Vec<ListedRun>,
+}
 
-/// Each duration is how long the run has been building. It is `None` while the run fetches its inputs.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum MachineEvent {
-    /// The machine polls this node, and has exactly these runs.
-    Online(Offer, Vec<(JobId, Option<Millis>)>),
-    /// The machine stopped polling this node.
-    Offline,
-    /// The machine was redirected, and another node will report it.
-    Moved,
-    /// A run was granted or adopted.
-    Running(JobId, Option<Millis>),
-    /// A running run has its inputs.
-    Building(JobId, Millis),
-    Ended(JobId, Millis, RunResult),
+pub struct ListedRun {
+    pub lease: LeaseId,
+    pub job: JobId,
+    /// How long it has been building. It is `None` while the run fetches its inputs.
+    pub build_ms: Option<Millis>,
+    /// Set once the run has freed its slot.
+    pub result: Option<RunResult>,
 }
 
 /// Returns the node of `nodes` that serves `operator`. By rendezvous hashing, the loss of a node

@@ -128,7 +128,7 @@ mod tests {
         };
         let overlapping_orders = vec![
             create_order(&nodes[..15]),
-            Order::ClearQueues,
+            Order::SetSpeed(hearth_core::KeyIndex(0), 1.0),
             create_order(&nodes[5..20]),
         ];
         assert_eq!(count_sent_nodes(overlapping_orders), 20);

@@ -4,6 +4,7 @@ mod output_store;
 mod restoration;
 
 use std::io;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -70,11 +71,21 @@ impl BuildResult {
 #[derive(Clone)]
 pub struct Publisher {
     builder: Builder,
+    /// Shared by the clones, one of which each publication holds until it is done.
+    lifetime: Arc<()>,
 }
 
 impl Publisher {
     pub(crate) fn new(builder: Builder) -> Self {
-        Self { builder }
+        Self {
+            builder,
+            lifetime: Arc::default(),
+        }
+    }
+
+    /// Returns a reference that has a strong count while this publisher or a clone exists.
+    pub(crate) fn watch_lifetime(&self) -> Weak<()> {
+        Arc::downgrade(&self.lifetime)
     }
 
     /// Returns when the log has acknowledged or refused the record and the uploads have ended.

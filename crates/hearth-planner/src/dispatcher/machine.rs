@@ -7,7 +7,7 @@ use hearth_core::{KeyIndex, OperatorId};
 
 use super::placement::RecentBlobs;
 use crate::Millis;
-use crate::protocol::{JobId, MachineEvent, Offer, Report, SpeedKey};
+use crate::protocol::{JobId, ListedRun, MachineState, Offer, SpeedKey, Version};
 
 /// How long a machine may have no poll in flight before it is offline.
 pub(super) const OFFLINE_TIMEOUT_MS: Millis = 2_500;
@@ -30,27 +30,16 @@ pub(super) struct Lease {
     pub is_cancelled: bool,
 }
 
-impl Lease {
-    pub(super) fn get_build_ms(&self, now: Millis) -> Option<Millis> {
-        self.is_building.then_some(now - self.started_at)
-    }
-
-    pub(super) fn create_report(&self, now: Millis, machine: KeyIndex) -> Report {
-        Report(
-            machine,
-            MachineEvent::Running(self.job, self.get_build_ms(now)),
-        )
-    }
-}
-
 #[derive(Debug)]
 pub(super) struct Machine {
     pub operator: OperatorId,
-    pub offer: Offer,
+    pub offer: Arc<Offer>,
     pub speed: f32,
     pub recent_blobs: RecentBlobs,
-    pub sequence: u64,
+    pub version: Version,
     pub leases: Vec<Lease>,
+    /// Those of the latest poll.
+    pub finished_runs: Vec<ListedRun>,
     pub has_held_poll: bool,
     /// When to answer the held poll or, without one, when the machine is offline.
     pub deadline: Millis,
@@ -61,6 +50,25 @@ pub(super) struct Machine {
 impl Machine {
     pub(super) fn get_sort_key(&self, key: KeyIndex) -> (SpeedKey, KeyIndex) {
         (SpeedKey::new(self.speed), key)
+    }
+
+    pub(super) fn describe_state(&mut self, now: Millis) -> MachineState {
+        let leases = self.leases.iter().filter(|lease| !lease.is_cancelled);
+        let active_runs = leases.map(|lease| ListedRun {
+            lease: lease.id,
+            job: lease.job,
+            build_ms: lease.is_building.then(|| now - lease.started_at),
+            result: None,
+        });
+        self.version.1 = self.version.1.saturating_add(1);
+        MachineState {
+            version: self.version,
+            offer: self.offer.clone(),
+            speed: self.speed,
+            runs: (self.finished_runs.iter().cloned())
+                .chain(active_runs)
+                .collect(),
+        }
     }
 
     pub(super) fn is_idle(&self) -> bool {

@@ -7,6 +7,7 @@ mod placement;
 mod queue;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
 use hearth_api::scheduler::{LeaseId, Poll, PollResponse};
 use hearth_core::{KeyIndex, OperatorId};
@@ -16,9 +17,7 @@ use self::machine::{Lease, Machine, OFFLINE_TIMEOUT_MS};
 use self::placement::{RecentBlobs, choose_machine, list_largest_inputs};
 use self::queue::{Queue, QueuedRun};
 use crate::Millis;
-use crate::protocol::{
-    JobId, MachineEvent, NodeIndex, Offer, Order, Report, SpeedKey, choose_node,
-};
+use crate::protocol::{JobId, NodeIndex, Offer, Order, Report, SpeedKey, choose_node};
 
 /// The most slots that count for one machine, and the most runs of one poll that are read.
 const MAX_SLOT_COUNT: usize = 1024;
@@ -45,6 +44,8 @@ struct Operator {
 
 #[derive(Debug)]
 pub struct Dispatcher {
+    /// The time of the latest poll, tick or flush.
+    now: Millis,
     node: NodeIndex,
     nodes: Vec<NodeIndex>,
     next_lease_id: u64,
@@ -54,13 +55,17 @@ pub struct Dispatcher {
     redirect_times: BTreeMap<KeyIndex, Millis>,
     dirty_operators: BTreeSet<OperatorId>,
     dirty_machines: Vec<KeyIndex>,
-    reports: Vec<Report>,
+    unreported_machines: BTreeSet<KeyIndex>,
+    offline_reports: Vec<Report>,
+    /// The `last_ticket_id` of an unanswered [`Order::Synchronize`].
+    queue_request: Option<u64>,
 }
 
 impl Dispatcher {
     /// `first_lease_id` is random, so that the leases of different processes do not collide.
     pub fn new(node: NodeIndex, first_lease_id: u64) -> Self {
         Self {
+            now: 0,
             node,
             nodes: Vec::new(),
             next_lease_id: first_lease_id,
@@ -70,7 +75,9 @@ impl Dispatcher {
             redirect_times: BTreeMap::new(),
             dirty_operators: BTreeSet::new(),
             dirty_machines: Vec::new(),
-            reports: Vec::new(),
+            unreported_machines: BTreeSet::new(),
+            offline_reports: Vec::new(),
+            queue_request: None,
         }
     }
 
@@ -91,9 +98,7 @@ impl Dispatcher {
         }
         self.redirect_times.insert(key, now);
         // The planner keeps the machine's runs until the other node reports them.
-        if self.remove_machine(key) {
-            self.reports.push(Report(key, MachineEvent::Moved));
-        }
+        self.remove_machine(key);
         Some(home_node)
     }
 
@@ -109,11 +114,12 @@ impl Dispatcher {
         if self
             .machines
             .get(&key)
-            .is_some_and(|machine| poll.sequence <= machine.sequence)
+            .is_some_and(|machine| poll.sequence <= machine.version.0)
         {
             return false;
         }
-        let offer = Offer {
+        self.now = now;
+        let offer = Arc::new(Offer {
             platform: poll.platform.clone(),
             profiles: poll
                 .profiles
@@ -124,32 +130,25 @@ impl Dispatcher {
             slot_count: poll.slot_count.min(MAX_SLOT_COUNT as u32),
             capacity: poll.capacity,
             is_accepting_runs: poll.is_accepting_runs,
-        };
-        let is_new = self
-            .machines
-            .get(&key)
-            .is_none_or(|machine| machine.offer != offer);
+        });
         let machine = self.machines.entry(key).or_insert_with(|| Machine {
             operator,
             offer: offer.clone(),
             speed: 1.0,
             recent_blobs: RecentBlobs::default(),
-            sequence: 0,
+            version: (0, 0),
             leases: Vec::new(),
+            finished_runs: Vec::new(),
             has_held_poll: false,
             deadline: now,
             has_news: false,
         });
-        (machine.offer, machine.sequence) = (offer, poll.sequence);
+        (machine.offer, machine.version) = (offer, (poll.sequence, 0));
         machine.hold_poll(now);
         let state = self.operators.entry(operator).or_default();
-        let report_count = self.reports.len();
-        reconcile_leases(now, key, machine, state, poll, &mut self.reports);
-        if is_new {
-            state.machines.insert(machine.get_sort_key(key));
-            self.reports
-                .insert(report_count, describe_machine(now, key, machine));
-        }
+        reconcile_leases(now, key, machine, state, poll);
+        state.machines.insert(machine.get_sort_key(key));
+        self.unreported_machines.insert(key);
         if machine.is_idle() {
             state.idle_machines.insert(machine.get_sort_key(key));
             self.dirty_operators.insert(operator);
@@ -180,14 +179,7 @@ impl Dispatcher {
                 let largest_inputs = list_largest_inputs(&task);
                 for ticket in tickets {
                     let state = self.operators.entry(ticket.operator).or_default();
-                    let report = state.leased_jobs.get(&job).and_then(|key| {
-                        let mut leases = self.machines.get(key)?.leases.iter();
-                        let lease = leases.find(|lease| lease.job == job && !lease.is_cancelled)?;
-                        Some(lease.create_report(now, *key))
-                    });
-                    if let Some(report) = report {
-                        self.reports.push(report);
-                    } else {
+                    if !state.leased_jobs.contains_key(&job) {
                         self.dirty_operators.insert(ticket.operator);
                         state.queue.insert(QueuedRun {
                             job,
@@ -206,19 +198,17 @@ impl Dispatcher {
                     .queue
                     .remove(&job);
             }
-            Order::Cancel { job, operator } => self.cancel_run(job, operator),
-            Order::Describe { machine: key } => self.reports.extend(
-                self.machines
-                    .get(&key)
-                    .map(|machine| describe_machine(now, key, machine)),
-            ),
+            Order::Cancel { machine, lease } => drop(self.cancel_lease(machine, lease)),
             Order::SetSpeed(machine, speed) => self.set_speed(machine, speed),
-            Order::ClearQueues => {
-                for state in self.operators.values_mut() {
-                    state.queue = Queue::default();
+            Order::Synchronize {
+                nodes,
+                last_ticket_id,
+            } => {
+                self.queue_request = Some(last_ticket_id);
+                if nodes != self.nodes {
+                    self.set_nodes(nodes);
                 }
             }
-            Order::SetNodes(nodes) => self.set_nodes(nodes),
         }
     }
 
@@ -252,25 +242,19 @@ impl Dispatcher {
         }
     }
 
-    fn cancel_run(&mut self, job: JobId, operator: OperatorId) {
-        let state = self.operators.entry(operator).or_default();
-        state.queue.remove(&job);
-        let Some(key) = state.leased_jobs.remove(&job) else {
-            return;
-        };
-        let Some(machine) = self.machines.get_mut(&key) else {
-            return;
-        };
-        for lease in machine.leases.iter_mut().filter(|lease| lease.job == job) {
-            lease.is_cancelled = true;
-        }
-        machine.has_news = true;
+    fn cancel_lease(&mut self, key: KeyIndex, id: LeaseId) -> Option<()> {
+        let machine = self.machines.get_mut(&key)?;
+        let mut leases = machine.leases.iter_mut();
+        let lease = leases.find(|lease| lease.id == id && !lease.is_cancelled)?;
+        (self.operators.get_mut(&machine.operator)?.leased_jobs).remove(&lease.job);
+        (lease.is_cancelled, machine.has_news) = (true, true);
         self.dirty_machines.push(key);
+        Some(())
     }
 
     /// Answers polls that have waited long enough, and drops machines that stopped polling.
     pub fn handle_tick(&mut self, now: Millis) {
-        self.remove_moved_machines(now);
+        self.now = now;
         self.redirect_times
             .retain(|_, time| now < *time + REDIRECT_INTERVAL_MS);
         // A run that waits for a faster machine reconsiders as that machine overruns.
@@ -288,36 +272,25 @@ impl Dispatcher {
             .iter_mut()
             .filter(|(_, machine)| machine.deadline <= now)
         {
-            if machine.has_held_poll {
+            // A machine that sent no poll while this process was paused may poll another node.
+            let was_paused = machine.deadline + OFFLINE_TIMEOUT_MS <= now;
+            if machine.has_held_poll && !was_paused {
                 machine.has_news = true;
                 self.dirty_machines.push(key);
             } else {
+                let report = Report::Offline(key, machine.version);
+                self.offline_reports.extend((!was_paused).then_some(report));
                 offline_keys.push(key);
             }
         }
         for key in offline_keys {
             self.remove_machine(key);
-            self.reports.push(Report(key, MachineEvent::Offline));
         }
     }
 
-    /// Drops the machines whose polls timed out while this process was paused. They poll another
-    /// node now, and reporting them would replace that node's current state with an outdated one.
-    fn remove_moved_machines(&mut self, now: Millis) {
-        let moved_keys: Vec<_> = (self.machines.iter())
-            .filter(|(_, machine)| machine.deadline + OFFLINE_TIMEOUT_MS <= now)
-            .map(|(key, _)| *key)
-            .collect();
-        for key in moved_keys {
-            self.remove_machine(key);
-            self.reports.push(Report(key, MachineEvent::Moved));
-        }
-    }
-
-    /// Returns whether the machine was known.
-    fn remove_machine(&mut self, key: KeyIndex) -> bool {
+    fn remove_machine(&mut self, key: KeyIndex) {
         let Some(machine) = self.machines.remove(&key) else {
-            return false;
+            return;
         };
         let state = self.operators.entry(machine.operator).or_default();
         state.idle_machines.remove(&machine.get_sort_key(key));
@@ -325,11 +298,11 @@ impl Dispatcher {
         for lease in machine.leases.iter().filter(|lease| !lease.is_cancelled) {
             state.leased_jobs.remove(&lease.job);
         }
-        true
     }
 
     /// Starts queued runs on idle machines, and returns the answers to held polls.
     pub fn flush(&mut self, now: Millis) -> Vec<(KeyIndex, PollResponse)> {
+        self.now = now;
         while let Some(operator) = self.dirty_operators.pop_first() {
             while self.start_run(now, operator).is_some() {}
         }
@@ -366,7 +339,7 @@ impl Dispatcher {
             undelivered: Some((run.task, run.ticket.timeout_ms)),
             is_cancelled: false,
         };
-        self.reports.push(lease.create_report(now, key));
+        self.unreported_machines.insert(key);
         machine.leases.push(lease);
         machine.has_news = true;
         if !machine.is_idle() {
@@ -384,23 +357,25 @@ impl Dispatcher {
 
     /// Returns the reports for the planner since the last call.
     pub fn take_reports(&mut self) -> Vec<Report> {
-        std::mem::take(&mut self.reports)
+        let mut reports = std::mem::take(&mut self.offline_reports);
+        for key in std::mem::take(&mut self.unreported_machines) {
+            let machine = self.machines.get_mut(&key);
+            reports.extend(machine.map(|each| Report::Machine(key, each.describe_state(self.now))));
+        }
+        if let Some(last_ticket_id) = self.queue_request.take() {
+            reports.extend(self.operators.iter().map(|(id, state)| Report::Queue {
+                operator: *id,
+                last_ticket_id,
+                runs: state.queue.list_runs(),
+            }));
+        }
+        reports
     }
 
-    /// Replaces the pending reports with the whole state, for a planner that this node attaches to.
+    /// Reports every machine without waiting for its next poll, for a planner that this node attaches to.
     pub fn report_snapshot(&mut self, now: Millis) {
-        self.remove_moved_machines(now);
-        let machines = self.machines.iter();
-        self.reports = machines
-            .map(|(&key, machine)| describe_machine(now, key, machine))
-            .collect();
+        self.handle_tick(now);
+        self.unreported_machines = self.machines.keys().copied().collect();
+        self.queue_request = None;
     }
-}
-
-fn describe_machine(now: Millis, key: KeyIndex, machine: &Machine) -> Report {
-    let leases = machine.leases.iter().filter(|lease| !lease.is_cancelled);
-    let runs = leases
-        .map(|lease| (lease.job, lease.get_build_ms(now)))
-        .collect();
-    Report(key, MachineEvent::Online(machine.offer.clone(), runs))
 }

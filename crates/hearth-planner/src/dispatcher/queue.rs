@@ -54,6 +54,12 @@ impl Queue {
         self.groups[index].remove(&key)
     }
 
+    /// Returns each job with its ticket's id.
+    pub(super) fn list_runs(&self) -> Vec<(JobId, u64)> {
+        let runs = self.groups.iter().flat_map(BTreeMap::values);
+        runs.map(|run| (run.job, run.ticket.id)).collect()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.positions.is_empty()
     }

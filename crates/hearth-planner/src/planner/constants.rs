@@ -10,8 +10,10 @@ pub(super) const QUEUED_RUNS_PER_SLOT: f32 = 2.5;
 /// A release that changes at most this many packages preempts larger ones. Its maintainer waits
 /// for it, and it is too small to delay them.
 pub(super) const MAX_EXPRESS_PACKAGE_COUNT: usize = 32;
-/// Background work gets this share of a saturated fleet, so that it too reaches a verdict.
-pub(super) const BACKGROUND_SHARE: f32 = 1.0 / 256.0;
+/// The flows' reservations get this share of a saturated fleet, so that every job reaches a verdict.
+pub(super) const MIN_SHARE: f32 = 1.0 / 256.0;
+/// They get at least this many slots. It is below 1, because an operator's only slot may be indispensable.
+pub(super) const MIN_SHARE_SLOT_COUNT: f32 = 0.5;
 /// A small release preempts a run only up to this multiple of the mean build time, which bounds
 /// the lost work and lets every longer build finish.
 pub(super) const MAX_VICTIM_AGE_FACTOR: f32 = 2.0;
@@ -77,8 +79,8 @@ pub(super) const MIN_LINK_BYTES_PER_MS: u64 = 500;
 /// recover from an outage.
 pub(super) const MAX_BACKOFF_MS: Millis = 30_000;
 /// A build that exceeded a machine's limit is tried there again after this long, in case the report
-/// was false or the limit was raised.
-pub(super) const OVER_LIMIT_RETRY_MS: Millis = 3_600_000;
+/// was false or the limit was raised. So is the rebuild of an output that does not reproduce.
+pub(super) const RETRY_INTERVAL_MS: Millis = 3_600_000;
 
 // Speculation
 
@@ -88,6 +90,12 @@ pub(super) const SPECULATION_VOTE_SHARE: f32 = 0.22;
 /// A run that took less than this share of the expected time may be a forgery. It starts no
 /// dependent and sets no timeout.
 pub(super) const MIN_PLAUSIBLE_SHARE: f32 = 0.2;
+
+// Restoration
+
+/// An output counts as lost after this many rebuilds with other bytes. That happens to one in 4,000
+/// outputs that have two values, until the next attempt.
+pub(super) const MAX_MISMATCH_COUNT: u32 = 12;
 
 // Estimates
 

@@ -64,16 +64,17 @@ impl Planner {
         operator: OperatorId,
         mut class: Class,
     ) -> Option<Timing> {
-        let mut max_queue_ms = f32::INFINITY;
+        let (mut max_queue_ms, mut queued_at) = (f32::INFINITY, now);
         match job.find_run(operator).map(|run| (run, run.state)) {
             Some((run, RunState::Running)) => {
                 let finish_ms = (run.times).estimate_remaining_ms(now, job.work_ms / run.speed);
                 return Some(Timing::new(0.0, finish_ms));
             }
-            Some((_, RunState::Completed(_))) => return Some(Timing::new(0.0, 0.0)),
+            Some((run, _)) if run.is_started() => return Some(Timing::new(0.0, 0.0)),
             // What was queued after it does not delay it. Once it is late, that is trusted less.
             Some((_, RunState::Queued(entry))) if entry.class <= class => {
                 (class, max_queue_ms) = (entry.class, entry.expected_start_at.abs_diff(now) as f32);
+                queued_at = entry.queued_at;
             }
             _ => {}
         }
@@ -86,10 +87,20 @@ impl Planner {
             mean_work_ms: self.estimates.get_mean_work(),
         };
         let pool = self.fleet.get_pool(job.platform, operator)?;
-        pool.estimate_timing(&self.fleet.machines, &request)
+        let mut timing = pool.estimate_timing(&self.fleet.machines, &request)?;
+        let (machines, release) = (&self.fleet.machines, job.release);
+        if class != Class::Idle
+            && let Some((preempt_at, _)) =
+                pool.find_blocking_run(machines, request.requirements, release, queued_at)
+        {
+            let gain_ms = (timing.wait_ms - preempt_at.saturating_sub(now) as f32).max(0.0);
+            (timing.wait_ms, timing.finish_ms) =
+                (timing.wait_ms - gain_ms, timing.finish_ms - gain_ms);
+        }
+        Some(timing)
     }
 
-    /// Returns the cheapest quorum, or without `tally` the cheapest single operator.
+    /// Returns the cheapest quorum, or without `tally` the cheapest few operators.
     pub(super) fn choose_quorum(
         &self,
         now: Millis,
@@ -164,7 +175,9 @@ impl Planner {
         let mut goal = Goal {
             rule: &draw.rule,
             margin,
-            count_threshold: tally.map_or(1, |_| draw.rule.count_threshold()),
+            count_threshold: tally.map_or(HEDGES_PER_DOUBLING as usize, |_| {
+                draw.rule.count_threshold()
+            }),
             due_ms: priority.due_ms,
             lateness_cost: f32::from(!job.is_stalled()) * priority.lateness_cost,
         };
@@ -184,6 +197,7 @@ impl Planner {
             goal.count_threshold = 1;
             quorum = select_quorum(list_candidates().filter(is_open), &goal);
         }
+        quorum.is_sufficient |= tally.is_none() && !quorum.members.is_empty();
         quorum
     }
 }

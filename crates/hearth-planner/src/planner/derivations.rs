@@ -5,6 +5,7 @@ use hearth_state::{ActionStatus, DerivationUse, PackageStatus, State, Store, Sto
 
 use super::graph::{OpenRelease, ReleaseIndex, Vertex};
 use super::storage::{Replication, Waiter};
+use super::task::list_latest_uses;
 use super::{LEVELS, Planner, Result};
 use crate::Millis;
 use crate::protocol::JobId;
@@ -26,9 +27,7 @@ impl Planner {
         }
         let mut stack = vec![root];
         while let Some(id) = stack.pop() {
-            let (Some(derivation), Some(usage)) =
-                (state.get_open_derivation(&id), state.get_uses(&id).last())
-            else {
+            let Some(derivation) = state.get_open_derivation(&id) else {
                 continue;
             };
             let is_missing = |id: &&DerivationId| {
@@ -45,15 +44,15 @@ impl Planner {
                     None => has_local_input |= needs_local_build(state, dependency)?,
                 }
             }
-            let package = state.get_package(&usage.package)?;
+            let package = state.get_package(&derivation.package)?;
             let vertex = Vertex {
                 id,
-                release: self.join_release(now, state, usage)?,
+                releases: Vec::new(),
                 platform: self.fleet.add_platform(&package.recipe.platform),
                 prior: self
                     .estimates
                     .get_prior(&package.recipe.name, &derivation.recipe),
-                demand: package.metadata.demand as f32,
+                demand: 0.0,
                 dependencies,
                 dependents: Vec::new(),
                 action: None,
@@ -63,6 +62,7 @@ impl Planner {
                 forecast: Default::default(),
             };
             self.graph.add_vertex(vertex);
+            self.update_uses(now, state, id)?;
             self.dirty_derivations.insert(id);
         }
         Ok(())
@@ -88,6 +88,7 @@ impl Planner {
                 opened_at: now,
                 package_count: 0,
                 due_times: [now; 2],
+                slowdown: Default::default(),
             });
         release.package_count += 1;
         if !release.is_small() {
@@ -96,23 +97,18 @@ impl Planner {
         Ok(logged.leaf_index)
     }
 
-    /// The vertex moves to the latest release that needs it, unless a small one still does.
     fn update_uses(&mut self, now: Millis, state: &State<impl Store>, id: DerivationId) -> Result {
-        let uses = state.get_uses(&id);
-        let (Some(vertex), Some(usage)) = (self.graph.get_vertex(&id), uses.last()) else {
-            return Ok(());
-        };
-        let current = &self.graph.releases[&vertex.release];
-        let is_kept = usage.channel == current.channel
-            || (current.is_small() && uses.iter().any(|each| each.channel == current.channel));
-        let release = if is_kept {
-            vertex.release
-        } else {
-            self.join_release(now, state, usage)?
-        };
+        let (mut releases, mut demand) = (Vec::new(), 0.0f32);
+        for usage in list_latest_uses(state, &id) {
+            let joined = self.graph.get_vertex(&id).and_then(|vertex| {
+                let mut indexes = vertex.releases.iter().copied();
+                indexes.find(|index| self.graph.releases[index].channel == usage.channel)
+            });
+            releases.push(joined.map_or_else(|| self.join_release(now, state, usage), Ok)?);
+            demand = demand.max(state.get_package(&usage.package)?.metadata.demand as f32);
+        }
         if let Some(vertex) = self.graph.get_vertex_mut(&id) {
-            vertex.release = release;
-            vertex.demand = state.get_package(&usage.package)?.metadata.demand as f32;
+            (vertex.releases, vertex.demand) = (releases, demand);
             // The resource needs may have changed.
             for (action, level) in vertex.action.into_iter().cycle().zip(LEVELS) {
                 if let Some(job) = self.jobs.reselect_job(JobId { action, level }) {

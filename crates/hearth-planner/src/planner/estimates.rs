@@ -55,6 +55,26 @@ struct History {
 pub(super) struct Prior {
     unscaled_work: Option<f32>,
     pub agreement: Agreement,
+    /// It is `Some` if the history is of another recipe of the package.
+    log_slowdown: Option<f32>,
+}
+
+impl Prior {
+    pub(super) fn apply_slowdown(&mut self, slowdown: Slowdown) {
+        self.log_slowdown = self.log_slowdown.map(|_| slowdown.0.value);
+    }
+}
+
+/// How much longer the changed recipes of one release take than their predecessors did.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Slowdown(MovingMean);
+
+impl Slowdown {
+    pub(super) fn add_sample(&mut self, log_slowdown: f32) {
+        // One changed recipe says little about the next.
+        self.0.weight = self.0.weight.max(1.0);
+        self.0.add_sample(log_slowdown, 1.0, SAMPLE_WINDOW);
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -136,7 +156,14 @@ impl Estimates {
     }
 
     pub(super) fn get_known_work(&self, prior: Prior) -> Option<f32> {
-        Some((prior.unscaled_work? * self.log_scale.value.exp()).max(1.0))
+        let log_scale = self.log_scale.value + prior.log_slowdown.unwrap_or(0.0);
+        Some((prior.unscaled_work? * log_scale.exp()).max(1.0))
+    }
+
+    /// Returns a sample for [`Slowdown`], if `prior` is of a changed recipe.
+    pub(super) fn compute_slowdown(&self, prior: Prior, work_ms: f32) -> Option<f32> {
+        let log_slowdown = prior.log_slowdown? + (work_ms / self.get_known_work(prior)?).ln();
+        Some(log_slowdown.clamp(-LONG_WINDOW.ln(), LONG_WINDOW.ln()))
     }
 
     pub(super) fn get_expected_work(&self, prior: Prior) -> f32 {
@@ -157,11 +184,18 @@ impl Estimates {
 
     /// A changed recipe keeps its build time, and is expected to be reproducible again.
     pub(super) fn get_prior(&self, name: &PackageName, recipe: &ObjectId) -> Prior {
-        let history = self.histories.get(name);
+        let Some(history) = self.histories.get(name) else {
+            return Prior::default();
+        };
+        let is_changed = history.recipe_prefix != truncate_id(recipe);
         Prior {
-            unscaled_work: history.map(|history| history.unscaled_work),
-            agreement: (history.filter(|history| history.recipe_prefix == truncate_id(recipe)))
-                .map_or(Agreement::Unanimous, |history| history.agreement),
+            unscaled_work: Some(history.unscaled_work),
+            agreement: if is_changed {
+                Agreement::Unanimous
+            } else {
+                history.agreement
+            },
+            log_slowdown: is_changed.then_some(0.0),
         }
     }
 

@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_api::scheduler::POLL_WAIT_MS;
+use hearth_api::scheduler::LeaseId;
 use hearth_core::{KeyIndex, OperatorId, Platform};
 
-use super::admission::FairQueue;
-use super::constants::{MAX_POOL_FACTOR, SAMPLE_WINDOW};
+use super::constants::{MAX_POOL_FACTOR, QUEUED_RUNS_PER_SLOT, SAMPLE_WINDOW};
 use super::estimates::select_median;
 use super::pool::{Backlog, Machine, Occupant, Pool};
 use crate::Millis;
@@ -18,6 +17,7 @@ pub(super) type PlatformIndex = usize;
 /// A queued run's part of its pool's backlog.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) struct QueueEntry {
+    pub ticket_id: u64,
     pub node: NodeIndex,
     pub platform: PlatformIndex,
     pub class: Class,
@@ -32,7 +32,6 @@ pub(super) struct PlatformFleet {
     /// Indexed by operator.
     pools: Vec<Pool>,
     pub backlog: Backlog,
-    pub queue: FairQueue,
     /// The threshold of the platform's latest draw rule.
     pub threshold: u32,
     pub slot_count: f32,
@@ -42,6 +41,13 @@ pub(super) struct PlatformFleet {
 }
 
 impl PlatformFleet {
+    /// Returns the queued runs of `class` and of earlier classes, as a share of their limit.
+    pub(super) fn get_queue_fill(&self, class: Class) -> f32 {
+        // Without slots the quotient is not a number, and `min` returns 1.
+        (self.backlog.sum_through(class).0 as f32 / (QUEUED_RUNS_PER_SLOT * self.slot_count))
+            .min(1.0)
+    }
+
     fn update_totals(&mut self, machines: &[Option<Machine>]) {
         let pools = || self.pools.iter().filter(|pool| pool.slot_count > 0);
         let sum_capped = |get_value: fn(&Pool) -> f32| {
@@ -63,14 +69,13 @@ pub(super) struct Fleet {
     pub platforms: Vec<PlatformFleet>,
     platform_indexes: BTreeMap<Platform, PlatformIndex>,
     operator_machines: BTreeMap<OperatorId, BTreeSet<KeyIndex>>,
-    /// The machines that are between nodes, and when each counts as offline.
-    move_deadlines: BTreeMap<KeyIndex, Millis>,
+    queue_entries: BTreeMap<OperatorId, BTreeMap<JobId, QueueEntry>>,
+    pub last_ticket_id: u64,
     /// The operators whose pools are outdated, and whether a machine joined.
     dirty_operators: BTreeMap<OperatorId, bool>,
     /// How often an operator has gained a machine since the count was last cleared.
     pub arrival_count: usize,
     pub last_arrival_at: Millis,
-    pub last_departure_at: Millis,
     pub orders: Vec<(NodeIndex, Order)>,
 }
 
@@ -112,19 +117,16 @@ impl Fleet {
         (self.operator_machines.iter()).filter_map(|(id, keys)| (!keys.is_empty()).then_some(*id))
     }
 
-    /// Returns the machine's previous state.
-    pub(super) fn insert_machine(&mut self, key: KeyIndex, machine: Machine) -> Option<Machine> {
-        let previous = self.remove_machine(key);
+    pub(super) fn insert_machine(&mut self, now: Millis, key: KeyIndex, machine: Machine) {
+        self.last_arrival_at = now;
         self.operator_machines
             .entry(machine.operator)
             .or_default()
             .insert(key);
         self.dirty_operators.insert(machine.operator, true);
-        self.send_order(machine.node, Order::SetSpeed(key, machine.speed));
         self.machines
             .resize_with(self.machines.len().max(key.0 as usize + 1), || None);
         self.machines[key.0 as usize] = Some(machine);
-        previous
     }
 
     pub(super) fn remove_machine(&mut self, key: KeyIndex) -> Option<Machine> {
@@ -133,7 +135,6 @@ impl Fleet {
             .entry(machine.operator)
             .or_default()
             .remove(&key);
-        self.move_deadlines.remove(&key);
         self.dirty_operators.entry(machine.operator).or_default();
         Some(machine)
     }
@@ -148,33 +149,6 @@ impl Fleet {
             let node = machine.node;
             self.send_order(node, Order::SetSpeed(key, speed));
         }
-    }
-
-    /// The machine keeps its runs for one poll that times out and one to another node.
-    pub(super) fn start_move(&mut self, now: Millis, key: KeyIndex) {
-        if let Some(operator) = self.get_machine(key).map(|machine| machine.operator) {
-            self.move_deadlines
-                .entry(key)
-                .or_insert(now + 2 * POLL_WAIT_MS);
-            self.dirty_operators.entry(operator).or_default();
-        }
-    }
-
-    pub(super) fn start_moves_from(&mut self, now: Millis, node: NodeIndex) {
-        for key in (0..self.machines.len() as u32).map(KeyIndex) {
-            if self
-                .get_machine(key)
-                .is_some_and(|machine| machine.node == node)
-            {
-                self.start_move(now, key);
-            }
-        }
-    }
-
-    pub(super) fn list_expired_moves(&self, now: Millis) -> Vec<KeyIndex> {
-        (self.move_deadlines.iter())
-            .filter_map(|(key, deadline)| (*deadline <= now).then_some(*key))
-            .collect()
     }
 
     /// Recomputes the pools of each operator whose machines changed. Returns the operators whose
@@ -229,7 +203,7 @@ impl Fleet {
 
     fn create_pool(&self, operator: OperatorId, platform: &Platform) -> Pool {
         let keys = self.operator_machines[&operator].iter();
-        let mut machines: Vec<_> = (keys.filter(|key| !self.move_deadlines.contains_key(key)))
+        let mut machines: Vec<_> = keys
             .filter_map(|&key| Some((key, self.get_machine(key)?)))
             .filter(|(_, machine)| {
                 machine.offer.platform == *platform && machine.offer.slot_count > 0
@@ -258,13 +232,26 @@ impl Fleet {
         pool
     }
 
-    /// `sign` is 1 to add the entry and -1 to remove it.
-    pub(super) fn count_queue_entry(
+    pub(super) fn list_queue_entries(&self, operator: OperatorId) -> BTreeMap<JobId, QueueEntry> {
+        (self.queue_entries.get(&operator).cloned()).unwrap_or_default()
+    }
+
+    pub(super) fn add_queue_entry(&mut self, operator: OperatorId, job: JobId, entry: &QueueEntry) {
+        (self.queue_entries.entry(operator).or_default()).insert(job, *entry);
+        self.count_queue_entry(operator, entry, 1);
+    }
+
+    pub(super) fn remove_queue_entry(
         &mut self,
         operator: OperatorId,
+        job: JobId,
         entry: &QueueEntry,
-        sign: i32,
     ) {
+        self.queue_entries.entry(operator).or_default().remove(&job);
+        self.count_queue_entry(operator, entry, -1);
+    }
+
+    fn count_queue_entry(&mut self, operator: OperatorId, entry: &QueueEntry, sign: i32) {
         let platform = &mut self.platforms[entry.platform];
         let pool = &mut platform.pools[operator.0 as usize];
         pool.backlog.add_runs(entry.class, sign, entry.work_ms);
@@ -277,9 +264,13 @@ impl Fleet {
         }
     }
 
-    pub(super) fn broadcast_order(&mut self, order: &Order) {
-        self.orders
-            .extend(self.nodes.iter().map(|node| (*node, order.clone())));
+    /// Asks every dispatcher for its queues.
+    pub(super) fn synchronize_nodes(&mut self) {
+        let order = Order::Synchronize {
+            nodes: self.nodes.iter().copied().collect(),
+            last_ticket_id: self.last_ticket_id,
+        };
+        (self.orders).extend(self.nodes.iter().map(|node| (*node, order.clone())));
     }
 
     /// Replaces or removes the machine's occupant for `job`.
@@ -291,7 +282,6 @@ impl Fleet {
         machine.occupants.retain(|other| other.job != job);
         machine.occupants.extend(occupant);
         if machine.count_idle_slots() != previous_count
-            && !self.move_deadlines.contains_key(&key)
             && !self.dirty_operators.contains_key(&machine.operator)
             && let Some(&platform) = self.platform_indexes.get(&machine.offer.platform)
         {
@@ -303,11 +293,9 @@ impl Fleet {
         }
     }
 
-    /// Stops the run of `job` on the machine.
-    pub(super) fn cancel_run(&mut self, key: KeyIndex, job: JobId) {
-        self.set_occupant(key, job, None);
-        if let Some(&Machine { node, operator, .. }) = self.get_machine(key) {
-            self.send_order(node, Order::Cancel { job, operator });
+    pub(super) fn cancel_lease(&mut self, machine: KeyIndex, lease: LeaseId) {
+        if let Some(&Machine { node, .. }) = self.get_machine(machine) {
+            self.send_order(node, Order::Cancel { machine, lease });
         }
     }
 }

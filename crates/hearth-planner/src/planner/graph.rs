@@ -6,9 +6,9 @@ use foldhash::HashMap;
 use hearth_core::{ActionId, ChannelName, DerivationId, OperatorId};
 
 use super::constants::MAX_EXPRESS_PACKAGE_COUNT;
-use super::estimates::Prior;
+use super::estimates::{Prior, Slowdown};
 use super::fleet::PlatformIndex;
-use super::job::Job;
+use super::job::{Job, Stage};
 use super::priority::VertexForecast;
 use crate::Millis;
 
@@ -25,6 +25,7 @@ pub(super) struct OpenRelease {
     pub package_count: usize,
     /// When the forecast expects its main part and its deferred part to finish.
     pub due_times: [Millis; 2],
+    pub slowdown: Slowdown,
 }
 
 impl OpenRelease {
@@ -36,7 +37,8 @@ impl OpenRelease {
 #[derive(Debug)]
 pub(super) struct Vertex {
     pub id: DerivationId,
-    pub release: ReleaseIndex,
+    /// For each channel that needs it, the release that first did.
+    pub releases: Vec<ReleaseIndex>,
     pub platform: PlatformIndex,
     pub prior: Prior,
     pub demand: f32,
@@ -100,8 +102,35 @@ impl Graph {
             .filter(|vertex| vertex.action == Some(job.id.action))
     }
 
-    pub(super) fn get_release(&self, job: &Job) -> Option<ReleaseIndex> {
-        Some(self.find_owner(job)?.release)
+    /// Returns those of `indexes` that are open.
+    pub(super) fn list_releases<'a>(
+        &'a self,
+        indexes: &'a [ReleaseIndex],
+    ) -> impl Iterator<Item = &'a OpenRelease> + Clone {
+        indexes.iter().filter_map(|index| self.releases.get(index))
+    }
+
+    /// Notes in `job` what needs it. `ids` are the derivations that resolve to its action.
+    pub(super) fn assign_owners(&self, job: &mut Job, ids: &[DerivationId]) {
+        let owners = (ids.iter().filter_map(|id| self.get_vertex(id)))
+            .filter(|vertex| vertex.action == Some(job.id.action));
+        job.releases = Vec::from_iter(owners.clone().flat_map(|vertex| &vertex.releases).copied());
+        job.releases.sort_unstable();
+        job.releases.dedup();
+        job.release = job.releases.first().copied().or(job.release);
+        if let Some(owner) = owners.min_by_key(|vertex| vertex.forecast.due_at) {
+            job.derivation = owner.id;
+        }
+        let mut releases = self.list_releases(&job.releases);
+        if job.stage == Stage::Drawing {
+            let operators = releases
+                .clone()
+                .filter_map(|release| release.reference_operator);
+            job.reference_operators = operators.collect();
+        }
+        if let Some(release) = releases.next() {
+            job.prior.apply_slowdown(release.slowdown);
+        }
     }
 
     pub(super) fn add_vertex(&mut self, vertex: Vertex) {

@@ -9,7 +9,7 @@ use hearth_api::scheduler::Task;
 
 use super::constants::{
     GRACE_MS, HEDGES_PER_DOUBLING, LOSS_MARGIN, MAX_BACKOFF_MS, MIN_LINK_BYTES_PER_MS,
-    OVER_LIMIT_RETRY_MS, OVERDUE_FACTOR,
+    OVERDUE_FACTOR, RETRY_INTERVAL_MS,
 };
 use super::estimates::{Estimates, select_median};
 use super::fleet::Fleet;
@@ -22,17 +22,19 @@ pub(super) struct Hedging {
     pub hedged_run_count: u32,
     /// The time that a run may spend on its inputs without getting older.
     fetch_allowance_ms: Millis,
-    /// The work that a stopped run had done without finishing.
-    min_work_ms: f32,
     /// The number of successful votes that predict the outcome.
     pub answer_count: usize,
-    /// When one run of a demoted job may keep its slot again.
-    protected_from: Millis,
-    /// Until then, the job gets no new run.
+    /// The host errors since the last of those votes.
+    pub host_error_count: u32,
+    /// Whether they have repeated so often that no machine seems able to finish the job.
+    pub is_failing: bool,
+    /// Until then, the job gets no new run without a reservation.
     pub paused_until: Millis,
+    /// Until then, it gets none at all, because its runs keep failing.
+    pub retry_at: Millis,
 }
 
-fn double_duration(first_ms: Millis, count: u32) -> Millis {
+pub(super) fn double_duration(first_ms: Millis, count: u32) -> Millis {
     first_ms.saturating_mul(2u64.saturating_pow(count))
 }
 
@@ -47,6 +49,10 @@ pub(super) fn compute_loss_margin(threshold: usize, loss_probability: f32) -> us
 }
 
 impl Hedging {
+    pub(super) fn pause_until(&mut self, time: Millis) {
+        self.paused_until = self.paused_until.max(time);
+    }
+
     pub(super) fn set_fetch_allowance(&mut self, task: &Task, estimates: &Estimates) {
         let recipes = || task.local_builds.iter().map(|local| &local.build.recipe);
         let sources = recipes()
@@ -69,18 +75,6 @@ impl Job {
     pub(super) fn get_build_age_ms(&self, now: Millis) -> f32 {
         let runs = (self.runs.iter()).filter(|run| run.is_started() || run.is_credible);
         runs.fold(0.0, |age_ms, run| run.times.get_build_ms(now).max(age_ms))
-    }
-
-    /// Gives the upload of each finished rebuild time, before another operator is tried. The output
-    /// may never reproduce, so the wait doubles.
-    pub(super) fn end_repair_attempts(&mut self, now: Millis) {
-        let pause_ms = double_duration(GRACE_MS, self.count_failures() + 1);
-        for run in &mut self.runs {
-            if matches!(run.state, RunState::Completed(_) | RunState::Recorded) {
-                run.state = run.count_failure(now);
-                self.hedging.paused_until = now + pause_ms.min(OVER_LIMIT_RETRY_MS);
-            }
-        }
     }
 
     /// Returns the time from which the run's age counts. It can be in the future.
@@ -106,8 +100,7 @@ impl Job {
     }
 
     fn get_expected_work(&self, estimates: &Estimates) -> f32 {
-        let prior_ms = estimates.get_expected_work(self.prior);
-        (self.measure_work()).unwrap_or(prior_ms.max(self.hedging.min_work_ms))
+        (self.measure_work()).unwrap_or(estimates.get_expected_work(self.prior))
     }
 
     /// Whether the history or a finished run says how long the build takes.
@@ -117,44 +110,22 @@ impl Job {
 
     /// Whether runs are overdue and none has succeeded, as with a recipe that hangs.
     pub(super) fn is_stalled(&self) -> bool {
-        self.hedging.answer_count == 0 && self.has_run(|run| run.is_started() && run.is_overdue)
+        self.hedging.answer_count == 0
+            && self.has_run(|run| run.is_demoted || (run.is_started() && run.is_overdue))
     }
 
-    /// Whether further runs are unlikely to finish, and so may use only idle slots.
+    /// Counts a host error of a run that has failed already. The job is failing after a few for each
+    /// failed operator, or for each of a quorum.
+    pub(super) fn count_host_error(&mut self, threshold: u32) {
+        let operator_count = self.count_runs(|run| run.failure_count > 0) as u32;
+        self.hedging.host_error_count += 1;
+        self.hedging.is_failing |=
+            self.hedging.host_error_count >= HEDGES_PER_DOUBLING * operator_count.min(threshold);
+    }
+
+    /// Whether further runs are unlikely to finish, and so may use only idle slots and reservations.
     pub(super) fn is_demoted(&self) -> bool {
-        self.is_stalled() || self.was_preempted_while_stalled()
-    }
-
-    pub(super) fn was_preempted_while_stalled(&self) -> bool {
-        self.hedging.answer_count == 0 && self.hedging.min_work_ms > 0.0
-    }
-
-    /// Whether a demoted job is due to show that it is only a long build.
-    pub(super) fn needs_protected_run(&self, now: Millis) -> bool {
-        self.is_demoted() && !self.is_stalled() && now >= self.hedging.protected_from
-    }
-
-    /// Stops the operator's overdue run for the sake of other work. If no run of a similar age
-    /// remains, the job is demoted, and after a while it gets a longer attempt.
-    pub(super) fn preempt_overdue_run(&mut self, now: Millis, index: usize, fleet: &mut Fleet) {
-        let get_age_ms = |run: &Run| now.saturating_sub(self.get_age_origin(run));
-        let age_ms = get_age_ms(&self.runs[index]);
-        if self.count_runs(|run| run.is_started() && get_age_ms(run) + GRACE_MS >= age_ms) == 1 {
-            self.hedging.min_work_ms = self.hedging.min_work_ms.max(age_ms as f32);
-            self.hedging.hedged_run_count = 0;
-            let time = now + (OVERDUE_FACTOR * age_ms as f32) as Millis;
-            self.hedging.protected_from = self.hedging.protected_from.max(time);
-        }
-        self.runs[index].stop(self.id, fleet, RunState::Unassigned);
-    }
-
-    /// Frees every slot of a stalled job that no release needs, until its next, longer attempt.
-    pub(super) fn suspend(&mut self, now: Millis, fleet: &mut Fleet) {
-        while let Some(index) = self.runs.iter().position(Run::is_started) {
-            self.preempt_overdue_run(now, index, fleet);
-        }
-        self.stop_runs(fleet, |_| true);
-        self.hedging.paused_until = self.hedging.protected_from;
+        self.is_stalled() || self.hedging.is_failing
     }
 
     /// Marks overdue runs, cancels useless ones and ends backoffs. Returns when to look again.
@@ -175,6 +146,7 @@ impl Job {
         let (started_count, answer_count) =
             (self.count_runs(Run::is_started), self.hedging.answer_count);
         let threshold = fleet.platforms[self.platform].threshold as usize;
+        let record_timeout_ms = GRACE_MS + (OVERDUE_FACTOR * estimates.get_overhead_ms()) as Millis;
         for index in 0..self.runs.len() {
             let mut run = self.runs[index];
             let previous = (run.state, run.is_overdue, run.exceeded_limit);
@@ -186,16 +158,22 @@ impl Job {
                 let is_in_doubt = answer_count < started_count;
                 let doubling_count =
                     u32::from(is_in_doubt) * self.hedging.hedged_run_count / HEDGES_PER_DOUBLING;
-                if !run.is_overdue
-                    && is_due(origin.saturating_add(double_duration(limit_ms, doubling_count)))
-                {
+                let get_deadline = |time: Millis, limit_ms| {
+                    time.saturating_add(double_duration(limit_ms, doubling_count))
+                };
+                let overdue_at = match run.state {
+                    // Its machine may be unable to reach the log.
+                    RunState::Completed(time) => get_deadline(time, GRACE_MS + record_timeout_ms),
+                    _ => get_deadline(origin, limit_ms),
+                };
+                if !run.is_overdue && is_due(overdue_at) {
                     run.is_overdue = true;
                     self.hedging.hedged_run_count += u32::from(is_in_doubt);
                 }
                 // A restart helps only if no other operator can. It waits longer the fewer runs
                 // show that the build is shorter.
-                let can_restart = self.is_short_of_operators
-                    && (answer_count > 0 || run.state != RunState::Running);
+                let can_restart =
+                    self.is_short_of_operators && answer_count > 0 && run.is_running();
                 let lease_ms = limit_ms
                     .saturating_mul(2 * started_count.div_ceil(answer_count.max(1)) as Millis);
                 let lease_ms =
@@ -211,24 +189,31 @@ impl Job {
                         && self.count_runs(is_older) >= threshold
                 };
                 if run.is_overdue
+                    && !run.is_reserved
                     && (is_surplus() || (can_restart && is_due(origin.saturating_add(lease_ms))))
                 {
-                    let state = run.count_failure(now);
-                    run.stop(self.id, fleet, state);
+                    run.fail(now, fleet);
                     self.last_error = Some("a run was overdue".into());
                 }
             }
+            if matches!(run.state, RunState::Unlisted(time) if is_due(time + record_timeout_ms)) {
+                run.reset(fleet);
+                run.failure_count += 1;
+                self.last_error = Some("a builder dropped its run".into());
+            }
             if matches!(run.state, RunState::Backoff(until) if is_due(until)) {
-                run.state = RunState::Unassigned;
+                run.reset(fleet);
             }
             run.exceeded_limit
-                .take_if(|(_, time)| is_due(*time + OVER_LIMIT_RETRY_MS));
+                .take_if(|(_, time)| is_due(*time + RETRY_INTERVAL_MS));
             if (run.state, run.is_overdue, run.exceeded_limit) != previous {
                 (self.runs[index], self.reselect_at) = (run, 0);
             }
         }
-        if self.hedging.paused_until > 0 && is_due(self.hedging.paused_until) {
-            (self.hedging.paused_until, self.reselect_at) = (0, 0);
+        for time in [&mut self.hedging.paused_until, &mut self.hedging.retry_at] {
+            if *time > 0 && is_due(*time) {
+                (*time, self.reselect_at) = (0, 0);
+            }
         }
         review_at
     }

@@ -3,110 +3,18 @@
 use std::sync::Arc;
 
 use hearth_api::scheduler::Task;
-use hearth_core::{DerivationId, KeyIndex, OperatorId, Recipe, Resources};
+use hearth_core::{DerivationId, OperatorId, Recipe};
 
 use super::admission::Charge;
 use super::estimates::Prior;
-use super::fleet::{Fleet, PlatformIndex, QueueEntry};
-use super::hedging::{Hedging, compute_backoff_ms};
-use super::pool::{Occupant, StartTimes};
+use super::fleet::{Fleet, PlatformIndex};
+use super::graph::ReleaseIndex;
+use super::hedging::Hedging;
+use super::reservation::Reservation;
+pub(super) use super::run::{Run, RunState};
+use super::task::Needs;
 use crate::Millis;
-use crate::protocol::{Class, JobId, Order, Requirements};
-
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub(super) enum RunState {
-    /// The operator may be asked.
-    Unassigned,
-    Queued(QueueEntry),
-    Running,
-    /// The builder finished at this time, and the record is not in the log yet.
-    Completed(Millis),
-    Recorded,
-    /// The last attempt ended without a record, and the next may start at this time.
-    Backoff(Millis),
-}
-
-/// An operator's attempts at a job.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Run {
-    pub operator: OperatorId,
-    pub state: RunState,
-    pub class: Class,
-    /// Whether speculation waits for its vote.
-    pub is_lead: bool,
-    /// Whether the planner has stopped counting on the attempt.
-    pub is_overdue: bool,
-    /// Whether it succeeded in a plausible time, and its operator was not suspected.
-    pub is_credible: bool,
-    pub machine: Option<KeyIndex>,
-    /// The machine's estimated speed when the run started.
-    pub speed: f32,
-    pub times: StartTimes,
-    pub build_ms: Option<Millis>,
-    /// The number of attempts that ended without a record.
-    pub failure_count: u32,
-    /// The capacity of the machine on which the build last exceeded a limit, and when it did.
-    pub exceeded_limit: Option<(Resources, Millis)>,
-}
-
-impl Run {
-    pub(super) fn is_queued(&self) -> bool {
-        matches!(self.state, RunState::Queued(_))
-    }
-
-    pub(super) fn is_started(&self) -> bool {
-        matches!(self.state, RunState::Running | RunState::Completed(_))
-    }
-
-    pub(super) fn is_active(&self) -> bool {
-        self.is_queued() || self.is_started()
-    }
-
-    /// Whether the planner counts on a record from this run.
-    pub(super) fn is_pending(&self) -> bool {
-        self.is_queued() || (self.is_started() && !self.is_overdue)
-    }
-
-    pub(super) fn get_measured_work(&self) -> Option<f32> {
-        Some(self.build_ms.filter(|_| self.is_credible)? as f32 * self.speed)
-    }
-
-    pub(super) fn is_running_on(&self, key: KeyIndex) -> bool {
-        self.state == RunState::Running && self.machine == Some(key)
-    }
-
-    /// Tells `fleet` how the run, which is running, occupies its slot.
-    pub(super) fn update_occupant(&self, job: JobId, work_ms: f32, fleet: &mut Fleet) {
-        let occupant = Occupant {
-            job,
-            class: self.class,
-            times: self.times,
-            expected_ms: work_ms / self.speed,
-        };
-        if let Some(machine) = self.machine {
-            fleet.set_occupant(machine, job, Some(occupant));
-        }
-    }
-
-    /// Takes the run from its queue or its machine, and leaves it in `state`.
-    pub(super) fn stop(&mut self, job: JobId, fleet: &mut Fleet, state: RunState) {
-        let operator = self.operator;
-        match (std::mem::replace(&mut self.state, state), self.machine) {
-            (RunState::Queued(entry), _) => {
-                fleet.count_queue_entry(operator, &entry, -1);
-                fleet.send_order(entry.node, Order::Dequeue { job, operator });
-            }
-            (RunState::Running, Some(machine)) => fleet.cancel_run(machine, job),
-            _ => {}
-        }
-    }
-
-    /// Counts a failed attempt, and returns the state that follows it.
-    pub(super) fn count_failure(&mut self, now: Millis) -> RunState {
-        self.failure_count += 1;
-        RunState::Backoff(now + compute_backoff_ms(self.failure_count - 1))
-    }
-}
+use crate::protocol::{JobId, Requirements};
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Stage {
@@ -127,6 +35,12 @@ pub(super) enum Stage {
 pub(super) struct Job {
     pub id: JobId,
     pub derivation: DerivationId,
+    /// One release of each channel that needs the job.
+    pub releases: Vec<ReleaseIndex>,
+    /// The first of them, or else the last that did.
+    pub release: Option<ReleaseIndex>,
+    /// Whether a release or the restoration of an output needs it.
+    pub is_needed: bool,
     pub recipe: Arc<Recipe>,
     pub platform: PlatformIndex,
     pub prior: Prior,
@@ -136,8 +50,11 @@ pub(super) struct Job {
     pub admitted_at: Millis,
     /// Whether its flow had less than its share at that time.
     pub is_within_share: bool,
-    /// The work that its runs had done when they were preempted.
-    pub preempted_work_ms: f32,
+    /// Whether its flow could put more runs ahead of the queues at the last selection.
+    pub can_overtake: bool,
+    /// How long a protected attempt keeps its slot. It is 0 until the first preemption.
+    pub interval_ms: Millis,
+    pub reservation: Reservation,
     pub hedging: Hedging,
     /// The expected duration on a machine of speed 1.
     pub work_ms: f32,
@@ -148,8 +65,9 @@ pub(super) struct Job {
     /// Kept only while the job has runs.
     pub task: Option<Arc<Task>>,
     pub requirements: Option<Arc<Requirements>>,
-    /// Becomes an extra operator if the action is disputed.
-    pub reference_operator: Option<OperatorId>,
+    pub needs: Needs,
+    /// They become extra operators if the action is disputed.
+    pub reference_operators: Vec<OperatorId>,
     /// When the serial level is given up for a lack of capable machines.
     pub abandon_at: Option<Millis>,
     /// Whether the level needed votes at the last selection.
@@ -175,6 +93,9 @@ impl Job {
         Self {
             id,
             derivation,
+            releases: Vec::new(),
+            release: None,
+            is_needed: false,
             recipe,
             platform: 0,
             prior: Prior::default(),
@@ -183,14 +104,17 @@ impl Job {
             charge: Charge::default(),
             admitted_at: 0,
             is_within_share: false,
-            preempted_work_ms: 0.0,
+            can_overtake: false,
+            interval_ms: 0,
+            reservation: Reservation::default(),
             hedging: Hedging::default(),
             work_ms: 0.0,
             expected_finish_at: None,
             extra_operators: Vec::new(),
             task: None,
             requirements: None,
-            reference_operator: None,
+            needs: Needs::Largest,
+            reference_operators: Vec::new(),
             abandon_at: None,
             is_voting: false,
             is_short_of_operators: false,
@@ -223,20 +147,7 @@ impl Job {
     pub(super) fn get_or_add_run(&mut self, operator: OperatorId) -> &mut Run {
         let index = self.runs.iter().position(|run| run.operator == operator);
         let index = index.unwrap_or_else(|| {
-            self.runs.push(Run {
-                operator,
-                state: RunState::Unassigned,
-                class: Class::Bulk,
-                is_lead: false,
-                is_overdue: false,
-                is_credible: false,
-                machine: None,
-                speed: 1.0,
-                times: StartTimes::default(),
-                build_ms: None,
-                failure_count: 0,
-                exceeded_limit: None,
-            });
+            self.runs.push(Run::new(self.id, operator));
             self.runs.len() - 1
         });
         &mut self.runs[index]
@@ -246,7 +157,7 @@ impl Job {
     pub(super) fn stop_runs(&mut self, fleet: &mut Fleet, predicate: impl Fn(&Run) -> bool) {
         for run in &mut self.runs {
             if run.is_active() && predicate(run) {
-                run.stop(self.id, fleet, RunState::Unassigned);
+                run.stop(fleet);
             }
         }
     }

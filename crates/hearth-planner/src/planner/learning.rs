@@ -13,10 +13,6 @@ use crate::Millis;
 impl Planner {
     /// Ends the runs whose votes are logged, and asks for a selection unless all went as planned.
     pub(super) fn record_votes(&mut self, now: Millis, job: &mut Job, action: &Action) {
-        // An operator that rebuilds a lost output may have voted long ago.
-        if !job.is_voting && self.storage.get_repair_index(&job.id).is_some() {
-            return;
-        }
         let min_work_ms = (self.estimates.get_known_work(job.prior)).map_or(0.0, |work_ms| {
             MIN_PLAUSIBLE_SHARE * (work_ms - self.estimates.get_overhead_ms())
         });
@@ -31,13 +27,15 @@ impl Planner {
                 .find(|run| run.operator == vote.operator)
             {
                 if run.state != RunState::Recorded {
-                    if let RunState::Completed(completed_at) = run.state {
+                    if let RunState::Completed(completed_at) | RunState::Unlisted(completed_at) =
+                        run.state
+                    {
                         self.estimates.add_record_latency(now - completed_at);
                     }
                     let duration_ms = run.build_ms.unwrap_or(now - run.times.leased_at) as f32;
                     let is_plausible = run.is_started() && duration_ms * run.speed >= min_work_ms;
                     run.is_credible = is_credible && is_plausible;
-                    run.stop(job.id, &mut self.fleet, RunState::Recorded);
+                    run.record(&mut self.fleet);
                     is_as_planned &= run.is_credible;
                 }
                 is_as_planned &=
@@ -52,9 +50,14 @@ impl Planner {
             true => unassigned_count,
             false => unassigned_count.min((min_work_ms <= 0.0).into()),
         };
+        let previous_count = std::mem::replace(&mut job.hedging.answer_count, answer_count);
+        if answer_count > previous_count {
+            (job.hedging.host_error_count, job.hedging.is_failing) = (0, false);
+        }
         // The first answer shows how long the build takes.
-        if std::mem::replace(&mut job.hedging.answer_count, answer_count) == 0 && answer_count > 0 {
+        if previous_count == 0 && answer_count > 0 {
             (job.hedging.hedged_run_count, is_as_planned) = (0, false);
+            job.runs.iter_mut().for_each(|run| run.is_demoted = false);
         }
         if !is_as_planned || !job.runs.iter().any(Run::is_pending) {
             job.reselect_at = 0;
@@ -118,12 +121,20 @@ impl Planner {
             .iter()
             .filter(|run| run.is_credible && !dissenters.contains(&run.operator));
         let durations: Vec<_> = runs
-            .filter_map(|run| run.machine.zip(run.build_ms))
+            .filter_map(|run| run.get_machine().zip(run.build_ms))
             .collect();
         // The serial level has one CPU, so its durations say nothing about the base level.
         let work_ms = (job.id.level == Level::Base)
             .then(|| self.estimates.add_durations(&durations))
             .flatten();
+        if let Some(release) = job
+            .release
+            .and_then(|index| self.graph.releases.get_mut(&index))
+            && let Some(sample) =
+                work_ms.and_then(|work_ms| self.estimates.compute_slowdown(job.prior, work_ms))
+        {
+            release.slowdown.add_sample(sample);
+        }
         self.estimates.add_history(
             &job.recipe.name,
             &job.recipe.compute_id(),

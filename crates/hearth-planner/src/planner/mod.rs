@@ -17,8 +17,12 @@ mod job_table;
 mod learning;
 mod plan;
 mod pool;
+mod preemption;
 mod priority;
 mod reports;
+mod reservation;
+mod restoration;
+mod run;
 mod selection;
 mod speculation;
 mod status;
@@ -33,6 +37,7 @@ use std::collections::BTreeSet;
 use hearth_core::{BlobId, BlobRef, DerivationId, Level, Schedule};
 use hearth_state::{Event, Registry, State, Store, StoreError};
 
+use self::admission::Admission;
 use self::constants::{
     GRACE_MS, MAX_BACKOFF_MS, MAX_BATCH_LENGTH, MAX_BATCH_NODE_COUNT, MAX_CACHED_INPUT_COUNT,
     REVIEW_INTERVAL_MS, VERTICES_PER_FORECAST_MS,
@@ -42,6 +47,9 @@ use self::fleet::Fleet;
 use self::graph::Graph;
 use self::job::{Job, Stage};
 use self::job_table::JobTable;
+use self::reports::Reports;
+use self::reservation::Reservations;
+use self::restoration::Restoration;
 pub use self::status::{PlannerCounts, WaitKind, WaitReason};
 pub use self::storage::Replication;
 use self::storage::{Storage, Waiter};
@@ -79,9 +87,11 @@ pub struct Planner {
     /// The vertices that may have a new action.
     dirty_derivations: BTreeSet<DerivationId>,
     jobs: JobTable,
-    /// The one demoted job of which a run may keep its slot.
-    protected_job: Option<JobId>,
+    admission: Admission,
+    reservations: Reservations,
+    restoration: Restoration,
     fleet: Fleet,
+    reports: Reports,
     estimates: Estimates,
     storage: Storage,
     subscriptions: Subscriptions,
@@ -90,6 +100,7 @@ pub struct Planner {
 
     next_forecast_at: Millis,
     next_review_at: Millis,
+    next_synchronization_at: Millis,
     next_sweep_at: Millis,
 }
 
@@ -169,8 +180,6 @@ impl Planner {
                 self.update_thresholds(state.get_registry());
                 self.jobs.reselect_jobs(|_| true);
             }
-            // A dispatcher that read the delegation first may have reported the machine already.
-            Event::Key(machine) => self.fleet.broadcast_order(&Order::Describe { machine }),
             Event::Subscription(operator) => self.subscriptions.remove_operator(operator),
             Event::Release {
                 ref channel,
@@ -195,7 +204,7 @@ impl Planner {
                     job.has_new_vote = true;
                 }
             }
-            Event::Bindable(_) => {}
+            Event::Key(_) | Event::Bindable(_) => {}
         }
         Ok(())
     }
@@ -216,20 +225,25 @@ impl Planner {
         state: &State<impl Store>,
         blobs: &[BlobId],
     ) -> Result<usize> {
-        let mut ids = Vec::new();
+        let mut outputs = Vec::new();
         for blob in blobs {
             self.storage.forget_blob(blob);
-            ids.extend(
-                state
-                    .find_producer(blob)?
-                    .map(|(action, level)| JobId { action, level }),
-            );
+            let producers = state.find_producer(blob)?.into_iter();
+            outputs.push((
+                *blob,
+                producers
+                    .map(|(action, level)| JobId { action, level })
+                    .collect(),
+            ));
         }
         let mut added_count = 0;
-        for id in self.storage.set_repairs(&ids) {
-            added_count += usize::from(self.storage.get_repair_index(&id).is_some());
+        for id in self.restoration.set_outputs(outputs) {
+            added_count += usize::from(self.restoration.get_index(&id).is_some());
             self.open_job(state, id)?;
         }
+        let mut restoration = std::mem::take(&mut self.restoration);
+        restoration.update_lost_outputs(&self.storage, |id| self.describe_producer(id));
+        self.restoration = restoration;
         Ok(added_count)
     }
 
@@ -239,16 +253,15 @@ impl Planner {
             && now >= self.fleet.last_arrival_at + REVIEW_INTERVAL_MS;
         let is_over = |deadline: &mut Millis| now >= *deadline || is_fleet_known;
         if self.warm_up_deadline.take_if(is_over).is_some() {
-            self.fleet.broadcast_order(&Order::ClearQueues);
-            self.broadcast_nodes();
             self.next_forecast_at = now;
-        }
-        for key in self.fleet.list_expired_moves(now) {
-            self.remove_machine(now, key);
         }
         self.jobs.expire_timers(now);
         if now >= self.next_review_at {
             self.next_review_at = now + REVIEW_INTERVAL_MS;
+            for key in self.reports.list_silent_machines() {
+                self.remove_machine(now, key);
+            }
+            (self.reservations).grant_requests(now, &self.fleet, &mut self.jobs);
             self.storage.repeat_queries();
             self.fleet.sample_queues();
             let arrival_count = std::mem::take(&mut self.fleet.arrival_count);
@@ -287,7 +300,7 @@ impl Planner {
 
     /// Plans one batch of what the events so far affect.
     pub fn flush(&mut self, now: Millis, state: &State<impl Store>) -> Result<Effects> {
-        self.refresh_pools(now);
+        self.jobs.withdraw_stranded_runs(now, &mut self.fleet);
         let mut step_count = 0;
         while step_count < MAX_BATCH_LENGTH
             && let Some(id) = self.dirty_derivations.pop_first()
@@ -303,7 +316,11 @@ impl Planner {
             self.next_forecast_at = now + REVIEW_INTERVAL_MS.max(interval_ms);
             self.fleet.update_totals();
             self.update_forecast(now);
-            self.reorder_queues(now);
+            self.admission.clear_jobs();
+            for job in (self.jobs.list_jobs()).filter(|job| job.stage == Stage::Waiting) {
+                self.admission
+                    .push_job(job, &self.compute_priority(now, job));
+            }
         }
         self.tasks.visited_node_count = 0;
         let has_more_work = loop {
@@ -314,13 +331,21 @@ impl Planner {
                 break true;
             }
             let is_ready = self.warm_up_deadline.is_none();
-            if is_ready && let Some(id) = self.jobs.pop_dirty_id().or_else(|| self.admit_job(now)) {
+            if is_ready
+                && let Some(id) = self.jobs.pop_dirty_id().or_else(|| {
+                    (self.admission).admit_job(now, &mut self.jobs, &self.fleet, &self.estimates)
+                })
+            {
                 self.plan_job(now, state, id)?;
                 step_count += 1;
             } else {
                 break false;
             }
         };
+        if self.warm_up_deadline.is_none() && now >= self.next_synchronization_at {
+            self.next_synchronization_at = now + GRACE_MS;
+            self.fleet.synchronize_nodes();
+        }
         self.schedule.log_size = state.get_size();
         Ok(Effects {
             orders: std::mem::take(&mut self.fleet.orders),

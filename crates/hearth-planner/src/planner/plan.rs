@@ -3,16 +3,16 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use hearth_core::Level;
+use hearth_core::{Level, OperatorId};
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
 use super::constants::{DRAW_WINDOW_FACTOR, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS};
 use super::estimates::Agreement;
-use super::job::{Job, Run, Stage};
+use super::job::{Job, Run, RunState, Stage};
 use super::selection::Quorum;
 use super::storage::{Replication, Waiter};
 use super::tally::{Tally, has_local_output, list_operators, list_votes};
-use super::task::compute_requirements;
+use super::task::{Needs, compute_requirements};
 use super::{Planner, Result};
 use crate::Millis;
 use crate::protocol::JobId;
@@ -23,10 +23,14 @@ impl Planner {
             return Ok(());
         };
         let mut is_open = true;
+        self.reservations.expire_grant(now, &mut job);
         if (std::mem::take(&mut job.has_new_vote) || job.reselect_at <= now)
             && let Some(action) = state.get_action(&id.action)?
         {
-            self.record_votes(now, &mut job, &action);
+            // An operator that rebuilds a lost output may have voted long ago.
+            if job.is_voting || self.restoration.get_index(&id).is_none() {
+                self.record_votes(now, &mut job, &action);
+            }
             if job.reselect_at <= now {
                 job.reselect_at = Millis::MAX;
                 if let Some(draw) = state.get_draw(&id.action, &action) {
@@ -35,12 +39,18 @@ impl Planner {
             }
             self.speculate(now, &mut job, &action);
         }
-        job.stop_runs(&mut self.fleet, |_| !is_open);
-        let review_at = job
-            .review_runs(now, &self.estimates, &mut self.fleet, &self.limits)
-            .min(job.reselect_at);
-        self.charge_flow(&mut job, None);
+        if !is_open {
+            self.reservations.release_grant(now, &mut job);
+            self.reservations.set_request(&mut job, false);
+            job.stop_runs(&mut self.fleet, |_| true);
+        }
+        let review_at = job.review_runs(now, &self.estimates, &mut self.fleet, &self.limits);
+        let expiry_at = self.reservations.expire_grant(now, &mut job);
+        self.admission.charge_flow(&mut job, None);
         if is_open {
+            let review_at = review_at
+                .min(job.reselect_at)
+                .min(expiry_at.unwrap_or(Millis::MAX));
             self.jobs.insert_job(job, review_at);
         }
         Ok(())
@@ -85,26 +95,39 @@ impl Planner {
         action: &Action,
         draw: &Draw,
     ) -> Result<bool> {
-        self.update_owner(state, job, action);
+        (self.graph).assign_owners(job, &state.list_action_derivations(&job.id.action));
+        let is_rebuild = self.restoration.get_index(&job.id).is_some();
+        job.is_needed = is_rebuild || !job.releases.is_empty();
+        if action.status == ActionStatus::Building(Level::Serial) || has_local_output(action) {
+            job.extra_operators.append(&mut job.reference_operators);
+        }
         job.update_work(now, &self.estimates);
         let tally = self.count_votes(job, action, draw);
         if tally.is_none() {
             self.finish_level(now, state, job, action)?;
-            if self.storage.get_repair_index(&job.id).is_none() {
+            if !is_rebuild {
                 return self.plan_extra_runs(now, state, job, action);
             }
-            job.end_repair_attempts(now);
-        } else if job.is_stalled() && self.graph.find_owner(job).is_none() {
-            job.suspend(now, &mut self.fleet);
+            for run in (job.runs.iter_mut()).filter(|run| run.state == RunState::Recorded) {
+                run.reset(&mut self.fleet);
+            }
+        }
+        if job.is_suspended() {
+            job.suspend_runs(now, &mut self.fleet);
         }
         job.is_voting = tally.is_some();
         let priority = self.compute_priority(now, job);
-        if !self.request_admission(now, job, &priority) {
+        self.admission.assign_flow(job, &priority, &self.fleet);
+        if !self.admission.request_admission(now, job, &priority) {
+            if self.admission.is_starving(now, job, &priority) {
+                self.reservations.set_request(job, true);
+            }
             return Ok(true);
         }
         if !self.prepare_task(state, job, action)? {
             job.stage = Stage::MissingInput;
             job.stop_runs(&mut self.fleet, Run::is_queued);
+            self.reservations.assign_grant(now, job, &[]);
             return Ok(true);
         }
         let (tally, max_run_count) = tally.unzip();
@@ -124,7 +147,9 @@ impl Planner {
                 now + (quorum.finish_ms as Millis / 2).clamp(REVIEW_INTERVAL_MS, MAX_BACKOFF_MS);
         }
         self.update_runs(now, job, &quorum, &priority);
-        self.unblock_runs(now, job);
+        if job.is_short_of_operators {
+            self.relax_needs(job, self.fleet.list_operators());
+        }
         if !job.has_run(Run::is_active) {
             (job.stage, job.task) = (Stage::Starved, None);
         }
@@ -134,18 +159,15 @@ impl Planner {
         Ok(true)
     }
 
-    /// Finds another derivation that needs the action, and adds the reference operator to a dispute.
-    fn update_owner(&self, state: &State<impl Store>, job: &mut Job, action: &Action) {
-        if self.graph.find_owner(job).is_none() {
-            let mut ids = state.list_action_derivations(&job.id.action);
-            job.derivation = ids.pop().unwrap_or(job.derivation);
+    /// States only the smallest declared needs from now on, if the largest exclude one of `operators`.
+    /// Returns whether that is a change.
+    fn relax_needs(&self, job: &mut Job, mut operators: impl Iterator<Item = OperatorId>) -> bool {
+        let is_change =
+            job.needs == Needs::Largest && operators.any(|id| self.is_incapable(job, id));
+        if is_change {
+            (job.needs, job.task, job.reselect_at) = (Needs::Smallest, None, 0);
         }
-        if let (Stage::Drawing, Some(release)) = (job.stage, self.graph.get_release(job)) {
-            job.reference_operator = self.graph.releases[&release].reference_operator;
-        }
-        if action.status == ActionStatus::Building(Level::Serial) || has_local_output(action) {
-            job.extra_operators.extend(job.reference_operator.take());
-        }
+        is_change
     }
 
     /// Learns from a level that needs no more votes, and starts the next one.
@@ -210,14 +232,16 @@ impl Planner {
                 && list_votes(action, job.id.level).all(|vote| vote.operator != operator)
         });
         let has_task = !operators.is_empty() && self.prepare_task(state, job, action)?;
-        operators.retain(|&operator| !self.is_incapable(job, operator));
+        job.reselect_at = now + MAX_BACKOFF_MS;
+        let has_new_needs = self.relax_needs(job, operators.iter().copied());
+        operators.retain(|&operator| has_new_needs || !self.is_incapable(job, operator));
         job.extra_operators = operators;
-        if has_task {
+        if has_task && !has_new_needs {
             let priority = self.compute_priority(now, job);
+            self.admission.assign_flow(job, &priority, &self.fleet);
             (job.admitted_at, job.is_within_share) = (now, false);
             self.update_runs(now, job, &Quorum::default(), &priority);
         }
-        job.reselect_at = now + MAX_BACKOFF_MS;
         Ok(!job.extra_operators.is_empty())
     }
 
@@ -229,7 +253,7 @@ impl Planner {
         action: &Action,
     ) -> Result<bool> {
         if job.task.is_none() {
-            let task = self.tasks.create_task(state, job.id, action)?;
+            let task = self.tasks.create_task(state, job.id, action, job.needs)?;
             let requirements = Some(Arc::new(compute_requirements(&task)));
             if std::mem::replace(&mut job.requirements, requirements) != job.requirements {
                 job.stop_runs(&mut self.fleet, Run::is_queued);

@@ -4,6 +4,7 @@ use hearth_api::scheduler::POLL_WAIT_MS;
 use hearth_core::{KeyIndex, OperatorId};
 
 use super::constants::{MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT};
+use super::preemption::Tenure;
 use crate::Millis;
 use crate::protocol::{
     CLASS_COUNT, Class, JobId, NodeIndex, Offer, Requirements, estimate_remaining_ms,
@@ -44,6 +45,7 @@ pub(super) struct Occupant {
     pub class: Class,
     pub times: StartTimes,
     pub expected_ms: f32,
+    pub tenure: Tenure,
 }
 
 #[derive(Debug)]

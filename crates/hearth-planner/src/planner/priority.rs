@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::admission::Flow;
 use super::constants::{GRACE_MS, LATENESS_COST, URGENCY_FACTOR};
 use super::estimates::Agreement;
-use super::graph::{ReleaseIndex, Vertex};
+use super::graph::{OpenRelease, ReleaseIndex, Vertex};
 use super::job::{Job, Stage};
 use super::{LEVELS, Planner};
 use crate::Millis;
@@ -21,7 +21,7 @@ pub(super) struct VertexForecast {
     duration_ms: f32,
     chain_ms: f32,
     /// The due time of the release that the chain belongs to.
-    due_at: Millis,
+    pub due_at: Millis,
     /// Its own demand, and an equal part of each dependent's.
     demand: f32,
     /// Whether it is expected to need a local build, of itself or of an input.
@@ -30,11 +30,10 @@ pub(super) struct VertexForecast {
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct Priority {
-    pub flow: Flow,
+    /// The flows that may admit the job. There is at least one.
+    pub flows: Vec<Flow>,
     pub is_small: bool,
     pub is_urgent: bool,
-    /// Whether the flow may put more runs ahead of the queues.
-    pub can_overtake: bool,
     /// When it becomes urgent.
     pub latest_start_at: Millis,
     pub demand_per_ms: f32,
@@ -84,6 +83,13 @@ impl Planner {
     pub(super) fn update_forecast(&mut self, now: Millis) {
         self.graph.compact();
         self.graph.added_count = 0;
+        for vertex in self.graph.vertices.iter_mut().flatten() {
+            if let Some(index) = vertex.releases.first() {
+                vertex
+                    .prior
+                    .apply_slowdown(self.graph.releases[index].slowdown);
+            }
+        }
         let mut remainders = BTreeMap::<(ReleaseIndex, bool), Remainder>::new();
         let mut forecasts = vec![VertexForecast::default(); self.graph.vertices.len()];
         // The time until each vertex's dependents can start.
@@ -94,14 +100,19 @@ impl Planner {
             let is_deferred = (vertex.has_local_input
                 || vertex.prior.agreement == Agreement::Unreproducible
                 || dependencies.clone().any(|each| forecasts[each].is_deferred))
-                && !self.graph.releases[&vertex.release].is_small();
+                && !self
+                    .graph
+                    .list_releases(&vertex.releases)
+                    .any(OpenRelease::is_small);
             let own = self.estimate_remainder(now, vertex);
             let input_times = dependencies.map(|each| output_times[each]);
             let finish_ms = input_times.fold(0.0, f32::max) + own.path_ms;
             output_times[index] = if vertex.has_output { 0.0 } else { finish_ms };
-            let remainder = remainders.entry((vertex.release, is_deferred)).or_default();
-            remainder.path_ms = remainder.path_ms.max(finish_ms);
-            remainder.load_ms += own.load_ms;
+            for &release in &vertex.releases {
+                let remainder = remainders.entry((release, is_deferred)).or_default();
+                remainder.path_ms = remainder.path_ms.max(finish_ms);
+                remainder.load_ms += own.load_ms / vertex.releases.len() as f32;
+            }
             forecasts[index] = VertexForecast {
                 duration_ms: own.path_ms,
                 chain_ms: 0.0,
@@ -134,8 +145,9 @@ impl Planner {
                 continue;
             };
             let own = &mut forecasts[index];
-            let own_due_at =
-                self.graph.releases[&vertex.release].due_times[usize::from(own.is_deferred)];
+            let releases = self.graph.list_releases(&vertex.releases);
+            let due_times = releases.map(|release| release.due_times[usize::from(own.is_deferred)]);
+            let own_due_at = due_times.min().unwrap_or(now);
             if own_due_at < get_start(own.due_at, own.chain_ms) {
                 (own.due_at, own.chain_ms) = (own_due_at, 0.0);
             }
@@ -164,18 +176,20 @@ impl Planner {
             job.work_ms
         };
         let build_ms = work_ms / fleet.quorum_speed;
-        let owner = self.graph.find_owner(job);
-        let Some(vertex) = owner.filter(|_| job.stage != Stage::Decided) else {
+        let releases = self.graph.list_releases(&job.releases);
+        let owner =
+            (self.graph.find_owner(job)).zip(releases.clone().min_by_key(|each| each.due_times));
+        let Some((vertex, release)) = owner.filter(|_| job.stage != Stage::Decided) else {
             // Mirrors list the outputs that readers wait for first.
-            let repair_index = self.storage.get_repair_index(&job.id);
+            let repair_index = self.restoration.get_index(&job.id);
             return Priority {
-                flow: repair_index.map_or(Flow::Background, |_| Flow::Repair),
+                flows: vec![repair_index.map_or(Flow::Background, |_| Flow::Repair)],
                 latest_start_at: repair_index.map_or(Millis::MAX, |index| index as Millis),
                 due_ms: URGENCY_FACTOR * build_ms,
                 ..Priority::default()
             };
         };
-        let (release, forecast) = (&self.graph.releases[&vertex.release], vertex.forecast);
+        let forecast = vertex.forecast;
         let height_ms = build_ms + forecast.chain_ms;
         let available_ms = forecast.due_at.saturating_sub(now) as f32;
         // While machines are idle, any delay wastes capacity, so nothing has slack.
@@ -196,15 +210,15 @@ impl Planner {
             .max(now)
             .saturating_sub((URGENCY_FACTOR * height_ms) as Millis);
         let release_ms = (now - release.opened_at + GRACE_MS) as f32 + due_ms;
-        let flow = if forecast.is_deferred {
-            Flow::Background
-        } else {
-            Flow::Channel(release.channel.clone())
-        };
+        let channels = releases
+            .clone()
+            .map(|each| Flow::Channel(each.channel.clone()));
         Priority {
-            can_overtake: fleet.queue.can_overtake(&flow, fleet.slot_count),
-            flow,
-            is_small: release.is_small(),
+            flows: match forecast.is_deferred {
+                true => vec![Flow::Background],
+                false => channels.collect(),
+            },
+            is_small: releases.clone().any(OpenRelease::is_small),
             is_urgent: latest_start_at <= now,
             latest_start_at,
             demand_per_ms: forecast.demand / (work_ms + self.estimates.get_overhead_ms()),

@@ -1,57 +1,107 @@
-//! What the planner does with its dispatchers' reports.
+//! Reconciles the planner's runs with what the dispatchers report. Applying a report twice changes
+//! nothing, and an outdated one is ignored.
 
-use hearth_api::scheduler::RunResult;
-use hearth_core::{KeyIndex, Level};
-use hearth_state::{BuilderKey, State, Store};
+use std::collections::BTreeMap;
 
+use hearth_api::scheduler::{POLL_WAIT_MS, RunResult};
+use hearth_core::{KeyIndex, Level, OperatorId};
+use hearth_state::{State, Store};
+
+use super::constants::{GRACE_MS, REVIEW_INTERVAL_MS};
+use super::fleet::Fleet;
 use super::hedging::compute_backoff_ms;
-use super::job::{Run, RunState};
-use super::pool::{Machine, Occupant};
+use super::job_table::JobTable;
+use super::pool::Machine;
+use super::run::{Listing, Run, RunState};
 use super::{Planner, Result};
-use crate::protocol::{JobId, MachineEvent, NodeIndex, Offer, Order, Report};
+use crate::protocol::{JobId, ListedRun, MachineState, NodeIndex, Order, Report, Version};
 use crate::{Millis, TICK_INTERVAL_MS};
 
-impl Planner {
-    /// Starts a session with the dispatcher of `node`, whose next reports are its snapshot.
-    pub fn attach_node(&mut self, now: Millis, node: NodeIndex) {
-        self.detach_node(now, node);
-        self.fleet.nodes.insert(node);
-        if self.warm_up_deadline.is_none() {
-            self.fleet.send_order(node, Order::ClearQueues);
-        }
-        self.broadcast_nodes();
+/// A machine's latest report.
+#[derive(Debug, Default)]
+struct LastReport {
+    version: Version,
+    jobs: Vec<JobId>,
+    /// It advances by one interval at each review, so a pause of the planner expires no machine.
+    age_ms: Millis,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Reports {
+    machines: BTreeMap<KeyIndex, LastReport>,
+    last_departure_at: Millis,
+}
+
+impl Reports {
+    /// Returns the machines that had time for a poll that times out and for one to another node.
+    pub(super) fn list_silent_machines(&mut self) -> Vec<KeyIndex> {
+        let keys = self.machines.iter_mut().filter_map(|(key, report)| {
+            report.age_ms += REVIEW_INTERVAL_MS;
+            (report.age_ms > POLL_WAIT_MS + 2 * GRACE_MS).then_some(*key)
+        });
+        keys.collect()
+    }
+}
+
+impl JobTable {
+    /// Returns the attempt that the machine has started, and plans its job at the next flush.
+    fn edit_started_run(&mut self, id: JobId, key: KeyIndex) -> Option<&mut Run> {
+        let is_match = |run: &Run| run.is_started() && run.get_machine() == Some(key);
+        let index = self.get_job(&id)?.runs.iter().position(is_match)?;
+        Some(&mut self.edit_job(id)?.runs[index])
     }
 
-    /// Ends the session with the dispatcher of `node`. Its machines keep their runs for as long as
-    /// they need to find another node.
-    pub fn detach_node(&mut self, now: Millis, node: NodeIndex) {
-        if self.fleet.nodes.remove(&node) {
-            self.fleet.orders.retain(|(other, _)| *other != node);
-            self.fleet.start_moves_from(now, node);
-            self.refresh_pools(now);
-            self.broadcast_nodes();
+    /// Makes the operator's queue at `node` and its queued runs agree.
+    fn reconcile_queue(
+        &mut self,
+        fleet: &mut Fleet,
+        (node, operator): (NodeIndex, OperatorId),
+        last_ticket_id: u64,
+        runs: Vec<(JobId, u64)>,
+    ) {
+        let mut entries = fleet.list_queue_entries(operator);
+        entries.retain(|_, entry| entry.node == node);
+        for (job, ticket_id) in runs {
+            match entries.get(&job) {
+                None => fleet.send_order(node, Order::Dequeue { job, operator }),
+                Some(entry) if entry.ticket_id == ticket_id => drop(entries.remove(&job)),
+                Some(_) => {}
+            }
         }
-    }
-
-    pub(super) fn broadcast_nodes(&mut self) {
-        if self.warm_up_deadline.is_none() {
-            self.fleet
-                .broadcast_order(&Order::SetNodes(self.fleet.nodes.iter().copied().collect()));
+        for (id, entry) in entries {
+            if entry.ticket_id <= last_ticket_id
+                && let Some(job) = self.reselect_job(id)
+            {
+                job.get_or_add_run(operator).reset(fleet);
+            }
         }
     }
 
     /// Withdraws the queued runs of operators that left their node, so that their jobs select again.
-    pub(super) fn refresh_pools(&mut self, now: Millis) {
-        let moved_operators = self.fleet.refresh_pools(now);
-        if moved_operators.is_empty() {
-            return;
-        }
-        let is_lost = |run: &Run| run.is_queued() && moved_operators.contains(&run.operator);
-        for id in self.jobs.list_ids(|job| job.runs.iter().any(is_lost)) {
-            if let Some(job) = self.jobs.reselect_job(id) {
-                job.stop_runs(&mut self.fleet, is_lost);
+    pub(super) fn withdraw_stranded_runs(&mut self, now: Millis, fleet: &mut Fleet) {
+        for operator in fleet.refresh_pools(now) {
+            for id in fleet.list_queue_entries(operator).into_keys() {
+                if let Some(job) = self.reselect_job(id) {
+                    job.get_or_add_run(operator).stop(fleet);
+                }
             }
         }
+    }
+}
+
+impl Planner {
+    /// Starts a session with the dispatcher of `node`. What an earlier session queued there stays.
+    pub fn attach_node(&mut self, now: Millis, node: NodeIndex) {
+        self.fleet.nodes.insert(node);
+        self.next_synchronization_at = now;
+    }
+
+    /// Ends the session with the dispatcher of `node`. Its machines keep their runs and their queues
+    /// for as long as they need to find another node.
+    pub fn detach_node(&mut self, now: Millis, node: NodeIndex) {
+        self.fleet.nodes.remove(&node);
+        self.fleet.orders.retain(|(other, _)| *other != node);
+        self.next_synchronization_at = now;
     }
 
     pub fn handle_report(
@@ -61,169 +111,167 @@ impl Planner {
         node: NodeIndex,
         report: Report,
     ) -> Result {
-        let Report(machine, event) = report;
-        let is_on_node = (self.fleet.get_machine(machine)).is_some_and(|known| known.node == node);
-        match event {
-            MachineEvent::Online(offer, runs) => {
-                // An earlier planner may have started the serial level.
-                for (id, _) in runs.iter().filter(|run| run.0.level == Level::Serial) {
-                    self.open_job(state, *id)?;
-                }
-                if let Some(key) = state.get_registry().get_keys().get(machine.0 as usize) {
-                    self.add_machine(now, key, node, offer, &runs);
-                }
+        let get_version = |key| self.reports.machines.get(&key).map(|last| last.version);
+        match report {
+            Report::Machine(key, machine) if get_version(key) < Some(machine.version) => {
+                self.reconcile_machine(now, state, (node, key), &machine)?;
             }
-            MachineEvent::Offline | MachineEvent::Moved if !is_on_node => {}
-            // Reports of different nodes arrive in any order, so another's may have replaced this one's.
-            _ if !is_on_node => self.fleet.send_order(node, Order::Describe { machine }),
-            MachineEvent::Offline => self.remove_machine(now, machine),
-            MachineEvent::Moved => self.fleet.start_move(now, machine),
-            MachineEvent::Running(id, build_ms) => self.start_run(now, machine, id, build_ms),
-            MachineEvent::Building(id, build_ms) => {
-                self.start_build(now.saturating_sub(build_ms), machine, id);
+            Report::Offline(key, version)
+                if get_version(key).is_some_and(|last| last <= version) =>
+            {
+                self.remove_machine(now, key);
             }
-            MachineEvent::Ended(id, build_ms, result) => {
-                self.end_run(now, machine, id, Some((result, build_ms)))
+            Report::Queue {
+                operator,
+                last_ticket_id,
+                runs,
+            } => {
+                (self.jobs).reconcile_queue(&mut self.fleet, (node, operator), last_ticket_id, runs)
+            }
+            Report::Machine(..) | Report::Offline(..) => {}
+        }
+        Ok(())
+    }
+
+    fn reconcile_machine(
+        &mut self,
+        now: Millis,
+        state: &State<impl Store>,
+        (node, key): (NodeIndex, KeyIndex),
+        reported: &MachineState,
+    ) -> Result {
+        let Some(builder) = state.get_registry().get_keys().get(key.0 as usize) else {
+            return Ok(());
+        };
+        let (operator, known) = (builder.operator, self.fleet.get_machine(key));
+        let speed = known.map_or_else(|| self.estimates.get_speed(key), |known| known.speed);
+        if known.is_none_or(|known| known.node != node || known.offer != *reported.offer) {
+            let machine = Machine {
+                operator,
+                offer: (*reported.offer).clone(),
+                node,
+                speed,
+                occupants: known.map_or_else(Vec::new, |known| known.occupants.clone()),
+            };
+            self.fleet.insert_machine(now, key, machine);
+        }
+        if reported.speed != speed {
+            self.fleet.send_order(node, Order::SetSpeed(key, speed));
+        }
+        let report = LastReport {
+            version: reported.version,
+            jobs: reported.runs.iter().map(|run| run.job).collect(),
+            age_ms: 0,
+        };
+        let previous = self.reports.machines.insert(key, report);
+        for id in previous.unwrap_or_default().jobs {
+            let is_listed = |run: &Run| reported.runs.iter().any(|each| run.is_attempt(each));
+            let job = self.jobs.get_job(&id);
+            if job
+                .and_then(|job| job.find_run(operator))
+                .is_some_and(|run| !is_listed(run))
+                && let Some(run) = self.jobs.edit_started_run(id, key)
+            {
+                run.unlist(now, &mut self.fleet);
+            }
+        }
+        for listed in &reported.runs {
+            // An earlier planner may have started the serial level.
+            if listed.job.level == Level::Serial
+                && self.jobs.get_job(&listed.job).is_none()
+                && state.get_action(&listed.job.action)?.is_some_and(|action| {
+                    action.status == hearth_state::ActionStatus::Building(Level::Serial)
+                })
+            {
+                self.open_job(state, listed.job)?;
+            }
+            let listing = self.jobs.get_job(&listed.job).map(|job| {
+                (job.find_run(operator))
+                    .map_or(Listing::Changed, |run| run.classify_listing(key, listed))
+            });
+            match listing.unwrap_or(Listing::Obsolete) {
+                Listing::Changed => drop(self.advance_run(now, key, listed)),
+                Listing::Obsolete if listed.result.is_none() => {
+                    self.fleet.cancel_lease(key, listed.lease);
+                }
+                Listing::Known | Listing::Obsolete => {}
             }
         }
         Ok(())
     }
 
-    fn add_machine(
-        &mut self,
-        now: Millis,
-        key: &BuilderKey,
-        node: NodeIndex,
-        offer: Offer,
-        runs: &[(JobId, Option<Millis>)],
-    ) {
-        let machine = Machine {
-            operator: key.operator,
-            offer,
-            node,
-            speed: self.estimates.get_speed(key.index),
-            occupants: Vec::new(),
-        };
-        let previous = self.fleet.insert_machine(key.index, machine);
-        for Occupant { job, .. } in previous.into_iter().flat_map(|machine| machine.occupants) {
-            if !runs.iter().any(|run| run.0 == job) {
-                self.end_run(now, key.index, job, None);
-            }
-        }
-        for &(job, build_ms) in runs {
-            self.start_run(now, key.index, job, build_ms);
-        }
-        self.fleet.last_arrival_at = now;
-    }
-
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) {
         // Machines that leave together share a cause, which says nothing about each of them.
         let is_outage =
-            now <= std::mem::replace(&mut self.fleet.last_departure_at, now) + TICK_INTERVAL_MS;
-        // The machine may be on a node whose report an outdated one replaced.
-        self.fleet
-            .broadcast_order(&Order::Describe { machine: key });
-        let machine = self.fleet.remove_machine(key);
-        for occupant in machine.into_iter().flat_map(|machine| machine.occupants) {
-            let job = self.jobs.reselect_job(occupant.job);
-            let runs = job.into_iter().flat_map(|job| &mut job.runs);
-            for run in runs.filter(|run| run.is_running_on(key)) {
-                run.state = RunState::Unassigned;
-                if !is_outage {
-                    self.estimates.add_exposure(now - run.times.leased_at, true);
-                    run.failure_count += 1;
+            now <= std::mem::replace(&mut self.reports.last_departure_at, now) + TICK_INTERVAL_MS;
+        self.fleet.remove_machine(key);
+        for id in self.reports.machines.remove(&key).unwrap_or_default().jobs {
+            match self.jobs.edit_started_run(id, key) {
+                Some(run) if run.state == RunState::Running => {
+                    run.reset(&mut self.fleet);
+                    if !is_outage {
+                        self.estimates.add_exposure(now - run.times.leased_at, true);
+                        run.failure_count += 1;
+                    }
+                    self.jobs.reselect_job(id);
                 }
+                Some(run) => run.unlist(now, &mut self.fleet),
+                None => {}
             }
         }
     }
 
-    fn start_run(&mut self, now: Millis, key: KeyIndex, id: JobId, build_ms: Option<Millis>) {
-        let (Some(machine), Some(job)) = (self.fleet.get_machine(key), self.jobs.edit_job(id))
-        else {
-            return self.fleet.cancel_run(key, id);
-        };
-        let (operator, speed, work_ms) = (machine.operator, machine.speed, job.work_ms);
-        let run = job.get_or_add_run(operator);
-        let is_planned = run.is_queued() || run.is_running_on(key);
-        match run.state {
-            RunState::Queued(entry) => self.fleet.count_queue_entry(operator, &entry, -1),
-            RunState::Completed(_) if run.build_ms.is_none() => {}
-            _ if is_planned || run.state == RunState::Unassigned => {}
-            _ => return self.fleet.cancel_run(key, id),
-        }
-        // An operator must not restart its clock by claiming a run that it was not given.
-        if run.is_queued() || run.machine != Some(key) {
-            run.times.leased_at = now.saturating_sub(build_ms.unwrap_or(0));
-            (run.times.build_started_at, run.is_overdue) = (None, false);
-        }
-        (run.state, run.build_ms) = (RunState::Running, None);
-        (run.machine, run.speed) = (Some(key), speed);
-        run.update_occupant(id, work_ms, &mut self.fleet);
-        if !is_planned {
-            job.reselect_at = 0;
-        }
-        build_ms.and_then(|build_ms| self.start_build(now.saturating_sub(build_ms), key, id));
-    }
-
-    fn start_build(&mut self, started_at: Millis, key: KeyIndex, id: JobId) -> Option<()> {
-        let job = self.jobs.edit_job(id)?;
-        let run = job.runs.iter_mut().find(|run| run.is_running_on(key))?;
-        (run.times.build_started_at).get_or_insert(started_at.max(run.times.leased_at));
-        run.update_occupant(id, job.work_ms, &mut self.fleet);
-        Some(())
-    }
-
-    /// `result` is `None` if the run ended while no dispatcher was attached.
-    fn end_run(
-        &mut self,
-        now: Millis,
-        key: KeyIndex,
-        id: JobId,
-        result: Option<(RunResult, Millis)>,
-    ) {
-        self.fleet.set_occupant(key, id, None);
-        let Some(job) = self.jobs.edit_job(id) else {
-            return;
-        };
-        let Some(run) = job.runs.iter_mut().find(|run| run.is_running_on(key)) else {
-            return;
-        };
-        run.state = RunState::Completed(now);
-        // The log appends nothing for a repeated record, as when a lost output is rebuilt.
-        if !job.is_voting {
-            job.reselect_at = 0;
-        }
-        let Some((result, build_ms)) = result else {
-            return;
-        };
-        job.last_error = Some(match result {
-            RunResult::Completed(_) => {
-                let lease_ms = now - run.times.leased_at;
-                run.build_ms = Some(build_ms.min(lease_ms));
-                return self.estimates.add_exposure(lease_ms, false);
-            }
-            RunResult::InputUnavailable(blob) => {
-                self.storage.forget_blob(&blob);
-                job.task = None;
-                format!("no source has input {blob}")
-            }
-            RunResult::LimitExceeded(message) => {
-                run.exceeded_limit = self
-                    .fleet
-                    .get_machine(key)
-                    .map(|machine| (machine.offer.capacity, now));
-                message
-            }
-            RunResult::HostError(message) => message,
-            RunResult::Cancelled => "the builder dropped the run".to_owned(),
-        });
-        run.state = run.count_failure(now);
-        // Once a whole quorum has failed, the cause is probably the action and not its operators.
+    fn advance_run(&mut self, now: Millis, key: KeyIndex, listed: &ListedRun) -> Option<()> {
+        let (machine, job) = (
+            self.fleet.get_machine(key)?,
+            self.jobs.edit_job(listed.job)?,
+        );
+        let (operator, speed, capacity) = (machine.operator, machine.speed, machine.offer.capacity);
         let threshold = self.fleet.platforms[job.platform].threshold.max(1);
-        let round_count = job.count_failures() / threshold;
-        if let Some(earlier_count) = round_count.checked_sub(1) {
-            job.hedging.paused_until = now + compute_backoff_ms(earlier_count);
+        let run = job.get_or_add_run(operator);
+        let is_planned = run.is_active();
+        run.start(now, &mut self.fleet, (key, speed), listed);
+        let error = match &listed.result {
+            None => {
+                let run = *run;
+                job.update_occupant(&run, &mut self.fleet);
+                None
+            }
+            Some(RunResult::Completed(outcome)) => {
+                run.complete(now, &mut self.fleet, listed.build_ms.unwrap_or(0));
+                self.estimates
+                    .add_exposure(now - run.times.leased_at, false);
+                // The log appends nothing for a repeated record, as when a lost output is rebuilt.
+                if !job.is_voting {
+                    (self.restoration).count_outcome(now, job, operator, outcome, &mut self.fleet);
+                    job.reselect_at = 0;
+                }
+                None
+            }
+            Some(RunResult::InputUnavailable(blob)) => {
+                self.storage.forget_blob(blob);
+                job.task = None;
+                Some(format!("no source has input {blob}"))
+            }
+            Some(RunResult::LimitExceeded(message)) => {
+                run.exceeded_limit = Some((capacity, now));
+                Some(message.clone())
+            }
+            Some(RunResult::HostError(message)) => Some(message.clone()),
+            Some(RunResult::Cancelled) => Some("the builder dropped the run".to_owned()),
+        };
+        if !is_planned || error.is_some() {
+            job.reselect_at = 0;
         }
-        job.reselect_at = 0;
+        job.last_error = Some(error?);
+        job.get_or_add_run(operator).fail(now, &mut self.fleet);
+        if matches!(listed.result, Some(RunResult::HostError(_))) {
+            job.count_host_error(threshold);
+        }
+        // Once a whole quorum has failed, the cause is probably the action and not its operators.
+        let earlier_round_count = (job.count_failures() / threshold).checked_sub(1)?;
+        job.hedging.retry_at =
+            (now + compute_backoff_ms(earlier_round_count)).max(job.hedging.retry_at);
+        Some(())
     }
 }

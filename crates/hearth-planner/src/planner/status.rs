@@ -2,17 +2,19 @@
 
 use std::collections::HashMap;
 
-use hearth_core::{DerivationId, Level};
+use hearth_core::{BlobId, DerivationId, Level};
 use hearth_state::{State, Store};
 
 use super::Planner;
 use super::graph::Vertex;
 use super::job::{Job, Run, RunState, Stage};
+use super::storage::Waiter;
 use crate::Millis;
-use crate::protocol::Requirements;
+use crate::protocol::{JobId, Requirements};
 
 /// The most characters of a builder's error that are shown.
 const MAX_ERROR_LENGTH: usize = 300;
+const LOSS_ADVICE: &str = "Change that package's recipe to build a new output, or start a builder or a mirror that still has this one";
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct PlannerCounts {
@@ -37,13 +39,20 @@ pub enum WaitKind {
     NoCapableMachine,
     OverLimit,
     Retrying,
+    /// The runs keep ending with errors of their hosts.
+    HostErrors,
+    /// No mirror has an input, and its rebuilds do not reproduce it.
+    LostInput,
     TooFewOperators,
 }
 
 impl WaitKind {
     /// Whether the machines of the current fleet cannot finish the action.
     pub fn is_unbuildable(self) -> bool {
-        matches!(self, Self::NoCapableMachine | Self::OverLimit)
+        matches!(
+            self,
+            Self::NoCapableMachine | Self::OverLimit | Self::HostErrors | Self::LostInput
+        )
     }
 }
 
@@ -85,6 +94,10 @@ fn describe_job(kind: WaitKind, job: &Job) -> String {
             "the build exceeds the limits of {} operators, and waits for larger machines: {error}",
             job.count_runs(|run| run.exceeded_limit.is_some())
         ),
+        (WaitKind::HostErrors, _) => format!(
+            "{} runs ended with host errors, and it is tried again: {error}",
+            job.hedging.host_error_count
+        ),
         (WaitKind::Retrying, _) => format!("retrying after an error: {error}"),
         (WaitKind::TooFewOperators, _) => format!(
             "too few operators with a builder for {} are available; {runs}",
@@ -125,6 +138,16 @@ impl Planner {
     /// Returns `None` for a derivation that is not open.
     pub fn get_wait_reason(&self, id: &DerivationId) -> Option<WaitReason> {
         let (kind, job) = self.classify_vertex(self.graph.get_vertex(id)?);
+        let waiter = job.map_or(Waiter::Derivation(*id), |job| Waiter::Job(job.id));
+        if kind == WaitKind::MissingInput
+            && let Some(cause) = self.restoration.find_lost_input(&self.storage, waiter)
+        {
+            let (kind, text) = (
+                WaitKind::LostInput,
+                format!("blocked because {cause}. {LOSS_ADVICE}"),
+            );
+            return Some(WaitReason { kind, text });
+        }
         let text = match (kind, job) {
             (WaitKind::MissingInput, _) => "waiting until a mirror stores its inputs".into(),
             (WaitKind::Draw, _) => "waiting for the log to draw its operators".into(),
@@ -133,6 +156,24 @@ impl Planner {
             (_, Some(job)) => describe_job(kind, job),
         };
         Some(WaitReason { kind, text })
+    }
+
+    /// Returns why `blob`, which no mirror has, cannot be restored now.
+    pub fn get_lost_reason(&self, blob: &BlobId) -> Option<String> {
+        Some(format!(
+            "{}. {LOSS_ADVICE}",
+            self.restoration.get_cause(blob)?
+        ))
+    }
+
+    /// Returns the job's package, and why no machine can build it, if none can.
+    pub(super) fn describe_producer(&self, id: &JobId) -> Option<(String, Option<String>)> {
+        let job = self.jobs.get_job(id)?;
+        let kind = Some(self.classify_job(job)).filter(|kind| kind.is_unbuildable());
+        Some((
+            job.recipe.name.to_string(),
+            kind.map(|kind| describe_job(kind, job)),
+        ))
     }
 
     fn classify_vertex(&self, vertex: &Vertex) -> (WaitKind, Option<&Job>) {
@@ -155,9 +196,11 @@ impl Planner {
             Stage::Drawing => WaitKind::Draw,
             Stage::MissingInput => WaitKind::MissingInput,
             _ if fleet.slot_count == 0.0 => WaitKind::TooFewOperators,
+            _ if job.hedging.is_failing => WaitKind::HostErrors,
             Stage::Waiting if has_quorum => WaitKind::Capacity,
             _ if has_quorum && job.is_stalled() => WaitKind::Overdue,
             _ if has_quorum && run_count > 0 => WaitKind::Building,
+            _ if has_quorum && job.last_error.is_none() => WaitKind::Capacity,
             _ if has_quorum => WaitKind::Retrying,
             _ if lacks_only_overdue_runs => WaitKind::Overdue,
             _ if job.has_run(|run| run.exceeded_limit.is_some()) => WaitKind::OverLimit,
@@ -177,8 +220,13 @@ impl Planner {
         for (index, vertex) in indexes.iter().zip(self.graph.list_vertices(&indexes)) {
             match self.classify_vertex(vertex) {
                 (WaitKind::Building, Some(job)) if job.has_known_duration(&self.estimates) => {
-                    is_advancing |=
-                        job.has_run(|run| run.is_started() && run.times.build_started_at.is_some());
+                    is_advancing |= job.has_run(|run| {
+                        let is_listed = !matches!(run.state, RunState::Unlisted(_));
+                        run.is_started()
+                            && is_listed
+                            && !run.is_overdue
+                            && run.times.build_started_at.is_some()
+                    });
                     path_ms = path_ms.max(job.expected_finish_at?.abs_diff(now) as f32);
                 }
                 (WaitKind::TooFewOperators, _) => return None,

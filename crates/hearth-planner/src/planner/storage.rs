@@ -1,4 +1,4 @@
-//! Which blobs the mirrors hold, which the planner waits for, and which outputs it rebuilds.
+//! Which blobs the mirrors hold, and which the planner waits for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +16,7 @@ pub enum Replication {
     Complete,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Waiter {
     Derivation(DerivationId),
     Job(JobId),
@@ -28,8 +28,8 @@ pub(super) struct Storage {
     awaited_blobs: BTreeMap<(BlobRef, Replication), BTreeSet<Waiter>>,
     /// The awaited blobs that the mirrors have not been asked about.
     pub new_queries: Vec<(BlobRef, Replication)>,
-    /// The jobs that rebuild a lost output, each with its index in the mirrors' list.
-    repair_indexes: HashMap<JobId, usize>,
+    /// What each waiter lacked when it last asked.
+    missing_blobs: HashMap<Waiter, Vec<BlobId>>,
 }
 
 impl Storage {
@@ -41,7 +41,7 @@ impl Storage {
         replication: Replication,
         waiter: Waiter,
     ) -> bool {
-        let mut last_missing = None;
+        let (mut last_missing, mut missing_ids) = (None, Vec::new());
         for key in blobs.into_iter().map(|blob| (blob, replication)) {
             if self.confirmed_blobs.get(&key.0.id) < Some(&replication) {
                 self.awaited_blobs.entry(key).or_insert_with(|| {
@@ -49,11 +49,21 @@ impl Storage {
                     BTreeSet::new()
                 });
                 last_missing = Some(key);
+                missing_ids.push(key.0.id);
             }
         }
+        match missing_ids.is_empty() {
+            true => self.missing_blobs.remove(&waiter),
+            false => self.missing_blobs.insert(waiter, missing_ids),
+        };
         last_missing
             .map(|key| self.awaited_blobs.entry(key).or_default().insert(waiter))
             .is_none()
+    }
+
+    pub(super) fn list_missing_blobs(&self, waiter: Waiter) -> impl Iterator<Item = &BlobId> {
+        let ids = self.missing_blobs.get(&waiter).into_iter().flatten();
+        ids.filter(|id| !self.confirmed_blobs.contains_key(id))
     }
 
     /// Returns the waiters to wake.
@@ -80,32 +90,10 @@ impl Storage {
     pub(super) fn trim(&mut self, max_count: usize, is_alive: impl Fn(&Waiter) -> bool) {
         self.awaited_blobs
             .retain(|_, waiters| waiters.iter().any(&is_alive));
+        self.missing_blobs.retain(|waiter, _| is_alive(waiter));
+        self.missing_blobs.shrink_to_fit();
         if self.confirmed_blobs.len() > max_count {
             self.confirmed_blobs = HashMap::default();
         }
-    }
-
-    pub(super) fn get_repair_index(&self, id: &JobId) -> Option<usize> {
-        self.repair_indexes.get(id).copied()
-    }
-
-    /// Replaces the jobs that rebuild a lost output. Returns the added and the removed ones.
-    pub(super) fn set_repairs(&mut self, ids: &[JobId]) -> BTreeSet<JobId> {
-        let indexes = ids
-            .iter()
-            .enumerate()
-            .rev()
-            .map(|(index, id)| (*id, index))
-            .collect();
-        let previous = std::mem::replace(&mut self.repair_indexes, indexes);
-        let added = ids.iter().filter(|id| !previous.contains_key(id));
-        added
-            .chain(
-                previous
-                    .keys()
-                    .filter(|id| !self.repair_indexes.contains_key(id)),
-            )
-            .copied()
-            .collect()
     }
 }

@@ -4,11 +4,48 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use hearth_api::scheduler::{Build, LocalBuild, Task};
-use hearth_core::{ActionId, ClosureId, ClosureNode, Content, Job, Level};
-use hearth_state::{Action, Event, State, Store, StoreError};
+use hearth_core::{ActionId, ClosureId, ClosureNode, Content, DerivationId, Job, Level, Resources};
+use hearth_state::{Action, DerivationUse, Event, State, Store, StoreError};
 
 use super::Result;
 use crate::protocol::{JobId, Requirements};
+
+/// Which of the declared resource needs a task states. Channels can declare different ones for an action.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Needs {
+    /// Those of every channel, and of the local inputs.
+    Largest,
+    /// Only what every channel that needs the action declares, so that none can stop another's build.
+    /// Exceeded limits show the rest.
+    Smallest,
+}
+
+/// Returns the latest use of each channel.
+pub(super) fn list_latest_uses<'a>(
+    state: &'a State<impl Store>,
+    id: &DerivationId,
+) -> impl Iterator<Item = &'a DerivationUse> {
+    let uses = state.get_uses(id);
+    uses.iter().filter(|usage| {
+        (uses.iter()).all(|other| {
+            other.channel != usage.channel || other.first_sequence <= usage.first_sequence
+        })
+    })
+}
+
+fn combine_resources(left: Resources, right: Resources, needs: Needs) -> Resources {
+    fn select<T: Ord>(left: T, right: T, needs: Needs) -> T {
+        match needs {
+            Needs::Largest => left.max(right),
+            Needs::Smallest => left.min(right),
+        }
+    }
+    Resources {
+        memory_bytes: select(left.memory_bytes, right.memory_bytes, needs),
+        disk_bytes: select(left.disk_bytes, right.disk_bytes, needs),
+        cpu_count: select(left.cpu_count, right.cpu_count, needs),
+    }
+}
 
 /// Caches the parts that most tasks of a release share.
 #[derive(Debug, Default)]
@@ -24,20 +61,32 @@ fn create_missing_error(action: &ActionId) -> StoreError {
     StoreError::Corrupt(format!("a row of action {action} is missing"))
 }
 
-fn create_build(state: &State<impl Store>, id: JobId, action: &Action) -> Result<Build> {
+fn create_build(
+    state: &State<impl Store>,
+    id: JobId,
+    action: &Action,
+    needs: Needs,
+) -> Result<Build> {
     let (origin, spec) = action
         .origin
         .zip(state.get_spec(&id.action)?)
         .ok_or_else(|| create_missing_error(&id.action))?;
-    // A later release may have corrected the resource needs.
-    let derivations = state.list_action_derivations(&id.action);
-    let usage = derivations.iter().find_map(|id| state.get_uses(id).last());
-    let package = state.get_package(&usage.map_or(origin.package, |usage| usage.package))?;
+    let (package, mut declared) = (state.get_package(&origin.package)?, Vec::new());
+    for derivation in state.list_action_derivations(&id.action) {
+        for usage in list_latest_uses(state, &derivation) {
+            declared.push(state.get_package(&usage.package)?.metadata.resources);
+        }
+    }
+    let resources =
+        (declared.into_iter()).reduce(|left, right| combine_resources(left, right, needs));
     Ok(Build {
         recipe: package.recipe.clone(),
         inputs: spec.inputs,
         level: id.level,
-        resources: package.metadata.resources,
+        resources: resources.unwrap_or(match needs {
+            Needs::Largest => package.metadata.resources,
+            Needs::Smallest => Resources::default(),
+        }),
     })
 }
 
@@ -54,10 +103,8 @@ pub(super) fn compute_requirements(task: &Task) -> Requirements {
         .map(|local| &local.build)
         .chain([&task.build])
     {
-        let total = &mut requirements.resources;
-        total.memory_bytes = total.memory_bytes.max(build.resources.memory_bytes);
-        total.disk_bytes = total.disk_bytes.max(build.resources.disk_bytes);
-        total.cpu_count = total.cpu_count.max(build.resources.cpu_count);
+        requirements.resources =
+            combine_resources(requirements.resources, build.resources, Needs::Largest);
         if let Job::Command(command) = &build.recipe.job {
             let profile = command.profile.to_level(build.level);
             if !requirements
@@ -101,7 +148,7 @@ impl TaskFactory {
         let row = (state.get_action(&action)?).ok_or_else(|| create_missing_error(&action))?;
         let id = JobId::new(action, row.get_bound_level().unwrap_or(Level::Base));
         let local = LocalBuild {
-            build: create_build(state, id, &row)?,
+            build: create_build(state, id, &row, Needs::Largest)?,
             bound_outputs: row.bound_outputs,
         };
         let entry = self.local_builds.entry(action);
@@ -127,8 +174,9 @@ impl TaskFactory {
         state: &State<impl Store>,
         id: JobId,
         action: &Action,
+        needs: Needs,
     ) -> Result<Task> {
-        let build = create_build(state, id, action)?;
+        let build = create_build(state, id, action, needs)?;
         let (mut closure, mut local_builds) = (Vec::new(), Vec::new());
         let (mut stack, mut visited_closures, mut visited_actions) =
             (build.inputs.clone(), HashSet::default(), HashSet::default());
@@ -141,7 +189,10 @@ impl TaskFactory {
             if let Content::Local(action) = node.content
                 && visited_actions.insert(action)
             {
-                let (schedule_index, local) = self.get_local_build(state, action)?;
+                let (schedule_index, mut local) = self.get_local_build(state, action)?;
+                if needs == Needs::Smallest {
+                    local.build.resources = Resources::default();
+                }
                 stack.extend(&local.build.inputs);
                 local_builds.push((schedule_index, local));
             }

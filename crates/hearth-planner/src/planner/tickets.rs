@@ -3,13 +3,29 @@
 use hearth_core::OperatorId;
 
 use super::Planner;
-use super::constants::MAX_BACKOFF_MS;
+use super::constants::GRACE_MS;
 use super::fleet::QueueEntry;
 use super::job::{Job, Run, RunState, Stage};
 use super::priority::Priority;
 use super::selection::Quorum;
 use crate::Millis;
 use crate::protocol::{Class, NodeIndex, Order, Ticket};
+
+impl Job {
+    /// A run in progress follows its job between flows. Demotion applies only to new runs.
+    fn classify_run(&self, run: &Run, priority: &Priority) -> Class {
+        let new_class = match run.is_demoted {
+            true => Class::Idle,
+            false => self.choose_run_class(priority),
+        };
+        match self.choose_class(priority) {
+            _ if run.is_reserved => Class::Reserved,
+            Class::Idle => Class::Idle,
+            _ if run.is_active() => run.class.min(new_class),
+            _ => new_class,
+        }
+    }
+}
 
 impl Planner {
     /// Stops the runs that are no longer needed, and queues the new ones.
@@ -22,55 +38,33 @@ impl Planner {
     ) {
         let mut operators = job.extra_operators.clone();
         operators.extend(quorum.members.iter().map(|member| member.0));
+        for &operator in &operators {
+            job.get_or_add_run(operator);
+        }
+        self.reservations.assign_grant(now, job, &operators);
+        // A run that moves to another operator does not start to wait anew.
+        let queue_times = job.runs.iter().filter_map(|run| match run.state {
+            RunState::Queued(entry) if !operators.contains(&run.operator) => Some(entry.queued_at),
+            _ => None,
+        });
+        let queued_at = queue_times.min().unwrap_or(now);
         let is_decided = job.stage == Stage::Decided;
         job.stop_runs(&mut self.fleet, |run| {
             (run.is_queued() || is_decided) && !operators.contains(&run.operator)
         });
-        // A run in progress follows its job between flows. A stall demotes only new runs.
-        let (own_class, run_class) = (job.choose_class(priority), job.choose_run_class(priority));
-        let protected_operator = self.protect_run(now, job, &operators);
-        let was_preempted = job.was_preempted_while_stalled();
-        let get_class = |run: &Run| match own_class {
-            Class::Idle => Class::Idle,
-            _ if Some(run.operator) == protected_operator => Class::Bulk,
-            _ if run.is_active() && !was_preempted => run.class.min(run_class),
-            _ => run_class,
-        };
-        for run in (job.runs.iter_mut()).filter(|run| run.state == RunState::Running) {
-            run.class = get_class(run);
-            run.update_occupant(job.id, job.work_ms, &mut self.fleet);
+        for index in 0..job.runs.len() {
+            if job.runs[index].is_running() {
+                job.runs[index].class = job.classify_run(&job.runs[index], priority);
+                job.update_occupant(&job.runs[index], &mut self.fleet);
+            }
         }
         if priority.output_due_ms.is_some() {
             self.choose_leads(job, quorum);
         }
-        let mut tickets = Vec::new();
-        for operator in operators {
-            let run = job.get_or_add_run(operator);
-            let (class, is_lead) = (get_class(run), run.is_lead);
-            let (class, due_ms) = match priority.output_due_ms.filter(|_| is_lead) {
-                Some(due_ms) if class == Class::Bulk && priority.can_overtake => {
-                    (Class::Urgent, due_ms)
-                }
-                due_ms => (class, due_ms.unwrap_or(priority.due_ms)),
-            };
-            if let Some(requirements) = self.get_requirements(job, operator)
-                && let Some(node) = self.enqueue_run(now, job, operator, class)
-            {
-                let ticket = Ticket {
-                    operator,
-                    class,
-                    rank: match class {
-                        Class::Urgent => priority.latest_start_at,
-                        _ => job.admitted_at,
-                    },
-                    requirements,
-                    work_ms: job.work_ms as Millis,
-                    deadline_ms: due_ms as Millis,
-                    timeout_ms: self.limits.max_lease_ms,
-                };
-                tickets.push((node, ticket));
-            }
-        }
+        let tickets = operators.into_iter();
+        let mut tickets = Vec::from_iter(
+            tickets.filter_map(|id| self.enqueue_run(now, job, id, priority, queued_at)),
+        );
         // Each node gets the task once.
         tickets.sort_by_key(|(node, _)| *node);
         for group in tickets.chunk_by(|left, right| left.0 == right.0) {
@@ -81,44 +75,92 @@ impl Planner {
         }
     }
 
-    /// Returns the node to send a ticket to, unless the run is started or queued as it should be.
+    /// Returns a ticket and its node, unless the run is started or queued as it should be.
     fn enqueue_run(
         &mut self,
         now: Millis,
         job: &mut Job,
         operator: OperatorId,
-        class: Class,
-    ) -> Option<NodeIndex> {
-        let is_paused = now < job.hedging.paused_until;
-        // A run that is very late is sent again, so that no lost report stalls an action.
-        let is_outdated = |entry: &QueueEntry| {
-            class < entry.class
-                || (class == Class::Idle && entry.class != class)
-                || now >= entry.expected_start_at + MAX_BACKOFF_MS
-        };
-        let previous = match job.get_or_add_run(operator).state {
-            RunState::Unassigned if !is_paused => None,
-            RunState::Queued(entry) if is_outdated(&entry) => Some(entry),
+        priority: &Priority,
+        queued_at: Millis,
+    ) -> Option<(NodeIndex, Ticket)> {
+        let run = *job.find_run(operator)?;
+        let is_paused = now < job.hedging.paused_until || job.is_suspended();
+        let previous = match run.state {
+            RunState::Queued(entry) => Some(entry),
+            RunState::Unassigned
+                if now >= job.hedging.retry_at && (run.is_reserved || !is_paused) =>
+            {
+                None
+            }
             _ => return None,
         };
-        let node = self.fleet.get_pool(job.platform, operator)?.node?;
-        let timing = self.estimate_run(now, job, operator, class)?;
-        if let Some(victim) = timing.victim.and_then(|id| self.jobs.reselect_job(id)) {
-            victim.preempted_work_ms += victim.get_or_add_run(operator).times.get_build_ms(now);
-            victim.stop_runs(&mut self.fleet, |run| run.operator == operator);
+        let lead_due_ms = priority.output_due_ms.filter(|_| run.is_lead);
+        let mut class = match job.classify_run(&run, priority) {
+            Class::Bulk if lead_due_ms.is_some() && job.can_overtake => Class::Urgent,
+            class => class,
+        };
+        let requirements = self.get_requirements(job, operator)?;
+        let pool = self.fleet.get_pool(job.platform, operator)?;
+        let (node, queued_at) = (
+            pool.node?,
+            previous.map_or(queued_at, |entry| entry.queued_at),
+        );
+        let release = job.release;
+        let blocker =
+            pool.find_blocking_run(&self.fleet.machines, &requirements, release, queued_at);
+        let mut victim = None;
+        match blocker.filter(|_| class != Class::Idle) {
+            Some((preempt_at, id)) if preempt_at <= now => {
+                (class, victim) = (Class::Reserved, Some(id))
+            }
+            Some((preempt_at, _)) => job.reselect_at = job.reselect_at.min(preempt_at),
+            // The runs ahead of it may become overdue at any time.
+            None if priority.is_small => job.reselect_at = job.reselect_at.min(now + GRACE_MS),
+            None => {}
         }
+        let is_current =
+            |entry: QueueEntry| class == entry.class || (entry.class..Class::Idle).contains(&class);
+        if victim.is_none() && previous.is_some_and(is_current) {
+            return None;
+        }
+        let timing = self.estimate_run(now, job, operator, class)?;
+        if let Some(other) = victim
+            .or(timing.victim)
+            .and_then(|id| self.jobs.reselect_job(id))
+        {
+            other.preempt_run(now, operator, &mut self.fleet);
+        }
+        self.fleet.last_ticket_id += 1;
+        let ticket = Ticket {
+            id: self.fleet.last_ticket_id,
+            operator,
+            class,
+            rank: match class {
+                // It takes the slot that it has freed.
+                Class::Reserved if victim.is_some() => 0,
+                Class::Urgent => priority.latest_start_at,
+                _ => job.admitted_at,
+            },
+            requirements,
+            work_ms: job.work_ms as Millis,
+            deadline_ms: lead_due_ms.unwrap_or(priority.due_ms) as Millis,
+            timeout_ms: self.limits.max_lease_ms,
+        };
         let entry = QueueEntry {
+            ticket_id: ticket.id,
             node,
             platform: job.platform,
             class,
             work_ms: job.work_ms + self.estimates.get_overhead_ms(),
-            queued_at: previous.map_or(now, |entry| entry.queued_at),
+            // It frees no other slot before that one has had time to start it.
+            queued_at: victim.map_or(queued_at, |_| now),
             expected_start_at: now + (timing.wait_ms as Millis).min(self.limits.max_lease_ms),
         };
-        previous.inspect(|previous| self.fleet.count_queue_entry(operator, previous, -1));
-        self.fleet.count_queue_entry(operator, &entry, 1);
+        let protected_ms = job.interval_ms * Millis::from(job.is_protected(&run));
         let run = job.get_or_add_run(operator);
-        (run.class, run.state) = (class, RunState::Queued(entry));
-        Some(node)
+        run.protected_ms = run.protected_ms.max(protected_ms);
+        run.enqueue(&mut self.fleet, entry);
+        Some((node, ticket))
     }
 }

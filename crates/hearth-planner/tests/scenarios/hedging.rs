@@ -16,10 +16,18 @@ fn create_network_with_hanging_builds(operator_count: u32) -> Network {
 
 #[test]
 fn hung_recipes_delay_no_other_release() {
-    for (operator_count, hung_count) in [(3, 1), (5, 1), (5, 4), (5, 12), (8, 3), (16, 6)] {
+    let fleets = [(3, 1), (5, 1), (5, 4), (5, 12), (8, 3), (16, 6)];
+    // The names decide the draws.
+    for (case_index, (operator_count, hung_count)) in
+        fleets.into_iter().cycle().take(12).enumerate()
+    {
         let mut network = create_network_with_hanging_builds(operator_count);
-        let hung_packages =
-            (0..hung_count).map(|index| create_package(&format!("hung-{index}"), &[]));
+        let hung_packages = (0..hung_count).map(|index| {
+            create_package(
+                &format!("hung-{}", case_index / fleets.len() * 100 + index),
+                &[],
+            )
+        });
         network.publish("staging", hung_packages.clone());
         network.advance(600_000);
         for (channel, name) in [
@@ -188,4 +196,46 @@ fn the_estimate_follows_a_known_build() {
     network.publish("stable", [package]);
     network.advance(20_000);
     assert!((39_000..42_000).contains(&network.estimate_remaining_ms().unwrap()));
+}
+
+#[test]
+fn the_estimate_learns_that_changed_recipes_are_slower() {
+    let mut network = Network::new(12, |_, task| {
+        Script::with_build_ms(if task.build.recipe.version == "1" {
+            1_000
+        } else {
+            5_000
+        })
+    });
+    let mut packages =
+        Vec::from_iter((0..300).map(|index| create_package(&format!("program-{index}"), &[])));
+    network.publish("stable", packages.clone());
+    network.wait_until_idle(200_000);
+    for package in &mut packages {
+        std::sync::Arc::make_mut(&mut package.recipe).version = "2".into();
+    }
+    network.publish("stable", packages);
+    let mut finish_times = Vec::new();
+    for _ in 0..10 {
+        network.advance(30_000);
+        finish_times.push((network.now, network.estimate_remaining_ms().unwrap()));
+    }
+    network.wait_until_idle(500_000);
+    for (time, estimate_ms) in finish_times {
+        let ratio = estimate_ms as f64 / (network.now - time) as f64;
+        assert!((0.7..1.3).contains(&ratio), "ratio {ratio} at {time} ms");
+    }
+}
+
+#[test]
+fn there_is_no_estimate_while_no_record_reaches_the_log() {
+    let mut network = Network::new(3, |_, _| Script::with_build_ms(60_000));
+    let mut package = create_package("program", &[]);
+    network.publish("stable", [package.clone()]);
+    network.wait_until_idle(65_000);
+    network.builders[0].reaches_log = false;
+    std::sync::Arc::make_mut(&mut package.recipe).version = "2".into();
+    network.publish("stable", [package]);
+    network.advance(66_000);
+    assert_eq!(network.estimate_remaining_ms(), None);
 }

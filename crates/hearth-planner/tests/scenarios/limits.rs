@@ -1,5 +1,6 @@
 //! Builds that need more than machines have.
 
+use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::Installable;
 
 use crate::network::{Ending, GIB, Network, Script, create_package};
@@ -65,4 +66,31 @@ fn declared_needs_keep_a_build_off_smaller_machines() {
     network.publish("stable", [package]);
     network.wait_for_status("stable", "browser", Installable, 3_000);
     assert_eq!(network.count_started("browser"), 3);
+}
+
+#[test]
+fn repeated_host_errors_show_as_unbuildable_and_are_tried_again() {
+    for (operator_count, broken_count) in [(3, 1), (3, 3), (40, 40)] {
+        let mut network =
+            Network::new(operator_count, move |index, _| match index < broken_count {
+                true => Script::with_ending(Ending::HostError),
+                false => Script::QUICK,
+            });
+        network.publish("stable", [create_package("program", &[])]);
+        network.advance(1_000);
+        assert!(
+            !network
+                .get_reason("stable", "program")
+                .kind
+                .is_unbuildable()
+        );
+        for _ in 0..20 {
+            network.advance(15_000);
+            let reason = network.get_reason("stable", "program");
+            assert_eq!(reason.kind, WaitKind::HostErrors);
+            assert!(reason.text.ends_with("the disk is broken"), "{reason:?}");
+        }
+        network.choose_script = Box::new(|_, _| Script::QUICK);
+        network.wait_for_status("stable", "program", Installable, 32_000);
+    }
 }

@@ -1,10 +1,12 @@
 //! The planner and a dispatcher with scripted builders, in virtual time. `hearth-bench` has the tests
 //! that need generated workloads or several nodes.
 
+mod channels;
 mod disputes;
 mod hedging;
 mod history;
 mod limits;
 mod network;
+mod preemption;
 mod reports;
 mod storage;

@@ -9,6 +9,7 @@ use hearth_core::{
     Package, Platform, Recipe, Record, Resources, SandboxProfile, Seed, SyntheticJob,
     hash_in_domain,
 };
+use hearth_planner::protocol::{Order, Report};
 use hearth_planner::{
     Dispatcher, Estimates, Limits, Millis, Planner, TICK_INTERVAL_MS, WaitReason,
 };
@@ -21,7 +22,10 @@ pub(crate) const GIB: u64 = 1 << 30;
 pub(crate) enum Ending {
     /// Runs of one action with the same number give the same bytes.
     Output(u64),
+    /// Runs of every action give the same bytes.
+    SharedOutput,
     OverLimit,
+    HostError,
     Hang,
 }
 
@@ -64,7 +68,50 @@ struct Run {
 pub(crate) struct Builder {
     pub is_online: bool,
     pub poll: Poll,
+    /// While it is false, the builder lists its finished runs and appends no record.
+    pub reaches_log: bool,
     runs: Vec<Run>,
+}
+
+impl Builder {
+    /// Loses every run, as in a restart.
+    pub(crate) fn drop_runs(&mut self) {
+        self.runs.clear();
+        self.poll.finished_runs.clear();
+    }
+}
+
+/// One direction of the session between the planner and the dispatcher.
+struct Link<T> {
+    delayed_messages: Vec<T>,
+    message_count: u64,
+}
+
+impl<T> Link<T> {
+    fn new() -> Self {
+        Self {
+            delayed_messages: Vec::new(),
+            message_count: 0,
+        }
+    }
+
+    /// With `fault_seed`, a quarter of the messages is lost, and a quarter is overtaken by later ones.
+    fn transmit(&mut self, messages: Vec<T>, fault_seed: Option<u64>) -> Vec<T> {
+        let mut delivered_messages = Vec::new();
+        for message in messages
+            .into_iter()
+            .chain(std::mem::take(&mut self.delayed_messages))
+        {
+            self.message_count += 1;
+            match fault_seed.map(|seed| hash_in_domain("link", &(seed, self.message_count))[0] % 4)
+            {
+                Some(0) => {}
+                Some(1) => self.delayed_messages.push(message),
+                _ => delivered_messages.push(message),
+            }
+        }
+        delivered_messages
+    }
 }
 
 /// Gets the builder's index.
@@ -74,10 +121,17 @@ pub(crate) struct Network {
     pub now: Millis,
     pub log: UnsignedLog,
     pub planner: Planner,
-    dispatcher: Dispatcher,
+    pub dispatcher: Dispatcher,
+    orders: Link<Order>,
+    reports: Link<Report>,
+    /// Makes the session lose and reorder messages.
+    pub fault_seed: Option<u64>,
+    /// While it is true, the planner neither receives a report nor sends an order.
+    pub is_session_cut: bool,
     pub builders: Vec<Builder>,
     pub choose_script: ChooseScript,
     pub stored_blobs: BTreeSet<BlobId>,
+    pub lost_blobs: BTreeSet<BlobId>,
     /// Uploads wait here while it is `Some`.
     pub held_uploads: Option<Vec<BlobId>>,
     /// Every run that started, with its builder's index.
@@ -141,6 +195,7 @@ impl Network {
         .unwrap();
         let create_builder = |_| Builder {
             is_online: true,
+            reaches_log: true,
             poll: create_poll(0),
             runs: Vec::new(),
         };
@@ -149,9 +204,14 @@ impl Network {
             log,
             planner: Planner::default(),
             dispatcher: Dispatcher::new(0, 0),
+            orders: Link::new(),
+            reports: Link::new(),
+            fault_seed: None,
+            is_session_cut: false,
             builders: operators.iter().map(create_builder).collect(),
             choose_script: Box::new(choose_script),
             stored_blobs: BTreeSet::new(),
+            lost_blobs: BTreeSet::new(),
             held_uploads: None,
             started_runs: Vec::new(),
         };
@@ -223,9 +283,10 @@ impl Network {
             .count()
     }
 
-    pub(crate) fn count_running(&self, name: &str) -> usize {
+    pub(crate) fn count_running(&self, prefix: &str) -> usize {
         let runs = self.builders.iter().flat_map(|builder| &builder.runs);
-        runs.filter(|run| get_name(&run.task) == name).count()
+        runs.filter(|run| get_name(&run.task).starts_with(prefix))
+            .count()
     }
 
     #[track_caller]
@@ -245,6 +306,21 @@ impl Network {
             expected,
             "{name} after {timeout_ms} ms"
         );
+    }
+
+    #[track_caller]
+    pub(crate) fn wait_until_idle(&mut self, timeout_ms: Millis) {
+        let deadline = self.now + timeout_ms;
+        while self.planner.count_work(&self.log.state).open_action_count > 0 {
+            assert!(self.now < deadline, "work is open after {timeout_ms} ms");
+            self.advance(TICK_INTERVAL_MS);
+        }
+    }
+
+    /// Removes every blob from the mirrors, which list them as lost until they are stored again.
+    pub(crate) fn lose_blobs(&mut self) {
+        self.lost_blobs.append(&mut self.stored_blobs);
+        self.started_runs.clear();
     }
 
     pub(crate) fn advance(&mut self, duration_ms: Millis) {
@@ -268,12 +344,14 @@ impl Network {
         };
         for run in Vec::from_iter(self.builders[index].runs.extract_if(.., is_finished)) {
             let (action, level) = (run.task.build.compute_action_id(), run.task.build.level);
+            let complete = |nar: &[u8]| {
+                let outputs = BlobRef::from_nar(nar).into();
+                RunResult::Completed(Outcome::Success { outputs })
+            };
             let result = match run.script.ending {
-                Ending::Output(variant) => {
-                    let outputs =
-                        BlobRef::from_nar(&hash_in_domain("output", &(action, variant))).into();
-                    RunResult::Completed(Outcome::Success { outputs })
-                }
+                Ending::Output(variant) => complete(&hash_in_domain("output", &(action, variant))),
+                Ending::SharedOutput => complete(b"shared"),
+                Ending::HostError => RunResult::HostError("the disk is broken".into()),
                 _ => RunResult::LimitExceeded("the build exceeded its memory limit".into()),
             };
             self.builders[index].poll.finished_runs.push(FinishedRun {
@@ -306,6 +384,9 @@ impl Network {
         builder.poll.active_runs = builder.runs.iter().map(describe_run).collect();
         self.dispatcher
             .handle_poll(self.now, key.index, key.operator, &builder.poll);
+        if !builder.reaches_log {
+            return;
+        }
         for run in std::mem::take(&mut builder.poll.finished_runs) {
             if let RunResult::Completed(outcome) = run.result {
                 let blob = outcome.list_blobs()[0].id;
@@ -323,14 +404,26 @@ impl Network {
 
     fn run_planner(&mut self) {
         self.dispatcher.handle_tick(self.now);
-        for report in self.dispatcher.take_reports() {
+        let mut reports = self.dispatcher.take_reports();
+        reports.retain(|_| !self.is_session_cut);
+        for report in self.reports.transmit(reports, self.fault_seed) {
             self.planner
                 .handle_report(self.now, &self.log.state, 0, report)
                 .unwrap();
         }
+        if self.now.is_multiple_of(1_000) {
+            self.lost_blobs
+                .retain(|blob| !self.stored_blobs.contains(blob));
+            let blobs = Vec::from_iter(self.lost_blobs.iter().copied());
+            self.planner
+                .set_lost_outputs(&self.log.state, &blobs)
+                .unwrap();
+        }
         self.planner.handle_tick(self.now, &self.log.state).unwrap();
         let effects = self.planner.flush(self.now, &self.log.state).unwrap();
-        for (_, order) in effects.orders {
+        let orders = effects.orders.into_iter().filter(|_| !self.is_session_cut);
+        let orders = orders.map(|(_, order)| order).collect();
+        for order in self.orders.transmit(orders, self.fault_seed) {
             self.dispatcher.handle_order(self.now, order);
         }
         for (blob, replication) in effects.blob_queries {

@@ -3,7 +3,7 @@
 use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::Installable;
 
-use crate::network::{Network, Script, create_package};
+use crate::network::{Ending, Network, Script, create_package, get_name};
 
 #[test]
 fn an_action_is_scheduled_only_once_its_input_is_stored() {
@@ -48,40 +48,97 @@ fn the_fetch_of_a_large_input_causes_no_hedged_run() {
 }
 
 #[test]
-fn lost_outputs_of_an_old_release_are_rebuilt_once_each_while_new_work_goes_on() {
+fn lost_outputs_of_an_old_release_are_rebuilt_while_new_work_goes_on() {
     let mut network = Network::new(3, |_, _| Script::QUICK);
     let programs = (0..100).map(|index| create_package(&format!("program-{index}"), &["library"]));
     network.publish("stable", programs.chain([create_package("library", &[])]));
     network.advance(100_000);
-    let lost_blobs = std::mem::take(&mut network.stored_blobs);
-    assert_eq!(lost_blobs.len(), 101);
+    network.lose_blobs();
+    assert_eq!(network.lost_blobs.len(), 101);
     (0..200).for_each(|_| network.publish("stable", []));
     network.restart_scheduler();
-    network.started_runs.clear();
-    for second in 0..40 {
-        let blobs = Vec::from_iter(lost_blobs.difference(&network.stored_blobs).copied());
-        network
-            .planner
-            .set_lost_outputs(&network.log.state, &blobs)
-            .unwrap();
-        match second {
-            5 => network.publish("stable", [create_package("fix", &[])]),
-            7 => assert_eq!(
-                (network.get_status("stable", "fix"), blobs.len() > 50),
-                (Installable, true)
-            ),
-            _ => {}
-        }
-        network.advance(1_000);
-    }
-    assert!(network.stored_blobs.is_superset(&lost_blobs));
-    // Each of the three runs of the fix preempts a rebuild.
-    assert_eq!(network.started_runs.len(), 101 + 2 * 3);
-    assert_eq!(
-        network
-            .planner
-            .count_work(&network.log.state)
-            .open_action_count,
-        0
+    network.advance(5_000);
+    network.publish("stable", [create_package("fix", &[])]);
+    network.wait_for_status("stable", "fix", Installable, 2_000);
+    assert!(network.lost_blobs.len() > 50);
+    network.wait_until_idle(80_000);
+    assert_eq!(network.lost_blobs.len(), 0);
+    // Three operators rebuild each output, and each of the three runs of the fix preempts a rebuild.
+    assert!(network.started_runs.len() <= 3 * 101 + 2 * 3);
+}
+
+#[test]
+fn a_lost_output_is_rebuilt_although_another_channel_copies_it() {
+    let mut network = Network::new(3, |_, _| Script::with_ending(Ending::SharedOutput));
+    let library = create_package("library", &[]);
+    network.publish("stable", [library.clone()]);
+    network.wait_until_idle(5_000);
+    network.publish("community", [library, create_package("copy", &["library"])]);
+    network.wait_until_idle(5_000);
+    network.lose_blobs();
+    network.restart_scheduler();
+    network.advance(5_000);
+    assert_eq!(network.lost_blobs.len(), 0);
+}
+
+/// Builds `library` and `tool`, which needs it, and loses both. Then `choose_variant` gets the number
+/// of each further run of `library`, of which variant 0 is the accepted one.
+fn lose_library(operator_count: u32, choose_variant: fn(u64) -> u64) -> Network {
+    let mut network = Network::new(operator_count, |_, _| Script::QUICK);
+    network.publish(
+        "stable",
+        [
+            create_package("library", &[]),
+            create_package("tool", &["library"]),
+        ],
     );
+    network.wait_until_idle(5_000);
+    network.lose_blobs();
+    let mut run_count = 0;
+    network.choose_script = Box::new(move |_, task| match get_name(task) {
+        "library" => {
+            run_count += 1;
+            Script::with_ending(Ending::Output(choose_variant(run_count)))
+        }
+        _ => Script::QUICK,
+    });
+    network
+}
+
+#[test]
+fn an_output_that_seldom_reproduces_is_restored_by_several_operators_at_once() {
+    for operator_count in [3, 20] {
+        let mut network = lose_library(operator_count, |run_count| run_count % 9);
+        network.advance(1_000);
+        assert_eq!(network.count_running("library"), 3);
+        network.advance(9_000);
+        assert_eq!(network.lost_blobs.len(), 0);
+    }
+}
+
+#[test]
+fn an_output_that_does_not_reproduce_is_lost_and_blocks_its_dependents_until_it_returns() {
+    let mut network = lose_library(5, |run_count| run_count);
+    network.advance(1_000);
+    let packages = [
+        ("library", &[][..]),
+        ("tool", &["library"]),
+        ("program", &["tool"]),
+    ];
+    network.publish(
+        "stable",
+        packages.map(|(name, inputs)| create_package(name, inputs)),
+    );
+    network.advance(20_000);
+    let reason = network.get_reason("stable", "program");
+    assert_eq!(reason.kind, WaitKind::LostInput);
+    assert!(reason.text.contains("of library is lost: 1"), "{reason:?}");
+    assert!(reason.text.contains("Change that package's recipe"));
+    let is_lost = |blob| network.planner.get_lost_reason(blob).is_some();
+    assert!(network.lost_blobs.iter().all(is_lost));
+    assert_eq!(network.log.state.list_open_actions().len(), 0);
+    network.advance(3_600_000);
+    assert!((15..50).contains(&network.count_started("library")));
+    network.choose_script = Box::new(|_, _| Script::QUICK);
+    network.wait_for_status("stable", "program", Installable, 3_610_000);
 }

@@ -1,0 +1,198 @@
+//! The minimum share of each flow, in a fleet of any size.
+//!
+//! A job that waits, or whose runs would be preempted again, requests a *reservation*: one run that goes
+//! ahead of every queue and is protected for the job's interval. Its flow earns credit at the rate of
+//! its share and pays in advance, so a hung build holds no more than that share. Requests are served by
+//! self-clocked fair queueing, so a long interval neither starves nor delays the short ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_core::OperatorId;
+
+use super::admission::Flow;
+use super::constants::{MAX_BACKOFF_MS, MIN_SHARE, MIN_SHARE_SLOT_COUNT, REVIEW_INTERVAL_MS};
+use super::fleet::{Fleet, PlatformIndex};
+use super::job::Job;
+use super::job_table::JobTable;
+use super::run::{Run, RunState};
+use crate::Millis;
+use crate::protocol::{Class, JobId};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+enum Status {
+    #[default]
+    Unrequested,
+    Requested,
+    Granted {
+        granted_at: Millis,
+        paid_ms: Millis,
+    },
+}
+
+/// A job's side of its reservations.
+#[derive(Debug, Default)]
+pub(super) struct Reservation {
+    status: Status,
+    flow: Flow,
+    /// Its position among the requests. It is kept while its reservations end in votes, so that the
+    /// job gets a whole quorum before the next one starts.
+    finish_tag: Option<u64>,
+}
+
+impl Reservation {
+    pub(super) fn is_granted(&self) -> bool {
+        matches!(self.status, Status::Granted { .. })
+    }
+}
+
+#[derive(Debug, Default)]
+struct Account {
+    /// The slot time that the flow has used and not yet earned. A negative value is saved for the
+    /// first request. Without a request nothing is saved, beyond a burst of [`MAX_BACKOFF_MS`].
+    debt_ms: f64,
+    virtual_time: u64,
+    requests: BTreeSet<(u64, JobId)>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Reservations(BTreeMap<(PlatformIndex, Flow), Account>);
+
+impl Reservations {
+    fn get_account(&mut self, job: &Job) -> &mut Account {
+        (self.0.entry((job.platform, job.reservation.flow.clone()))).or_default()
+    }
+
+    /// Credits one review interval, and grants the requests that are paid for.
+    pub(super) fn grant_requests(&mut self, now: Millis, fleet: &Fleet, jobs: &mut JobTable) {
+        let platforms = Vec::from_iter(self.0.keys().map(|key| key.0));
+        self.0.retain(|&(platform, _), account| {
+            let flow_count = platforms.iter().filter(|each| **each == platform).count();
+            let slot_count =
+                (MIN_SHARE * fleet.platforms[platform].slot_count).max(MIN_SHARE_SLOT_COUNT);
+            account.debt_ms -=
+                f64::from(slot_count) * REVIEW_INTERVAL_MS as f64 / flow_count as f64;
+            while let Some(&(finish_tag, id)) = account.requests.first() {
+                let paid_ms = jobs
+                    .get_job(&id)
+                    .map_or(0, |job| job.compute_interval_ms(0));
+                if account.debt_ms + paid_ms as f64 > MAX_BACKOFF_MS as f64 {
+                    return true;
+                }
+                account.requests.pop_first();
+                account.debt_ms += paid_ms as f64;
+                account.virtual_time = account.virtual_time.max(finish_tag);
+                if let Some(job) = jobs.reselect_job(id) {
+                    job.reservation.status = Status::Granted {
+                        granted_at: now,
+                        paid_ms,
+                    };
+                }
+            }
+            account.debt_ms > 0.0
+        });
+    }
+
+    /// Makes or withdraws the job's request.
+    pub(super) fn set_request(&mut self, job: &mut Job, is_requested: bool) {
+        let is_same_flow = job.reservation.flow == *job.get_flow();
+        match (job.reservation.status, job.reservation.finish_tag) {
+            (Status::Granted { .. }, _) => return,
+            (Status::Requested, _) if is_requested && is_same_flow => return,
+            (Status::Requested, Some(tag)) => {
+                self.get_account(job).requests.remove(&(tag, job.id));
+            }
+            _ => {}
+        }
+        job.reservation.status = Status::Unrequested;
+        if is_requested {
+            let kept_tag = job.reservation.finish_tag.filter(|_| is_same_flow);
+            job.reservation.flow = job.get_flow().clone();
+            let account = self.get_account(job);
+            let tag = kept_tag.unwrap_or(
+                account
+                    .virtual_time
+                    .saturating_add(job.compute_interval_ms(0)),
+            );
+            account.requests.insert((tag, job.id));
+            (job.reservation.status, job.reservation.finish_tag) = (Status::Requested, Some(tag));
+        }
+    }
+
+    /// Ends the job's reservation, and refunds the time that it did not use.
+    pub(super) fn release_grant(&mut self, now: Millis, job: &mut Job) {
+        let Status::Granted {
+            granted_at,
+            paid_ms,
+        } = job.reservation.status
+        else {
+            return;
+        };
+        let mut used_ms = 0;
+        for run in job.runs.iter_mut().filter(|run| run.is_reserved) {
+            if run.is_queued() {
+                run.protected_ms = 0;
+            } else {
+                used_ms = paid_ms.min(now - granted_at.max(run.times.leased_at));
+            }
+            if !matches!(run.state, RunState::Completed(_) | RunState::Recorded) {
+                job.reservation.finish_tag = None;
+            }
+            (run.is_reserved, run.class) = (false, Class::Idle);
+        }
+        self.get_account(job).debt_ms -= (paid_ms - used_ms) as f64;
+        job.reservation.status = Status::Unrequested;
+    }
+
+    /// Ends a reservation whose run has ended or is no longer protected. Otherwise returns when it does.
+    pub(super) fn expire_grant(&mut self, now: Millis, job: &mut Job) -> Option<Millis> {
+        let run = job
+            .runs
+            .iter()
+            .find(|run| run.is_reserved && !run.is_queued())?;
+        if run.is_running() && now < run.get_protected_until() {
+            return Some(run.get_protected_until());
+        }
+        self.release_grant(now, job);
+        job.reselect_at = 0;
+        None
+    }
+
+    /// Gives a granted reservation to the run of one of `operators`, or else updates the request.
+    pub(super) fn assign_grant(&mut self, now: Millis, job: &mut Job, operators: &[OperatorId]) {
+        let is_selected = |run: &Run| operators.contains(&run.operator);
+        if job.has_run(|run| run.is_reserved && run.is_queued() && !is_selected(run)) {
+            self.release_grant(now, job);
+        }
+        let is_in_need = |run: &&Run| {
+            let is_exposed = !job.is_protected(run) || run.class == Class::Idle;
+            match run.state {
+                RunState::Unassigned => !job.is_protected(run),
+                RunState::Queued(entry) => is_exposed || now >= entry.queued_at + MAX_BACKOFF_MS,
+                RunState::Running => {
+                    run.protected_ms == 0
+                        && now - run.times.leased_at < job.interval_ms
+                        && is_exposed
+                }
+                _ => false,
+            }
+        };
+        let runs = job
+            .runs
+            .iter()
+            .filter(|run| is_selected(run))
+            .filter(is_in_need);
+        let oldest =
+            runs.min_by_key(|run| (!run.is_running(), run.failure_count, run.times.leased_at));
+        match (job.reservation.status, oldest.map(|run| run.operator)) {
+            _ if job.has_run(|run| run.is_reserved) => {}
+            (Status::Granted { paid_ms, .. }, Some(operator)) => {
+                let run = job.get_or_add_run(operator);
+                (run.is_reserved, run.protected_ms) = (true, paid_ms);
+            }
+            (_, operator) => {
+                self.release_grant(now, job);
+                self.set_request(job, operator.is_some());
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Rebuilds the outputs that the mirrors have lost or evicted, and finds those that no rebuild restores.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_core::{BlobId, OperatorId, Outcome};
+
+use super::constants::{
+    GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, MAX_MISMATCH_COUNT, RETRY_INTERVAL_MS,
+};
+use super::fleet::Fleet;
+use super::hedging::double_duration;
+use super::job::Job;
+use super::storage::{Storage, Waiter};
+use crate::Millis;
+use crate::protocol::JobId;
+
+/// The rebuilds of one producer.
+#[derive(Debug, Default)]
+struct Rebuild {
+    /// The index of its first blob in the mirrors' list.
+    index: usize,
+    blobs: Vec<BlobId>,
+    /// The finished runs that gave one of `blobs`, and those that gave none.
+    match_count: u32,
+    mismatch_count: u32,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Restoration {
+    /// The producers of each missing output.
+    producers: BTreeMap<BlobId, Vec<JobId>>,
+    rebuilds: BTreeMap<JobId, Rebuild>,
+    /// Each output that cannot be restored now, with a description of the one that is the cause.
+    lost_outputs: BTreeMap<BlobId, String>,
+}
+
+impl Restoration {
+    /// Replaces the missing outputs, the most urgent first. Returns the added and the removed jobs.
+    pub(super) fn set_outputs(&mut self, outputs: Vec<(BlobId, Vec<JobId>)>) -> BTreeSet<JobId> {
+        let (mut previous, mut changed_ids) = (std::mem::take(&mut self.rebuilds), BTreeSet::new());
+        for (index, (blob, ids)) in outputs.iter().enumerate() {
+            for &id in ids {
+                let rebuild = self.rebuilds.entry(id).or_insert_with(|| {
+                    let kept = previous.remove(&id);
+                    changed_ids.extend(kept.is_none().then_some(id));
+                    Rebuild {
+                        index,
+                        blobs: Vec::new(),
+                        ..kept.unwrap_or_default()
+                    }
+                });
+                rebuild.blobs.push(*blob);
+            }
+        }
+        self.producers = outputs.into_iter().collect();
+        changed_ids.extend(previous.into_keys());
+        changed_ids
+    }
+
+    /// Returns the job's priority among the rebuilds, if it is one.
+    pub(super) fn get_index(&self, id: &JobId) -> Option<usize> {
+        Some(self.rebuilds.get(id)?.index)
+    }
+
+    /// Counts a completed run of `job`. One with other outputs ends, so that another can start.
+    pub(super) fn count_outcome(
+        &mut self,
+        now: Millis,
+        job: &mut Job,
+        operator: OperatorId,
+        outcome: &Outcome,
+        fleet: &mut Fleet,
+    ) {
+        let Some(rebuild) = self.rebuilds.get_mut(&job.id) else {
+            return;
+        };
+        let pause_ms = if (outcome.list_blobs().iter()).any(|blob| rebuild.blobs.contains(&blob.id))
+        {
+            // The upload needs time, and the mirrors may never take it.
+            rebuild.match_count += 1;
+            double_duration(2 * GRACE_MS, rebuild.match_count / HEDGES_PER_DOUBLING)
+        } else {
+            job.get_or_add_run(operator).fail(now, fleet);
+            rebuild.mismatch_count += 1;
+            (rebuild.mismatch_count.checked_sub(MAX_MISMATCH_COUNT)).map_or(0, |count| {
+                double_duration(MAX_BACKOFF_MS, count / HEDGES_PER_DOUBLING)
+            })
+        };
+        job.hedging.retry_at = job
+            .hedging
+            .retry_at
+            .max(now + pause_ms.min(RETRY_INTERVAL_MS));
+    }
+
+    /// Finds the outputs whose producers all fail. A cause reaches one more level of dependents with
+    /// each call. `describe_job` returns a job's package, and why no machine can build it, if none can.
+    pub(super) fn update_lost_outputs(
+        &mut self,
+        storage: &Storage,
+        describe_job: impl Fn(&JobId) -> Option<(String, Option<String>)>,
+    ) {
+        let find_cause = |blob: &BlobId, id: &JobId| {
+            let (package, obstacle) = describe_job(id)?;
+            let obstacle = match self.rebuilds.get(id)?.mismatch_count {
+                count @ MAX_MISMATCH_COUNT.. => Some(format!("{count} rebuilds gave other bytes")),
+                _ => obstacle,
+            };
+            (obstacle.map(|text| format!("output {blob} of {package} is lost: {text}"))).or_else(
+                || {
+                    self.find_lost_input(storage, Waiter::Job(*id))
+                        .map(str::to_owned)
+                },
+            )
+        };
+        let lost_outputs = self.producers.iter().filter_map(|(blob, ids)| {
+            let causes = ids
+                .iter()
+                .map(|id| find_cause(blob, id))
+                .collect::<Option<Vec<_>>>()?;
+            let cause = causes.into_iter().next();
+            Some((
+                *blob,
+                cause.unwrap_or_else(|| format!("output {blob} is lost: no action rebuilds it")),
+            ))
+        });
+        self.lost_outputs = lost_outputs.collect();
+    }
+
+    /// Describes a lost output that `waiter` needs.
+    pub(super) fn find_lost_input(&self, storage: &Storage, waiter: Waiter) -> Option<&str> {
+        (storage.list_missing_blobs(waiter)).find_map(|blob| self.get_cause(blob))
+    }
+
+    pub(super) fn get_cause(&self, blob: &BlobId) -> Option<&str> {
+        self.lost_outputs.get(blob).map(String::as_str)
+    }
+}

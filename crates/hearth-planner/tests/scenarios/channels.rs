@@ -1,0 +1,85 @@
+//! Nothing that one channel publishes stops the actions of another in the same trust domain.
+
+use hearth_core::Package;
+use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
+
+use crate::network::{Ending, GIB, Network, Script, create_package, get_name};
+
+fn create_packages(memory_bytes: u64) -> [Package; 2] {
+    [
+        create_package("library", &[]),
+        create_package("program", &["library"]),
+    ]
+    .map(|mut package| {
+        package.metadata.resources.memory_bytes = memory_bytes;
+        package
+    })
+}
+
+#[test]
+fn a_huge_need_of_another_channel_stops_no_build() {
+    for order in [["stable", "community"], ["community", "stable"]] {
+        let mut network = Network::new(3, |_, _| Script::with_build_ms(30_000));
+        for channel in order {
+            let memory_bytes = if channel == "stable" {
+                GIB
+            } else {
+                100_000 * GIB
+            };
+            network.publish(channel, create_packages(memory_bytes));
+            network.advance(1_000);
+        }
+        network.wait_for_status("stable", "program", Installable, 62_000);
+        assert_eq!(network.started_runs.len(), 6);
+        // Only the first publisher's metadata is known of a finished action.
+        network.lose_blobs();
+        network.advance(65_000);
+        assert_eq!(network.lost_blobs.len(), 0);
+    }
+}
+
+#[test]
+fn a_huge_need_of_another_channel_stops_no_dependent_of_a_local_build() {
+    let mut network = Network::new(5, |index, task| {
+        Script::with_ending(Ending::Output(
+            index as u64 * u64::from(get_name(task) == "library"),
+        ))
+    });
+    network.publish("community", create_packages(100_000 * GIB));
+    network.advance(1_000);
+    network.publish("stable", create_packages(0));
+    network.wait_for_status("stable", "program", NeedsLocalBuild, 15_000);
+}
+
+#[test]
+fn a_small_need_of_another_channel_moves_no_build_to_a_small_machine() {
+    let mut network = Network::new(12, |_, _| Script::QUICK);
+    for builder in &mut network.builders[..3] {
+        builder.poll.capacity.memory_bytes = 64 * GIB;
+    }
+    network.publish("stable", create_packages(32 * GIB));
+    network.publish("community", create_packages(0));
+    network.wait_for_status("stable", "program", Installable, 5_000);
+    assert!(network.started_runs.iter().all(|run| run.0 < 3));
+}
+
+#[test]
+fn a_shared_action_does_not_wait_in_the_backlog_of_another_channel() {
+    let mut network = Network::new(6, |_, _| Script::QUICK);
+    let create_group = |prefix: &'static str, count| {
+        (0..count).map(move |index| create_package(&format!("{prefix}-{index}"), &[]))
+    };
+    network.publish("stable", create_group("shared", 40));
+    let others = create_group("other", 2_000).map(|mut package| {
+        package.metadata.demand = 1_000;
+        package
+    });
+    network.publish("community", create_group("shared", 40).chain(others));
+    network.advance(30_000);
+    for index in 0..40 {
+        assert_eq!(
+            network.get_status("stable", &format!("shared-{index}")),
+            Installable
+        );
+    }
+}

@@ -1,0 +1,116 @@
+//! Every class of work gets a minimum share, and no build restarts without bound.
+
+use hearth_core::Package;
+use hearth_state::PackageStatus::Installable;
+
+use crate::network::{Ending, Network, Script, create_package, get_name};
+
+/// A package's name starts with its kind.
+fn create_network(operator_count: u32) -> Network {
+    Network::new(operator_count, |_, task| {
+        match get_name(task).split('-').next() {
+            Some("hung") => Script::with_ending(Ending::Hang),
+            Some("long") => Script::with_build_ms(10_000),
+            Some("bulk") => Script::with_build_ms(3_000),
+            _ => Script::with_build_ms(100),
+        }
+    })
+}
+
+fn create_packages(prefix: &str, count: usize) -> Vec<Package> {
+    Vec::from_iter((0..count).map(|index| create_package(&format!("{prefix}-{index}"), &[])))
+}
+
+/// Publishes `package_count` quick packages on each of `channels`, and waits for `interval_ms`.
+fn publish_small_releases(
+    network: &mut Network,
+    channels: &[&str],
+    package_count: usize,
+    interval_ms: u64,
+) {
+    for channel in channels {
+        let prefix = format!("quick-{channel}-{}", network.now);
+        network.publish(channel, create_packages(&prefix, package_count));
+    }
+    network.advance(interval_ms);
+}
+
+#[test]
+fn a_superseded_action_gets_its_verdict_beside_small_releases() {
+    for (operator_count, package_count) in [(3, 4), (5, 4), (5, 8), (12, 30)] {
+        let mut network = create_network(operator_count);
+        network.publish("stable", create_packages("long", 1));
+        network.advance(1_000);
+        let action = *network.log.state.list_open_actions().next().unwrap();
+        network.publish("stable", []);
+        while (network.log.state.list_open_actions()).any(|open| *open == action) {
+            assert!(network.now < 100_000, "{operator_count} operators");
+            publish_small_releases(&mut network, &["staging"], package_count, 2_000);
+        }
+        let run_count = network.count_started("long-0");
+        assert!(
+            run_count <= 20,
+            "{run_count} runs on {operator_count} operators"
+        );
+    }
+}
+
+#[test]
+fn a_superseded_action_gets_its_verdict_in_a_saturated_fleet() {
+    for operator_count in [3, 20] {
+        let mut network = create_network(operator_count);
+        network.publish("stable", create_packages("long", 1));
+        network.advance(1_000);
+        let action = *network.log.state.list_open_actions().next().unwrap();
+        network.publish("stable", create_packages("bulk", 1_000));
+        network.advance(120_000);
+        assert!((network.log.state.list_open_actions()).all(|open| *open != action));
+    }
+}
+
+fn count_installable(network: &Network, prefix: &str, count: usize) -> usize {
+    let statuses =
+        (0..count).map(|index| network.get_status("stable", &format!("{prefix}-{index}")));
+    statuses.filter(|status| *status == Installable).count()
+}
+
+fn count_rebuilt_packages(
+    operator_count: u32,
+    channels: &[&str],
+    package_count: usize,
+    interval_ms: u64,
+) -> usize {
+    let mut network = create_network(operator_count);
+    network.publish("stable", create_packages("bulk", 200));
+    while network.now < 124_000 {
+        publish_small_releases(&mut network, channels, package_count, interval_ms);
+    }
+    count_installable(&network, "bulk", 200)
+}
+
+#[test]
+fn a_rebuild_on_one_slot_builders_goes_on_beside_small_releases() {
+    for operator_count in [3, 5] {
+        let undisturbed_count = count_rebuilt_packages(operator_count, &[], 0, 2_000);
+        let light_count = count_rebuilt_packages(operator_count, &["staging"], 2, 2_000);
+        let flood_count = count_rebuilt_packages(operator_count, &["staging", "community"], 8, 500);
+        assert!(
+            3 * light_count >= 2 * undisturbed_count && 3 * flood_count >= undisturbed_count,
+            "{undisturbed_count}, {light_count} and {flood_count} packages on {operator_count} operators"
+        );
+    }
+}
+
+#[test]
+fn hung_builds_hold_no_more_than_their_share_of_an_indispensable_slot() {
+    for hung_count in [1, 6] {
+        let mut network = create_network(3);
+        network.publish("staging", create_packages("hung", hung_count));
+        network.advance(60_000);
+        network.publish("stable", create_packages("long", 100));
+        network.advance(2_400_000);
+        assert_eq!(count_installable(&network, "long", 100), 100);
+        // They have kept their share too.
+        assert!(network.count_started("hung-0") > 3);
+    }
+}
