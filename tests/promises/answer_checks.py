@@ -15,7 +15,7 @@ from network import Network
 
 ACCEPTANCES = ("accepted", "installable", "needs_local_build", "built_locally", "unchanged")
 # No package of the test fails, so `failed` and `inconclusive` are never true.
-REFUSALS = ("pending", "waiting", "building", "disputed", "blocked", "refused")
+REFUSALS = ("pending", "waiting", "building", "disputed", "blocked", "abandoned", "refused")
 
 
 def is_answer_true(answer: Answer, log: FinalLog, sequence: int, min_size: int, max_size: int) -> bool:
@@ -35,10 +35,11 @@ def is_answer_true(answer: Answer, log: FinalLog, sequence: int, min_size: int, 
         return answer.status != "error" and (answer.status == "variants") == (variant_count > 1)
     if answer.status in ACCEPTANCES:
         return log.is_package_bound(*release, answer.package, max_size)
-    if answer.origin == "status --wait":
-        is_superseded = sequence < log.find_latest_sequence(answer.channel, max_size)
-        if answer.exit_status == 0 or not is_superseded:
-            return False
+    is_superseded = sequence < log.find_latest_sequence(answer.channel, max_size)
+    if answer.origin == "status --wait" and (answer.exit_status == 0 or not is_superseded):
+        return False
+    if answer.status == "abandoned" and not is_superseded:
+        return False
     return answer.status in REFUSALS and not log.is_package_bound(*release, answer.package, min_size)
 
 
@@ -98,11 +99,11 @@ def check_release_counts(network: Network, log: FinalLog) -> Iterator[str]:
             "needs_local_build_count" if local_names & list_closure(packages, [name]) else "installable_count"
             for name in contents
         )
-        expected.update(
-            package_count=len(packages),
-            building_count=len(actions) - len(contents),
-            waiting_count=len(packages) - len(actions),
-        )
+        expected.update(package_count=len(packages))
+        if sequence < log.find_latest_sequence(channel, size):
+            expected.update(abandoned_count=len(packages) - len(contents))
+        else:
+            expected.update(building_count=len(actions) - len(contents), waiting_count=len(packages) - len(actions))
         _, output = network.run_command(
             "status", "--channel", channel, "--release", sequence, "--trust-file", network.trust_file
         )
