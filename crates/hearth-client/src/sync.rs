@@ -66,9 +66,21 @@ impl Client {
             .unwrap_or_default();
         let locked = platforms.entry(Platform::get_host()).or_default();
         if mode == LockMode::Require && !locked.keys().eq(&file.packages) {
-            let message =
-                "it does not list the packages and the channel of hearth.toml for this platform";
-            return Err(create_lock_error(message, "run `hearth sync` without --locked").into());
+            let missing_name = file.packages.iter().find(|name| !locked.contains_key(name));
+            let extra_name = locked.keys().find(|name| !file.packages.contains(name));
+            let message = match (&old_lock, missing_name, extra_name) {
+                (None, ..) => "no such file".to_owned(),
+                (Some(lock), ..) if lock.channel != *channel => format!(
+                    "it is for channel {}, and hearth.toml names {channel}",
+                    lock.channel
+                ),
+                (_, Some(name), _) => format!("it lacks {name} for {}", Platform::get_host()),
+                (_, _, name) => format!(
+                    "it lists {}, and hearth.toml does not",
+                    name.expect("the sets of names differ")
+                ),
+            };
+            return Err(create_lock_error(&message, "run `hearth sync` without --locked").into());
         }
         locked.retain(|name, _| file.packages.contains(name));
 

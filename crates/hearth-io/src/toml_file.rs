@@ -1,5 +1,6 @@
 //! Loads the TOML files that users write, with `file:line:column` diagnostics.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -103,10 +104,27 @@ impl TomlFile {
                 Some(character) if character.is_whitespace() && !character.is_ascii() => {
                     format!("replace U+{:04X} with an ASCII space", u32::from(character))
                 }
+                _ if self.text.trim_start().starts_with("```") => {
+                    "remove the ``` lines around the text".to_owned()
+                }
                 _ => derive_hint(message),
             };
             self.create_diagnostic(span, message).with_hint(hint)
         })
+    }
+
+    /// Fails if a top-level key has a blank string, as an unset variable in a template leaves.
+    pub fn check_blank_values(&self) -> Result<(), Diagnostic> {
+        let table: BTreeMap<toml::Spanned<String>, toml::Value> = self.parse()?;
+        match table
+            .iter()
+            .find(|(_, value)| value.as_str().is_some_and(|text| text.trim().is_empty()))
+        {
+            Some((key, _)) => Err(self
+                .create_diagnostic(key.span(), format!("`{key}` is empty"))
+                .with_hint("give it a value, or remove the line")),
+            None => Ok(()),
+        }
     }
 
     /// Creates a diagnostic at the byte range `span` of [`Self::text`].
@@ -146,6 +164,18 @@ fn derive_hint(message: &str) -> String {
             format!("add `{name} = ...` to this table")
         }
         _ if message.starts_with("duplicate key") => "define each key and table once".to_owned(),
+        _ if message.starts_with("carriage return") => {
+            "save the file with LF or CRLF line endings".to_owned()
+        }
+        _ if message.starts_with("invalid type: string") => {
+            "remove the quotes from a number or a boolean, and put a list in [brackets]".to_owned()
+        }
+        _ if message.starts_with("invalid type") => {
+            "write a value of the expected type; strings need quotes".to_owned()
+        }
+        _ if message.starts_with("invalid ") && message.contains(": expected ") => {
+            "correct the value".to_owned()
+        }
         _ => "check the value and the TOML syntax at this position; strings need quotes".to_owned(),
     }
 }
@@ -166,4 +196,35 @@ pub fn find_closest_name<'a>(
         .filter(|(distance, _)| *distance <= max_distance)
         .min()
         .map(|(_, candidate)| candidate)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hints_name_the_cause_of_a_badly_saved_file() {
+        for (text, expected) in [
+            ("count = '4'", "remove the quotes"),
+            ("count = 4\rother = 5", "line endings"),
+            ("```toml\ncount = 4\n```", "remove the ```"),
+        ] {
+            let error = TomlFile::new(Path::new("a.toml"), text)
+                .parse::<BTreeMap<String, u32>>()
+                .unwrap_err();
+            assert!(error.hint.as_ref().unwrap().contains(expected), "{error:?}");
+        }
+    }
+
+    #[test]
+    fn blank_value_is_reported_at_its_key() {
+        let file = TomlFile::new(
+            Path::new("a.toml"),
+            "count = 4\nurl = ' '\n[limits]\nsize = 1",
+        );
+        assert_eq!(
+            file.check_blank_values().unwrap_err().to_string(),
+            "a.toml:2:1: `url` is empty"
+        );
+    }
 }

@@ -23,7 +23,7 @@ impl TryFrom<toml::Value> for Size {
                 if text.parse::<f64>().is_ok_and(|number| number > 0.0) =>
             {
                 Err(format!(
-                    "the size {text} has no unit: write \"{text} GiB\" or \"{text} MiB\""
+                    "invalid size {text}, which has no unit: expected a value such as \"{text} GiB\""
                 ))
             }
             Ok(ByteSize(byte_count)) => Ok(Self(byte_count)),
@@ -50,12 +50,12 @@ impl TryFrom<String> for OutputPath {
             || path.starts_with('$')
         {
             return Err(format!(
-                "the output path {path:?} is not expanded: name each file or directory, relative to $out"
+                "invalid output path {path:?}, which is not expanded: expected one file or directory, relative to $out"
             ));
         }
         if path.contains('\\') || path.trim() != path {
             return Err(format!(
-                "the output path {path:?} has a backslash, or white space at one end"
+                "invalid output path {path:?}: expected no backslash, and no white space at either end"
             ));
         }
         Ok(Self(path))

@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hearth_io::{CancellationToken, load_toml};
+use hearth_io::{CancellationToken, TomlFile};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 
@@ -65,7 +65,9 @@ async fn run_node<C: DeserializeOwned>(
     shutdown: CancellationToken,
     run_role: impl AsyncFnOnce(C, CancellationToken) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let config = load_toml(config_path)?;
+    let file = TomlFile::read(config_path)?;
+    file.check_blank_values()?;
+    let config = file.parse()?;
     std::env::set_current_dir(std::path::absolute(config_path)?.with_file_name(""))?;
     cancel_on_signal(&shutdown)?;
     run_role(config, shutdown).await

@@ -21,6 +21,8 @@ fn normalize_transcript(text: &str) -> String {
         Some(("1" | "2" | "3", _)) if line.contains("operator-") => "[DRAW STEP]\n".to_owned(),
         Some(("-" | "+" | "bytes", _)) => "[BYTE RANGE]\n".to_owned(),
         _ if line.starts_with("The best score is") => "[BEST SCORE]\n".to_owned(),
+        // The draw decides which operators ran before the dispute was proved.
+        Some(("---" | "+++", _)) => format!("{}\n", line.trim_end_matches(" (serial)")),
         _ => format!("{line}\n"),
     };
     text.lines().map(normalize_line).collect()
