@@ -15,7 +15,7 @@ use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hearth_io::RequestError;
-use hearth_io::wire::{check_status, read_body};
+use hearth_io::wire::{check_status, fetch_bytes, read_body_with_progress};
 use parking_lot::{Mutex, RwLock};
 use reqwest::{RequestBuilder, StatusCode};
 use tokio::time::{Instant, sleep_until};
@@ -31,6 +31,8 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first timeout of an append that the leader may be committing. It exceeds the time that the
 /// leader takes to answer or to give up, so that a slow leader is not sent the same entries again.
 const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(12);
+/// A response that arrives at this rate neither times out nor is requested from another replica.
+const MIN_DOWNLOAD_BYTES_PER_SECOND: f64 = 25e3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How a proxy says that it cannot reach the replica.
 const GATEWAY_STATUSES: [StatusCode; 2] = [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT];
@@ -108,6 +110,7 @@ impl ReplicaSet {
             is_append,
         } = options;
         let (ids, urls): (Vec<u64>, Vec<String>) = self.endpoints.read().iter().cloned().unzip();
+        let (received_bytes, mut checked_bytes) = (&AtomicUsize::new(0), 0);
         let (deadline, mut attempts, mut busy_indexes) = (
             Instant::now() + timeout + upload_time,
             FuturesUnordered::new(),
@@ -143,8 +146,12 @@ impl ReplicaSet {
                     false => FIRST_ATTEMPT_TIMEOUT,
                 };
                 let attempt_timeout = (first_timeout * (1 << timeout_count.min(4))).min(timeout);
-                let request = request.timeout(attempt_timeout + wait + upload_time);
-                attempts.push(async move { (index, is_hinted, send_once(request).await) });
+                let attempt = send_once(
+                    request,
+                    attempt_timeout + wait + upload_time,
+                    received_bytes,
+                );
+                attempts.push(async move { (index, is_hinted, attempt.await) });
                 busy_indexes.insert(index);
                 if !is_hinted {
                     next_index = index + 1;
@@ -154,7 +161,13 @@ impl ReplicaSet {
             }
             let (index, is_hinted, (leader_id, result)) = tokio::select! {
                 Some(finished) = attempts.next() => finished,
-                () = sleep_until(next_time), if selected.is_some() => continue,
+                () = sleep_until(next_time), if selected.is_some() => {
+                    let earlier_bytes = std::mem::replace(&mut checked_bytes, received_bytes.load(Relaxed));
+                    if compute_download_time(checked_bytes - earlier_bytes) >= HEDGE_DELAY {
+                        next_time = Instant::now() + HEDGE_DELAY;
+                    }
+                    continue;
+                }
                 unreachable_id = &mut probe, if !probe.is_terminated() => {
                     if let Some(id) = unreachable_id {
                         self.mark_unreachable(id);
@@ -183,7 +196,7 @@ impl ReplicaSet {
                 Err(error) => error,
             };
             match &source {
-                RequestError::Transport(error) if error.is_timeout() => {
+                RequestError::TimedOut(_) => {
                     timeout_count += 1;
                     self.silent_until
                         .lock()
@@ -236,7 +249,10 @@ impl ReplicaSet {
 /// Returns `id` unless the replica answers a request that waits in none of its queues.
 async fn probe_replica(http: &reqwest::Client, id: u64, url: &str) -> Option<u64> {
     let request = http.get([url, STATUS_PATH].concat()).timeout(PROBE_TIMEOUT);
-    send_once(request).await.1.is_err().then_some(id)
+    fetch_bytes(request, MAX_BODY_BYTES)
+        .await
+        .is_err()
+        .then_some(id)
 }
 
 /// Backs off after each round of failures.
@@ -250,14 +266,44 @@ fn compute_retry_delay(failure_count: usize, replica_count: usize) -> Duration {
         .mul_f64(rand::random_range(0.5..1.0))
 }
 
-/// Returns the leader that the replica names, if any, and the response body.
-async fn send_once(request: RequestBuilder) -> (Option<u64>, Result<Bytes, RequestError>) {
-    let response = match request.send().await {
-        Ok(response) => response,
-        Err(error) => return (None, Err(error.into())),
+fn compute_download_time(byte_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / MIN_DOWNLOAD_BYTES_PER_SECOND)
+}
+
+/// Returns the leader that the replica names, if any, and the response body. Each byte of that body
+/// is added to `received_bytes`, and postpones the timeout, by at most `timeout` from its arrival.
+async fn send_once(
+    request: RequestBuilder,
+    timeout: Duration,
+    received_bytes: &AtomicUsize,
+) -> (Option<u64>, Result<Bytes, RequestError>) {
+    let (deadline, mut leader_id) = (Mutex::new(Instant::now() + timeout), None);
+    let count_chunk = |length| {
+        received_bytes.fetch_add(length, Relaxed);
+        let mut deadline = deadline.lock();
+        *deadline = (*deadline + compute_download_time(length)).min(Instant::now() + timeout);
     };
-    let leader_id =
-        (response.headers().get(LEADER_HEADER)).and_then(|value| value.to_str().ok()?.parse().ok());
-    let body = async { read_body(check_status(response).await?, 2 * MAX_BODY_BYTES).await };
-    (leader_id, body.await)
+    let receive_body = async {
+        let response = request.send().await?;
+        leader_id = (response.headers().get(LEADER_HEADER))
+            .and_then(|value| value.to_str().ok()?.parse().ok());
+        read_body_with_progress(
+            check_status(response).await?,
+            2 * MAX_BODY_BYTES,
+            count_chunk,
+        )
+        .await
+    };
+    let wait_for_deadline = async {
+        let get_deadline = || *deadline.lock();
+        while Instant::now() < get_deadline() {
+            sleep_until(get_deadline()).await;
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        result = receive_body => result,
+        () = wait_for_deadline => Err(RequestError::TimedOut(timeout)),
+    };
+    (leader_id, result)
 }

@@ -41,8 +41,6 @@ impl EvidenceService {
     /// Follows the log until `shutdown`. Failures are logged and retried; meanwhile the routes
     /// serve the last head.
     pub async fn follow_log(self, log: LogClient, shutdown: CancellationToken) {
-        // A call that outlasts this only waits for entries that do not exist yet.
-        let log = log.with_timeout(POLL_WAIT);
         let service = self.0.clone();
         // A detached thread, so that a shutdown does not wait for the check.
         std::thread::spawn(move || {
@@ -136,10 +134,14 @@ impl EvidenceService {
         // The first checkpoint is read linearizably, so it covers all that preceded the start.
         let next_size =
             (self.0.has_caught_up.load(Relaxed)).then(|| size.max(self.get_served_size() + 1));
-        let note = match log.fetch_checkpoint(next_size, POLL_WAIT).await {
+        // A poll that outlasts this mostly waits for entries that do not exist yet. Every other
+        // request keeps the whole timeout, so that a slow replica delays the mirror and does not stop it.
+        let brief_log = log.clone().with_timeout(POLL_WAIT);
+        let note = match brief_log.fetch_checkpoint(next_size, POLL_WAIT).await {
             // An idle log is cosigned again, and clients judge a mirror by that time.
-            Err(LogError::Unavailable { .. }) if next_size.is_some() => {
-                log.fetch_checkpoint(Some(size), Duration::ZERO).await?
+            Err(LogError::Unavailable { .. }) => {
+                log.fetch_checkpoint(next_size.map(|_| size), Duration::ZERO)
+                    .await?
             }
             result => result?,
         };

@@ -109,6 +109,9 @@ pub enum RequestError {
     Transport(#[from] reqwest::Error),
     #[error(transparent)]
     Status(#[from] HttpError),
+    /// The server may or may not have processed the request.
+    #[error("no complete response within {0:.1?}")]
+    TimedOut(std::time::Duration),
     #[error("response exceeds the limit of {max_bytes} bytes")]
     TooLarge { max_bytes: usize },
     #[error("malformed response body")]
@@ -126,8 +129,17 @@ impl RequestError {
 
 /// Reads the body of `response`, stopping as soon as it exceeds `max_bytes`.
 pub async fn read_body(
+    response: reqwest::Response,
+    max_bytes: usize,
+) -> Result<Bytes, RequestError> {
+    read_body_with_progress(response, max_bytes, |_| {}).await
+}
+
+/// [`read_body`], which passes the length of each chunk to `on_chunk`.
+pub async fn read_body_with_progress(
     mut response: reqwest::Response,
     max_bytes: usize,
+    mut on_chunk: impl FnMut(usize),
 ) -> Result<Bytes, RequestError> {
     let declared_bytes = response.content_length().unwrap_or(0);
     if declared_bytes > max_bytes as u64 {
@@ -138,6 +150,7 @@ pub async fn read_body(
         if body.len() + chunk.len() > max_bytes {
             return Err(RequestError::TooLarge { max_bytes });
         }
+        on_chunk(chunk.len());
         body.extend_from_slice(&chunk);
     }
     Ok(body.into())

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use futures::StreamExt;
 use hearth_api::log::{AppendResult, LEADER_HEADER, STATUS_PATH};
 use hearth_api::{LogClient, LogError, UrlOverrides};
 use hearth_io::{Borsh, CancellationToken, ClientOptions, Listener, build_client};
@@ -17,8 +18,14 @@ enum Script {
     Silent,
     Unavailable,
     Overloaded,
-    Follow { leader_id: u64 },
-    Lead { delay: Duration },
+    /// Sends 1 MiB within 1.6 s.
+    SlowLink,
+    Follow {
+        leader_id: u64,
+    },
+    Lead {
+        delay: Duration,
+    },
 }
 
 /// Returns a client and each replica's count of requests other than probes.
@@ -31,6 +38,13 @@ fn start_replicas(scripts: &[Script]) -> (LogClient, Vec<Arc<AtomicUsize>>) {
             match script {
                 Script::Unavailable => StatusCode::SERVICE_UNAVAILABLE.into_response(),
                 Script::Overloaded => StatusCode::TOO_MANY_REQUESTS.into_response(),
+                Script::SlowLink => {
+                    let chunks = futures::stream::iter(0..64).then(async |_| {
+                        tokio::time::sleep(Duration::from_millis(25)).await;
+                        std::io::Result::Ok(vec![0u8; 16 << 10])
+                    });
+                    axum::body::Body::from_stream(chunks).into_response()
+                }
                 Script::Silent => std::future::pending().await,
                 Script::Follow { leader_id } => (
                     StatusCode::MISDIRECTED_REQUEST,
@@ -126,6 +140,24 @@ async fn a_follower_forwards_the_appends_of_a_client_that_cannot_reach_the_leade
         cluster.wait_for_verdict(0, action, "accepted").await;
     }
     cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_response_that_keeps_arriving_outlasts_the_timeout() {
+    let log = start_replicas(&[Script::SlowLink])
+        .0
+        .with_timeout(Duration::from_secs(1));
+    assert_eq!(log.get("/", Duration::ZERO).await.unwrap().len(), 1 << 20);
+}
+
+#[tokio::test]
+async fn a_response_that_keeps_arriving_is_requested_once() {
+    let (log, counts) = start_replicas(&[Script::SlowLink; 3]);
+    log.get("/", Duration::ZERO).await.unwrap();
+    assert_eq!(
+        counts.iter().map(|count| count.load(SeqCst)).sum::<usize>(),
+        1
+    );
 }
 
 #[tokio::test]
