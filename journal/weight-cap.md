@@ -1,5 +1,7 @@
 # Choosing the weight cap
 
+The [odds rule](odds-rule.md) replaced this choice in format version 3.
+
 ## Problem
 
 An operator's draw weight is its capacity, capped. Equal weights give the lowest threshold but load
@@ -39,6 +41,6 @@ capacities overstated the throughput, because an operator votes once for each ac
 | That throughput over the square root of the threshold | The same |
 | That throughput over the threshold to the power 1.5 | At most 12 for exponents up to 2. Up to a twentieth of the operators, however large, never raise the threshold. |
 
-`choose_weights` uses the last. The exponent exceeds 1 because the scheduler uses much of the capacity above the cap by
+`choose_weights` used the last. The exponent exceeds 1 because the scheduler uses much of the capacity above the cap by
 skipping. Simulated `deep` took the same time at thresholds 9 and 10 and 6 to 12 s longer at 11, with 11.7, 12.5 and 13.4
 builds for each action.
