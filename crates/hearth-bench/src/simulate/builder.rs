@@ -4,8 +4,8 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use hearth_api::scheduler::{
-    ActiveRun, Assignment, Build, FinishedRun, LeaseId, POLL_WAIT_MS, Poll, PollResponse, RunPhase,
-    RunResult, Task,
+    ActiveRun, Assignment, Build, FinishedRun, LeaseId, MAX_FINISHED_RUN_COUNT, POLL_WAIT_MS, Poll,
+    PollResponse, RunPhase, RunResult, Task,
 };
 use hearth_core::{
     ActionId, BlobId, BlobRef, KeyIndex, NondeterminismCause, OperatorId, Outcome, Outputs,
@@ -25,6 +25,18 @@ use crate::workload::{Behaviour, Machine, strip_rename_suffix};
 /// How long the real builder waits for the answer to a poll.
 pub(super) const POLL_TIMEOUT_MS: Millis = POLL_WAIT_MS + 2_000;
 const FINISHED_LEASE_COUNT: usize = 16;
+
+/// Each pending record and upload of a run holds a clone.
+pub(super) type Publication = Arc<()>;
+
+/// A run that polls list although it has freed its slot.
+#[derive(Debug)]
+struct EndedRun {
+    run: FinishedRun,
+    publication: Publication,
+    /// The sequence of the last poll before the run ended.
+    last_sequence: u64,
+}
 
 #[derive(Debug)]
 pub(super) struct Run {
@@ -52,7 +64,8 @@ pub(super) struct Builder {
     pub node: NodeIndex,
     sequence: u64,
     pub runs: Vec<Run>,
-    unreported_runs: Vec<(u64, FinishedRun)>,
+    answered_sequence: u64,
+    ended_runs: Vec<EndedRun>,
     finished_leases: VecDeque<LeaseId>,
     pub cache: InputCache,
     /// When the machine's copy of each local input is ready.
@@ -85,7 +98,8 @@ impl Builder {
             node,
             sequence: 0,
             runs: Vec::new(),
-            unreported_runs: Vec::new(),
+            answered_sequence: 0,
+            ended_runs: Vec::new(),
             finished_leases: VecDeque::new(),
             cache: InputCache::default(),
             local_copies: HashMap::new(),
@@ -102,22 +116,25 @@ impl Builder {
     }
 
     /// `run` is already removed from the active ones.
-    fn report_run(&mut self, now: Millis, run: &Run, result: RunResult) {
+    fn report_run(&mut self, now: Millis, run: &Run, result: RunResult) -> Publication {
         let Run { lease, action, .. } = *run;
         self.cache
             .retain_downloads(self.runs.iter().map(|run| &run.fetch));
         self.finished_leases.truncate(FINISHED_LEASE_COUNT);
         self.finished_leases.push_front(lease);
-        self.unreported_runs.push((
-            self.sequence + 1,
-            FinishedRun {
+        let publication = Publication::default();
+        self.ended_runs.push(EndedRun {
+            run: FinishedRun {
                 lease,
                 action,
                 level: run.task.build.level,
                 build_ms: now.saturating_sub(run.build_starts_at),
                 result,
             },
-        ));
+            publication: publication.clone(),
+            last_sequence: self.sequence,
+        });
+        publication
     }
 }
 
@@ -177,7 +194,7 @@ impl World<'_> {
         }
         builder.runs.clear();
         builder.cache.retain_downloads(std::iter::empty());
-        builder.unreported_runs.clear();
+        builder.ended_runs.clear();
         builder.sequence += 1;
         let (node, sequence) = (builder.node, builder.sequence);
         let event = Event::Disconnect {
@@ -191,6 +208,10 @@ impl World<'_> {
     fn send_poll(&mut self, key: KeyIndex) {
         let (builder, now) = (&mut self.builders[key.0 as usize], self.now);
         builder.sequence += 1;
+        builder.ended_runs.retain(|ended| {
+            ended.last_sequence >= builder.answered_sequence
+                || Arc::strong_count(&ended.publication) > 1
+        });
         let describe_run = |run: &Run| ActiveRun {
             lease: run.lease,
             action: run.action,
@@ -208,13 +229,9 @@ impl World<'_> {
             profiles: Vec::new(),
             slot_count: builder.slot_count,
             capacity: builder.capacity,
-            is_accepting_runs: true,
+            is_accepting_runs: builder.ended_runs.len() < MAX_FINISHED_RUN_COUNT / 2,
             active_runs: builder.runs.iter().map(describe_run).collect(),
-            finished_runs: builder
-                .unreported_runs
-                .iter()
-                .map(|(_, run)| run.clone())
-                .collect(),
+            finished_runs: Vec::from_iter(builder.ended_runs.iter().map(|ended| ended.run.clone())),
         });
         let node = builder.node;
         self.reserve_message(key, Direction::Upload, &poll);
@@ -250,9 +267,7 @@ impl World<'_> {
         if !builder.is_online || builder.node != node {
             return;
         }
-        builder
-            .unreported_runs
-            .retain(|(first_sequence, _)| *first_sequence > sequence);
+        builder.answered_sequence = sequence.max(builder.answered_sequence);
         let mut needs_poll = sequence == builder.sequence;
         for lease in response.cancelled_leases {
             if let Some(index) = builder.runs.iter().position(|run| run.lease == lease) {
@@ -424,7 +439,8 @@ impl World<'_> {
         let result = (outcomes.first().cloned().map(RunResult::Completed))
             .or(missing_input.map(RunResult::InputUnavailable));
         let builder = &mut self.builders[key.0 as usize];
-        builder.report_run(self.now, &run, result.unwrap_or(RunResult::Cancelled));
+        let publication =
+            builder.report_run(self.now, &run, result.unwrap_or(RunResult::Cancelled));
         for blob in outcomes.iter().flat_map(Outcome::list_blobs) {
             builder.cache.insert_blob(blob);
         }
@@ -433,9 +449,12 @@ impl World<'_> {
             let record = Record::new(run.action, run.task.build.level, outcome);
             if matches!(run.script, RunScript::Withhold(_)) {
                 let delay_ms = outage_ms + 2 * self.options.network_latency_ms;
-                self.append(delay_ms, Event::AppendRecord(key, Box::new(record)));
+                self.append(
+                    delay_ms,
+                    Event::AppendRecord(key, Box::new(record), publication.clone()),
+                );
             } else {
-                self.start_upload(key, record);
+                self.start_upload(key, record, publication.clone());
             }
         }
         self.send_poll(key);

@@ -7,7 +7,7 @@ use hearth_core::{BlobId, BlobRef, KeyIndex, Record};
 use hearth_planner::protocol::NodeIndex;
 use hearth_planner::{Millis, Replication};
 
-use super::builder::truncate_id;
+use super::builder::{Publication, truncate_id};
 use super::network::Endpoint;
 use super::transfer::CHUNK_BYTES;
 use super::world::{Event, World};
@@ -39,6 +39,7 @@ pub(super) struct Upload {
     key: KeyIndex,
     /// A restart of the builder ends the upload.
     start_count: u32,
+    publication: Publication,
     /// Uploaded from last to first.
     blobs: Vec<BlobRef>,
     has_chunk_in_flight: bool,
@@ -111,10 +112,11 @@ impl World<'_> {
     }
 
     /// Uploads the blobs that `record` names, and appends `record`.
-    pub(super) fn start_upload(&mut self, key: KeyIndex, record: Record) {
+    pub(super) fn start_upload(&mut self, key: KeyIndex, record: Record, publication: Publication) {
         self.continue_upload(Box::new(Upload {
             key,
             start_count: self.builders[key.0 as usize].start_count,
+            publication,
             blobs: record.outcome.list_blobs(),
             has_chunk_in_flight: false,
             record: Some((record, self.now + MAX_RECORD_DELAY_MS)),
@@ -165,7 +167,7 @@ impl World<'_> {
             self.reserve_message(upload.key, Direction::Upload, &record);
             self.append(
                 self.get_outage_ms(machine, Endpoint::Log) + 2 * self.options.network_latency_ms,
-                Event::AppendRecord(upload.key, Box::new(record)),
+                Event::AppendRecord(upload.key, Box::new(record), upload.publication.clone()),
             );
         }
         if delay_ms + outage_ms > 0 {

@@ -25,6 +25,8 @@ pub(super) enum Endpoint {
 pub(super) struct Network {
     /// Each message takes up to this much longer, so that others overtake it.
     pub jitter_ms: Millis,
+    /// Before this time, half of the orders and reports are lost.
+    pub lossy_until: Millis,
     /// When each cut ends, by sender and receiver. `None` stands for every endpoint.
     cuts: HashMap<(Option<Endpoint>, Option<Endpoint>), Millis>,
     healed_at: Millis,

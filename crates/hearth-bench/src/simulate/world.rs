@@ -14,10 +14,10 @@ use hearth_state::fixture::UnsignedLog;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::builder::{Builder, compute_outputs};
+use super::builder::{Builder, Publication, compute_outputs};
 use super::election::Session;
 use super::mirrors::{Mirrors, Upload};
-use super::network::{Endpoint, NEVER, Network};
+use super::network::{Endpoint, Network};
 use super::observer::{Details, Observer};
 use super::schedulers::Node;
 use super::{Settings, SimulateOptions};
@@ -82,7 +82,7 @@ pub(super) enum Event {
     AppendSeed {
         schedule_index: u64,
     },
-    AppendRecord(KeyIndex, Box<Record>),
+    AppendRecord(KeyIndex, Box<Record>, Publication),
     ConfirmBlob(NodeIndex, Box<BlobRef>, Replication),
     Heartbeats(Endpoint, BTreeMap<NodeIndex, Heartbeat>),
     ReadLog(NodeIndex),
@@ -214,12 +214,10 @@ impl<'a> World<'a> {
     }
 
     pub(super) fn push_event(&mut self, delay_ms: Millis, event: Event) {
-        if self.now + delay_ms < NEVER {
-            self.events
-                .entry(self.now + delay_ms)
-                .or_default()
-                .push(event);
-        }
+        self.events
+            .entry(self.now + delay_ms)
+            .or_default()
+            .push(event);
     }
 
     /// Handles every event up to and including `time`.
@@ -243,6 +241,8 @@ impl<'a> World<'a> {
 
     fn handle_event(&mut self, event: Event) -> Result<()> {
         match event {
+            Event::Orders { .. } | Event::Reports { .. }
+                if self.now < self.network.lossy_until && self.rng.random() => {}
             Event::Tick => {
                 self.tick_schedulers()?;
                 self.push_event(TICK_INTERVAL_MS, Event::Tick);
@@ -293,7 +293,7 @@ impl<'a> World<'a> {
                     .append_seed(schedule_index, Seed(self.rng.random()))?;
                 self.deliver_log_events(&events)?;
             }
-            Event::AppendRecord(key, record) => self.append_record(key, *record)?,
+            Event::AppendRecord(key, record, _publication) => self.append_record(key, *record)?,
             Event::ConfirmBlob(node, blob, replication) => {
                 self.call_planner(node, |planner, _| {
                     planner.confirm_blob(*blob, replication);
@@ -342,7 +342,11 @@ impl<'a> World<'a> {
             );
             self.append(
                 0,
-                Event::AppendRecord(self.operator_keys[operator.0 as usize], Box::new(record)),
+                Event::AppendRecord(
+                    self.operator_keys[operator.0 as usize],
+                    Box::new(record),
+                    Publication::default(),
+                ),
             );
         }
         Some(())

@@ -111,7 +111,7 @@ impl Trial<'_> {
         let duration_ms = self.rng.random_range(1..=max_ms);
         let (key, node, link) = (self.draw_machine(), self.draw_node(), self.draw_link());
         let until = self.world.now + duration_ms;
-        match self.rng.random_range(0..12) {
+        match self.rng.random_range(0..13) {
             0..=2 => self.cut_link(link, until),
             3 => {
                 self.trace_step(format_args!("isolate {:?} until {until}", link[0]));
@@ -145,6 +145,10 @@ impl Trial<'_> {
             10 => {
                 self.trace_step("the log loses its leader");
                 self.world.fail_log_leader();
+            }
+            11 => {
+                self.trace_step(format_args!("lose orders and reports until {until}"));
+                self.world.network.lossy_until = until.max(self.world.network.lossy_until);
             }
             _ => self.lose_outputs()?,
         }
