@@ -3,35 +3,45 @@
 use std::io::Read;
 use std::path::Path;
 use std::process::Command;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use futures::future::try_join_all;
+use hearth_client::get_unix_seconds;
 use hearth_io::{ClientOptions, WithHint, build_client};
 use sha2::{Digest, Sha256};
 
 use crate::ARCHITECTURE;
-use crate::index::{ArchiveFile, Stanza};
+use crate::index::{ArchiveFile, Stanza, SuiteIndex};
 
 const MAX_RELEASE_BYTES: u64 = 16 << 20;
 /// The limit of a download, and of an index after decompression.
 const MAX_FILE_BYTES: u64 = 1 << 30;
 const MAX_REDIRECT_COUNT: usize = 10;
+/// The forms of a date that apt accepts, without the weekday and the zone.
+const DATE_FORMATS: [&str; 3] = ["%d %b %Y %T", "%d-%b-%y %T", "%b %d %T %Y"];
 
-/// The component `main` of one suite.
+/// The component `main` of several suites.
 pub struct Archive {
     http: reqwest::Client,
-    pub(crate) mirror_url: String,
-    pub(crate) release: Release,
+    pub(crate) suites: Vec<Suite>,
 }
 
 #[derive(Debug)]
-pub(crate) struct Release {
+pub(crate) struct Suite {
+    mirror_url: String,
     pub unix_seconds: u64,
     files: Vec<ArchiveFile>,
+    has_files_by_hash: bool,
 }
 
-impl Release {
-    pub(crate) fn parse(text: &str, suite: &str, now: SystemTime) -> anyhow::Result<Self> {
+impl Suite {
+    /// Parses the signed text of `InRelease`.
+    pub(crate) fn parse(
+        text: &str,
+        mirror_url: &str,
+        suite: &str,
+        now_unix_seconds: u64,
+    ) -> anyhow::Result<Self> {
         let stanza = Stanza::parse(text)?;
         let names = Vec::from_iter(
             ["Suite", "Codename"]
@@ -42,46 +52,75 @@ impl Release {
             names.contains(&suite),
             "InRelease is signed for {names:?}, not for the suite {suite:?}"
         );
-        let parse_date = |text: &str| {
-            httpdate::parse_http_date(&text.replace("UTC", "GMT").replace("+0000", "GMT"))
-                .with_context(|| format!("InRelease has the invalid date {text:?}"))
-        };
         if let Some(date) = stanza.find_field("Valid-Until") {
-            ensure!(parse_date(date)? >= now, "InRelease expired on {date}");
+            ensure!(
+                parse_date(date)? >= now_unix_seconds,
+                "InRelease of {suite} expired on {date}"
+            );
         }
-        let date = parse_date(stanza.get_field("Date")?)?;
         Ok(Self {
-            unix_seconds: date.duration_since(UNIX_EPOCH)?.as_secs(),
-            files: stanza.parse_files("SHA256", &format!("dists/{suite}"))?,
+            mirror_url: mirror_url.to_owned(),
+            unix_seconds: parse_date(stanza.get_field("Date")?)?,
+            files: stanza.parse_files("SHA256", &format!("{mirror_url}/dists/{suite}"))?,
+            has_files_by_hash: (stanza.find_field("Acquire-By-Hash"))
+                .is_some_and(|value| value.eq_ignore_ascii_case("yes")),
         })
     }
 }
 
+/// Like apt, it ignores the weekday and accepts only UTC.
+pub(crate) fn parse_date(text: &str) -> anyhow::Result<u64> {
+    let mut words = Vec::from_iter(text.split_whitespace().skip(1));
+    words.pop_if(|zone| ["GMT", "UTC", "Z"].contains(zone) || zone.parse() == Ok(0));
+    (DATE_FORMATS.iter())
+        .find_map(|format| chrono::NaiveDateTime::parse_from_str(&words.join(" "), format).ok())
+        .and_then(|time| time.and_utc().timestamp().try_into().ok())
+        .with_context(|| format!("InRelease has the invalid date {text:?}"))
+}
+
 impl Archive {
-    /// Fetches the suite's `InRelease`, which a key of `keyring` must have signed.
-    pub async fn open(mirror_url: &str, suite: &str, keyring: &Path) -> anyhow::Result<Self> {
+    /// Fetches each suite's `InRelease`, which a key of `keyring` must have signed, from the first
+    /// mirror that has it. Debian serves `SUITE-security` from `MIRROR-security`, which comes last.
+    pub async fn open(
+        mirror_urls: &[&str],
+        suite_names: &[String],
+        keyring: &Path,
+    ) -> anyhow::Result<Self> {
         let http = build_client(&ClientOptions {
             max_redirects: MAX_REDIRECT_COUNT,
             ..ClientOptions::default()
         })?;
-        let mirror_url = mirror_url.trim().trim_end_matches('/').to_owned();
-        let url = format!("{mirror_url}/dists/{suite}/InRelease");
-        let message = download_url(&http, &url, MAX_RELEASE_BYTES).await?;
-        let release = Release::parse(
-            &verify_message(&message, keyring)?,
-            suite,
-            SystemTime::now(),
-        )?;
-        Ok(Self {
-            http,
-            mirror_url,
-            release,
-        })
+        let mirror_urls = mirror_urls
+            .iter()
+            .map(|url| url.trim().trim_end_matches('/'));
+        let mut suites = Vec::new();
+        for name in suite_names {
+            let security_urls = (mirror_urls.clone())
+                .filter(|url| name.ends_with("-security") && url.ends_with("/debian"))
+                .map(|url| format!("{url}-security"));
+            let urls = mirror_urls.clone().map(str::to_owned).chain(security_urls);
+            let (mirror_url, message) = find_first_success(urls, async |mirror_url| {
+                let url = format!("{mirror_url}/dists/{name}/InRelease");
+                Ok((
+                    mirror_url,
+                    download_url(&http, &url, MAX_RELEASE_BYTES).await?,
+                ))
+            })
+            .await?;
+            let text = verify_message(&message, keyring)?;
+            suites.push(Suite::parse(&text, &mirror_url, name, get_unix_seconds())?);
+        }
+        Ok(Self { http, suites })
+    }
+
+    /// Returns the date of the newest `InRelease`.
+    pub(crate) fn get_unix_seconds(&self) -> u64 {
+        (self.suites.iter().map(|suite| suite.unix_seconds).max()).unwrap_or_default()
     }
 
     pub(crate) async fn fetch_file(&self, file: &ArchiveFile) -> anyhow::Result<Vec<u8>> {
-        let url = format!("{}/{}", self.mirror_url, file.path);
-        let bytes = download_url(&self.http, &url, file.size.min(MAX_FILE_BYTES)).await?;
+        let url = &file.url;
+        let bytes = download_url(&self.http, url, file.size.min(MAX_FILE_BYTES)).await?;
         let sha256 = compute_sha256(&bytes);
         ensure!(
             sha256 == file.sha256,
@@ -91,29 +130,58 @@ impl Archive {
         Ok(bytes)
     }
 
-    pub(crate) async fn fetch_source_index(&self) -> anyhow::Result<String> {
-        self.fetch_index("/main/source/Sources.xz").await
+    pub(crate) async fn fetch_indexes(&self) -> anyhow::Result<Vec<SuiteIndex<'_>>> {
+        try_join_all(self.suites.iter().map(async |suite| {
+            let (sources, binaries) = futures::try_join!(
+                self.fetch_index(suite, "/main/source/Sources.xz"),
+                self.fetch_binary_index(suite)
+            )?;
+            Ok(SuiteIndex {
+                mirror_url: &suite.mirror_url,
+                sources,
+                binaries,
+            })
+        }))
+        .await
     }
 
-    pub(crate) async fn fetch_binary_index(&self) -> anyhow::Result<String> {
-        self.fetch_index(&format!("/main/binary-{ARCHITECTURE}/Packages.xz"))
+    pub(crate) async fn fetch_binary_index(&self, suite: &Suite) -> anyhow::Result<String> {
+        self.fetch_index(suite, &format!("/main/binary-{ARCHITECTURE}/Packages.xz"))
             .await
     }
 
-    async fn fetch_index(&self, suffix: &str) -> anyhow::Result<String> {
-        let file = (self.release.files.iter())
-            .find(|file| file.path.ends_with(suffix))
+    /// A mirror that is being updated has the signed file only under its hash, and a partial mirror
+    /// may have it only under its name.
+    async fn fetch_index(&self, suite: &Suite, suffix: &str) -> anyhow::Result<String> {
+        let file = (suite.files.iter())
+            .find(|file| file.url.ends_with(suffix))
             .with_context(|| format!("InRelease does not list {suffix}"))?;
-        let (bytes, mut text) = (self.fetch_file(file).await?, Vec::new());
+        let hash_url = (file
+            .url
+            .rsplit_once('/')
+            .filter(|_| suite.has_files_by_hash))
+        .map(|(directory, _)| format!("{directory}/by-hash/SHA256/{}", file.sha256));
+        let bytes = find_first_success(
+            hash_url.into_iter().chain([file.url.clone()]),
+            async |url| {
+                self.fetch_file(&ArchiveFile {
+                    url,
+                    ..file.clone()
+                })
+                .await
+            },
+        )
+        .await?;
+        let mut text = Vec::new();
         let mut reader =
             liblzma::read::XzDecoder::new_multi_decoder(&bytes[..]).take(MAX_FILE_BYTES);
         reader
             .read_to_end(&mut text)
-            .with_context(|| format!("cannot decompress {}", file.path))?;
+            .with_context(|| format!("cannot decompress {}", file.url))?;
         ensure!(
             reader.limit() > 0,
             "{} expands to the limit of {MAX_FILE_BYTES} bytes",
-            file.path
+            file.url
         );
         Ok(String::from_utf8_lossy(&text).into_owned())
     }
@@ -121,6 +189,21 @@ impl Archive {
 
 pub(crate) fn compute_sha256(bytes: &[u8]) -> String {
     hex::encode(Sha256::digest(bytes))
+}
+
+/// Returns the first successful `attempt`, or else the errors of all.
+pub(crate) async fn find_first_success<C, T>(
+    candidates: impl IntoIterator<Item = C>,
+    attempt: impl AsyncFn(C) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let mut messages = Vec::new();
+    for candidate in candidates {
+        match attempt(candidate).await {
+            Ok(value) => return Ok(value),
+            Err(error) => messages.push(format!("{error:#}")),
+        }
+    }
+    bail!(messages.join("\n"))
 }
 
 async fn download_url(

@@ -42,7 +42,7 @@ pub(crate) async fn create_bootstrap(
         fs_err::os::unix::fs::symlink(Path::new("usr").join(directory), root.join(directory))?;
     }
     for (file, package) in files.iter().zip(packages) {
-        unpack_package(&package, &root).with_context(|| format!("cannot unpack {}", file.path))?;
+        unpack_package(&package, &root).with_context(|| format!("cannot unpack {}", file.url))?;
     }
     fs_err::rename(root, parent.join(&name))?;
     Ok(name)

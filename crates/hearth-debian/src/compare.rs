@@ -50,9 +50,13 @@ pub async fn compare_channel(
     index: &ChannelIndex,
     archive: &Archive,
 ) -> anyhow::Result<Vec<Comparison>> {
-    let digests: HashMap<_, _> = parse_stanzas(&archive.fetch_binary_index().await?, parse_digest)?
-        .into_iter()
-        .collect();
+    let mut digests = HashMap::new();
+    for suite in &archive.suites {
+        digests.extend(parse_stanzas(
+            &archive.fetch_binary_index(suite).await?,
+            parse_digest,
+        )?);
+    }
     let mut comparisons = Vec::new();
     for (output, stanza) in &index.binaries {
         let verdict = match stanza {

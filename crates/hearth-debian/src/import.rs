@@ -3,15 +3,18 @@
 use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
+use debversion::Version;
+use hearth_io::WithHint;
 use hearth_io::fs::{ignore_not_found, write_atomic};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::bootstrap::{BOOTSTRAP_PREFIX, create_bootstrap};
 use crate::index::Index;
+use crate::patch::read_patches;
 use crate::plan::Plan;
-use crate::recipe::{Formatter, parse_epoch};
+use crate::recipe::{Formatter, find_value, parse_archive_version};
 use crate::resolve::Resolver;
 use crate::{Archive, Selection};
 
@@ -33,10 +36,8 @@ pub async fn import_sources(
     selection: &Selection,
     output_directory: &Path,
 ) -> anyhow::Result<ImportReport> {
-    let directory = RecipeDirectory::open(output_directory, archive.release.unix_seconds)?;
-    let (sources, binaries) =
-        futures::try_join!(archive.fetch_source_index(), archive.fetch_binary_index())?;
-    let index = Index::parse(&sources, &binaries)?;
+    let directory = RecipeDirectory::open(output_directory, archive.get_unix_seconds())?;
+    let index = Index::parse(&archive.fetch_indexes().await?)?;
     let resolver = Resolver::new(&index);
     let plan = Plan::new(&resolver, selection, &directory.list_source_names())?;
     ensure!(
@@ -48,7 +49,6 @@ pub async fn import_sources(
     let formatter = Formatter {
         resolver: &resolver,
         plan: &plan,
-        mirror_url: &archive.mirror_url,
     };
     let report = directory.write_recipes(&formatter, &bootstrap_name)?;
     for entry in fs_err::read_dir(&sources_directory)? {
@@ -62,10 +62,15 @@ pub async fn import_sources(
 
 pub(crate) struct RecipeDirectory {
     path: PathBuf,
-    patch_directory: PathBuf,
-    /// The existing recipe files, with the epoch of each source.
-    epochs: BTreeMap<PathBuf, Option<u64>>,
+    output_directory: PathBuf,
+    existing_files: BTreeMap<PathBuf, ExistingFile>,
     release_seconds: u64,
+}
+
+struct ExistingFile {
+    /// Only a source has one.
+    epoch: Option<u64>,
+    archive_version: Option<Version>,
 }
 
 impl RecipeDirectory {
@@ -85,7 +90,7 @@ impl RecipeDirectory {
                 );
             }
         }
-        let read_epoch = |file: PathBuf| {
+        let read_file = |file: PathBuf| {
             let text = fs_err::read_to_string(&file)?;
             // A power loss can leave a generated file empty.
             ensure!(
@@ -94,22 +99,28 @@ impl RecipeDirectory {
                 file.display(),
                 path.display()
             );
-            let epoch = parse_epoch(&text);
+            let epoch = find_value(&text, "seal.epoch").and_then(|value| value.parse().ok());
             ensure!(
                 epoch <= Some(release_seconds),
-                "the mirror's InRelease is older than the one from which {} was imported",
+                "the mirror's InRelease is older than the one from which {} was imported, or a --suite is missing",
                 file.display()
             );
-            Ok((file, epoch))
+            Ok((
+                file,
+                ExistingFile {
+                    epoch,
+                    archive_version: parse_archive_version(&text),
+                },
+            ))
         };
-        let epochs = files
+        let existing_files = files
             .into_par_iter()
-            .map(read_epoch)
+            .map(read_file)
             .collect::<Result<_, _>>()?;
         Ok(Self {
             path,
-            patch_directory: output_directory.join("patches"),
-            epochs,
+            output_directory: output_directory.to_owned(),
+            existing_files,
             release_seconds,
         })
     }
@@ -117,7 +128,7 @@ impl RecipeDirectory {
     pub(crate) fn list_source_names(&self) -> Vec<String> {
         let directory = self.path.join("packages");
         let files = self
-            .epochs
+            .existing_files
             .keys()
             .filter(|file| file.starts_with(&directory));
         files
@@ -131,33 +142,36 @@ impl RecipeDirectory {
         bootstrap_name: &str,
     ) -> anyhow::Result<ImportReport> {
         let (plan, index) = (formatter.plan, formatter.resolver.index);
-        let write_binary = |binary: &usize| {
-            self.write_file(
-                &format!("binaries/{}.toml", index.binaries[*binary].name),
-                |_| formatter.format_binary(*binary),
-            )
+        let patches = read_patches(&self.output_directory, |name| {
+            (index.find_source(name)).is_some_and(|source| plan.layers.contains_key(&source))
+        })?;
+        let format_binary = |binary: &usize| {
+            let name = format!("binaries/{}.toml", index.binaries[*binary].name);
+            self.format_file(&name, |_| formatter.format_binary(*binary))
         };
-        let write_source = |(source, _): (&usize, _)| {
+        let format_source = |(source, _): (&usize, _)| {
             let name = &index.sources[*source].name;
-            let has_patch = self
-                .patch_directory
-                .join(format!("{name}.patch"))
-                .try_exists()?;
-            let patch_path = has_patch.then(|| format!("../../patches/{name}.patch"));
-            self.write_file(&format!("packages/{name}.toml"), |epoch| {
-                formatter.format_source(*source, epoch, patch_path.as_deref())
+            self.format_file(&format!("packages/{name}.toml"), |epoch| {
+                formatter.format_source(*source, epoch, patches.get(name))
             })
         };
         let binaries = plan.list_pinned_binaries();
-        let mut files: Vec<_> = (binaries.par_iter().map(write_binary))
-            .chain(plan.layers.par_iter().map(write_source))
+        let mut files: Vec<_> = (binaries.par_iter().map(format_binary))
+            .chain(plan.layers.par_iter().map(format_source))
             .collect::<Result<_, _>>()?;
-        files.push(self.write_file("template.toml", |_| {
+        files.push(self.format_file("template.toml", |_| {
             formatter.format_template(&format!("sources/{bootstrap_name}"))
         })?);
+        let changed_files = Vec::from_iter(
+            files
+                .iter()
+                .filter_map(|(file, text)| Some((file, text.as_ref()?))),
+        );
+        (changed_files.par_iter())
+            .try_for_each(|(file, text)| write_atomic(file, text.as_bytes()))?;
         let current_files: HashSet<_> = files.iter().map(|(file, _)| file).collect();
         let stale_files = Vec::from_iter(
-            self.epochs
+            self.existing_files
                 .keys()
                 .filter(|file| !current_files.contains(file)),
         );
@@ -165,29 +179,42 @@ impl RecipeDirectory {
         Ok(ImportReport {
             source_count: plan.layers.len(),
             pinned_binary_count: binaries.len(),
-            written_file_count: files.iter().filter(|(_, is_written)| *is_written).count(),
+            written_file_count: changed_files.len(),
             removed_file_count: stale_files.len(),
             unresolved: plan.unresolved.clone(),
         })
     }
 
-    /// Returns the file's path, and whether it changed.
+    /// Returns the file's path, and its text if that changed.
     ///
     /// A build's clock must not start before its changelog's date, which no index has. The release's
     /// date is a bound. It advances without the source, so an otherwise equal file keeps its epoch.
-    fn write_file(
+    fn format_file(
         &self,
         name: &str,
         format_text: impl Fn(u64) -> String,
-    ) -> std::io::Result<(PathBuf, bool)> {
+    ) -> anyhow::Result<(PathBuf, Option<String>)> {
         let file = self.path.join(name);
-        let format_file = |epoch| [HEADER, &format_text(epoch)].concat();
-        if let Some(epoch) = self.epochs.get(&file)
-            && fs_err::read_to_string(&file)? == format_file(epoch.unwrap_or_default())
-        {
-            return Ok((file, false));
+        let add_header = |epoch| [HEADER, &format_text(epoch)].concat();
+        let Some(existing) = self.existing_files.get(&file) else {
+            return Ok((file, Some(add_header(self.release_seconds))));
+        };
+        if fs_err::read_to_string(&file)? == add_header(existing.epoch.unwrap_or_default()) {
+            return Ok((file, None));
         }
-        write_atomic(&file, format_file(self.release_seconds).as_bytes())?;
-        Ok((file, true))
+        let text = add_header(self.release_seconds);
+        // Without its security suite, an import would take back that suite's updates.
+        if let (Some(old), Some(new)) = (&existing.archive_version, parse_archive_version(&text))
+            && new < *old
+        {
+            return Err(anyhow!(
+                "{} has version {old}, but these suites have only {new}",
+                file.display()
+            ))
+            .with_hint(
+                "pass every --suite of the earlier import, or delete the file to downgrade",
+            );
+        }
+        Ok((file, Some(text)))
     }
 }

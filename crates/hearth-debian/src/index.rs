@@ -14,10 +14,9 @@ use crate::ARCHITECTURE;
 /// Relations of which one must hold.
 pub(crate) type Alternatives = Vec<Relation>;
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct ArchiveFile {
-    /// Relative to the mirror's URL.
-    pub path: String,
+    pub url: String,
     pub size: u64,
     pub sha256: String,
 }
@@ -51,11 +50,11 @@ impl Stanza {
     pub(crate) fn parse_files(
         &self,
         key: &str,
-        directory: &str,
+        directory_url: &str,
     ) -> anyhow::Result<Vec<ArchiveFile>> {
         let parse_file = |words: &[&str]| match words {
             [sha256, size, name] => Ok(ArchiveFile {
-                path: format!("{directory}/{name}"),
+                url: format!("{directory_url}/{name}"),
                 size: size.parse()?,
                 sha256: sha256.to_ascii_lowercase(),
             }),
@@ -135,7 +134,7 @@ pub(crate) struct Binary {
 }
 
 impl Binary {
-    pub(crate) fn from_stanza(stanza: &Stanza) -> anyhow::Result<Self> {
+    pub(crate) fn from_stanza(stanza: &Stanza, mirror_url: &str) -> anyhow::Result<Self> {
         let (name, version) = (stanza.parse_name()?, stanza.get_field("Version")?);
         let source = stanza.find_field("Source").unwrap_or(&name);
         let (source_name, source_version) = source.split_once(" (").unwrap_or((source, version));
@@ -156,7 +155,7 @@ impl Binary {
                 .take_while(|each| stanza.find_field("Priority") != Some(each))
                 .count(),
             file: ArchiveFile {
-                path: stanza.get_field("Filename")?.to_owned(),
+                url: format!("{mirror_url}/{}", stanza.get_field("Filename")?),
                 size: stanza.get_field("Size")?.parse()?,
                 sha256: stanza.get_field("SHA256")?.to_ascii_lowercase(),
             },
@@ -182,7 +181,7 @@ pub(crate) struct Source {
 
 impl Source {
     /// Returns `None` for a version that the archive keeps only to comply with a license.
-    fn from_stanza(stanza: &Stanza) -> anyhow::Result<Option<Self>> {
+    fn from_stanza(stanza: &Stanza, mirror_url: &str) -> anyhow::Result<Option<Self>> {
         if stanza.find_field("Extra-Source-Only") == Some("yes") {
             return Ok(None);
         }
@@ -193,7 +192,10 @@ impl Source {
             name: stanza.parse_name()?,
             version: stanza.get_field("Version")?.parse()?,
             homepage: stanza.find_field("Homepage").unwrap_or_default().to_owned(),
-            files: stanza.parse_files("Checksums-Sha256", stanza.get_field("Directory")?)?,
+            files: stanza.parse_files(
+                "Checksums-Sha256",
+                &format!("{mirror_url}/{}", stanza.get_field("Directory")?),
+            )?,
             build_depends: parse_relations("Build-Depends")?,
             build_conflicts: parse_relations("Build-Conflicts")?.concat(),
             binaries: Vec::new(),
@@ -226,7 +228,15 @@ pub(crate) fn parse_stanzas<T: Send>(
         .collect()
 }
 
-/// The highest version of each binary and source, sorted by name.
+/// The text of one suite's two indexes.
+#[derive(Clone)]
+pub(crate) struct SuiteIndex<'a> {
+    pub mirror_url: &'a str,
+    pub sources: String,
+    pub binaries: String,
+}
+
+/// The highest version of each binary and source in any suite, sorted by name.
 pub(crate) struct Index {
     pub binaries: Vec<Binary>,
     pub sources: Vec<Source>,
@@ -235,16 +245,22 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    pub(crate) fn parse(source_text: &str, binary_text: &str) -> anyhow::Result<Self> {
-        let mut binaries = parse_stanzas(binary_text, Binary::from_stanza)?;
+    pub(crate) fn parse(suites: &[SuiteIndex<'_>]) -> anyhow::Result<Self> {
+        let (mut binaries, mut sources) = (Vec::new(), Vec::new());
+        for suite in suites {
+            let url = suite.mirror_url;
+            binaries.extend(parse_stanzas(&suite.binaries, |each| {
+                Binary::from_stanza(each, url)
+            })?);
+            sources.extend(
+                parse_stanzas(&suite.sources, |each| Source::from_stanza(each, url))?
+                    .into_iter()
+                    .flatten(),
+            );
+        }
         binaries
             .sort_by(|left, right| (&left.name, &right.version).cmp(&(&right.name, &left.version)));
         binaries.dedup_by(|left, right| left.name == right.name);
-        let mut sources = Vec::from_iter(
-            parse_stanzas(source_text, Source::from_stanza)?
-                .into_iter()
-                .flatten(),
-        );
         sources
             .sort_by(|left, right| (&left.name, &right.version).cmp(&(&right.name, &left.version)));
         sources.dedup_by(|left, right| left.name == right.name);

@@ -9,6 +9,7 @@ mod compare;
 mod import;
 mod index;
 mod method;
+mod patch;
 mod plan;
 mod recipe;
 mod resolve;
@@ -20,6 +21,7 @@ pub use channel::ChannelIndex;
 pub use compare::{Comparison, Verdict, compare_channel};
 pub use import::{ImportReport, import_sources};
 pub use method::serve_apt_method;
+pub use patch::check_patches;
 pub use plan::Selection;
 
 /// The sandbox runs only on x86-64.

@@ -3,14 +3,19 @@
 use std::collections::BTreeSet;
 
 use anyhow::ensure;
+use debversion::Version;
 use hearth_core::MAX_PACKAGE_BYTES;
 
 use crate::index::{ArchiveFile, Binary, Index, Source};
+use crate::patch::{PATCH_MARKER, Patch};
 use crate::plan::Plan;
 use crate::resolve::Resolver;
 
 const BASE_SCRIPT: &str = include_str!("scripts/base.sh");
-const BUILD_SCRIPT: &str = include_str!("scripts/build.sh");
+const BUILD_SCRIPT: &str = concat!(
+    include_str!("scripts/patch.sh"),
+    include_str!("scripts/build.sh")
+);
 const INSTALL_SCRIPT: &str = include_str!("scripts/install.sh");
 /// Where the base layer leaves [`INSTALL_SCRIPT`] for the next one.
 const INSTALL_SCRIPT_PATH: &str = "/var/install-packages";
@@ -45,7 +50,7 @@ pub(crate) fn check_size(
             source
                 .files
                 .iter()
-                .map(|file| 56 + get_file_name(file).len()),
+                .map(|file| 89 + get_file_name(file).len()),
         )
         .sum::<usize>();
     ensure!(
@@ -57,7 +62,7 @@ pub(crate) fn check_size(
 }
 
 fn get_file_name(file: &ArchiveFile) -> &str {
-    file.path.rsplit('/').next().unwrap_or_default()
+    file.url.rsplit('/').next().unwrap_or_default()
 }
 
 fn quote_text(text: impl ToString) -> toml::Value {
@@ -67,7 +72,6 @@ fn quote_text(text: impl ToString) -> toml::Value {
 pub(crate) struct Formatter<'a> {
     pub resolver: &'a Resolver<'a>,
     pub plan: &'a Plan,
-    pub mirror_url: &'a str,
 }
 
 impl Formatter<'_> {
@@ -85,7 +89,7 @@ impl Formatter<'_> {
     }
 
     fn format_download(&self, file: &ArchiveFile) -> String {
-        let url = quote_text(format!("{}/{}", self.mirror_url, file.path));
+        let url = quote_text(&file.url);
         format!("{{ url = {url}, sha256 = {} }}", quote_text(&file.sha256))
     }
 
@@ -132,7 +136,7 @@ impl Formatter<'_> {
              description = \"dpkg and a shell, unpacked from the archive's binaries\"\n\
              import.path = {}\n\n\
              [template.debian]\nroot = \"{BOOTSTRAP_NAME}\"\n\
-             parameters = {{ binaries = \"\", build_types = \"\", directory = \"\", files = \"\", rebuild_version = \"\" }}\n\
+             parameters = {{ binaries = \"\", build_types = \"\", changelog_version = \"\", directory = \"\", files = \"\", rebuild_version = \"\" }}\n\
              script = {}\n\n\
              [[template.debian.root_layers]]\nscript = {}\n{}",
             quote_text(bootstrap_path),
@@ -157,13 +161,7 @@ impl Formatter<'_> {
         )
     }
 
-    /// `patch_path` is relative to this file.
-    pub(crate) fn format_source(
-        &self,
-        source: usize,
-        epoch: u64,
-        patch_path: Option<&str>,
-    ) -> String {
+    pub(crate) fn format_source(&self, source: usize, epoch: u64, patch: Option<&Patch>) -> String {
         let (layer, source) = (
             &self.plan.layers[&source],
             &self.resolver.index.sources[source],
@@ -174,12 +172,18 @@ impl Formatter<'_> {
                 .iter()
                 .map(|binary| self.get_binary(*binary)),
         );
-        let rebuild = find_rebuild(&binaries).filter(|_| patch_path.is_none());
-        let version = match (rebuild, patch_path) {
-            (Some((number, _)), _) => format!("{}+b{number}", source.version),
-            (_, Some(_)) => format!("{}+patched", source.version),
-            _ => source.version.to_string(),
+        let rebuild = find_rebuild(&binaries);
+        let archive_version = match rebuild {
+            Some((number, _)) => format!("{}+b{number}", source.version),
+            None => source.version.to_string(),
         };
+        // An entry that is for another version of the source, or not an upgrade, is left out.
+        let has_own_version = patch.is_some_and(|patch| {
+            (patch.old_version.as_ref()).is_none_or(|version| *version == source.version)
+                && patch.new_version > archive_version.parse().ok()
+        });
+        let rebuild = rebuild.filter(|_| !has_own_version);
+        let version = archive_version.clone() + patch.map_or("", |patch| &patch.version_suffix);
         let main_binary = binaries
             .iter()
             .find(|each| each.name == source.name)
@@ -219,7 +223,10 @@ impl Formatter<'_> {
             quote_text(Vec::from_iter(source.files.iter().map(get_file_name)).join(" ")),
         );
         if let Some((_, binary)) = rebuild {
-            text += &format!("arguments.rebuild_version = {}\n", quote_text(&version));
+            text += &format!(
+                "arguments.rebuild_version = {}\n",
+                quote_text(&archive_version)
+            );
             text += &format!(
                 "sources.changelog = {}\n",
                 self.format_download(&binary.file)
@@ -228,7 +235,20 @@ impl Formatter<'_> {
         for (position, file) in source.files.iter().enumerate() {
             text += &format!("sources.file{position} = {}\n", self.format_download(file));
         }
-        text.extend(patch_path.map(|path| format!("sources.patch.path = {}\n", quote_text(path))));
+        if let Some(patch) = patch {
+            let name = if has_own_version {
+                "patch"
+            } else {
+                "versionless_patch"
+            };
+            text += &format!(
+                "sources.{name}.path = \"../../patches/{}.patch\"\n",
+                source.name
+            );
+            if let Some(version) = patch.old_version.as_ref().filter(|_| !has_own_version) {
+                text += &format!("arguments.changelog_version = {}\n", quote_text(version));
+            }
+        }
         if !layer.is_empty() {
             text += &format!(
                 "\n[[package.command.root_layers]]\nscript = \"{}\"\n{}",
@@ -240,10 +260,24 @@ impl Formatter<'_> {
     }
 }
 
-/// Returns the `epoch` with which `text` was formatted.
-pub(crate) fn parse_epoch(text: &str) -> Option<u64> {
-    text.lines()
-        .find_map(|line| line.strip_prefix("seal.epoch = ")?.parse().ok())
+/// Returns the unquoted value of `key` in the generated file `text`.
+pub(crate) fn find_value<'a>(text: &'a str, key: &str) -> Option<&'a str> {
+    (text.lines()).find_map(|line| {
+        Some(
+            line.strip_prefix(key)?
+                .strip_prefix(" = ")?
+                .trim_matches('"'),
+        )
+    })
+}
+
+/// Returns the archive's version from which the file `text` was generated.
+pub(crate) fn parse_archive_version(text: &str) -> Option<Version> {
+    let version = find_value(text, "version")?;
+    let marker = version
+        .rsplit_once(PATCH_MARKER)
+        .filter(|_| text.contains("patch.path = "));
+    marker.map_or(version, |(version, _)| version).parse().ok()
 }
 
 /// Returns the number of a binary-only rebuild (`+bN`), and a binary that should have its changelog

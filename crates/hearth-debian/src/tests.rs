@@ -1,19 +1,20 @@
 //! Imports small archives from index text. `tests/interop/debian.sh` covers the real one, and apt.
 
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
 
-use crate::archive::{Release, has_good_signature};
+use crate::archive::{Suite, has_good_signature, parse_date};
 use crate::import::RecipeDirectory;
-use crate::index::Index;
+use crate::index::{Index, SuiteIndex};
 use crate::plan::Plan;
 use crate::recipe::Formatter;
 use crate::resolve::Resolver;
-use crate::{ImportReport, Selection, serve_apt_method};
+use crate::{ImportReport, Selection, check_patches, serve_apt_method};
 
 struct Fixture {
     sources: String,
     binaries: String,
+    /// The suites besides that of `sources` and `binaries`.
+    other_suites: Vec<SuiteIndex<'static>>,
     release_seconds: u64,
     directory: tempfile::TempDir,
 }
@@ -23,6 +24,7 @@ impl Fixture {
         let mut fixture = Self {
             sources: String::new(),
             binaries: String::new(),
+            other_suites: Vec::new(),
             release_seconds: 1_700_000_000,
             directory: tempfile::tempdir().unwrap(),
         };
@@ -52,14 +54,18 @@ impl Fixture {
 
     fn import_selection(&self, selection: &Selection) -> anyhow::Result<ImportReport> {
         let directory = RecipeDirectory::open(self.directory.path(), self.release_seconds)?;
-        let index = Index::parse(&self.sources, &self.binaries)?;
+        let suite = SuiteIndex {
+            mirror_url: "http://mirror.invalid",
+            sources: self.sources.clone(),
+            binaries: self.binaries.clone(),
+        };
+        let index = Index::parse(&[&[suite], &self.other_suites[..]].concat())?;
         let resolver = Resolver::new(&index);
         let plan = Plan::new(&resolver, selection, &directory.list_source_names())?;
         directory.write_recipes(
             &Formatter {
                 resolver: &resolver,
                 plan: &plan,
-                mirror_url: "http://mirror.invalid",
             },
             "bootstrap-0",
         )
@@ -231,15 +237,148 @@ fn binary_only_rebuild_keeps_its_version_until_a_patch_replaces_it() {
         "libapp-digest".into()
     );
 
-    fixture.write_file("patches/app.patch", "");
+    let mut versions = std::collections::BTreeSet::new();
+    for (old_version, new_version, has_own_version) in [
+        ("1", "1+fix1", true),
+        ("1", "1+fix2", true),
+        ("1", "1+a1", false),
+        ("0.9", "2", false),
+    ] {
+        fixture.write_file("patches/app.patch", &format_patch(old_version, new_version));
+        fixture.import_all();
+        let package = fixture.read_package("app");
+        assert!(versions.insert(package["version"].to_string()));
+        let (sources, arguments) = (
+            &package["command"]["sources"],
+            &package["command"]["arguments"],
+        );
+        let name = if has_own_version {
+            "patch"
+        } else {
+            "versionless_patch"
+        };
+        assert_eq!(sources[name]["path"], "../../patches/app.patch".into());
+        for (key, expected) in [
+            ("rebuild_version", "1+b2"),
+            ("changelog_version", old_version),
+        ] {
+            assert_eq!(
+                arguments.get(key),
+                (!has_own_version).then_some(&expected.into())
+            );
+        }
+    }
+}
+
+fn format_patch(old_version: &str, new_version: &str) -> String {
+    format!(
+        "--- a/debian/changelog\n+++ b/debian/changelog\t2024-01-01\n@@ -1 +1,3 @@\n\
+         +app ({new_version}) unstable; urgency=low\n+\n app ({old_version}) unstable; urgency=low\n"
+    )
+}
+
+#[test]
+fn patch_that_would_be_left_out_is_an_error() {
+    let valid = format_patch("1", "2");
+    for (name, text, expected) in [
+        ("libxml.patch", valid.clone(), "libxml.patch"),
+        ("app.diff", valid.clone(), "app.diff"),
+        ("app/fix.patch", valid.clone(), "patches: app"),
+        ("app.patch", String::new(), "no hunk"),
+        ("app.patch", valid.clone() + "Only in b: fix.c\n", "fix.c"),
+        (
+            "app.patch",
+            valid.clone() + "Binary files a/x and b/x differ\n",
+            "b/x",
+        ),
+        ("app.patch", valid.clone() + "+line\n", "more lines"),
+        ("app.patch", valid.replace("+1,3", "+1,4"), "malformed"),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.add_source("app", "");
+        fixture.import_all();
+        fixture.write_file(Path::new("patches").join(name), &text);
+        for error in [
+            fixture.import_selection(&Selection::default()).unwrap_err(),
+            check_patches(fixture.directory.path()).unwrap_err(),
+        ] {
+            assert!(format!("{error:#}").contains(expected), "{error:#}");
+        }
+    }
+}
+
+#[test]
+fn added_or_changed_patch_needs_an_import() {
+    let mut fixture = Fixture::new();
+    fixture.add_source("app", "");
+    fixture.import_all();
+    fixture.write_file("patches/README.md", "");
+    for text in [
+        format_patch("1", "2"),
+        format_patch("1", "3").replace('\n', "\r\n"),
+    ] {
+        fixture.write_file("patches/app.patch", &text);
+        let error = check_patches(fixture.directory.path()).unwrap_err();
+        assert!(
+            format!("{error:#}").contains("since the last import"),
+            "{error:#}"
+        );
+        fixture.import_all();
+        check_patches(fixture.directory.path()).unwrap();
+    }
+}
+
+#[test]
+fn highest_version_of_any_suite_is_imported_and_never_taken_back() {
+    let mut fixture = Fixture::new();
+    fixture.add_source("app", "");
+    fixture.other_suites.push(SuiteIndex {
+        mirror_url: "http://security.invalid",
+        sources: fixture.sources.replace("Version: 1", "Version: 1+deb13u1"),
+        binaries: fixture.binaries.replace("Version: 1", "Version: 1+deb13u1"),
+    });
+    fixture.write_file("patches/app.patch", &format_patch("1", "1+fix1"));
     fixture.import_all();
     let package = fixture.read_package("app");
-    assert_eq!(package["version"], "1+patched".into());
-    assert_eq!(
-        package["command"]["sources"]["patch"]["path"],
-        "../../patches/app.patch".into()
+    assert!(
+        package["version"]
+            .as_str()
+            .unwrap()
+            .starts_with("1+deb13u1+patch.")
     );
-    assert_eq!(package["command"]["arguments"].get("rebuild_version"), None);
+    assert_eq!(
+        package["command"]["sources"]["file0"]["url"],
+        "http://security.invalid/pool/app_1~rc.dsc".into()
+    );
+    fixture.other_suites.clear();
+    let error = fixture.import_selection(&Selection::default()).unwrap_err();
+    assert!(
+        format!("{error:#}").contains("has version 1+deb13u1"),
+        "{error:#}"
+    );
+    assert_eq!(fixture.read_package("app"), package);
+}
+
+#[test]
+fn dates_have_the_forms_that_apt_accepts() {
+    for text in [
+        "Mon, 05 Jan 2026 10:00:00 UTC",
+        "Mon,  5 Jan 2026 10:00:00 GMT",
+        "tue, 5 jan 2026 10:00:00 Z",
+        "Mon, 05 Jan 2026 10:00:00 -0000",
+        "Mon, 05 Jan 2026 10:00:00 +0000",
+        "Monday, 05-Jan-26 10:00:00 GMT",
+        "Mon Jan  5 10:00:00 2026",
+    ] {
+        assert_eq!(parse_date(text).unwrap(), 1_767_607_200, "{text}");
+    }
+    for text in [
+        "",
+        "Mon, 05 Jan 2026 10:00:00 +0100",
+        "Mon, 32 Jan 2026 10:00:00 UTC",
+    ] {
+        assert!(parse_date(text).is_err(), "{text}");
+    }
 }
 
 #[test]
@@ -303,8 +442,7 @@ fn name_that_is_a_path_or_shell_syntax_is_refused() {
 #[test]
 fn release_must_be_for_the_suite_and_unexpired() {
     let text = "Suite: stable\nCodename: trixie\nDate: Thu, 01 Jan 1970 00:00:10 UTC\nValid-Until: Thu, 01 Jan 1970 00:00:20 UTC\nSHA256:\n 00 1 main/source/Sources.xz\n";
-    let parse_release =
-        |suite, seconds| Release::parse(text, suite, UNIX_EPOCH + Duration::from_secs(seconds));
+    let parse_release = |suite, seconds| Suite::parse(text, "", suite, seconds);
     assert_eq!(parse_release("trixie", 20).unwrap().unix_seconds, 10);
     assert!(
         parse_release("sid", 20)

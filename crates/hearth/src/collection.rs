@@ -10,7 +10,7 @@ use indicatif::DecimalBytes;
 use parking_lot::Mutex;
 
 use crate::context::Context;
-use crate::exit::ExitStatus;
+use crate::exit::{ExitStatus, WithExitStatus};
 use crate::network::{Network, convert_log_error};
 
 pub(crate) fn load_draft(
@@ -19,6 +19,7 @@ pub(crate) fn load_draft(
     domain: TrustDomain,
     context: &Context,
 ) -> anyhow::Result<CollectionDraft> {
+    hearth_debian::check_patches(directory).with_exit_status(ExitStatus::InvalidInput)?;
     let cache_directory = context.get_directories()?.cache;
     Ok(CollectionDraft::load(
         directory,

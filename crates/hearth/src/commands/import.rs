@@ -42,12 +42,13 @@ struct DebianArguments {
 
 #[derive(clap::Args)]
 pub(super) struct ArchiveArguments {
-    /// The suite or its codename, such as `trixie`.
-    #[arg(long)]
-    suite: String,
-    /// The URL of a Debian mirror: the directory that has `dists` and `pool`.
-    #[arg(long, value_name = "URL")]
-    mirror: reqwest::Url,
+    /// The suite or its codename, such as `trixie`. Repeat it to add `trixie-security` or `trixie-updates`.
+    #[arg(long, required = true)]
+    suite: Vec<String>,
+    /// The URL of a Debian mirror: the directory that has `dists` and `pool`. Repeatable: a suite comes from
+    /// the first mirror that has it.
+    #[arg(long, value_name = "URL", required = true)]
+    mirror: Vec<reqwest::Url>,
     /// The binary OpenPGP keyring with the archive's signing keys.
     #[arg(
         long,
@@ -59,7 +60,8 @@ pub(super) struct ArchiveArguments {
 
 impl ArchiveArguments {
     pub(super) async fn open_archive(&self) -> anyhow::Result<Archive> {
-        Archive::open(self.mirror.as_str(), &self.suite, &self.keyring).await
+        let mirror_urls = Vec::from_iter(self.mirror.iter().map(reqwest::Url::as_str));
+        Archive::open(&mirror_urls, &self.suite, &self.keyring).await
     }
 }
 

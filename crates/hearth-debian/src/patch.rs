@@ -1,0 +1,154 @@
+//! The maintainer's patches, `patches/SOURCE.patch`. None may be left out without an error.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use debversion::Version;
+use hearth_io::WithHint;
+use hearth_io::fs::ignore_not_found;
+
+use crate::archive::compute_sha256;
+use crate::recipe::find_value;
+
+/// Separates the archive's version from the patch's digest in a recipe's version.
+pub(crate) const PATCH_MARKER: &str = "+patch";
+
+pub(crate) struct Patch {
+    /// Ends the recipe's version, so that the yank of one patch does not cover another.
+    pub version_suffix: String,
+    /// The version in the first line of `debian/changelog` before the patch, if a hunk shows it.
+    pub old_version: Option<Version>,
+    /// The same after the patch.
+    pub new_version: Option<Version>,
+}
+
+impl Patch {
+    /// Fails for a unified diff of which `patch` would skip a part and still succeed.
+    pub(crate) fn parse(bytes: &[u8]) -> anyhow::Result<Self> {
+        let mut patch = Self {
+            version_suffix: format!("{PATCH_MARKER}.{:.8}", compute_sha256(bytes)),
+            old_version: None,
+            new_version: None,
+        };
+        let text = String::from_utf8_lossy(bytes);
+        let (mut lines, mut path, mut hunk_count) = (text.lines().peekable(), None, 0);
+        while let Some(line) = lines.next() {
+            if let Some(name) = line.strip_prefix("+++ ") {
+                path = name
+                    .split('\t')
+                    .next()
+                    .and_then(|name| name.split_once('/'));
+            } else if let Some(ranges) = line.strip_prefix("@@ -") {
+                let (start, [old_lines, new_lines]) = (parse_hunk(ranges, &mut lines))
+                    .filter(|_| path.is_some())
+                    .with_context(|| format!("the hunk {line:?} is malformed"))?;
+                ensure!(
+                    (lines.peek()).is_none_or(|next| !is_changed_line(next)),
+                    "the hunk {line:?} has more lines than its header states"
+                );
+                if start <= 1 && matches!(path, Some((_, "debian/changelog"))) {
+                    patch.old_version = old_lines.first().copied().and_then(parse_heading);
+                    patch.new_version = new_lines.first().copied().and_then(parse_heading);
+                }
+                hunk_count += 1;
+            } else if line.starts_with("Only in ") && line.contains(": ")
+                || line.starts_with("Binary files ") && line.ends_with(" differ")
+            {
+                bail!("it lacks the content of a file, so write it with `diff -ruNa`: {line:?}");
+            }
+        }
+        ensure!(hunk_count > 0, "it has no hunk of a unified diff");
+        Ok(patch)
+    }
+}
+
+/// `--- ` starts the next file, and `-- ` the signature of `git format-patch`.
+fn is_changed_line(line: &str) -> bool {
+    line.starts_with(['+', '-']) && !line.starts_with("--")
+}
+
+/// Returns the first line number in the new file, and the hunk's old and new lines.
+fn parse_hunk<'a>(
+    ranges: &str,
+    lines: &mut impl Iterator<Item = &'a str>,
+) -> Option<(usize, [Vec<&'a str>; 2])> {
+    let parse_range = |text: &str| {
+        let (start, count) = text.split_once(',').unwrap_or((text, "1"));
+        start.parse::<usize>().ok().zip(count.parse::<usize>().ok())
+    };
+    let (old_range, new_range) = ranges.split_once(" @@")?.0.split_once(" +")?;
+    let ((_, old_count), (start, new_count)) = (parse_range(old_range)?, parse_range(new_range)?);
+    let (mut old_lines, mut new_lines) = (Vec::new(), Vec::new());
+    while old_lines.len() < old_count || new_lines.len() < new_count {
+        // `patch` takes an empty line for context whose space an editor has removed.
+        match lines.next()?.split_at_checked(1).unwrap_or((" ", "")) {
+            ("-", text) => old_lines.push(text),
+            ("+", text) => new_lines.push(text),
+            ("\\", _) => {}
+            (" " | "\t", text) => {
+                old_lines.push(text);
+                new_lines.push(text);
+            }
+            _ => return None,
+        }
+    }
+    Some((start, [old_lines, new_lines]))
+}
+
+/// Parses `SOURCE (VERSION) DISTRIBUTION; ...`.
+fn parse_heading(line: &str) -> Option<Version> {
+    line.split_once(" (")?.1.split_once(')')?.0.parse().ok()
+}
+
+/// Returns each source's patch in the collection `directory`. Any other file there is an error,
+/// except a README, a hidden file and an editor's backup.
+pub(crate) fn read_patches(
+    directory: &Path,
+    is_imported: impl Fn(&str) -> bool,
+) -> anyhow::Result<BTreeMap<String, Patch>> {
+    let directory = directory.join("patches");
+    let (mut patches, mut unused_names) = (BTreeMap::new(), Vec::new());
+    for entry in ignore_not_found(fs_err::read_dir(&directory))?
+        .into_iter()
+        .flatten()
+    {
+        let entry = entry?;
+        let (path, name) = (entry.path(), entry.file_name());
+        let name = name.to_string_lossy();
+        if let Some(source) = name.strip_suffix(".patch").filter(|name| is_imported(name)) {
+            let patch = Patch::parse(&fs_err::read(&path)?)
+                .with_context(|| format!("cannot use {}", path.display()))?;
+            patches.insert(source.to_owned(), patch);
+        } else if !(name.starts_with('.') || name.starts_with("README") || name.ends_with('~')) {
+            unused_names.push(name.into_owned());
+        }
+    }
+    unused_names.sort();
+    (unused_names.is_empty().then_some(patches))
+        .with_context(|| {
+            format!(
+                "no imported source would apply these files of {}: {}",
+                directory.display(),
+                unused_names.join(", ")
+            )
+        })
+        .with_hint("name a patch SOURCE.patch, after the source package, and import that source")
+}
+
+/// Fails if the collection `directory` has Debian recipes, and a patch that they do not account for.
+pub fn check_patches(directory: &Path) -> anyhow::Result<()> {
+    let recipe_directory = directory.join("debian/packages");
+    if !directory.join("debian/template.toml").exists() {
+        return Ok(());
+    }
+    let get_recipe_path = |source: &str| recipe_directory.join(format!("{source}.toml"));
+    for (source, patch) in read_patches(directory, |source| get_recipe_path(source).exists())? {
+        let recipe = fs_err::read_to_string(get_recipe_path(&source))?;
+        find_value(&recipe, "version")
+            .filter(|version| version.ends_with(&patch.version_suffix))
+            .with_context(|| format!("patches/{source}.patch has changed since the last import"))
+            .with_hint("run `hearth import debian` again")?;
+    }
+    Ok(())
+}
