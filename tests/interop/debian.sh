@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Imports a small Debian source and builds it on a network of four operators. Real apt and dpkg then
-# install and upgrade it in a root of their own, past a corrupt source and a disputed package.
+# install it in a root of their own beside Debian's archive, past a corrupt source and a disputed
+# package, and follow the rollout of a patch, its yank and its correction.
 set -euo pipefail
 # shellcheck source=tests/interop/lib/client.sh
 source "$(dirname "$0")/lib/client.sh"
@@ -8,20 +9,28 @@ source "$(dirname "$0")/lib/client.sh"
 require_program jq jq
 require_program gpgv gpgv
 require_program curl curl
+require_program dpkg-source dpkg-dev
 HEARTH=$(realpath "$HEARTH")
 work_directory=$(mktemp -d)
 cd "$work_directory"
+chmod 755 .
 trap 'jobs -p | xargs -r kill; "$HEARTH" devnet down --directory network >/dev/null || true; rm -rf "$work_directory"' EXIT
 export HEARTH_HOME=$PWD/home
+apt_home=$PWD/root/var/lib/hearth-apt
 # shellcheck disable=SC2016
 mirror_url=$(apt-get indextargets --no-release-info --format '$(REPO_URI)' | grep '/debian/$' | sed -n 1p)
-archive_options=(--suite trixie --mirror "$mirror_url")
+archive_options=(--suite trixie --suite trixie-security --mirror "$mirror_url")
 
 import_sources() { "$HEARTH" import debian "${archive_options[@]}" --output-directory collection "$@"; }
 run_as_publisher() { "$HEARTH" "$@" --channel staging --key-file network/keys/publisher.key; }
-create_apt_client() { "$HEARTH" --home apt-home init --trust-file network/trust.toml --channel staging "$@" >/dev/null; }
-run_apt() { APT_CONFIG=$work_directory/apt.conf apt-get --yes --quiet "$@"; }
-get_installed_version() { dpkg-query --admindir=root/var/lib/dpkg --show sl | cut -f 2; }
+run_in_root() { env -u HEARTH_HOME APT_CONFIG="$work_directory/apt.conf" "$@"; }
+set_up_apt() { run_in_root "$HEARTH" debian setup-apt --trust-file network/trust.toml --channel staging "$@" >/dev/null; }
+run_apt() { run_in_root apt-get --yes --quiet --no-install-recommends "$@"; }
+get_installed_version() { dpkg-query --admindir=root/var/lib/dpkg --show "$1" | cut -f 2; }
+get_candidate_version() { run_in_root apt-cache policy "$1" | awk '$1 == "Candidate:" { print $2 }'; }
+list_upgrades() { run_apt --simulate upgrade | awk '$1 == "Inst" { print $2 }' | sort | xargs; }
+has_candidate() { run_apt update && [ "$(get_candidate_version "$1")" = "$2" ]; }
+expect_equal() { [ "$2" = "$3" ] || report_failure "$1: expected ${3@Q}, got ${2@Q}"; }
 expect_stderr() { grep -q "$1" stderr.txt || report_failure "expected ${1@Q} in: $(cat stderr.txt)"; }
 
 : >empty.gpg
@@ -61,28 +70,58 @@ import_sources sl
 [ "$(import_sources --json | jq '.written_file_count + .removed_file_count')" = 0 ] ||
   report_failure "a second import changed files"
 
-# One binary of this source reproduces, and the other does not.
-cat >collection/mixed.toml <<'TOML'
+# One binary of `mixed` reproduces, and the other does not. Only the binary `app` embeds `library`.
+# The two last packages have no stanza that apt could parse.
+cat >collection/own.toml <<'TOML'
+[template.deb]
+root = "debian_bootstrap"
+parameters = { names = "" }
+script = """
+for name in $names; do
+  mkdir -p $name/DEBIAN $out/$name
+  printf 'Package: %s\\nVersion: 1:1\\nArchitecture: all\\nMaintainer: m\\nDescription: d\\n' $name >$name/DEBIAN/control
+  case $name in
+    random) head -c 16 /dev/urandom ;;
+    app) cat /pkg/library ;;
+    app-data) echo 'Depends: app (= 1:1)' >>$name/DEBIAN/control ;;
+  esac >$name/$name.txt
+  file=$out/$name/${name}_1_all.deb
+  dpkg-deb --root-owner-group --build $name $file
+  if [ $name = invalid ]; then echo 'Depends: app (= 1' >>$name/DEBIAN/control; fi
+  printf 'Size: %s\\nSHA256: %.64s\\n\\n' $(stat -c %s $file) "$(sha256sum $file)" |
+    cat $name/DEBIAN/control - | tee -a $out/Packages >$out/$name/Packages
+done
+"""
+
 [[package]]
 name = "mixed"
 version = "1"
 skip_serial = true
 outputs = { constant = ["constant"], random = ["random"] }
-[package.command]
-root = "debian_bootstrap"
-profile = "isolated"
-script = '''
-for name in constant random; do
-  mkdir -p $name/DEBIAN $out/$name
-  printf 'Package: %s\nVersion: 1\nArchitecture: all\nMaintainer: m\nDescription: d\n' $name >$name/DEBIAN/control
-  if [ $name = random ]; then head -c 16 /dev/urandom; fi >$name/$name.txt
-  file=$out/$name/${name}_1_all.deb
-  dpkg-deb --root-owner-group --build $name $file
-  printf 'Size: %s\nSHA256: %.64s\n\n' $(stat -c %s $file) "$(sha256sum $file)" |
-    cat $name/DEBIAN/control - | tee -a $out/Packages >$out/$name/Packages
-done
-'''
+command = { template = "deb", profile = "isolated", arguments.names = "constant random" }
+
+[[package]]
+name = "library"
+import.path = "sources/library"
+
+[[package]]
+name = "app_source"
+version = "1"
+build_dependencies = ["library"]
+outputs = { app = ["app"], app-data = ["app-data"] }
+command = { template = "deb", arguments.names = "app app-data" }
+
+[[package]]
+name = "invalid"
+outputs = { invalid = ["invalid"] }
+command = { template = "deb", arguments.names = "invalid" }
+
+[[package]]
+name = "notes"
+command = { root = "debian_bootstrap", script = "echo text >$out/notes.txt" }
 TOML
+mkdir collection/{sources,patches}
+echo original >collection/sources/library
 # Three operators cannot prove a dispute.
 "$HEARTH" devnet up --directory network --operators 4 >/dev/null
 "$HEARTH" init --trust-file network/trust.toml --channel staging
@@ -90,12 +129,12 @@ run_as_publisher publish collection --wait --timeout 800
 "$HEARTH" why sl:sl --json | jq -e '.imported_packages | index("libncurses-dev_archive")' >/dev/null ||
   report_failure "why does not list a pinned binary"
 
-mkdir -p methods root/{etc/apt/{apt.conf,preferences,sources.list}.d,var/{cache/apt/archives/partial,lib/{apt,dpkg},log/apt}}
-ln -s "$HEARTH" methods/hearth
-echo "deb [trusted=yes] hearth:$PWD/apt-home staging/" >root/etc/apt/sources.list
+mkdir -p root/{etc/apt/{apt.conf,preferences,sources.list}.d,var/{cache/apt/archives/partial,lib/{apt,dpkg},log/apt}}
+echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror_url trixie main" >root/etc/apt/sources.list
+printf 'Package: *\nPin: release o=Hearth\nPin-Priority: 600\n' >root/etc/apt/preferences.d/hearth
 cat >apt.conf <<END
 Dir "$PWD/root";
-Dir::Bin::Methods::hearth "$PWD/methods/hearth";
+Acquire::Languages "none";
 DPkg::Options { "--root=$PWD/root"; "--log=$PWD/dpkg.log"; };
 END
 cat >root/var/lib/dpkg/status <<END
@@ -108,61 +147,111 @@ Description: satisfies the dependencies of sl
 Provides: libc6 (= 99), libncurses6 (= 99), libtinfo6 (= 99)
 END
 # The first source hides every package, so the method must take another one's listing.
-create_apt_client --source "$(<forged-url)"
-is_listed() { "$HEARTH" --home apt-home search --json | jq -e 'any(.name == "sl")'; }
+set_up_apt --source "$(<forged-url)"
+is_listed() { "$HEARTH" --home "$apt_home" search --json | jq -e 'any(.name == "sl")'; }
 wait_until is_listed
 expect_status 0 run_apt update
 expect_stderr 'not offered: mixed:random is disputed'
+expect_stderr 'not offered: invalid:invalid has no valid stanza: the field Depends'
+expect_equal "the pin of an earlier setup" "$(ls root/etc/apt/preferences.d)" ""
+expect_equal "the method's user" "$(stat -c %U "$apt_home"/apt/data/builds-1/*/staging.json)" _apt
 expect_status 100 run_apt install random
 # The method applies the policy to each request, whatever apt's lists say.
-printf '600 URI Acquire\nURI: hearth:%s/staging/1_mixed_random.deb\nFilename: %s\n\n' "$PWD/apt-home" "$PWD/random.deb" |
-  methods/hearth >stderr.txt
+printf '600 URI Acquire\nURI: hearth:%s/staging/1_mixed_random.deb\nFilename: %s\n\n' "$apt_home" "$PWD/random.deb" |
+  "$apt_home/methods/hearth" >stderr.txt
 expect_stderr 'mixed:random is disputed'
 [ ! -e random.deb ] || report_failure "the method delivered a disputed package"
 
 # A copy of a mirror with valid evidence, in which every blob ends with other bytes.
 mkdir corrupt
-cp -r "$(jq -r '[.nodes[] | select(.role == "mirror")][0].data_directory' network/devnet.json)"/* corrupt
+cp -R "$(jq -r '[.nodes[] | select(.role == "mirror")][0].data_directory' network/devnet.json)"/* corrupt
 for data_directory in $(jq -r '.nodes[] | select(.role == "mirror").data_directory' network/devnet.json); do
-  cp -rf "$data_directory/blobs" corrupt
+  cp -Rf "$data_directory/blobs" corrupt
 done
 find corrupt/blobs -type f -size +40c -exec perl -e \
   'for (@ARGV) { open my $file, "+<", $_ or die; seek $file, -16, 2; print $file "x" x 16 }' {} +
-create_apt_client --source corrupt --no-mirrors
-expect_status 100 run_apt install sl
+chmod -R a+rX corrupt
+set_up_apt --source corrupt --no-mirrors
+expect_status 100 run_apt -o Acquire::Retries=1 install sl >stdout.txt
 expect_stderr 'corrupt.*corrupt'
+expect_equal "the number of retries" "$(grep -c '^Ign:' stdout.txt)" 1
 [ ! -e root/usr/games/sl ] || report_failure "apt installed from a corrupt source"
-create_apt_client --source corrupt
-run_apt install sl constant
+set_up_apt --source corrupt
+run_apt install sl constant app-data
 [[ -x root/usr/games/sl && -e root/constant.txt ]] || report_failure "apt did not install the files"
+archive_version=$(sed -n 's/^version = "\(.*\)"/\1/p' collection/debian/packages/sl.toml)
+expect_equal "the version of sl" "$(get_installed_version sl)" "$archive_version+~r1"
+expect_equal "the upgrades after an install" "$(list_upgrades)" ""
 
 # Whether sl is identical depends on the tools with which the archive built it.
 "$HEARTH" debian compare "${archive_options[@]}" --json >comparison.json || true
-jq -e --arg sha256 "$(sha256sum root/var/cache/apt/archives/sl_*.deb | cut -c -64)" '
-  map(.result)[:2] == ["not_in_archive", "not_installable"] and
-  (.[2] | .sha256 == $sha256 and (.result == "identical" or .archive_sha256 != $sha256))' comparison.json >/dev/null ||
+jq -e --arg version "$archive_version" 'INDEX(.binary) |
+  .constant.result == "not_in_archive" and .random.result == "not_installable" and
+  (.sl | .version == $version and (.result == "identical" or .archive_sha256 != .sha256))' comparison.json >/dev/null ||
   report_failure "unexpected comparison: $(cat comparison.json)"
 
-patched_version=$(get_installed_version)+test1
-mkdir collection/patches
-cat >collection/patches/sl.patch <<END
---- a/debian/changelog
-+++ b/debian/changelog
-@@ -0,0 +1,6 @@
-+sl ($patched_version) unstable; urgency=low
-+
-+  * Test an upgrade.
-+
-+ -- Test <test@example.org>  Mon, 01 Jan 2024 00:00:00 +0000
-+
-END
+# Writes a debdiff whose quilt patch puts the text "$1" into the program. Its changelog entry has today's date.
+write_patch() {
+  rm -rf b && cp -a a b
+  echo "const char test_text[] = \"$1\";" >>b/sl.c
+  diff -u a/sl.c b/sl.c >b/debian/patches/test.patch || true
+  cp a/sl.c b/sl.c
+  echo test.patch >>b/debian/patches/series
+  printf 'sl (%s) unstable; urgency=low\n\n  * Test.\n\n -- Test <test@example.org>  %s\n\n' "$patched_version" "$(date -R)" |
+    cat - a/debian/changelog >b/debian/changelog
+  diff -ruN a b >collection/patches/sl.patch || true
+}
+signal_builders() { jq '.nodes[] | select(.role == "builder").pid' network/devnet.json | xargs kill "-$1"; }
+grep '^sources\.file' collection/debian/packages/sl.toml | cut -d '"' -f 2 | xargs curl --fail --silent --show-error --location --remote-name-all
+dpkg-source --no-check --extract sl_*.dsc a >/dev/null
+patched_version=$archive_version+test1
+write_patch "first fix"
+expect_status 2 "$HEARTH" review collection --channel staging
+expect_stderr 'sl.patch has changed since the last import'
 import_sources
-run_as_publisher publish collection --wait --timeout 300
-run_apt update
+echo fixed >collection/sources/library
+
+# While release 2 is being built, apt keeps the builds of release 1.
+signal_builders STOP
+run_as_publisher publish collection
+is_rollout_reported() { [[ $(run_apt update 2>&1) == *'offered from release 1: package sl:sl'* ]]; }
+wait_until is_rollout_reported
+run_apt clean
+run_apt install --reinstall sl
+expect_equal "the version of sl during the rollout" "$(get_installed_version sl)" "$archive_version+~r1"
+signal_builders CONT
+"$HEARTH" status --channel staging --wait --timeout 300
+wait_until has_candidate sl "$patched_version"
+wait_until has_candidate app '1:1+~r2'
+expect_equal "the upgrades of release 2" "$(list_upgrades)" "app sl"
 run_apt upgrade
-[ "$(get_installed_version)" = "$patched_version" ] || report_failure "apt did not upgrade to $patched_version"
+grep -q 'first fix' root/usr/games/sl || report_failure "sl lacks its patch"
+expect_equal "the library in app" "$(<root/app.txt)" fixed
+expect_equal "the upgrades after an upgrade" "$(list_upgrades)" ""
+run_apt check
+
+# Each yank names the version that apt shows. The correction of sl has the same changelog entry.
+run_as_publisher yank sl "$patched_version" --message 'a test'
+run_as_publisher yank app '1:1+~r2' --message 'a test'
+is_refused_as_yanked() { run_apt clean && [[ $(run_apt install --reinstall "$1" 2>&1) == *'is yanked'* ]]; }
+wait_until is_refused_as_yanked sl
+wait_until is_refused_as_yanked app
+write_patch "second fix"
+import_sources
+echo original >collection/sources/library
+run_as_publisher publish collection --wait --timeout 300
+wait_until has_candidate sl "$patched_version+~r3"
+wait_until has_candidate app '1:1+~r3'
+run_apt upgrade
+grep -q 'second fix' root/usr/games/sl || report_failure "sl lacks its corrected patch"
+expect_equal "the reverted library in app" "$(<root/app.txt)" original
+
+# A client without a history derives the same index.
+cp root/var/lib/apt/lists/*staging_Packages old-index
+rm -r "$apt_home/apt" root/var/lib/apt/lists/*staging_*
+run_apt update
+cmp old-index root/var/lib/apt/lists/*staging_Packages
 
 run_as_publisher yank mixed 1 --message 'a test'
-is_refused_as_yanked() { run_apt clean && [[ $(run_apt install --reinstall constant 2>&1) == *'is yanked'* ]]; }
-wait_until is_refused_as_yanked
-echo "a Debian source is imported, built, installed and upgraded with apt"
+wait_until is_refused_as_yanked constant
+echo "a Debian source is imported, built, installed, patched and upgraded with apt"

@@ -192,7 +192,7 @@ pub(crate) fn compute_sha256(bytes: &[u8]) -> String {
 }
 
 /// Returns the first successful `attempt`, or else the errors of all.
-pub(crate) async fn find_first_success<C, T>(
+async fn find_first_success<C, T>(
     candidates: impl IntoIterator<Item = C>,
     attempt: impl AsyncFn(C) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {

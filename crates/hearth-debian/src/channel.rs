@@ -1,232 +1,365 @@
-//! The `.deb` files of a channel that a client's policy accepts.
+//! The `.deb` files that a channel offers: the newest build of each that a client's policy accepts.
 
-use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
-use hearth_client::{Client, Yank};
-use hearth_core::{BlobRef, ChannelName, Job, OutputName, OutputRef, Package, build_trie};
-use hearth_evidence::{SearchRequest, search_packages};
-use hearth_io::SourceLocation;
-use hearth_transfer::Fetcher;
+use hearth_client::{Client, Recency};
+use hearth_core::{BlobRef, ChannelName, OutputName, OutputRef, PackageName, Recipe};
+use hearth_transfer::{Failure, FetchError, Fetcher};
 use hearth_verify::{Query, VerifiedGraph};
 
-use crate::index::{Stanza, split_stanzas};
-use crate::recipe::BOOTSTRAP_NAME;
+use crate::control::Control;
+use crate::extract::fetch_output_file;
+use crate::index::split_stanzas;
+use crate::release::{PackageState, ReleaseReader};
+use crate::version::{Build, ChannelHistory, PackageHistory, split_revision};
 
-/// Bounds the size of each evidence bundle.
-const MAX_QUERY_PACKAGE_COUNT: usize = 256;
 const MAX_CONCURRENT_FETCHES: usize = 32;
 /// The limit of the file `Packages` in an output.
 const MAX_STANZA_FILE_BYTES: u64 = 16 << 20;
+/// How many releases are searched for the earlier builds of a package, besides those in the history.
+const MAX_SEARCH_DEPTH: usize = 64;
+/// With many packages to search for, the depth shrinks to this many lookups in all.
+const MAX_LOOKUP_COUNT: usize = 16_384;
+const MIN_SEARCH_DEPTH: usize = 2;
+
+pub(crate) struct Binary {
+    pub output: OutputRef,
+    /// Why the build of the index's own release may not be installed.
+    pub refusal: Option<String>,
+    /// The newest installable build, with a release that has it as `sequence`.
+    pub build: Option<Build>,
+}
 
 /// Every binary of one release.
 pub struct ChannelIndex {
     /// The release, without any package.
     pub head: VerifiedGraph,
-    /// Each output's stanza, or else why it may not be installed.
-    pub(crate) binaries: Vec<(OutputRef, Result<String, String>)>,
+    pub(crate) binaries: Vec<Binary>,
 }
 
 impl ChannelIndex {
-    /// Without `release_sequence`, it takes the latest release.
+    /// Reads one release, without the builds of earlier ones. The default is the latest.
     pub async fn fetch(
         client: &Client,
         channel: ChannelName,
         release_sequence: Option<u64>,
     ) -> anyhow::Result<Self> {
+        Self::fetch_with_history(client, channel, release_sequence, |_| true, None).await
+    }
+
+    /// With a `history`, it also reads the releases since that, and records their builds in it.
+    pub(crate) async fn fetch_with_history(
+        client: &Client,
+        channel: ChannelName,
+        release_sequence: Option<u64>,
+        is_selected: impl Fn(&Recipe) -> bool,
+        history: Option<&mut ChannelHistory>,
+    ) -> anyhow::Result<Self> {
+        let query = Query {
+            release_sequence,
+            ..Query::new(channel, [])
+        };
         let head = client
-            .fetch_graph(Query {
-                release_sequence,
-                ..Query::new(channel, [])
-            })
+            .fetch_graph_with_recency(query, Recency::RequireConfirmed)
             .await?;
-        let mut packages = fetch_all_packages(client, &head).await?;
-        packages.retain(|each| matches!(&each.recipe.job, Job::Command(job) if job.root.as_str() == BOOTSTRAP_NAME));
-        let (fetcher, mut binaries) = (
-            client.create_output_fetcher(&head.charter).await,
-            Vec::new(),
-        );
-        for packages in packages.chunks(MAX_QUERY_PACKAGE_COUNT) {
-            let roots = packages
-                .iter()
-                .flat_map(|package| list_outputs(package))
-                .collect();
-            let graph = client.fetch_graph(create_query(&head, roots)).await?;
-            let fetches = packages
-                .iter()
-                .map(|package| fetch_binaries(&fetcher, &graph, package));
-            binaries.extend(
-                futures::stream::iter(fetches)
-                    .buffered(MAX_CONCURRENT_FETCHES)
-                    .try_concat()
-                    .await?,
+        let reader = ReleaseReader {
+            client,
+            head: &head,
+            sequence: head.release.sequence,
+        };
+        let mut packages = reader.fetch_all_packages().await?;
+        packages.retain(|package| is_selected(&package.recipe));
+        let reads_earlier_releases = history.is_some();
+        let mut empty_history = ChannelHistory::new();
+        let history = history.unwrap_or(&mut empty_history);
+        let mut searches = BTreeMap::new();
+        for state in reader.fetch_states(packages).await? {
+            let name = state.recipe.name.clone();
+            let history = history.remove(&name).unwrap_or_default();
+            searches.insert(
+                name,
+                PackageSearch {
+                    head: &head,
+                    states: vec![state],
+                    history,
+                },
             );
         }
+        if reads_earlier_releases {
+            read_earlier_releases(reader, &mut searches).await?;
+        }
+        let fetcher = client.create_output_fetcher(&head.charter).await;
+        let binaries = futures::stream::iter(
+            searches
+                .values_mut()
+                .map(|search| search.fetch_binaries(&fetcher)),
+        )
+        .buffered(MAX_CONCURRENT_FETCHES)
+        .try_concat()
+        .await?;
+        history.extend(
+            searches
+                .into_iter()
+                .map(|(name, search)| (name, search.history)),
+        );
         Ok(Self { head, binaries })
     }
 }
 
-fn create_query(head: &VerifiedGraph, roots: BTreeSet<OutputRef>) -> Query {
-    Query {
-        roots,
-        release_sequence: Some(head.release.sequence),
-        ..Query::new(head.release.channel.clone(), [])
-    }
-}
-
-fn list_outputs(package: &Package) -> impl Iterator<Item = OutputRef> {
-    (package.recipe.list_output_names()).map(|name| OutputRef {
-        package: package.recipe.name.clone(),
-        output: name.clone(),
-    })
-}
-
-async fn fetch_all_packages(
+/// Returns the package and the version of each advisory that yanks what apt shows as `apt_version`
+/// of the source or binary `name`.
+pub async fn list_yank_targets(
     client: &Client,
-    head: &VerifiedGraph,
-) -> anyhow::Result<Vec<Arc<Package>>> {
-    let (sources, mut failure) = (client.list_evidence_sources()?, None);
-    for source in sources.chunks(1) {
-        match fetch_listed_packages(client, head, source).await {
-            Ok(packages) => return Ok(packages),
-            Err(error) => failure = Some(error),
-        }
-    }
-    Err(failure
-        .context("the client has no source")?
-        .context("no source lists the whole release"))
-}
-
-/// A listing is not signed, but only the complete one gives the release's trie root.
-async fn fetch_listed_packages(
-    client: &Client,
-    head: &VerifiedGraph,
-    sources: &[SourceLocation],
-) -> anyhow::Result<Vec<Arc<Package>>> {
-    let Query {
-        channel,
-        release_sequence,
-        platform,
-        ..
-    } = create_query(head, BTreeSet::new());
-    let request = SearchRequest {
-        channel,
-        release_sequence,
-        platform: platform.clone(),
-        text: String::new(),
+    channel: ChannelName,
+    release_sequence: Option<u64>,
+    name: &PackageName,
+    apt_version: &str,
+) -> anyhow::Result<BTreeSet<(PackageName, String)>> {
+    let (base_version, revision) = split_revision(apt_version);
+    let is_selected = |recipe: &Recipe| {
+        recipe.name == *name
+            || recipe
+                .list_output_names()
+                .any(|output| output.as_str() == name.as_str())
     };
-    let mut packages = Vec::new();
-    for summaries in search_packages(client.get_http(), sources, request)
-        .await?
-        .chunks(MAX_QUERY_PACKAGE_COUNT)
-    {
-        let roots = summaries
+    let mut history = ChannelHistory::new();
+    ChannelIndex::fetch_with_history(
+        client,
+        channel,
+        release_sequence.or(revision),
+        is_selected,
+        Some(&mut history),
+    )
+    .await?;
+    let list_targets = |is_match: &dyn Fn(&Build) -> bool| {
+        let mut targets = BTreeSet::new();
+        for (package, binaries) in &history {
+            for (_, binary) in binaries
+                .iter()
+                .filter(|(output, _)| package == name || output.as_str() == name.as_str())
+            {
+                let builds = binary.builds.iter().filter(|build| is_match(build));
+                targets.extend(builds.map(|build| (package.clone(), build.yank_version.clone())));
+            }
+        }
+        targets
+    };
+    let targets = list_targets(&|build| build.apt_version == apt_version);
+    if !targets.is_empty() {
+        return Ok(targets);
+    }
+    // A client that has seen other releases can give the same build another revision.
+    Ok(list_targets(&|build| {
+        Some(build.sequence) == revision
+            && [&build.built_version, split_revision(&build.apt_version).0].contains(&base_version)
+    }))
+}
+
+/// Adds states to each of `searches`, from the release before that of `reader` backward.
+async fn read_earlier_releases(
+    mut reader: ReleaseReader<'_>,
+    searches: &mut BTreeMap<PackageName, PackageSearch<'_>>,
+) -> anyhow::Result<()> {
+    let mut open_names = Vec::from_iter(
+        searches
             .iter()
-            .map(|each| each.name.clone().into())
-            .collect();
-        let graph = client.fetch_graph(create_query(head, roots)).await?;
-        packages.extend(graph.list_roots().map(|report| report.package.clone()));
-    }
-    let (root, _) = build_trie(packages.iter().map(|package| package.to_trie_leaf()))?;
-    ensure!(
-        root == head.release.root,
-        "the listing omits packages, or the channel has another platform than {platform}"
+            .filter(|(_, search)| !search.is_complete())
+            .map(|(name, _)| name.clone()),
     );
-    Ok(packages)
-}
-
-/// Returns the blob of `output`, a root of `graph`, or why it may not be installed.
-pub(crate) fn find_installable_blob(
-    graph: &VerifiedGraph,
-    output: &OutputRef,
-) -> anyhow::Result<BlobRef> {
-    if let Some(refusal) = graph.find_root_refusal(output) {
-        bail!("{refusal}");
-    }
-    let package = graph
-        .get_package(&output.package)
-        .expect("a verified graph holds its roots");
-    if let Some(advisory) = graph.find_yank(&output.package, &package.recipe.version) {
-        bail!(Yank::from(advisory));
-    }
-    let status = &graph
-        .get_output(output)
-        .expect("a verified graph holds its roots")
-        .status;
-    status.get_blob().with_context(|| match status {
-        hearth_verify::Status::BuiltLocally => {
-            format!("{output} is disputed: it does not build reproducibly")
+    let depth =
+        (MAX_LOOKUP_COUNT / open_names.len().max(1)).clamp(MIN_SEARCH_DEPTH, MAX_SEARCH_DEPTH);
+    let min_sequence = reader.sequence.saturating_sub(depth as u64).max(1);
+    loop {
+        let find_next_sequence =
+            |name: &PackageName| searches[name].find_next_sequence(reader.sequence, min_sequence);
+        let Some(sequence) = open_names.iter().filter_map(find_next_sequence).max() else {
+            return Ok(());
+        };
+        let names = Vec::from_iter(
+            open_names
+                .iter()
+                .filter(|name| find_next_sequence(name) == Some(sequence))
+                .cloned(),
+        );
+        reader.sequence = sequence;
+        let packages = reader.fetch_existing_packages(&names).await?;
+        for state in reader.fetch_states(packages).await? {
+            (searches
+                .get_mut(&state.recipe.name)
+                .context("a release has an unrequested package")?
+                .states)
+                .push(state);
         }
-        _ => format!("{output} has no files"),
-    })
+        open_names.retain(|name| !searches[name].is_complete());
+    }
 }
 
-/// Takes the stanzas from `out`. One disputed binary makes that disputed too, and each of the others
-/// then has to be fetched for its own copy.
-async fn fetch_binaries(
-    fetcher: &Fetcher,
-    graph: &VerifiedGraph,
-    package: &Package,
-) -> anyhow::Result<Vec<(OutputRef, Result<String, String>)>> {
-    let all_stanzas = match find_installable_blob(graph, &package.recipe.name.clone().into()) {
-        Ok(blob) => fetch_stanzas(fetcher, blob, "").await?,
-        Err(_) => String::new(),
-    };
-    let mut binaries = Vec::new();
-    for output in list_outputs(package).filter(|each| !each.output.is_default()) {
-        let stanza = match (
-            find_installable_blob(graph, &output),
-            find_stanza(&all_stanzas, &output.output),
-        ) {
-            (Err(error), _) => Err(error.to_string()),
-            (Ok(_), Some(stanza)) => Ok(stanza),
-            (Ok(blob), None) => {
-                let stanzas = fetch_stanzas(fetcher, blob, output.output.as_str()).await?;
-                find_stanza(&stanzas, &output.output)
-                    .ok_or_else(|| format!("{output} has no valid stanza"))
+/// The search for the builds of one package.
+struct PackageSearch<'a> {
+    head: &'a VerifiedGraph,
+    /// The newest comes first, and is that of `head`.
+    states: Vec<PackageState>,
+    history: PackageHistory,
+}
+
+impl PackageSearch<'_> {
+    /// A binary that a release drops stays until that release has an installable one.
+    fn list_names(&self) -> BTreeSet<&OutputName> {
+        let has_installable_binary = |state: &&PackageState| {
+            (state.binaries.keys()).any(|name| state.find_installable_blob(name, self.head).is_ok())
+        };
+        let states = self
+            .states
+            .iter()
+            .take(1)
+            .chain(self.states.iter().find(has_installable_binary));
+        states.flat_map(|state| state.binaries.keys()).collect()
+    }
+
+    /// Whether each binary has an installable build, and the history has every build before `states`.
+    fn is_complete(&self) -> bool {
+        self.list_names().into_iter().all(|name| {
+            let last_build = self.history.get(name).and_then(|binary| binary.builds.last());
+            let is_recorded = |state: &PackageState| {
+                last_build.is_some_and(|build| {
+                    state.sequence <= build.sequence || matches!(state.binaries.get(name), Some(Ok(blob)) if blob.id == build.blob_id)
+                })
+            };
+            self.states.iter().any(is_recorded)
+                && (self.states.iter()).any(|state| state.find_installable_blob(name, self.head).is_ok())
+        })
+    }
+
+    /// Returns the release to read after `sequence`: the one before it, as long as that had the
+    /// package and down to `min_sequence`, and then those of the recorded builds.
+    fn find_next_sequence(&self, sequence: u64, min_sequence: u64) -> Option<u64> {
+        if sequence > min_sequence && self.states.last()?.sequence == sequence {
+            return Some(sequence - 1);
+        }
+        let builds = self.history.values().flat_map(|binary| &binary.builds);
+        builds
+            .map(|build| build.sequence)
+            .filter(|each| *each < sequence)
+            .max()
+    }
+
+    async fn fetch_binaries(&mut self, fetcher: &Fetcher) -> anyhow::Result<Vec<Binary>> {
+        let stanza_errors = self.record_builds(fetcher).await?;
+        let find_build = |state: &PackageState, name: &OutputName| {
+            let blob = state.find_installable_blob(name, self.head)?;
+            let build = (self
+                .history
+                .get(name)
+                .and_then(|binary| binary.find_build(blob.id)))
+            .ok_or_else(|| {
+                let cause = stanza_errors.get(name).map_or("", String::as_str);
+                format!("{}:{name} has no valid stanza: {cause}", state.recipe.name)
+            })?;
+            Ok::<_, String>(Build {
+                sequence: state.sequence,
+                ..build.clone()
+            })
+        };
+        let create_binary = |name: &OutputName| {
+            let mut results = self
+                .states
+                .iter()
+                .map(|state| find_build(state, name))
+                .peekable();
+            Binary {
+                output: OutputRef {
+                    package: self.states[0].recipe.name.clone(),
+                    output: name.clone(),
+                },
+                refusal: results
+                    .peek()
+                    .and_then(|result| result.as_ref().err().cloned()),
+                build: results.find_map(Result::ok),
             }
         };
-        binaries.push((output, stanza));
+        Ok(self.list_names().into_iter().map(create_binary).collect())
     }
-    Ok(binaries)
-}
 
-fn find_stanza(stanzas: &str, name: &OutputName) -> Option<String> {
-    let first_line = format!("Package: {name}\n");
-    split_stanzas(stanzas)
-        .find(|text| text.starts_with(&first_line) && Stanza::parse(text).is_ok())
-        .map(|text| text.trim_end().to_owned())
-}
-
-async fn fetch_stanzas(
-    fetcher: &Fetcher,
-    blob: BlobRef,
-    directory: &str,
-) -> anyhow::Result<String> {
-    let staging = tempfile::tempdir()?;
-    let tree = staging.path().join("output");
-    fetcher.fetch_to_path(blob, &tree).await?;
-    let bytes = hearth_io::fs::read_limited(
-        &find_file(&tree.join(directory), "Packages")?,
-        MAX_STANZA_FILE_BYTES,
-    )?;
-    Ok(String::from_utf8_lossy(&bytes).into_owned())
-}
-
-/// Returns the regular file of `directory` whose name ends with `suffix`. It follows no symlink,
-/// because one would lead out of the verified output.
-pub(crate) fn find_file(directory: &Path, suffix: &str) -> anyhow::Result<PathBuf> {
-    if fs_err::symlink_metadata(directory.components().as_path())?.is_dir() {
-        for entry in fs_err::read_dir(directory)? {
-            let entry = entry?;
-            if entry.file_type()?.is_file() && entry.file_name().to_string_lossy().ends_with(suffix)
+    /// Records the accepted builds of `states`. Returns the last cause for each binary that lacks a stanza.
+    async fn record_builds(
+        &mut self,
+        fetcher: &Fetcher,
+    ) -> anyhow::Result<BTreeMap<OutputName, String>> {
+        let mut stanza_errors = BTreeMap::new();
+        for state in self.states.iter().rev() {
+            let mut all_stanzas = None;
+            for (name, blob) in (state.binaries.iter())
+                .filter_map(|(name, blob)| Some((name, *blob.as_ref().ok()?)))
             {
-                return Ok(entry.path());
+                let history = self.history.entry(name.clone()).or_default();
+                let stanza = match history.find_build(blob.id) {
+                    Some(build) => Control::parse(&build.stanza),
+                    None => fetch_stanza(fetcher, state, name, blob, &mut all_stanzas).await,
+                };
+                match stanza {
+                    Ok(stanza) => history.record_build(
+                        Build {
+                            blob_id: blob.id,
+                            sequence: state.sequence,
+                            stanza: stanza.to_string(),
+                            built_version: stanza.get_value("Version").to_owned(),
+                            apt_version: String::new(),
+                            yank_version: state.format_yank_version(blob),
+                        },
+                        state.is_version_in_archive(),
+                    ),
+                    Err(error) if is_outage(&error) => return Err(error),
+                    Err(error) => drop(stanza_errors.insert(name.clone(), format!("{error:#}"))),
+                }
             }
         }
+        Ok(stanza_errors)
     }
-    bail!("the output has no file *{suffix}")
+}
+
+/// Whether no source could be asked for a blob. An index would then omit packages that exist.
+fn is_outage(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(FetchError::Unavailable { failures, .. })
+        if !failures.iter().any(|each| matches!(each.failure, Failure::Missing | Failure::Pending)))
+}
+
+/// Takes the stanza from `out`, whose text `all_stanzas` caches. One disputed binary makes that
+/// disputed too, and each of the others then has to be fetched for its own copy.
+async fn fetch_stanza(
+    fetcher: &Fetcher,
+    state: &PackageState,
+    name: &OutputName,
+    blob: BlobRef,
+    all_stanzas: &mut Option<String>,
+) -> anyhow::Result<Control> {
+    let fetch_text = async |blob, directory| {
+        let bytes = fetch_output_file(
+            fetcher,
+            blob,
+            directory,
+            "Packages",
+            MAX_STANZA_FILE_BYTES,
+            Vec::new(),
+        )
+        .await?;
+        anyhow::Ok(String::from_utf8_lossy(&bytes).into_owned())
+    };
+    let find_stanza = |stanzas: &str| {
+        let first_line = format!("Package: {name}\n");
+        (split_stanzas(stanzas).find(|text| text.starts_with(&first_line)))
+            .map(Control::parse_stanza)
+    };
+    let all_stanzas = match (&*all_stanzas, state.stanza_blob) {
+        (None, Some(blob)) if blob.size <= MAX_STANZA_FILE_BYTES => {
+            all_stanzas.insert(fetch_text(blob, None).await.unwrap_or_default())
+        }
+        _ => all_stanzas.get_or_insert_default(),
+    };
+    match find_stanza(all_stanzas) {
+        Some(result) => result,
+        None => find_stanza(&fetch_text(blob, Some(name.as_str())).await?)
+            .context("its file Packages is for another binary")?,
+    }
 }

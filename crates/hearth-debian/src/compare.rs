@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use hearth_core::{OutputName, PackageName};
 use serde::Serialize;
 
+use crate::channel::Binary;
 use crate::index::{Stanza, parse_stanzas};
 use crate::{Archive, ChannelIndex};
 
@@ -58,13 +59,18 @@ pub async fn compare_channel(
         )?);
     }
     let mut comparisons = Vec::new();
-    for (output, stanza) in &index.binaries {
-        let verdict = match stanza {
-            Err(reason) => Verdict::NotInstallable {
-                reason: reason.clone(),
+    for Binary {
+        output,
+        refusal,
+        build,
+    } in &index.binaries
+    {
+        let verdict = match build {
+            None => Verdict::NotInstallable {
+                reason: refusal.clone().unwrap_or_default(),
             },
-            Ok(stanza) => {
-                let (key, sha256) = parse_digest(&Stanza::parse(stanza)?)?;
+            Some(build) => {
+                let (key, sha256) = parse_digest(&Stanza::parse(&build.stanza)?)?;
                 match (digests.get(&key).cloned(), key.1) {
                     (None, version) => Verdict::NotInArchive { version },
                     (Some(archive_sha256), version) if archive_sha256 == sha256 => {

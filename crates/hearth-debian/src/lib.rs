@@ -6,21 +6,26 @@ mod archive;
 mod bootstrap;
 mod channel;
 mod compare;
+mod control;
+mod deb;
+mod extract;
 mod import;
 mod index;
 mod method;
 mod patch;
 mod plan;
 mod recipe;
+mod release;
 mod resolve;
 #[cfg(test)]
 mod tests;
+mod version;
 
 pub use archive::Archive;
-pub use channel::ChannelIndex;
+pub use channel::{ChannelIndex, list_yank_targets};
 pub use compare::{Comparison, Verdict, compare_channel};
 pub use import::{ImportReport, import_sources};
-pub use method::serve_apt_method;
+pub use method::{get_default_apt_home, serve_apt_method, serve_apt_worker, set_up_apt};
 pub use patch::check_patches;
 pub use plan::Selection;
 

@@ -492,7 +492,11 @@ fn apt_method_answers_each_invalid_request_and_continues() {
         ),
         Vec::new(),
     );
-    futures::executor::block_on(serve_apt_method(input.as_bytes(), &mut output)).unwrap();
+    // The worker exits without an answer.
+    serve_apt_method(input.as_bytes(), &mut output, |_| {
+        std::process::Command::new("true")
+    })
+    .unwrap();
     let output = String::from_utf8(output).unwrap();
     let messages = Vec::from_iter(output.split_terminator("\n\n"));
     assert_eq!(messages.len(), 1 + uris.len(), "{output}");

@@ -48,6 +48,10 @@ impl Context {
         self.global.json
     }
 
+    pub(crate) fn get_home(&self) -> Option<&std::path::Path> {
+        self.global.home.as_deref()
+    }
+
     /// Returns the directories under `--home`, or else the XDG directories.
     pub(crate) fn get_directories(&self) -> anyhow::Result<Directories> {
         match &self.global.home {

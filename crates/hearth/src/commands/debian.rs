@@ -1,5 +1,13 @@
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
 use anyhow::anyhow;
-use hearth_debian::{ChannelIndex, Comparison, Verdict, compare_channel, serve_apt_method};
+use hearth_client::Directories;
+use hearth_debian::{
+    ChannelIndex, Comparison, Verdict, compare_channel, get_default_apt_home, serve_apt_method,
+    serve_apt_worker, set_up_apt,
+};
 
 use super::import::ArchiveArguments;
 use crate::client::{convert_client_error, open_client};
@@ -9,7 +17,7 @@ use crate::format::{format_count, format_table};
 use crate::freshness::print_graph_freshness;
 use crate::selection::QueryArguments;
 
-/// Use a channel of Debian packages: compare it with the archive, or serve it to apt.
+/// Use a channel of Debian packages: install from it with apt, or compare it with the archive.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -18,12 +26,21 @@ pub(crate) struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Make apt install from a channel. Run it as root.
+    ///
+    /// It runs `init` for the client /var/lib/hearth-apt, or that of --home, and writes apt's source
+    /// and method. It replaces the source and the pin of an earlier setup.
+    SetupApt(Box<super::init::Arguments>),
     Compare(Box<CompareArguments>),
     /// Speak apt's method protocol on stdin and stdout.
     ///
-    /// apt starts this command through the symlink /usr/lib/apt/methods/hearth, for a source of the
+    /// apt starts this command through a symlink methods/hearth, for a source of the
     /// form `deb [trusted=yes] hearth:HOME CHANNEL/`.
-    AptMethod,
+    AptMethod {
+        /// Answer only the requests for this client, as a child process of the method.
+        #[arg(long, hide = true)]
+        worker_home: Option<PathBuf>,
+    },
 }
 
 /// Show which of a channel's .deb files are bit-identical to the archive's.
@@ -40,10 +57,40 @@ struct CompareArguments {
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     match arguments.command {
         Command::Compare(arguments) => context.block_on(compare_binaries(*arguments, context)),
-        Command::AptMethod => {
-            context.block_on(serve_apt_method(std::io::stdin().lock(), std::io::stdout()))
+        Command::SetupApt(arguments) => set_up_channel(*arguments, context),
+        Command::AptMethod {
+            worker_home: Some(home),
+        } => context.block_on(serve_apt_worker(
+            &home,
+            std::io::stdin().lock(),
+            std::io::stdout(),
+        )),
+        Command::AptMethod { worker_home: None } => {
+            // apt's `argv[0]` need not exist, and `current_exe` needs /proc, which a chroot may lack.
+            let program = OsStr::from_bytes(rustix::param::linux_execfn().to_bytes());
+            serve_apt_method(std::io::stdin().lock(), std::io::stdout(), |home| {
+                let mut command = std::process::Command::new(program);
+                command
+                    .args(["debian", "apt-method", "--worker-home"])
+                    .arg(home);
+                command
+            })
         }
     }
+}
+
+fn set_up_channel(arguments: super::init::Arguments, context: &Context) -> anyhow::Result<()> {
+    let home = match context.get_home() {
+        Some(home) => std::path::absolute(home)?,
+        None => get_default_apt_home()?,
+    };
+    let channel = super::init::initialize_client(arguments, &Directories::under(&home), context)?;
+    let source_path = set_up_apt(&home, &channel, &std::env::current_exe()?)?;
+    context.print_progress(format_args!(
+        "Wrote {}; run `apt update`",
+        source_path.display()
+    ));
+    Ok(())
 }
 
 async fn compare_binaries(arguments: CompareArguments, context: &Context) -> anyhow::Result<()> {

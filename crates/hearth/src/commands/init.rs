@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use hearth_api::read_trust_file;
-use hearth_client::{Client, Settings};
+use hearth_client::{Client, Directories, Settings};
 use hearth_core::{ChannelName, NetworkId};
 use hearth_verify::Policy;
 use serde::Serialize;
@@ -43,12 +43,20 @@ struct Report {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let directories = context.get_directories()?;
+    initialize_client(arguments, &context.get_directories()?, context).map(drop)
+}
+
+/// Prints the report, and returns the client's channel.
+pub(super) fn initialize_client(
+    arguments: Arguments,
+    directories: &Directories,
+    context: &Context,
+) -> anyhow::Result<ChannelName> {
     let genesis = read_trust_file(&arguments.trust_file)?;
     // Existing settings are kept, and invalid ones are an error: a fresh start could weaken the policy.
-    let has_settings = !arguments.force && Settings::get_path(&directories).exists();
+    let has_settings = !arguments.force && Settings::get_path(directories).exists();
     let mut settings = match (has_settings, arguments.channel.clone()) {
-        (true, _) => Settings::read(&directories)?,
+        (true, _) => Settings::read(directories)?,
         // An amendment may have added the channel, so the genesis charter cannot rule it out.
         (false, Some(channel)) => Settings::new(channel),
         (false, None) => {
@@ -73,7 +81,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         None => {}
     }
     arguments.sources.apply_to(&mut settings)?;
-    Client::initialize(&directories, &genesis, &settings, arguments.force)
+    Client::initialize(directories, &genesis, &settings, arguments.force)
         .map_err(convert_client_error)?;
     let report = Report {
         network: genesis.compute_network_id(),
@@ -92,5 +100,6 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 settings.channel, settings.policy
             )
         },
-    )
+    )?;
+    Ok(report.settings.channel)
 }

@@ -1,4 +1,7 @@
+use std::collections::BTreeSet;
+
 use anyhow::anyhow;
+use hearth_client::Client;
 use hearth_core::{Advisory, ChannelName, PackageName};
 use hearth_verify::Query;
 
@@ -16,7 +19,8 @@ use crate::network::require_channel;
 pub(crate) struct Arguments {
     /// The package to yank.
     package: PackageName,
-    /// Its version. The yank covers every release and platform that has this version.
+    /// Its version. The yank covers every release and platform that has this version. For a Debian
+    /// package, it may be the version that apt shows.
     #[arg(value_name = "VERSION")]
     package_version: String,
     /// The reason that users see.
@@ -42,7 +46,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let advisory = context.block_on(async {
         let (network, publisher) = arguments.publisher.connect(context)?;
         let channel = require_channel(arguments.channel.clone(), &network.fetch_heads().await?.0)?;
-        check_version(&arguments, &channel, context).await?;
+        let targets = list_targets(&arguments, &channel, context).await?;
         let advisory = Advisory {
             channel,
             package: arguments.package,
@@ -51,10 +55,16 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             issued_at_ms: std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64,
             message: arguments.message.unwrap_or_default(),
         };
-        publisher
-            .publish_advisory(advisory.clone())
-            .await
-            .map_err(convert_publish_error)?;
+        for (package, version) in targets {
+            publisher
+                .publish_advisory(Advisory {
+                    package,
+                    version,
+                    ..advisory.clone()
+                })
+                .await
+                .map_err(convert_publish_error)?;
+        }
         Ok(advisory)
     })?;
     context.print_report(&advisory, |advisory| {
@@ -70,15 +80,40 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     })
 }
 
-async fn check_version(
+/// Returns the package and the version of each advisory to publish.
+async fn list_targets(
     arguments: &Arguments,
     channel: &ChannelName,
     context: &Context,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<BTreeSet<(PackageName, String)>> {
     let client = arguments
         .publisher
         .network
         .open_client(context, Some(channel.clone()), None)?;
+    let (package, version) = (&arguments.package, &arguments.package_version);
+    let Err(error) = check_version(arguments, channel, &client).await else {
+        return Ok([(package.clone(), version.clone())].into());
+    };
+    // The first error also explains why the channel cannot be read as a Debian one.
+    let targets = hearth_debian::list_yank_targets(
+        &client,
+        channel.clone(),
+        arguments.release,
+        package,
+        version,
+    )
+    .await;
+    targets
+        .ok()
+        .filter(|targets| !targets.is_empty())
+        .ok_or(error)
+}
+
+async fn check_version(
+    arguments: &Arguments,
+    channel: &ChannelName,
+    client: &Client,
+) -> anyhow::Result<()> {
     let mut query = Query::new(channel.clone(), [arguments.package.clone()]);
     query.release_sequence = arguments.release;
     query.platform = arguments.platform.clone().unwrap_or(query.platform);

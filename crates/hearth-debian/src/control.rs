@@ -1,0 +1,225 @@
+//! The control fields of a built binary: in its index stanza, and in its `.deb`.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, ensure};
+
+use crate::ARCHITECTURE;
+use crate::version::{REVISION_BOUND, parse_version};
+
+/// Half of what apt reads of one stanza.
+const MAX_STANZA_BYTES: usize = 512 << 10;
+const MAX_VERSION_BYTES: usize = 200;
+const RELATION_KEYS: [&str; 9] = [
+    "Depends",
+    "Pre-Depends",
+    "Recommends",
+    "Suggests",
+    "Enhances",
+    "Conflicts",
+    "Breaks",
+    "Replaces",
+    "Provides",
+];
+
+/// Each key with its value, whose continuation lines keep their indentation.
+pub(crate) struct Control(Vec<(String, String)>);
+
+impl Control {
+    pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
+        let (mut fields, mut keys) = (Vec::<(String, String)>::new(), HashSet::new());
+        for line in text.trim().lines() {
+            match fields.last_mut() {
+                Some((_, value)) if line.starts_with([' ', '\t']) && !line.trim().is_empty() => {
+                    value.extend(["\n", line]);
+                }
+                _ => {
+                    let (key, value) = (line.split_once(':'))
+                        .filter(|(key, _)| is_word(key, "-_."))
+                        .with_context(|| format!("the line {line:.80?} is not a field"))?;
+                    ensure!(
+                        keys.insert(key.to_ascii_lowercase()),
+                        "the field {key:.80} is repeated"
+                    );
+                    fields.push((key.to_owned(), value.trim().to_owned()));
+                }
+            }
+        }
+        Ok(Self(fields))
+    }
+
+    /// Parses a stanza of the index. apt refuses all of its sources if it cannot parse one stanza.
+    pub(crate) fn parse_stanza(text: &str) -> anyhow::Result<Self> {
+        ensure!(
+            text.len() <= MAX_STANZA_BYTES,
+            "it exceeds {MAX_STANZA_BYTES} bytes"
+        );
+        ensure!(
+            !text.contains(['\0', '\r']),
+            "it has a NUL or a carriage return"
+        );
+        let mut control = Self::parse(text)?;
+        let check_field = |key: &str, is_valid: &dyn Fn(&str) -> bool| {
+            let value = control.get_value(key);
+            ensure!(
+                is_valid(value),
+                "the field {key} has the invalid value {:?}",
+                format!("{value:.80}")
+            );
+            Ok(())
+        };
+        check_field("Package", &|name| is_word(name, "+-."))?;
+        check_field("Version", &is_version)?;
+        check_field("Architecture", &|name| {
+            ["all", ARCHITECTURE].contains(&name)
+        })?;
+        check_field("Size", &|size| {
+            size.parse::<i64>().is_ok_and(i64::is_positive)
+        })?;
+        check_field("SHA256", &|digest| {
+            hex::decode(digest).is_ok_and(|bytes| bytes.len() == 32)
+        })?;
+        for key in RELATION_KEYS {
+            check_field(key, &|text| {
+                text.is_empty() || text.split([',', '|']).all(is_relation)
+            })?;
+        }
+        let is_dropped =
+            |key: &str| ["filename", "description-md5"].contains(&&*key.to_ascii_lowercase());
+        control.0.retain(|(key, _)| !is_dropped(key));
+        Ok(control)
+    }
+
+    /// Returns an empty text for a missing field.
+    pub(crate) fn get_value(&self, key: &str) -> &str {
+        (self
+            .0
+            .iter()
+            .find(|(each, _)| each.eq_ignore_ascii_case(key)))
+        .map_or("", |(_, value)| value)
+    }
+
+    pub(crate) fn set_value(&mut self, key: &str, value: String) {
+        match self
+            .0
+            .iter_mut()
+            .find(|(each, _)| each.eq_ignore_ascii_case(key))
+        {
+            Some(field) => field.1 = value,
+            None => self.0.push((key.to_owned(), value)),
+        }
+    }
+
+    /// The package then provides the version that it was built as, so an exact dependency on it
+    /// holds and its unchanged siblings need no new version. `Source` keeps the source's version.
+    pub(crate) fn replace_version(&mut self, version: &str) {
+        let [name, built_version, source, provides] =
+            ["Package", "Version", "Source", "Provides"].map(|key| self.get_value(key).to_owned());
+        if !source.contains('(') {
+            let source = if source.is_empty() { &name } else { &source };
+            self.set_value("Source", format!("{source} ({built_version})"));
+        }
+        let separator = if provides.is_empty() { "" } else { ", " };
+        self.set_value(
+            "Provides",
+            format!("{provides}{separator}{name} (= {built_version})"),
+        );
+        // A sibling's revision is not the later version that such a relation excludes.
+        for key in ["Breaks", "Conflicts"] {
+            let (relations, bound) = (self.get_value(key), format!("(>> {built_version})"));
+            if relations.contains(&bound) {
+                let relations =
+                    relations.replace(&bound, &format!("(>> {built_version}{REVISION_BOUND})"));
+                self.set_value(key, relations);
+            }
+        }
+        self.set_value("Version", version.to_owned());
+    }
+}
+
+impl std::fmt::Display for Control {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (self.0.iter()).try_for_each(|(key, value)| writeln!(formatter, "{key}: {value}"))
+    }
+}
+
+fn is_word(text: &str, punctuation: &str) -> bool {
+    text.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && (text.chars()).all(|each| each.is_ascii_alphanumeric() || punctuation.contains(each))
+}
+
+fn is_version(text: &str) -> bool {
+    text.len() <= MAX_VERSION_BYTES && parse_version(text).is_some()
+}
+
+fn is_relation(text: &str) -> bool {
+    let is_constraint = |text: &str| {
+        (["<<", "<=", ">=", ">>", "=", "<", ">"].iter())
+            .find_map(|operator| text.trim_ascii().strip_prefix(operator)?.strip_suffix(')'))
+            .is_some_and(|version| is_version(version.trim_ascii()))
+    };
+    let (name, constraint) = text
+        .split_once('(')
+        .map_or((text, None), |(name, rest)| (name, Some(rest)));
+    name.trim_ascii()
+        .splitn(2, ':')
+        .all(|word| is_word(word, "+-._"))
+        && constraint.is_none_or(is_constraint)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn format_stanza(fields: &str) -> String {
+        format!(
+            "Package: app\nVersion: 1\nArchitecture: all\nSize: 2\nSHA256: {:064}\n{fields}",
+            0
+        )
+    }
+
+    #[test]
+    fn stanza_that_apt_cannot_parse_is_refused() {
+        let valid = format_stanza(
+            "Depends: a:any (>= 1:2~),\n b | c(<<3)\nfilename: x\nDescription: d\n .\n",
+        );
+        let text = Control::parse_stanza(&valid).unwrap().to_string();
+        assert_eq!(text, valid.replace("filename: x\n", ""));
+        for fields in [
+            "Depends: a (>= 1",
+            "Breaks: a b",
+            "Provides: a,,b",
+            "Depends: ${x}",
+            "version: 2",
+            "text",
+            " \nPackage: b",
+        ] {
+            assert!(
+                Control::parse_stanza(&format_stanza(fields)).is_err(),
+                "{fields}"
+            );
+        }
+        for key in ["Version", "Architecture", "Size", "SHA256"] {
+            assert!(
+                Control::parse_stanza(&valid.replace(key, "Other")).is_err(),
+                "{key}"
+            );
+        }
+    }
+
+    #[test]
+    fn replaced_version_keeps_the_built_one_for_relations_and_the_source() {
+        for (fields, source, provides) in [
+            ("", "app (1)", "app (= 1)"),
+            ("Source: s\nProvides: v", "s (1)", "v, app (= 1)"),
+            ("Source: s (0.5)", "s (0.5)", "app (= 1)"),
+        ] {
+            let text = format_stanza(&format!("Breaks: a (<< 1), a (>> 1)\n{fields}"));
+            let mut control = Control::parse(&text).unwrap();
+            control.replace_version("1+~r2");
+            let values = ["Version", "Source", "Provides"].map(|key| control.get_value(key));
+            assert_eq!(values, ["1+~r2", source, provides]);
+            assert_eq!(control.get_value("Breaks"), "a (<< 1), a (>> 1+~s)");
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The messages between apt and a method: a status line, fields and an empty line.
+
+use std::io::{self, BufRead, Write};
+
+use anyhow::Context;
+use hearth_io::hint::escape_control_characters;
+
+pub(super) struct Message {
+    lines: Vec<String>,
+}
+
+impl Message {
+    pub(super) fn new(status: &str, fields: &[(&str, &str)]) -> Self {
+        let mut message = Self {
+            lines: vec![status.to_owned()],
+        };
+        fields
+            .iter()
+            .for_each(|(key, value)| message.add_field(key, value));
+        message
+    }
+
+    /// A publisher's `text` must not become a field or a message.
+    pub(super) fn with_text(status: &str, uri: &str, text: &str) -> Self {
+        let text = escape_control_characters(text).replace('\n', " ");
+        Self::new(status, &[("URI", uri), ("Message", &text)])
+    }
+
+    pub(super) fn create_failure(uri: &str, error: &anyhow::Error) -> Self {
+        Self::with_text("400 URI Failure", uri, &format!("{error:#}"))
+    }
+
+    /// Returns `None` at the end of `input`.
+    pub(super) fn read(input: &mut impl BufRead) -> io::Result<Option<Self>> {
+        let mut lines = Vec::new();
+        for line in input.split(b'\n') {
+            match String::from_utf8_lossy(&line?) {
+                line if !line.is_empty() => lines.push(line.into_owned()),
+                _ if lines.is_empty() => {}
+                _ => return Ok(Some(Self { lines })),
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn write(&self, output: &mut impl Write) -> io::Result<()> {
+        output.write_all((self.lines.join("\n") + "\n\n").as_bytes())?;
+        output.flush()
+    }
+
+    pub(super) fn add_field(&mut self, key: &str, value: &str) {
+        self.lines.push(format!("{key}: {value}"));
+    }
+
+    pub(super) fn has_code(&self, code: &str) -> bool {
+        self.lines[0].split(' ').next() == Some(code)
+    }
+
+    pub(super) fn get_field(&self, key: &str) -> anyhow::Result<&str> {
+        (self
+            .lines
+            .iter()
+            .find_map(|line| line.strip_prefix(key)?.strip_prefix(": ")))
+        .with_context(|| format!("apt's request lacks the field {key}"))
+    }
+
+    /// Returns an option of `601 Configuration`.
+    pub(super) fn find_option(&self, name: &str) -> Option<&str> {
+        (self
+            .lines
+            .iter()
+            .filter_map(|line| line.strip_prefix("Config-Item: ")?.split_once('=')))
+        .find_map(|(key, value)| key.eq_ignore_ascii_case(name).then_some(value))
+    }
+}

@@ -1,0 +1,118 @@
+//! apt's method, for the source `deb [trusted=yes] hearth:HOME CHANNEL/`.
+//!
+//! apt starts one process as root for all such sources. That one only routes messages to a worker
+//! process for each `HOME`, which drops its privileges before it reads from the network.
+
+mod message;
+mod privileges;
+mod setup;
+mod worker;
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use anyhow::Context;
+use hearth_core::ChannelName;
+
+use message::Message;
+pub use setup::{get_default_apt_home, set_up_apt};
+pub use worker::serve_apt_worker;
+
+/// The parts of `hearth:HOME/CHANNEL/FILE_NAME`.
+struct Uri<'a> {
+    home: &'a Path,
+    channel: ChannelName,
+    file_name: &'a str,
+}
+
+impl<'a> Uri<'a> {
+    fn parse(text: &'a str) -> anyhow::Result<Self> {
+        let split_text = || {
+            let (directory, file_name) = text.strip_prefix("hearth:")?.rsplit_once('/')?;
+            let (home, channel) = directory
+                .rsplit_once('/')
+                .filter(|(home, _)| home.starts_with('/'))?;
+            Some(Self {
+                home: Path::new(home),
+                channel: channel.parse().ok()?,
+                file_name,
+            })
+        };
+        split_text().context("expected the source `deb [trusted=yes] hearth:/HOME CHANNEL/`")
+    }
+}
+
+/// Answers apt's requests on `input`, one at a time, until it ends. `create_command` returns a
+/// command that runs [`serve_apt_worker`] for a `HOME`.
+pub fn serve_apt_method(
+    mut input: impl BufRead,
+    mut output: impl Write,
+    create_command: impl Fn(&Path) -> Command,
+) -> anyhow::Result<()> {
+    let capabilities = [
+        ("Version", "1.0"),
+        ("Single-Instance", "true"),
+        ("Send-Config", "true"),
+    ];
+    Message::new("100 Capabilities", &capabilities).write(&mut output)?;
+    let mut configuration = Message::new("601 Configuration", &[]);
+    let mut workers: HashMap<PathBuf, Worker> = HashMap::new();
+    while let Some(mut message) = Message::read(&mut input)? {
+        if message.has_code("601") {
+            configuration = message;
+        } else if message.has_code("600") {
+            let uri = message.get_field("URI")?.to_owned();
+            // A worker has another working directory.
+            let path = std::path::absolute(message.get_field("Filename")?)?;
+            message.add_field("Absolute-Filename", &path.to_string_lossy());
+            let result = Uri::parse(&uri).and_then(|Uri { home, .. }| {
+                let worker = match workers.entry(home.to_owned()) {
+                    Entry::Occupied(entry) => entry.into_mut(),
+                    Entry::Vacant(entry) => {
+                        entry.insert(Worker::start(create_command(home), &configuration)?)
+                    }
+                };
+                worker.forward_request(&message, &mut output)
+            });
+            if let Err(error) = result {
+                Message::create_failure(&uri, &error).write(&mut output)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The process ends when its stdin closes.
+struct Worker {
+    child: Child,
+    responses: BufReader<ChildStdout>,
+}
+
+impl Worker {
+    fn start(mut command: Command, configuration: &Message) -> anyhow::Result<Self> {
+        let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn())
+            .context("cannot start the method's worker")?;
+        let responses = BufReader::new(child.stdout.take().expect("stdout is piped"));
+        configuration.write(child.stdin.as_mut().expect("stdin is piped"))?;
+        Ok(Self { child, responses })
+    }
+
+    fn forward_request(
+        &mut self,
+        request: &Message,
+        output: &mut impl Write,
+    ) -> anyhow::Result<()> {
+        request.write(self.child.stdin.as_mut().expect("stdin is piped"))?;
+        loop {
+            let response =
+                Message::read(&mut self.responses)?.context("the method's worker has exited")?;
+            response.write(output)?;
+            if response.has_code("201") || response.has_code("400") {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Writes the files that make apt use a channel.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::ensure;
+use hearth_core::ChannelName;
+use hearth_io::fs::{ignore_not_found, replace_symlink, write_durable};
+
+use super::privileges::run_program;
+
+/// The priority that `APT::Default-Release` gives to Debian's files.
+const DEFAULT_RELEASE_PRIORITY: u32 = 990;
+
+/// Returns `/var/lib/hearth-apt`, or the same path in the root that apt is configured for.
+pub fn get_default_apt_home() -> anyhow::Result<PathBuf> {
+    Ok(read_apt_path("Dir::State")?.with_file_name("hearth-apt"))
+}
+
+/// Makes apt run `program` as the method for `channel` of the client `home`. Returns the source's file.
+pub fn set_up_apt(home: &Path, channel: &ChannelName, program: &Path) -> anyhow::Result<PathBuf> {
+    let home_text = home.display().to_string();
+    ensure!(
+        home_text
+            .chars()
+            .all(|each| each.is_ascii_alphanumeric() || "/._+-".contains(each)),
+        "apt needs a --home of ASCII letters, digits and `/._+-`, not {home_text:?}"
+    );
+    fs_err::create_dir_all(home.join("methods"))?;
+    replace_symlink(&home.join("methods/hearth"), program)?;
+    let configuration = format!("Dir::Bin::Methods::hearth \"{home_text}/methods/hearth\";\n");
+    write_durable(
+        &read_apt_path("Dir::Etc::parts")?.join("50hearth"),
+        configuration.as_bytes(),
+    )?;
+
+    // Versions decide between the channel and Debian only if both have the same priority.
+    let pin_path = read_apt_path("Dir::Etc::preferencesparts")?.join("hearth");
+    if read_apt_option("APT::Default-Release")?.is_empty() {
+        ignore_not_found(fs_err::remove_file(pin_path))?;
+    } else {
+        let pin = format!(
+            "Package: *\nPin: release o=Hearth\nPin-Priority: {DEFAULT_RELEASE_PRIORITY}\n"
+        );
+        write_durable(&pin_path, pin.as_bytes())?;
+    }
+    let source_path = read_apt_path("Dir::Etc::sourceparts")?.join("00-hearth.list");
+    write_durable(
+        &source_path,
+        format!("deb [trusted=yes] hearth:{home_text} {channel}/\n").as_bytes(),
+    )?;
+    Ok(source_path)
+}
+
+fn read_apt_path(name: &str) -> anyhow::Result<PathBuf> {
+    Ok(std::path::absolute(read_apt_option(&format!("{name}/d"))?)?)
+}
+
+/// Returns an empty text for an option that is not set.
+fn read_apt_option(name: &str) -> anyhow::Result<String> {
+    let assignment = run_program(Command::new("apt-config").args(["shell", "value", name]))?;
+    let value = assignment
+        .strip_prefix("value='")
+        .and_then(|text| text.strip_suffix("'\n"));
+    Ok(value.unwrap_or_default().replace(r"'\''", "'"))
+}

@@ -1,0 +1,342 @@
+//! Serves the channels of one client to apt.
+//!
+//! | File in `HOME/CHANNEL` | Content |
+//! |---|---|
+//! | `Release`, `Packages` | the newest installable build of each binary |
+//! | `SEQUENCE_SOURCE_BINARY.deb` | that output, if the policy accepts it at the time of the request |
+//! | `SEQUENCE_SOURCE_BINARY=VERSION.deb` | the same, with that version in its control file |
+
+use std::collections::{BTreeSet, HashMap};
+use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::{Context, anyhow, bail};
+use hearth_client::{Client, ClientError, format_recency_warning, get_unix_seconds};
+use hearth_core::{ChannelName, OutputRef};
+use hearth_io::fs::{ignore_not_found, write_durable};
+use hearth_transfer::Fetcher;
+use hearth_verify::{Freshness, Query};
+use sha2::{Digest, Sha256};
+
+use super::Uri;
+use super::message::Message;
+use super::privileges::{drop_privileges, open_client};
+use crate::ARCHITECTURE;
+use crate::archive::compute_sha256;
+use crate::channel::{Binary, ChannelIndex};
+use crate::control::Control;
+use crate::deb::{compute_revised_size, replace_deb_version};
+use crate::extract::fetch_output_file;
+use crate::release::PackageState;
+use crate::version::ChannelHistory;
+
+const MAX_REFUSAL_WARNING_COUNT: usize = 10;
+/// apt's default for `Acquire::Retries`.
+const DEFAULT_RETRY_COUNT: u32 = 3;
+
+struct Worker<W> {
+    output: W,
+    /// The text of `Packages`, or the error, so that it agrees with the `Release` before it.
+    indexes: HashMap<ChannelName, Result<String, String>>,
+    /// It remembers which sources are corrupt or slow.
+    fetcher: Option<Fetcher>,
+    /// They are sent with the next answer.
+    warnings: Vec<String>,
+}
+
+/// Answers the requests for `home` on `input`, which starts with apt's configuration. It changes the
+/// process's working directory and user.
+pub async fn serve_apt_worker(
+    home: &Path,
+    mut input: impl BufRead,
+    output: impl Write,
+) -> anyhow::Result<()> {
+    let configuration = Message::read(&mut input)?.context("expected apt's configuration")?;
+    let retry_count = (configuration
+        .find_option("Acquire::Retries")
+        .and_then(|text| text.parse().ok()))
+    .unwrap_or(DEFAULT_RETRY_COUNT);
+    let mut worker = Worker {
+        output,
+        indexes: HashMap::new(),
+        fetcher: None,
+        warnings: Vec::new(),
+    };
+    let client = open_client(home).and_then(|client| {
+        // apt clears the option if that user cannot write the destination.
+        if let Some(user) = configuration
+            .find_option("APT::Sandbox::User")
+            .filter(|user| !user.is_empty())
+        {
+            worker.warnings.extend(drop_privileges(&client, user)?);
+        }
+        Ok(client)
+    });
+    // A change of user clears this setting.
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    let mut failure_counts: HashMap<String, u32> = HashMap::new();
+    while let Some(request) = Message::read(&mut input)? {
+        let (uri, path) = (
+            request.get_field("URI")?,
+            Path::new(request.get_field("Absolute-Filename")?),
+        );
+        let result = match &client {
+            Ok(client) => worker.create_file(client, uri, path).await,
+            Err(error) => Err(anyhow!("{error:#}")),
+        };
+        let response = match result {
+            Ok(sha256) => {
+                let size = &*fs_err::metadata(path)?.len().to_string();
+                let fields = [
+                    ("URI", uri),
+                    ("Filename", request.get_field("Filename")?),
+                    ("Size", size),
+                    ("Checksum-FileSize-Hash", size),
+                    ("SHA256-Hash", &sha256),
+                ];
+                Message::new("201 URI Done", &fields)
+            }
+            Err(error) => {
+                let mut response = Message::create_failure(uri, &error);
+                let failure_count = failure_counts.entry(uri.to_owned()).or_default();
+                *failure_count += 1;
+                // If the last failure were transient, `apt update` would exit with status 0.
+                if is_transient(&error) && *failure_count <= retry_count {
+                    response.add_field("Transient-Failure", "true");
+                }
+                response
+            }
+        };
+        for warning in std::mem::take(&mut worker.warnings) {
+            Message::with_text("104 Warning", uri, &warning).write(&mut worker.output)?;
+        }
+        response.write(&mut worker.output)?;
+    }
+    Ok(())
+}
+
+fn is_transient(error: &anyhow::Error) -> bool {
+    use hearth_evidence::FetchError::{NotKnown, Unavailable};
+    matches!(
+        error.downcast_ref(),
+        Some(ClientError::Evidence(Unavailable(_) | NotKnown { .. }))
+    ) || matches!(
+        error.downcast_ref(),
+        Some(hearth_transfer::FetchError::Unavailable { .. })
+    )
+}
+
+impl<W: Write> Worker<W> {
+    /// Returns the SHA-256 that apt is to compare with its index.
+    async fn create_file(
+        &mut self,
+        client: &Client,
+        uri: &str,
+        path: &Path,
+    ) -> anyhow::Result<String> {
+        let Uri {
+            channel, file_name, ..
+        } = Uri::parse(uri)?;
+        if let Some(stem) = file_name.strip_suffix(".deb") {
+            return self.fetch_binary(client, uri, channel, stem, path).await;
+        }
+        let packages = match (file_name, self.indexes.get(&channel)) {
+            ("Release", _) | ("Packages", None) => {
+                Message::with_text("102 Status", uri, &format!("Verifying channel {channel}"))
+                    .write(&mut self.output)?;
+                let result = self.fetch_packages_file(client, &channel).await;
+                let copy = result
+                    .as_ref()
+                    .cloned()
+                    .map_err(|error| format!("{error:#}"));
+                self.indexes.insert(channel.clone(), copy);
+                result?
+            }
+            // After a failed `Release`, apt reports only the error of its next guess.
+            (_, Some(Err(error))) => bail!("{error}"),
+            ("Packages", Some(Ok(packages))) => packages.clone(),
+            _ => bail!("a channel has no file {file_name}"),
+        };
+        let text = match file_name {
+            "Release" => format_release(&channel, &packages),
+            _ => packages,
+        };
+        self.announce_download(uri, text.len() as u64)?;
+        create_destination(path)?.write_all(text.as_bytes())?;
+        Ok(compute_sha256(text.as_bytes()))
+    }
+
+    /// apt then shows the destination's size as the progress.
+    fn announce_download(&mut self, uri: &str, size: u64) -> std::io::Result<()> {
+        Message::new(
+            "200 URI Start",
+            &[("URI", uri), ("Size", &size.to_string())],
+        )
+        .write(&mut self.output)
+    }
+
+    /// The history is on stable storage before apt sees a version that it assigned.
+    async fn fetch_packages_file(
+        &mut self,
+        client: &Client,
+        channel: &ChannelName,
+    ) -> anyhow::Result<String> {
+        let network = client.get_genesis().compute_network_id();
+        let path =
+            (client.get_directories().data).join(format!("builds-1/{network}/{channel}.json"));
+        let old_bytes = ignore_not_found(fs_err::read(&path))?.unwrap_or_default();
+        // A missing or damaged history is recomputed from the channel's releases.
+        let mut history: ChannelHistory = serde_json::from_slice(&old_bytes).unwrap_or_default();
+        let index = ChannelIndex::fetch_with_history(
+            client,
+            channel.clone(),
+            None,
+            |_| true,
+            Some(&mut history),
+        )
+        .await?;
+        let bytes = serde_json::to_vec(&history)?;
+        if bytes != old_bytes {
+            write_durable(&path, &bytes)?;
+        }
+        self.warnings.extend(list_warnings(&index));
+        index
+            .binaries
+            .iter()
+            .map(|binary| format_stanza(channel, binary))
+            .collect()
+    }
+
+    /// Returns the SHA-256 of the file as it was built, because the index cannot know any other.
+    async fn fetch_binary(
+        &mut self,
+        client: &Client,
+        uri: &str,
+        channel: ChannelName,
+        stem: &str,
+        path: &Path,
+    ) -> anyhow::Result<String> {
+        let (name, version) = stem
+            .split_once('=')
+            .map_or((stem, None), |(name, version)| (name, Some(version)));
+        let (sequence, (source, binary)) = (name.split_once('_'))
+            .and_then(|(sequence, rest)| Some((sequence.parse().ok()?, rest.rsplit_once('_')?)))
+            .with_context(|| format!("expected SEQUENCE_SOURCE_BINARY.deb, got {stem}.deb"))?;
+        let output: OutputRef = format!("{source}:{binary}").parse()?;
+        let query = Query {
+            roots: [output.clone()].into(),
+            release_sequence: Some(sequence),
+            ..Query::new(channel, [])
+        };
+        let graph = client.fetch_graph(query).await?;
+        if graph.freshness == Freshness::Outdated {
+            self.warnings.extend(format_recency_warning(&graph));
+        }
+        let package = graph
+            .get_package(&output.package)
+            .expect("a verified graph holds its roots");
+        let state = PackageState::new(&graph, &package.recipe);
+        let blob = state
+            .find_installable_blob(&output.output, &graph)
+            .map_err(anyhow::Error::msg)?;
+        self.announce_download(uri, blob.size)?;
+        let fetcher = match &mut self.fetcher {
+            Some(fetcher) => fetcher,
+            empty => empty.insert(client.create_output_fetcher(&graph.charter).await),
+        };
+        fetch_output_file(
+            fetcher,
+            blob,
+            Some(binary),
+            ".deb",
+            u64::MAX,
+            create_destination(path)?,
+        )
+        .await?;
+        let sha256 = hash_file(path)?;
+        if let Some(version) = version {
+            let built_file = fs_err::File::open(path)?;
+            let size = built_file.metadata()?.len();
+            replace_deb_version(
+                BufReader::new(built_file),
+                size,
+                version,
+                BufWriter::new(create_destination(path)?),
+            )
+            .with_context(|| format!("cannot give {output} the version {version}"))?;
+        }
+        Ok(sha256)
+    }
+}
+
+/// Replaces `path` with an empty file. A reader of the old one keeps its content.
+fn create_destination(path: &Path) -> std::io::Result<fs_err::File> {
+    ignore_not_found(fs_err::remove_file(path))?;
+    fs_err::File::create_new(path)
+}
+
+fn list_warnings(index: &ChannelIndex) -> Vec<String> {
+    let describe_refusal = |binary: &Binary| {
+        let refusal = binary.refusal.as_ref()?;
+        Some(match &binary.build {
+            Some(build) => format!("offered from release {}: {refusal}", build.sequence),
+            None => format!("not offered: {refusal}"),
+        })
+    };
+    let mut warnings = Vec::from_iter(BTreeSet::from_iter(
+        index.binaries.iter().filter_map(describe_refusal),
+    ));
+    if let Some(omitted_count @ 1..) = warnings.len().checked_sub(MAX_REFUSAL_WARNING_COUNT) {
+        warnings.truncate(MAX_REFUSAL_WARNING_COUNT);
+        warnings.push(format!(
+            "and {omitted_count} more refusals; see `hearth status`"
+        ));
+    }
+    warnings.extend(format_recency_warning(&index.head));
+    if index.head.is_stale(get_unix_seconds()) {
+        warnings.push(format!(
+            "release {} has expired",
+            index.head.release.sequence
+        ));
+    }
+    warnings
+}
+
+/// Returns an empty text for a binary without an installable build.
+fn format_stanza(channel: &ChannelName, binary: &Binary) -> anyhow::Result<String> {
+    let (OutputRef { package, output }, Some(build)) = (&binary.output, &binary.build) else {
+        return Ok(String::new());
+    };
+    let mut control = Control::parse(&build.stanza)?;
+    let mut stem = format!("{}_{package}_{output}", build.sequence);
+    if build.apt_version != build.built_version {
+        control.replace_version(&build.apt_version);
+        control.set_value(
+            "Size",
+            compute_revised_size(control.get_value("Size").parse()?).to_string(),
+        );
+        stem += &format!("={}", build.apt_version);
+    }
+    Ok(format!("{control}Filename: {channel}/{stem}.deb\n\n"))
+}
+
+/// apt ignores a `Release` that is dated before its copy. A change of the policy or a new record
+/// changes the index within one release, so the date is the current time.
+fn format_release(channel: &ChannelName, packages: &str) -> String {
+    format!(
+        "Origin: Hearth\nSuite: {channel}\nDate: {}\nArchitectures: all {ARCHITECTURE}\nSHA256:\n {} {} Packages\n",
+        httpdate::fmt_http_date(SystemTime::now()),
+        compute_sha256(packages.as_bytes()),
+        packages.len(),
+    )
+}
+
+fn hash_file(path: &Path) -> anyhow::Result<String> {
+    let (mut file, mut hasher, mut buffer) =
+        (fs_err::File::open(path)?, Sha256::new(), vec![0; 1 << 16]);
+    while let length @ 1.. = file.read(&mut buffer)? {
+        hasher.update(&buffer[..length]);
+    }
+    Ok(hex::encode(hasher.finalize()))
+}

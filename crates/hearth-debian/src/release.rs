@@ -1,0 +1,242 @@
+//! What one release of a channel says about its Debian packages, under a client's policy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use hearth_client::{Client, ClientError, Recency, Yank};
+use hearth_core::{BlobRef, Job, OutputName, OutputRef, Package, PackageName, Recipe, build_trie};
+use hearth_evidence::{FetchError, LookupError, SearchRequest, search_packages};
+use hearth_io::SourceLocation;
+use hearth_verify::{Query, Status, VerifiedGraph};
+
+use crate::recipe::BOOTSTRAP_NAME;
+
+/// Bounds the size of each evidence bundle.
+const MAX_QUERY_PACKAGE_COUNT: usize = 256;
+
+/// A package in one release.
+pub(crate) struct PackageState {
+    pub sequence: u64,
+    pub recipe: Arc<Recipe>,
+    /// The output `out`, which has the stanzas of all binaries.
+    pub stanza_blob: Option<BlobRef>,
+    /// Each binary's blob, or else why the policy refuses it. Yanks are not applied.
+    pub binaries: BTreeMap<OutputName, Result<BlobRef, String>>,
+}
+
+impl PackageState {
+    /// Takes the outputs of `recipe` that are roots of `graph`. An output without files is no binary.
+    pub(crate) fn new(graph: &VerifiedGraph, recipe: &Arc<Recipe>) -> Self {
+        let find_blob = |output: &OutputRef| match graph.find_root_refusal(output) {
+            Some(refusal) => Some(Err(refusal.to_string())),
+            None => match &graph.get_output(output)?.status {
+                Status::BuiltLocally => Some(Err(format!(
+                    "{output} is disputed: it does not build reproducibly"
+                ))),
+                status => status.get_blob().map(Ok),
+            },
+        };
+        let mut binaries: BTreeMap<_, _> = (list_outputs(recipe)
+            .filter(|output| graph.roots.contains(output)))
+        .filter_map(|output| Some((output.output.clone(), find_blob(&output)?)))
+        .collect();
+        let default_name = OutputRef::from(recipe.name.clone()).output;
+        Self {
+            sequence: graph.release.sequence,
+            recipe: recipe.clone(),
+            stanza_blob: binaries.remove(&default_name).and_then(Result::ok),
+            binaries,
+        }
+    }
+
+    /// Returns the blob of the binary `name`, or why it may not be installed. `graph` has the yanks.
+    pub(crate) fn find_installable_blob(
+        &self,
+        name: &OutputName,
+        graph: &VerifiedGraph,
+    ) -> Result<BlobRef, String> {
+        let Recipe {
+            name: package,
+            version,
+            ..
+        } = &*self.recipe;
+        let blob = (self.binaries.get(name).cloned())
+            .ok_or_else(|| format!("{package}:{name} has no files"))??;
+        match [version, &self.format_yank_version(blob)]
+            .iter()
+            .find_map(|version| graph.find_yank(package, version))
+        {
+            Some(advisory) => Err(Yank::from(advisory).to_string()),
+            None => Ok(blob),
+        }
+    }
+
+    /// A patched source is yanked with every build of its patch. Any other recipe keeps its version
+    /// when an input is corrected, so the yank names only the file.
+    pub(crate) fn format_yank_version(&self, blob: BlobRef) -> String {
+        match self.has_source("patch") || self.has_source("versionless_patch") {
+            true => self.recipe.version.clone(),
+            false => format!("{}+build.{:.16}", self.recipe.version, blob.id),
+        }
+    }
+
+    /// Whether the importer wrote the recipe, and no patch gives it a version of its own.
+    pub(crate) fn is_version_in_archive(&self) -> bool {
+        self.has_source("file0") && !self.has_source("patch")
+    }
+
+    fn has_source(&self, name: &str) -> bool {
+        matches!(&self.recipe.job, Job::Command(job) if job.sources.keys().any(|each| each.as_str() == name))
+    }
+}
+
+fn list_outputs(recipe: &Recipe) -> impl Iterator<Item = OutputRef> {
+    recipe.list_output_names().map(|name| OutputRef {
+        package: recipe.name.clone(),
+        output: name.clone(),
+    })
+}
+
+/// Reads one release of the channel whose current yanks are in `head`.
+pub(crate) struct ReleaseReader<'a> {
+    pub client: &'a Client,
+    pub head: &'a VerifiedGraph,
+    pub sequence: u64,
+}
+
+impl ReleaseReader<'_> {
+    /// Returns every package of the release of `head`.
+    pub(crate) async fn fetch_all_packages(&self) -> anyhow::Result<Vec<Arc<Package>>> {
+        let mut failure = None;
+        for sources in self.client.list_evidence_sources()?.chunks(1) {
+            match self.fetch_complete_listing(sources).await {
+                Ok(packages) => return Ok(packages),
+                Err(error) => failure = Some(error),
+            }
+        }
+        Err(failure
+            .context("the client has no source")?
+            .context("no source lists the whole release"))
+    }
+
+    /// Returns those of the packages `names` that an earlier release has.
+    pub(crate) async fn fetch_existing_packages(
+        &self,
+        names: &[PackageName],
+    ) -> anyhow::Result<Vec<Arc<Package>>> {
+        let mut result = self.fetch_packages(names).await;
+        if let Some(LookupError::UnknownPackage(_)) = find_lookup_error(&result) {
+            let listed_names = self
+                .search_names(&self.client.list_evidence_sources()?)
+                .await?;
+            let names = names.iter().filter(|name| listed_names.contains(*name));
+            result = self.fetch_packages(&Vec::from_iter(names.cloned())).await;
+        }
+        match find_lookup_error(&result) {
+            Some(_) => Ok(Vec::new()),
+            None => Ok(result?),
+        }
+    }
+
+    /// Returns the states of those of `packages` that are built in the imported root.
+    pub(crate) async fn fetch_states(
+        &self,
+        mut packages: Vec<Arc<Package>>,
+    ) -> anyhow::Result<Vec<PackageState>> {
+        packages.retain(|each| matches!(&each.recipe.job, Job::Command(job) if job.root.as_str() == BOOTSTRAP_NAME));
+        let mut states = Vec::new();
+        for packages in packages.chunks(MAX_QUERY_PACKAGE_COUNT) {
+            let recipes = packages.iter().map(|package| &package.recipe);
+            let graph = self
+                .fetch_graph(
+                    recipes
+                        .clone()
+                        .flat_map(|recipe| list_outputs(recipe))
+                        .collect(),
+                )
+                .await?;
+            states.extend(recipes.map(|recipe| PackageState::new(&graph, recipe)));
+        }
+        Ok(states)
+    }
+
+    /// A listing is not signed, but only the complete one gives the release's trie root.
+    async fn fetch_complete_listing(
+        &self,
+        sources: &[SourceLocation],
+    ) -> anyhow::Result<Vec<Arc<Package>>> {
+        let packages = self
+            .fetch_packages(&Vec::from_iter(self.search_names(sources).await?))
+            .await?;
+        let (root, _) = build_trie(packages.iter().map(|package| package.to_trie_leaf()))?;
+        ensure!(
+            root == self.head.release.root,
+            "the listing omits packages, or the channel has another platform than {}",
+            self.create_query().platform
+        );
+        Ok(packages)
+    }
+
+    async fn search_names(
+        &self,
+        sources: &[SourceLocation],
+    ) -> Result<BTreeSet<PackageName>, ClientError> {
+        let Query {
+            channel,
+            release_sequence,
+            platform,
+            ..
+        } = self.create_query();
+        let request = SearchRequest {
+            channel,
+            release_sequence,
+            platform,
+            text: String::new(),
+        };
+        let summaries = search_packages(self.client.get_http(), sources, request)
+            .await
+            .map_err(ClientError::Evidence)?;
+        Ok(summaries.into_iter().map(|summary| summary.name).collect())
+    }
+
+    async fn fetch_packages(
+        &self,
+        names: &[PackageName],
+    ) -> Result<Vec<Arc<Package>>, ClientError> {
+        let mut packages = Vec::new();
+        for names in names.chunks(MAX_QUERY_PACKAGE_COUNT) {
+            let graph = self
+                .fetch_graph(names.iter().cloned().map(OutputRef::from).collect())
+                .await?;
+            packages.extend(graph.list_roots().map(|report| report.package.clone()));
+        }
+        Ok(packages)
+    }
+
+    async fn fetch_graph(&self, roots: BTreeSet<OutputRef>) -> Result<VerifiedGraph, ClientError> {
+        let query = Query {
+            roots,
+            ..self.create_query()
+        };
+        self.client
+            .fetch_graph_with_recency(query, Recency::Current)
+            .await
+    }
+
+    fn create_query(&self) -> Query {
+        Query {
+            release_sequence: Some(self.sequence),
+            ..Query::new(self.head.release.channel.clone(), [])
+        }
+    }
+}
+
+fn find_lookup_error<T>(result: &Result<T, ClientError>) -> Option<&LookupError> {
+    match result {
+        Err(ClientError::Evidence(
+            FetchError::NotFound { claim, .. } | FetchError::NotKnown { claim, .. },
+        )) => Some(claim),
+        _ => None,
+    }
+}
