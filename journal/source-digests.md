@@ -20,5 +20,8 @@ Only the target channel's release is trusted for them, and only with a current p
 because another channel could then choose a blob for this one. So a machine without the downloads reads the release's
 recipes in each run. Metadata without digests keeps its encoding, so older entries keep their ids.
 
+With 37,000 recipes and an empty cache, `build` of one package fell from 36,999 downloads and 11.5 s (one run, tiny sources on
+loopback) to 2 downloads and 0.7 s. `review` of one change takes no download and 7 to 9 s, on a heavily loaded machine.
+
 `publish DIRECTORY NAME` could have meant a release of only those packages. That would remove every other package from the
 channel, so it replaces them in the latest release instead, and fails if another release appears meanwhile.

@@ -161,6 +161,18 @@ impl Publisher {
         collection: &Collection,
         options: &PublishOptions,
     ) -> Result<Publication, PublishError> {
+        self.publish_with_progress(collection, options, |_, _| {})
+            .await
+    }
+
+    /// [`Self::publish_collection`], which passes the finished and the total number of source
+    /// uploads to `on_upload`.
+    pub async fn publish_with_progress(
+        &self,
+        collection: &Collection,
+        options: &PublishOptions,
+        mut on_upload: impl FnMut(u64, u64),
+    ) -> Result<Publication, PublishError> {
         let head = self.fetch_head(options).await?;
         let collection = &*(collection.to_domain(head.domain))
             .map_err(|error| PublishError::InvalidRelease(error.to_string()))?;
@@ -194,10 +206,12 @@ impl Publisher {
             .into_iter()
             .map(|blob| self.upload_source(&uploader, collection, blob))
             .collect();
-        futures::stream::iter(uploads)
-            .buffer_unordered(MAX_CONCURRENT_UPLOADS)
-            .try_collect::<()>()
-            .await?;
+        let total_count = uploads.len() as u64;
+        let mut uploads = futures::stream::iter(uploads).buffer_unordered(MAX_CONCURRENT_UPLOADS);
+        for finished_count in 1..=total_count {
+            uploads.try_next().await?;
+            on_upload(finished_count, total_count);
+        }
         let uploaded_recipe_count = recipes.len();
         Ok(Publication {
             uploaded_recipe_count,

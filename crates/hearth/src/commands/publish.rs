@@ -136,8 +136,16 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             previous_sequence: (!arguments.packages.is_empty()).then_some(latest_sequence),
             ..arguments.release.to_options(channel)
         };
+        let mut bar = context.create_progress_bar();
+        let report_upload = move |finished_count, total_count| {
+            bar.update(
+                finished_count,
+                total_count,
+                &format!("Uploaded {finished_count} of {total_count} sources"),
+            );
+        };
         let publication = publisher
-            .publish_collection(&collection, &options)
+            .publish_with_progress(&collection, &options, report_upload)
             .await
             .map_err(convert_publish_error)?;
         let package_count = collection.get_graph().get_packages().len();

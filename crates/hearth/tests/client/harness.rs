@@ -74,7 +74,10 @@ impl Workspace {
         // Progress lines appear only if a command is slow.
         let stderr = String::from_utf8_lossy(&output.stderr);
         for line in stderr.lines().filter(|line| {
-            !line.ends_with("fetched and verified") && !line.contains("locally; building")
+            !line.ends_with("fetched and verified")
+                && !line.starts_with("Uploaded ")
+                && !line.starts_with("Downloaded ")
+                && !line.contains("locally; building")
         }) {
             writeln!(text, "! {line}").unwrap();
         }
