@@ -115,7 +115,11 @@ impl Manifest {
     }
 
     /// Returns the package `id` as the release of `root` describes it.
-    fn find_package_of(&self, root: &OutputRef, id: &ClosureId) -> Option<&InstalledPackage> {
+    pub(crate) fn find_package_of(
+        &self,
+        root: &OutputRef,
+        id: &ClosureId,
+    ) -> Option<&InstalledPackage> {
         (self.shadowed_packages.get(root))
             .and_then(|packages| packages.get(id))
             .or_else(|| self.packages.get(id))

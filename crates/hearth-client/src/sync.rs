@@ -107,10 +107,15 @@ impl Client {
             }
         }
         let (manifest, mut installed_sequence) = (transaction.get_manifest_mut(), 0);
-        for (name, root) in &mut manifest.roots {
+        for root in manifest.roots.values_mut() {
             (root.is_pinned, installed_sequence) = (true, root.release_sequence);
+        }
+        for (name, root) in &manifest.roots {
+            let installed = manifest
+                .find_root_package(name)
+                .expect("a manifest holds its roots");
             let package = LockedPackage {
-                version: manifest.packages[&root.closure_id].version.clone(),
+                version: installed.version.clone(),
                 closure: root.closure_id,
             };
             if locked

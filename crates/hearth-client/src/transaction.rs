@@ -209,11 +209,7 @@ impl<'a> Transaction<'a> {
             return Ok(());
         }
         let manifest = &self.profile.current.manifest;
-        let installed = manifest.list_versions(
-            manifest
-                .list_roots_of(&root.package)
-                .map(|(_, each)| each.closure_id),
-        );
+        let installed = manifest.list_versions(manifest.list_roots_of(&root.package));
         (graph.to_closure_of([root])?.iter())
             .filter(|package| !installed.contains(&(&package.name, &package.version)))
             .find_map(|package| graph.find_yank(&package.name, &package.version))

@@ -3,13 +3,13 @@
 use std::collections::HashSet;
 
 use hearth_api::read_trust_file;
-use hearth_core::{Advisory, ChannelName, PackageName};
+use hearth_core::{Advisory, ChannelName, OutputRef, PackageName};
 use hearth_io::fs::ignore_not_found;
 use hearth_verify::ClientState;
 use serde::{Deserialize, Serialize};
 
 use crate::state::{SavedState, StateDirectory};
-use crate::{ClientError, Directories, Manifest, Profile, read_verified_state};
+use crate::{ClientError, Directories, InstalledRoot, Manifest, Profile, read_verified_state};
 
 /// A version that a publisher has withdrawn from a channel. Escape its texts before display.
 #[derive(
@@ -111,9 +111,9 @@ impl Manifest {
         for yanks in yanks.chunk_by(|left, right| left.channel == right.channel) {
             let roots = self
                 .roots
-                .values()
-                .filter(|root| root.channel == yanks[0].channel);
-            let versions = self.list_versions(roots.map(|root| root.closure_id));
+                .iter()
+                .filter(|(_, root)| root.channel == yanks[0].channel);
+            let versions = self.list_versions(roots);
             selected.extend(
                 yanks
                     .iter()
@@ -124,12 +124,18 @@ impl Manifest {
         selected
     }
 
-    pub(crate) fn list_versions(
-        &self,
-        root_ids: impl IntoIterator<Item = hearth_core::ClosureId>,
-    ) -> HashSet<(&PackageName, &String)> {
-        (self.list_closure(root_ids).iter())
-            .map(|id| (&self.packages[id].name, &self.packages[id].version))
+    /// Returns the versions in the closures of `roots`, as the release of each describes them.
+    pub(crate) fn list_versions<'a>(
+        &'a self,
+        roots: impl Iterator<Item = (&'a OutputRef, &'a InstalledRoot)>,
+    ) -> HashSet<(&'a PackageName, &'a String)> {
+        roots
+            .flat_map(|(name, root)| {
+                self.list_closure([root.closure_id])
+                    .into_iter()
+                    .filter_map(move |id| self.find_package_of(name, &id))
+            })
+            .map(|package| (&package.name, &package.version))
             .collect()
     }
 }

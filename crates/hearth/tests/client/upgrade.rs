@@ -189,3 +189,20 @@ fn yanks_of_a_profile_move_into_the_state() {
     network.run("upgrade");
     assert!(!is_yanked());
 }
+
+#[test]
+fn yank_applies_to_a_version_whose_bytes_a_later_one_shares() {
+    let network = TestNetwork::start();
+    network.write_file("recipes/sources/libc", "constant");
+    for (version, dependent) in [("2.36", "lua"), ("2.37", "zlib")] {
+        let libc = format!(
+            "[[package]]\nname = 'libc'\nversion = '{version}'\nimport.path = 'sources/libc'\n"
+        );
+        network.publish(&[libc, format_recipe(dependent, "1", &["libc"], "")]);
+        network.run(&format!("install {dependent}"));
+    }
+    network.run("yank libc 2.36 --release 1 --channel stable --message CVE");
+    network.wait_for_mirror();
+    let transcript = network.record(&["upgrade zlib"]);
+    assert!(transcript.contains("libc 2.36 is yanked"), "{transcript}");
+}
