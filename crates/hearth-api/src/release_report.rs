@@ -79,6 +79,8 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         package,
         blockers: report_packages(PackageStatus::is_blocker)?,
         building: report_packages(|status| status == PackageStatus::Building)?,
+        lost: Vec::new(),
+        unbuildable_actions: Default::default(),
         yanks,
         estimated_remaining_ms: None,
     }))

@@ -147,10 +147,12 @@ impl Dashboard {
             key.query.clone(),
         );
         let request = async move {
-            client
-                .fetch_planner_status(&channel, &query)
-                .await
-                .map(Arc::new)
+            // The planner recomputes a watcher's report on a large release less often.
+            let status = match query.package {
+                Some(_) => client.fetch_planner_status(&channel, &query).await,
+                None => client.poll_planner_status(&channel, &query).await,
+            };
+            status.map(Arc::new)
         };
         self.reports.planner_status.fetch_recent(key, request).await
     }

@@ -28,7 +28,7 @@ pub(crate) struct Snapshot {
     unfinished: Arc<UnfinishedStatuses>,
     /// `None` if no mirror was asked, or none answered.
     pub(crate) mirror_report: Option<Arc<MirrorReport>>,
-    /// `None` if nothing is being built, or no planner answered.
+    /// `None` if no planner was asked, or none had anything to add.
     pub(crate) planned: Option<Arc<ReleaseStatus>>,
 }
 
@@ -84,6 +84,13 @@ impl Snapshot {
         let mirror_report = dashboard.fetch_mirror_report(&self.key, self.unfinished.clone());
         (self.mirror_report, self.planned) =
             tokio::join!(mirror_report, self.fetch_planned(dashboard));
+        // Only the planner knows whether an output that no mirror has is lost.
+        let mirror_report = self.mirror_report.as_ref();
+        if self.view.progress.is_settled()
+            && mirror_report.is_some_and(|report| report.availability.unavailable_count > 0)
+        {
+            self.planned = dashboard.fetch_planner_status(&self.key).await;
+        }
     }
 
     pub(crate) async fn fetch_planned(&self, dashboard: &Dashboard) -> Option<Arc<ReleaseStatus>> {
@@ -103,6 +110,7 @@ impl Snapshot {
         (availability.unwrap_or(&Default::default())).refine_progress(&mut progress);
         if let Some(planned) = &self.planned {
             progress.set_unbuildable_count(planned.progress.unbuildable_count);
+            progress.set_lost_count(planned.lost.len() as u32);
         }
         progress
     }
@@ -112,6 +120,22 @@ impl Snapshot {
         let (planned, (_, action)) = (self.planned.as_ref()?, self.unfinished.get(id)?);
         (planned.package.iter().chain(&planned.building))
             .find(|report| action.is_some() && report.action == *action)
+    }
+
+    /// Returns the planner's report on the package `name`, if its output is lost.
+    pub(crate) fn find_lost_report(&self, name: &PackageName) -> Option<&PackageReport> {
+        let reports = &self.planned.as_ref()?.lost;
+        Some(
+            &reports[reports
+                .binary_search_by(|report| report.name.cmp(name))
+                .ok()?],
+        )
+    }
+
+    fn is_unbuildable(&self, id: &DerivationId) -> bool {
+        let action = self.unfinished.get(id).and_then(|(_, action)| *action);
+        (self.planned.as_ref().zip(action))
+            .is_some_and(|(planned, action)| planned.unbuildable_actions.contains(&action))
     }
 
     /// Returns the status of the package `id` without its yanks and the mirrors: `Installable` stands
@@ -130,9 +154,7 @@ impl Snapshot {
             None => PackageStatus::Installable,
         };
         Ok(status.refine(Conditions {
-            is_unbuildable: self
-                .find_planner_report(id)
-                .is_some_and(|report| report.is_unbuildable),
+            is_unbuildable: self.is_unbuildable(id),
             ..Conditions::default()
         }))
     }
@@ -174,6 +196,7 @@ impl Snapshot {
         Ok(status.refine(Conditions {
             is_yanked: status.is_accepted() && self.find_yank(state, id)?.is_some(),
             is_unserved: self.is_served(id, name) != Some(true),
+            is_lost: self.find_lost_report(name).is_some(),
             ..Conditions::default()
         }))
     }
@@ -181,16 +204,15 @@ impl Snapshot {
     /// Returns the packages that cannot be built, each with its number of unfinished
     /// dependents, the largest number first.
     pub(crate) fn rank_blockers(&self) -> Vec<(DerivationId, &Arc<Derivation>, u32)> {
-        let reports = self.planned.iter().flat_map(|planned| &planned.building);
-        let unbuildable = Vec::from_iter(
-            reports
-                .filter(|report| report.is_unbuildable)
-                .map(|report| report.action),
-        );
+        let is_unbuildable = |action| {
+            self.planned
+                .as_ref()
+                .is_some_and(|planned| planned.unbuildable_actions.contains(&action))
+        };
         self.view.rank_by_dependents(|derivation| {
             derivation.status.is_blocker()
                 || derivation.status == PackageStatus::Building
-                    && unbuildable.contains(&derivation.action)
+                    && derivation.action.is_some_and(is_unbuildable)
         })
     }
 }

@@ -32,6 +32,8 @@ pub enum PackageStatus {
     Unbuildable,
     /// Unfinished and no longer built: its release is superseded, or has an older format.
     Abandoned,
+    /// As `Accepted`, and rebuilds do not restore its output.
+    Lost,
 }
 
 /// What a derivation's row does not say about a package.
@@ -42,6 +44,8 @@ pub struct Conditions {
     pub is_yanked: bool,
     /// Also true if no mirror answered.
     pub is_unserved: bool,
+    /// It counts only for a package that is also unserved.
+    pub is_lost: bool,
 }
 
 impl PackageStatus {
@@ -52,7 +56,10 @@ impl PackageStatus {
             Self::Waiting | Self::Building if conditions.is_abandoned => Self::Abandoned,
             Self::Building if conditions.is_unbuildable => Self::Unbuildable,
             _ if self.is_accepted() && conditions.is_yanked => Self::Yanked,
-            Self::Installable | Self::NeedsLocalBuild if conditions.is_unserved => Self::Accepted,
+            Self::Installable | Self::NeedsLocalBuild if conditions.is_unserved => {
+                Self::Accepted.refine(conditions)
+            }
+            Self::Accepted if conditions.is_lost => Self::Lost,
             _ => self,
         }
     }
@@ -72,6 +79,7 @@ impl PackageStatus {
             Self::Yanked => "yanked",
             Self::Unbuildable => "unbuildable",
             Self::Abandoned => "abandoned",
+            Self::Lost => "lost",
         }
     }
 
@@ -79,7 +87,7 @@ impl PackageStatus {
     pub fn is_accepted(self) -> bool {
         matches!(
             self,
-            Self::Installable | Self::NeedsLocalBuild | Self::Accepted | Self::Yanked
+            Self::Installable | Self::NeedsLocalBuild | Self::Accepted | Self::Yanked | Self::Lost
         )
     }
 
@@ -106,10 +114,11 @@ pub struct Progress {
     pub yanked_count: u32,
     pub unbuildable_count: u32,
     pub abandoned_count: u32,
+    pub lost_count: u32,
 }
 
 impl Progress {
-    fn list_counters(&mut self) -> [(PackageStatus, &mut u32); 12] {
+    fn list_counters(&mut self) -> [(PackageStatus, &mut u32); 13] {
         [
             (PackageStatus::Installable, &mut self.installable_count),
             (PackageStatus::Accepted, &mut self.accepted_count),
@@ -118,6 +127,7 @@ impl Progress {
                 &mut self.needs_local_build_count,
             ),
             (PackageStatus::Yanked, &mut self.yanked_count),
+            (PackageStatus::Lost, &mut self.lost_count),
             (PackageStatus::Building, &mut self.building_count),
             (PackageStatus::Unbuildable, &mut self.unbuildable_count),
             (PackageStatus::Waiting, &mut self.waiting_count),
@@ -164,6 +174,13 @@ impl Progress {
         let total_count = self.building_count.saturating_add(self.unbuildable_count);
         self.unbuildable_count = count.min(total_count);
         self.building_count = total_count - self.unbuildable_count;
+    }
+
+    /// Counts up to `count` of the packages that no mirror serves as lost.
+    pub fn set_lost_count(&mut self, count: u32) {
+        let total_count = self.accepted_count.saturating_add(self.lost_count);
+        self.lost_count = count.min(total_count);
+        self.accepted_count = total_count - self.lost_count;
     }
 
     /// Whether every package is installable or has a known reason not to be.

@@ -102,13 +102,19 @@ pub(crate) async fn fetch_status(
     let mut logged = result
         .map_err(convert_log_error)?
         .map_err(convert_unknown_name)?;
-    let (availability, planned) = tokio::join!(client.fetch_availability(&logged, query), async {
-        match logged.status.progress.is_settled() {
-            true => None,
-            false => client.fetch_planner_status(channel, query).await,
-        }
-    });
+    let is_settled = logged.status.progress.is_settled();
+    let (availability, mut planned) =
+        tokio::join!(client.fetch_availability(&logged, query), async {
+            match is_settled {
+                true => None,
+                false => client.fetch_planner_status(channel, query).await,
+            }
+        });
     logged.status.apply_availability(availability.as_ref());
+    // Only the planner knows whether an output that no mirror has is lost.
+    if is_settled && availability.is_some_and(|each| each.unavailable_count > 0) {
+        planned = client.fetch_planner_status(channel, query).await;
+    }
     if let Some(planned) = planned {
         logged.status.add_planner_details(&planned);
     }
@@ -152,11 +158,14 @@ async fn wait_for_release(
                 if is_abandoned || has_ended && status.progress.accepted_count == 0 {
                     return Ok(logged);
                 }
-                if !has_ended
-                    && let Ok(Some(planned)) =
-                        timeout_at(next_poll_time, client.poll_planner_status(channel, query)).await
+                if let Ok(Some(planned)) =
+                    timeout_at(next_poll_time, client.poll_planner_status(channel, query)).await
                 {
                     status.add_planner_details(&planned);
+                }
+                // The packages that need a lost output would never become installable.
+                if has_ended && status.progress.lost_count > 0 {
+                    return Ok(logged);
                 }
                 draw_progress(&mut bar, status);
                 // A mirror restores an evicted output of a superseded release only for an install.
@@ -294,6 +303,16 @@ pub(crate) fn format_status(status: &ReleaseStatus) -> String {
         if packages.len() > MAX_SHOWN_COUNT {
             text += "  (--json lists more)\n";
         }
+    }
+    if !status.lost.is_empty() {
+        text += "\nLost:\n";
+        let format_lost = |each: &PackageReport| {
+            [
+                format!("  {}", each.name),
+                each.detail.clone().unwrap_or_default(),
+            ]
+        };
+        text += &format_table(status.lost.iter().take(MAX_SHOWN_COUNT).map(format_lost));
     }
     if !status.yanks.is_empty() {
         text += "\nYanks:\n";

@@ -236,6 +236,7 @@ impl StatusClient {
             .await
                 && let Ok(status) = serde_json::from_slice::<ReleaseStatus>(&body)
                 && (status.estimated_remaining_ms.is_some()
+                    || !status.lost.is_empty()
                     || status.building.iter().any(|each| each.detail.is_some()))
             {
                 self.scheduler_index.store(index, Relaxed);

@@ -62,9 +62,28 @@ impl ReleaseStatus {
         }
     }
 
-    /// Takes the estimate and the reasons for waiting from `planned`, and no verdict.
+    /// Takes the estimate and the reasons for waiting from `planned`, and no verdict. Call it after
+    /// [`Self::apply_availability`], because a package that a mirror serves is not lost.
     pub fn add_planner_details(&mut self, planned: &Self) {
         self.estimated_remaining_ms = planned.estimated_remaining_ms;
+        self.progress.set_lost_count(planned.lost.len() as u32);
+        if self.progress.lost_count > 0 {
+            self.lost.clone_from(&planned.lost);
+        }
+        if let Some(package) = &mut self.package
+            && let Some(lost) = planned
+                .lost
+                .iter()
+                .find(|each| each.action == package.action)
+        {
+            package.status = package.status.refine(Conditions {
+                is_lost: true,
+                ..Conditions::default()
+            });
+            if package.status == PackageStatus::Lost {
+                package.detail.clone_from(&lost.detail);
+            }
+        }
         let unbuildable = planned.building.iter().filter(|each| each.is_unbuildable);
         self.building
             .retain(|each| unbuildable.clone().all(|other| other.action != each.action));

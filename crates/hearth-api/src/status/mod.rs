@@ -6,6 +6,8 @@ mod disputes;
 
 use std::time::Duration;
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use client::StatusClient;
 pub use conditions::format_yank;
@@ -27,6 +29,8 @@ pub const NODE_STATUS_PATH: &str = "/v1/status";
 pub const MACHINES_PATH: &str = "/v1/machines";
 /// The maximum length of each list of packages in a [`ReleaseStatus`].
 pub const MAX_LISTED_PACKAGE_COUNT: usize = 50;
+pub const MAX_UNBUILDABLE_COUNT: usize = 100_000;
+pub const MAX_LOST_COUNT: usize = 1000;
 pub const MAX_LISTED_REGRESSION_COUNT: usize = 1000;
 /// The longest that a watcher waits between two polls.
 pub const MAX_POLL_DELAY: Duration = Duration::from_secs(30);
@@ -121,6 +125,12 @@ pub struct ReleaseStatus {
     pub blockers: Vec<PackageReport>,
     /// Packages that are being built, those with the longest remaining dependency chain first.
     pub building: Vec<PackageReport>,
+    /// Up to [`MAX_LOST_COUNT`] accepted packages whose output rebuilds do not restore, by name.
+    #[serde(default)]
+    pub lost: Vec<PackageReport>,
+    /// In the planner's report, up to [`MAX_UNBUILDABLE_COUNT`] actions that no machine can finish.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unbuildable_actions: BTreeSet<ActionId>,
     /// The yanks of the report's packages on the platform of the query.
     #[serde(default)]
     pub yanks: Vec<Advisory>,

@@ -58,6 +58,7 @@ pub(super) async fn show_package(
             .filter(|entry| entry.dependencies.binary_search(&name).is_ok() && entry.platform == platform);
         let lists = [
             (if derivation.phase == Phase::Open { "Waiting for" } else { "Blocked by" }, list_causes(state, &derivation)?),
+            ("Lost below it", (snapshot.planned.iter().flat_map(|planned| &planned.lost)).map(|each| each.name.clone()).filter(|other| *other != name).collect()),
             ("Dependencies", member.entry.dependencies.iter().cloned().collect()),
             ("Dependents", dependents.map(|entry| entry.name.clone()).collect()),
         ];
@@ -211,8 +212,9 @@ fn render_disputes(
 }
 
 fn explain_status(snapshot: &Snapshot, member: &Member, status: PackageStatus) -> Markup {
-    let report = snapshot.find_planner_report(&member.derivation);
-    let reason = html! { @if let Some(text) = report.and_then(|report| report.detail.as_ref()) { ": " (render_text(text)) } "." };
+    let report = (snapshot.find_planner_report(&member.derivation))
+        .or(snapshot.find_lost_report(&member.entry.name));
+    let reason = html! { @if let Some(text) = report.and_then(|report| report.detail.as_ref()) { ": " (render_text(text.trim_end_matches('.'))) } "." };
     let agreement =
         "Enough operators agree on this package and on everything that it is built from. ";
     html! {
@@ -228,9 +230,10 @@ fn explain_status(snapshot: &Snapshot, member: &Member, status: PackageStatus) -
             PackageStatus::NeedsLocalBuild => "This package, or one that it needs at run time, does not reproduce. An install builds that one on your machine, and no operator vouches for the result.",
             PackageStatus::Yanked => "An install refuses this package, because a publisher has withdrawn it or one that it needs.",
             PackageStatus::Building => { "This package is scheduled, and has no verdict yet" (reason) }
-            PackageStatus::Unbuildable => { "This package cannot be built now" (reason) " The scheduler keeps trying. A maintainer can check the " code { "resources" } " of its recipe." }
+            PackageStatus::Unbuildable => { "This package cannot be built now" (reason) " The scheduler keeps trying." }
+            PackageStatus::Lost => { "This package stays accepted, but no mirror has its output" (reason) }
             PackageStatus::Waiting => "This package is built once its dependencies are.",
-            PackageStatus::Abandoned => "This package is no longer built, because its release was superseded or has an older format.",
+            PackageStatus::Abandoned => "The scheduler no longer works on this package, because its release was superseded or has an older format. A build whose operators are already drawn may still finish.",
             PackageStatus::Blocked => "This package cannot be installed, because one that it is built from has no accepted output.",
             PackageStatus::Disputed => "Operators built different outputs, so none is accepted.",
             PackageStatus::Failed => "The build fails. Each record below links to its log.",

@@ -131,6 +131,10 @@ impl Restoration {
         (storage.list_missing_blobs(waiter)).find_map(|blob| self.get_cause(blob))
     }
 
+    pub(super) fn list_lost_blobs(&self) -> impl Iterator<Item = &BlobId> {
+        self.lost_outputs.keys()
+    }
+
     pub(super) fn get_cause(&self, blob: &BlobId) -> Option<&str> {
         self.lost_outputs.get(blob).map(String::as_str)
     }

@@ -158,6 +158,11 @@ impl Planner {
         Some(WaitReason { kind, text })
     }
 
+    /// Returns the blobs that have a [`Self::get_lost_reason`].
+    pub fn list_lost_blobs(&self) -> impl Iterator<Item = &BlobId> {
+        self.restoration.list_lost_blobs()
+    }
+
     /// Returns why `blob`, which no mirror has, cannot be restored now.
     pub fn get_lost_reason(&self, blob: &BlobId) -> Option<String> {
         Some(format!(

@@ -5,12 +5,12 @@ use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 use hearth_blob::Tree;
-use hearth_core::Outcome;
+use hearth_core::{BlobRef, Level, Outcome, Record, Signed, Submission};
 use hearth_devnet::Role;
 
 use crate::build::{ROOT_RECIPE, format_command, write_root};
 use crate::harness::{TestNetwork, format_recipe, list_sample_recipes};
-use crate::inspect::{append_record, get_action};
+use crate::inspect::{append_record, get_action, read_builder_key};
 
 const UNIQUE: &str = "nondeterminism_probability = 1.0\nnondeterminism_kind = 'unique'";
 
@@ -229,16 +229,108 @@ fn pages_and_commands_agree_on_packages_that_cannot_be_installed() {
 
     recipes.truncate(3);
     network.publish(&recipes);
+    // The action of `huge` is drawn and may still finish, but that of `viewer` is never scheduled.
     let page = dashboard.fetch_page("/channels/stable/releases/1");
-    assert!(
-        page.contains("<b>2</b>abandoned") && !page.contains("</b>building"),
-        "{page}"
-    );
-    dashboard.wait_for_status("huge?release=1", "abandoned");
+    assert!(page.contains("</b>abandoned"), "{page}");
+    let progress = &network.run_json("status --release 1")["progress"];
+    for status in ["building", "waiting", "unbuildable"] {
+        assert!(!page.contains(&format!("</b>{status}")), "{page}");
+        assert_eq!(progress[format!("{status}_count")], 0);
+    }
+    dashboard.wait_for_status("viewer?release=1", "abandoned");
+}
+
+#[test]
+fn every_unbuildable_package_is_listed_as_such() {
+    let network = TestNetwork::start();
+    let dashboard = Dashboard::start(&network);
+    let count = hearth_api::status::MAX_LISTED_PACKAGE_COUNT + 10;
+    let recipes = (0..count).map(|index| format_oversized_recipe(&format!("huge{index}")));
+    publish_without_waiting(&network, &Vec::from_iter(recipes));
+    dashboard.wait_for_text("/", &format!("<b>{count}</b>unbuildable"));
+    dashboard.wait_for_text("/channels/stable?status=building", "None.");
     assert_eq!(
-        network.run_json("status --release 1")["progress"]["abandoned_count"],
-        2
+        network.run_json("status")["progress"]["unbuildable_count"],
+        count
     );
+}
+
+#[test]
+fn output_that_rebuilds_do_not_restore_is_lost() {
+    let mut network = TestNetwork::start();
+    let dashboard = Dashboard::start(&network);
+    let builder_indexes = network.devnet.list_indexes(Role::Builder);
+    builder_indexes
+        .iter()
+        .for_each(|&index| network.devnet.nodes[index].kill());
+    publish_without_waiting(&network, &[format_recipe("library", "1", &[], "")]);
+    // Every operator vouches for bytes that no build gives and that no mirror receives.
+    dashboard.wait_for_text("/channels/stable/packages/library", "<dt>Draw</dt>");
+    let outputs = BlobRef::from_nar(&Tree::from_contents("never uploaded").to_nar()).into();
+    let record = Record::new(
+        get_action(&network, "library"),
+        Level::Base,
+        Outcome::Success { outputs },
+    );
+    for index in 0..builder_indexes.len() {
+        let signed = Signed::new(
+            &network.devnet.network,
+            &read_builder_key(&network, index),
+            record.clone(),
+        );
+        let append = network.devnet.log.append(Submission::Record(signed));
+        network.runtime.block_on(append).unwrap();
+    }
+    dashboard.wait_for_status("library", "accepted");
+
+    for index in builder_indexes {
+        network.devnet.nodes[index].start().unwrap();
+    }
+    let text = network.run("status --wait --timeout 120");
+    assert!(
+        text.contains("0 of 1 packages installable, 1 lost"),
+        "{text}"
+    );
+    assert_eq!(
+        network.run_json("status library")["package"]["status"],
+        "lost"
+    );
+    assert!(
+        dashboard
+            .wait_for_status("library", "lost")
+            .contains("rebuilds gave other bytes")
+    );
+    dashboard.wait_for_text("/", "<b>1</b>lost");
+}
+
+#[test]
+fn estimate_learns_that_builds_take_longer() {
+    let network = TestNetwork::start();
+    let dashboard = Dashboard::start(&network);
+    let list_recipes = |cpu_ms: u32| {
+        let recipes = (0..40).map(|index| format_recipe(&format!("library{index}"), "1", &[], ""));
+        Vec::from_iter(
+            recipes.map(|recipe| recipe.replace("cpu_ms = 0", &format!("cpu_ms = {cpu_ms}"))),
+        )
+    };
+    network.publish(&list_recipes(200));
+    publish_without_waiting(&network, &list_recipes(1000));
+    // Each operator runs every package on four slots, so the rest takes at least 250 ms for each.
+    // Load only adds to that, and the durations of the first release would give a fifth of it.
+    loop {
+        let status = network.run_json("status");
+        let building_count = status["progress"]["building_count"].as_u64().unwrap();
+        assert!(building_count > 0, "no estimate covered the slower builds");
+        if building_count <= 28
+            && status["estimated_remaining_ms"]
+                .as_u64()
+                .is_some_and(|ms| building_count >= 12 && ms >= building_count * 150)
+        {
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    dashboard.wait_for_text("/", "</b> left.");
 }
 
 #[test]

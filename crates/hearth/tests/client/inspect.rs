@@ -28,7 +28,7 @@ fn normalize_transcript(text: &str) -> String {
     text.lines().map(normalize_line).collect()
 }
 
-fn read_builder_key(network: &TestNetwork, index: usize) -> SecretKey {
+pub(crate) fn read_builder_key(network: &TestNetwork, index: usize) -> SecretKey {
     let devnet = &network.devnet;
     read_key_file(&devnet.nodes[devnet.list_indexes(Role::Builder)[index]].get_key_path()).unwrap()
 }
