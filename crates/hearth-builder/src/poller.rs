@@ -310,3 +310,26 @@ async fn wait_until(deadline: Option<Instant>) {
         None => std::future::pending().await,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::builder::tests::{UnusedExecutor, create_builder};
+
+    #[tokio::test(start_paused = true)]
+    async fn only_refusals_back_off_beyond_one_second() {
+        for (is_refused, max_delay) in [(false, MAX_RETRY_DELAY), (true, MAX_REFUSAL_DELAY)] {
+            let mut poller = Poller::new(create_builder("", None), Arc::new(UnusedExecutor));
+            let delays = Vec::from_iter((0..1_000).map(|_| {
+                poller.switch_scheduler(0, is_refused);
+                poller.next_poll_at.unwrap() - Instant::now()
+            }));
+            assert_eq!(delays[0], Duration::ZERO);
+            let longest_delay = delays.into_iter().max().unwrap();
+            assert!(
+                (max_delay / 2..=max_delay).contains(&longest_delay),
+                "{longest_delay:?}"
+            );
+        }
+    }
+}

@@ -22,7 +22,8 @@ pub struct Schedule {
     /// final.
     pub actions: Vec<(DerivationId, ActionId)>,
     /// Escalated actions that no machine can finish at [`crate::Level::Serial`]. Their disputed
-    /// outputs are bound as [`crate::Content::Local`].
+    /// outputs are bound as [`crate::Content::Local`]. An action that is not escalated is abandoned
+    /// instead, unless a live release needs it, until `actions` lists it again.
     pub abandoned_escalations: Vec<ActionId>,
 }
 

@@ -120,3 +120,21 @@ fn merge_tree(source: &Path, destination: &Path) -> io::Result<()> {
     }
     fs_err::remove_dir(source)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_output_of_a_cancelled_run_is_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let tree = TemporaryTree::new(directory.path());
+        fs_err::create_dir_all(tree.join("bin")).unwrap();
+        let count_entries = || fs_err::read_dir(directory.path()).unwrap().count();
+        let outputs = split_tree(tree, None).unwrap();
+        assert_eq!(count_entries(), 1);
+        // Cancelling a run drops its future, which owns the outputs.
+        drop(outputs);
+        assert_eq!(count_entries(), 0);
+    }
+}

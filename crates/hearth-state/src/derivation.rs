@@ -242,7 +242,9 @@ impl<S: Store> State<S> {
             Some(ActionStatus::Failed) => (PackageStatus::Failed, Phase::Stalled),
             Some(ActionStatus::Inconclusive) => (PackageStatus::Inconclusive, Phase::Stalled),
             _ if is_waiting => return Ok(()),
-            None | Some(ActionStatus::Building(_)) => (PackageStatus::Building, Phase::Open),
+            None | Some(ActionStatus::Building(_) | ActionStatus::Abandoned) => {
+                (PackageStatus::Building, Phase::Open)
+            }
             Some(ActionStatus::Bound) => (PackageStatus::Installable, Phase::Final),
         };
         let out = OutputName::get_default();

@@ -114,3 +114,18 @@ impl Edges {
         counts
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_chain_is_sorted_without_recursion() {
+        let (mut edges, node_count) = (Edges::new(), 500_000);
+        for node in 0..node_count {
+            edges.push_node((node + 1..node_count).take(1));
+        }
+        let order = edges.sort_topologically().unwrap();
+        assert!(order.into_iter().eq((0..node_count).rev()));
+    }
+}

@@ -118,20 +118,34 @@ impl<S: Store> State<S> {
             let Some(candidate) = candidate.filter(|candidate| candidate.action == *action) else {
                 continue;
             };
-            if self.get_action(action)?.is_none() {
-                self.schedule_candidate(*derivation, &candidate)?;
-                new_actions.push(*action);
+            match self.get_action(action)? {
+                None => {
+                    self.schedule_candidate(*derivation, &candidate)?;
+                    new_actions.push(*action);
+                }
+                Some(row) if row.status == ActionStatus::Abandoned => {
+                    let status = ActionStatus::Building(Level::Base);
+                    self.write_status(*action, row, status)?;
+                }
+                Some(_) => {}
             }
             if !candidate.is_final {
                 self.set_speculative_action(derivation, *action)?;
             }
         }
         for id in &schedule.abandoned_escalations {
-            if let Some(mut action) = self.get_action(id)?
-                && action.status == ActionStatus::Building(Level::Serial)
-            {
+            let Some(mut action) = self
+                .get_action(id)?
+                .filter(|_| self.open_actions.contains(id))
+            else {
+                continue;
+            };
+            let derivations = self.list_action_derivations(id);
+            if action.status == ActionStatus::Building(Level::Serial) {
                 action.skips_serial = true;
                 self.update_action(*id, action)?;
+            } else if (derivations.iter()).all(|id| self.get_open_derivation(id).is_none()) {
+                self.write_status(*id, action, ActionStatus::Abandoned)?;
             }
         }
         self.request_seed(&new_actions);
@@ -149,6 +163,17 @@ impl<S: Store> State<S> {
         }
         self.request_seed(&new_actions);
         Ok(())
+    }
+
+    /// Sets a status that no vote causes. The votes can still override it.
+    fn write_status(
+        &mut self,
+        id: ActionId,
+        action: Action,
+        status: ActionStatus,
+    ) -> Result<(), StoreError> {
+        self.events.push(Event::StatusChanged(id, status));
+        self.update_action(id, Action { status, ..action })
     }
 
     fn request_seed(&mut self, actions: &Vec<ActionId>) {

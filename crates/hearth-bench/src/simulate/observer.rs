@@ -45,8 +45,9 @@ pub struct Details {
     pub operator_run_counts: Vec<u64>,
     /// Copies of local inputs that machines built after setup.
     pub local_build_count: u64,
-    /// The most runs at one level of an action, in any phase, without restarts in idle slots.
+    /// The most runs of an action, and at one level of an action, in any phase.
     pub max_action_run_count: u32,
+    pub max_level_run_count: u32,
     /// The time from the change until the scheduler had nothing left to run.
     pub settled_ms: Option<Millis>,
 }
@@ -57,8 +58,6 @@ struct RunCount {
     timed: u32,
     /// The timed runs of class [`Class::Idle`].
     timed_idle: u32,
-    /// For each level, the runs of that class that an operator had started before.
-    idle_restarts: [u32; 2],
     is_background: bool,
 }
 
@@ -154,15 +153,14 @@ impl Observer {
         let is_repeated = count.runs.contains(&(operator, level));
         count.runs.push((operator, level));
         let total = count.runs.iter().filter(|run| run.1 == level).count() as u32;
-        let is_idle = self.idle_tickets.contains(&(job, operator));
-        count.idle_restarts[level as usize] += u32::from(is_idle && is_repeated);
-        let max_count = &mut self.details.max_action_run_count;
-        *max_count = (total - count.idle_restarts[level as usize]).max(*max_count);
+        let details = &mut self.details;
+        details.max_level_run_count = details.max_level_run_count.max(total);
+        details.max_action_run_count = details.max_action_run_count.max(count.runs.len() as u32);
         if self.is_timing {
             self.details.repeated_run_count += u64::from(is_repeated);
             self.details.operator_run_counts[operator.0 as usize] += 1;
             count.timed += 1;
-            count.timed_idle += u32::from(is_idle);
+            count.timed_idle += u32::from(self.idle_tickets.contains(&(job, operator)));
             self.measurements.run_count += 1;
         }
         total

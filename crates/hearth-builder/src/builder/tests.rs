@@ -94,6 +94,9 @@ struct MockNode {
     /// While it is false, chunked uploads make no progress.
     accepts_chunks: AtomicBool,
     last_poll: Mutex<Option<Poll>>,
+    assignments: Mutex<Vec<Assignment>>,
+    /// Appends wait while a test holds it.
+    append_lock: tokio::sync::Mutex<()>,
 }
 
 impl MockNode {
@@ -102,9 +105,13 @@ impl MockNode {
         let handle_poll = async |node: Node, Borsh(poll): Borsh<Signed<Poll>>| {
             *node.last_poll.lock() = Some(poll.body);
             tokio::time::sleep(Duration::from_millis(20)).await;
-            hearth_io::wire::encode_compressed(&PollResponse::default())
+            hearth_io::wire::encode_compressed(&PollResponse {
+                assignments: std::mem::take(&mut *node.assignments.lock()),
+                ..PollResponse::default()
+            })
         };
         let append_records = async |node: Node, Borsh(records): Borsh<Vec<Submission>>| {
+            let _guard = node.append_lock.lock().await;
             let receipt = Receipt {
                 index: 0,
                 is_duplicate: false,
@@ -145,7 +152,7 @@ impl MockNode {
     }
 }
 
-struct UnusedExecutor;
+pub(crate) struct UnusedExecutor;
 
 impl Executor for UnusedExecutor {
     async fn execute(&self, _: &Run) -> Result<BuildResult, RunError> {
@@ -254,4 +261,34 @@ async fn delivers_a_version_1_outbox() {
     wait_until(|| directory.path().join("outbox").read_dir().unwrap().count() == 0).await;
     assert_eq!(*node.records.lock(), [Submission::Record(record)]);
     assert_eq!(*node.stored_ids.lock(), [output.id]);
+}
+
+struct FailingExecutor;
+
+impl Executor for FailingExecutor {
+    async fn execute(&self, _: &Run) -> Result<BuildResult, RunError> {
+        Ok(BuildResult::from_failure_log(Vec::new()))
+    }
+}
+
+#[tokio::test]
+async fn polls_list_a_finished_run_until_the_log_has_its_record() {
+    let (node, url) = MockNode::start();
+    let append_guard = node.append_lock.lock().await;
+    node.assignments.lock().push(create_assignment(1));
+    let builder = create_builder(&url, None);
+    tokio::spawn(async move {
+        (builder.run(Arc::new(FailingExecutor), CancellationToken::new())).await
+    });
+    let count_listed_runs =
+        || (node.last_poll.lock().as_ref()).map(|poll| poll.finished_runs.len());
+    wait_until(|| count_listed_runs() == Some(1)).await;
+    for _ in 0..5 {
+        *node.last_poll.lock() = None;
+        wait_until(|| count_listed_runs().is_some()).await;
+        assert_eq!(count_listed_runs(), Some(1));
+    }
+    drop(append_guard);
+    wait_until(|| count_listed_runs() == Some(0)).await;
+    assert!(!node.records.lock().is_empty());
 }

@@ -93,6 +93,7 @@ fn get_verdict(action: &Action) -> PackageStatus {
         (_, ActionStatus::Disputed) => PackageStatus::Disputed,
         (_, ActionStatus::Failed) => PackageStatus::Failed,
         (_, ActionStatus::Inconclusive) => PackageStatus::Inconclusive,
+        (_, ActionStatus::Abandoned) => PackageStatus::Abandoned,
         (_, ActionStatus::Building(_)) => PackageStatus::Building,
     }
 }

@@ -169,7 +169,7 @@ impl Planner {
                 self.jobs.reselect_action(action);
             }
         }
-        match current.zip(row) {
+        match current.zip(row.filter(|row| row.status != ActionStatus::Abandoned)) {
             None => self.request_draw(state, id),
             Some((action, row)) => {
                 let has_job = self

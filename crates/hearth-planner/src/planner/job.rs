@@ -70,6 +70,8 @@ pub(super) struct Job {
     pub reference_operators: Vec<OperatorId>,
     /// When the serial level is given up for a lack of capable machines.
     pub abandon_at: Option<Millis>,
+    /// Since when no mirror has confirmed some input.
+    pub missing_input_since: Option<Millis>,
     /// Whether the level needed votes at the last selection.
     pub is_voting: bool,
     /// Whether that selection found no quorum. Overdue runs do not count toward one.
@@ -116,6 +118,7 @@ impl Job {
             needs: Needs::Largest,
             reference_operators: Vec::new(),
             abandon_at: None,
+            missing_input_since: None,
             is_voting: false,
             is_short_of_operators: false,
             has_new_vote: false,

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use hearth_core::{Level, OperatorId};
+use hearth_core::{Content, Level, OperatorId};
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
 use super::constants::{DRAW_WINDOW_FACTOR, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS};
@@ -128,8 +128,10 @@ impl Planner {
             job.stage = Stage::MissingInput;
             job.stop_runs(&mut self.fleet, Run::is_queued);
             self.reservations.assign_grant(now, job, &[]);
+            self.abandon_unneeded_job(now, state, job)?;
             return Ok(true);
         }
+        job.missing_input_since = None;
         let (tally, max_run_count) = tally.unzip();
         let mut quorum = self.choose_quorum(now, job, draw, tally.as_ref(), &priority);
         if let Some(max_run_count) = max_run_count.filter(|count| *count < quorum.members.len()) {
@@ -157,6 +159,35 @@ impl Planner {
             self.advance_escalation(now, state, job, draw)?;
         }
         Ok(true)
+    }
+
+    /// Abandons a job that no release needs if a missing input is lost, or is a speculative output that
+    /// has not appeared. A bound output is waited for, because the mirrors may only be unreachable.
+    fn abandon_unneeded_job(
+        &mut self,
+        now: Millis,
+        state: &State<impl Store>,
+        job: &mut Job,
+    ) -> Result {
+        let missing_since = *job.missing_input_since.get_or_insert(now);
+        job.reselect_at = now + MAX_BACKOFF_MS;
+        if !job.releases.is_empty() || !job.is_voting || now < missing_since + MAX_BACKOFF_MS {
+            return Ok(());
+        }
+        for blob in self.storage.list_missing_blobs(Waiter::Job(job.id)) {
+            let producer = state
+                .find_producer(blob)?
+                .map(|(action, _)| state.get_action(&action));
+            let is_bound = producer.transpose()?.flatten().is_some_and(|action| {
+                let mut outputs = action.bound_outputs.values().filter_map(Content::get_blob);
+                outputs.any(|output| output.id == *blob)
+            });
+            if !is_bound || self.restoration.get_cause(blob).is_some() {
+                self.schedule.abandoned_escalations.push(job.id.action);
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// States only the smallest declared needs from now on, if the largest exclude one of `operators`.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use hearth_api::scheduler::{ActiveRun, FinishedRun, LeaseId, Poll, RunPhase, RunResult, Task};
 use hearth_core::{
-    BlobId, BlobRef, DependencyKind, DerivationId, DrawPolicy, Job, KeyIndex, OperatorId, Outcome,
-    Package, Platform, Recipe, Record, Resources, SandboxProfile, Seed, SyntheticJob,
-    hash_in_domain,
+    ActionId, BlobId, BlobRef, DependencyKind, DerivationId, DrawPolicy, Job, KeyIndex, OperatorId,
+    Outcome, Package, Platform, Recipe, Record, Resources, SandboxProfile, Schedule, Seed,
+    SyntheticJob, hash_in_domain,
 };
 use hearth_planner::protocol::{Order, Report};
 use hearth_planner::{
@@ -24,6 +24,7 @@ pub(crate) enum Ending {
     Output(u64),
     /// Runs of every action give the same bytes.
     SharedOutput,
+    Failure,
     OverLimit,
     HostError,
     Hang,
@@ -248,13 +249,32 @@ impl Network {
         self.deliver_events(events.unwrap());
     }
 
-    fn find_derivation(&self, channel: &str, name: &str) -> DerivationId {
+    pub(crate) fn find_derivation(&self, channel: &str, name: &str) -> DerivationId {
         let member = self.log.state.find_member(
             &channel.parse().unwrap(),
             &name.parse().unwrap(),
             &Platform::get_host(),
         );
         member.unwrap().unwrap().1
+    }
+
+    pub(crate) fn get_action(&self, channel: &str, name: &str) -> ActionId {
+        let derivation = self
+            .log
+            .state
+            .get_derivation(&self.find_derivation(channel, name));
+        derivation.unwrap().get_current_action().unwrap()
+    }
+
+    /// Appends an entry as another scheduler would.
+    pub(crate) fn append_schedule(&mut self, schedule: Schedule) {
+        let index = self.log.state.get_size();
+        let mut events = self.log.append_schedule(schedule).unwrap();
+        if (events.iter()).any(|event| matches!(event, Event::Scheduled(_))) {
+            let seed = Seed(hash_in_domain("seed", &index));
+            events.extend(self.log.append_seed(index, seed).unwrap());
+        }
+        self.deliver_events(events);
     }
 
     pub(crate) fn get_status(&self, channel: &str, name: &str) -> PackageStatus {
@@ -351,6 +371,9 @@ impl Network {
             let result = match run.script.ending {
                 Ending::Output(variant) => complete(&hash_in_domain("output", &(action, variant))),
                 Ending::SharedOutput => complete(b"shared"),
+                Ending::Failure => RunResult::Completed(Outcome::Failure {
+                    log: BlobRef::from_nar(b"log"),
+                }),
                 Ending::HostError => RunResult::HostError("the disk is broken".into()),
                 _ => RunResult::LimitExceeded("the build exceeded its memory limit".into()),
             };
@@ -432,19 +455,7 @@ impl Network {
             }
         }
         if effects.schedule.count_items() > 0 {
-            let index = self.log.state.get_size();
-            let mut events = self.log.append_schedule(effects.schedule).unwrap();
-            if events
-                .iter()
-                .any(|event| matches!(event, Event::Scheduled(_)))
-            {
-                events.extend(
-                    self.log
-                        .append_seed(index, Seed(hash_in_domain("seed", &index)))
-                        .unwrap(),
-                );
-            }
-            self.deliver_events(events);
+            self.append_schedule(effects.schedule);
         }
     }
 

@@ -1,7 +1,9 @@
 //! Inputs that are not stored yet, slow to fetch, or lost.
 
+use hearth_core::{ActionId, BlobRef, Schedule, hash_in_domain};
 use hearth_planner::WaitKind;
-use hearth_state::PackageStatus::Installable;
+use hearth_state::ActionStatus;
+use hearth_state::PackageStatus::{Blocked, Installable};
 
 use crate::network::{Ending, Network, Script, create_package, get_name};
 
@@ -141,4 +143,87 @@ fn an_output_that_does_not_reproduce_is_lost_and_blocks_its_dependents_until_it_
     assert!((15..50).contains(&network.count_started("library")));
     network.choose_script = Box::new(|_, _| Script::QUICK);
     network.wait_for_status("stable", "program", Installable, 3_610_000);
+}
+
+/// Publishes `library` and `program`, and schedules `program` on the speculative output `variant` of
+/// `library`, which no mirror has. Returns that action.
+fn schedule_on_missing_output(network: &mut Network, variant: u64) -> ActionId {
+    network.publish(
+        "stable",
+        [
+            create_package("library", &[]),
+            create_package("program", &["library"]),
+        ],
+    );
+    network.advance(200);
+    let library = network.get_action("stable", "library");
+    let output = BlobRef::from_nar(&hash_in_domain("output", &(library, variant)));
+    network.append_schedule(Schedule {
+        speculative_outputs: vec![(library, output.into())],
+        ..Schedule::default()
+    });
+    let derivation = network.find_derivation("stable", "program");
+    let candidate = network.log.state.find_candidate(&derivation, |_| None);
+    let action = candidate.unwrap().unwrap().action;
+    network.append_schedule(Schedule {
+        actions: vec![(derivation, action)],
+        ..Schedule::default()
+    });
+    action
+}
+
+fn get_action_status(network: &Network, action: ActionId) -> ActionStatus {
+    network
+        .log
+        .state
+        .get_action(&action)
+        .unwrap()
+        .unwrap()
+        .status
+}
+
+#[test]
+fn dependents_of_a_speculative_output_that_no_record_names_get_a_verdict() {
+    for ending in [Ending::Output(0), Ending::Failure] {
+        let mut network = Network::new(3, move |_, _| Script::with_ending(ending));
+        let action = schedule_on_missing_output(&mut network, 1);
+        network.wait_until_idle(65_000);
+        assert_eq!(get_action_status(&network, action), ActionStatus::Abandoned);
+        let expected = if ending == Ending::Failure {
+            Blocked
+        } else {
+            Installable
+        };
+        assert_eq!(network.get_status("stable", "program"), expected);
+    }
+}
+
+#[test]
+fn an_unneeded_action_whose_input_is_lost_is_abandoned_until_a_release_needs_it() {
+    let mut network = Network::new(3, |_, _| Script::QUICK);
+    network.held_uploads = Some(Vec::new());
+    let action = schedule_on_missing_output(&mut network, 0);
+    network.advance(2_000);
+    network.publish("stable", []);
+    network.advance(100_000);
+    assert!(matches!(
+        get_action_status(&network, action),
+        ActionStatus::Building(_)
+    ));
+    network
+        .lost_blobs
+        .extend(network.held_uploads.take().unwrap());
+    network.choose_script = Box::new(|_, _| Script::with_ending(Ending::Output(1)));
+    network.advance(65_000);
+    assert_eq!(get_action_status(&network, action), ActionStatus::Abandoned);
+    network.stored_blobs.append(&mut network.lost_blobs);
+    network.publish(
+        "stable",
+        [
+            create_package("library", &[]),
+            create_package("program", &["library"]),
+        ],
+    );
+    network.wait_for_status("stable", "program", Installable, 3_000);
+    assert_eq!(network.get_action("stable", "program"), action);
 }
