@@ -42,6 +42,8 @@ const SCRIPTS: [Script; 9] = {
     ]
 };
 pub(super) const OPERATOR_COUNT: usize = SCRIPTS.len();
+/// One operator in this many loses its inputs before each run, so it always needs a mirror.
+const CACHELESS_OPERATOR_INTERVAL: usize = 2;
 const MISBEHAVIOR_PROBABILITY: f64 = 0.3;
 
 #[derive(Clone)]
@@ -79,6 +81,9 @@ impl Executor for ScriptedExecutor {
         };
         if is_hanging || (script == Script::Stall && is_misbehaving) {
             return std::future::pending().await;
+        }
+        if self.operator.is_multiple_of(CACHELESS_OPERATOR_INTERVAL) {
+            self.held_blobs.lock().clear();
         }
         let mut inputs: Vec<_> = run.assignment.task.list_input_blobs().collect();
         inputs.retain(|blob| !self.held_blobs.lock().contains(blob));
