@@ -38,3 +38,37 @@ above the limit, and the count of process ids shows whether it can have been rea
 The kernel refuses a single allocation larger than the machine's memory, and counts nothing. A seccomp filter compares
 the length of each writable `mmap` and notifies the monitor. Test suites ask for absurd sizes on purpose, which would void
 every run, so from 1 TiB the filter returns `ENOMEM` on every machine.
+
+## Damaged inputs
+
+Each tree was hashed once for each process. Deleting one cached file on three builders got a wrong output accepted and installed.
+
+| Option | Verdict |
+|---|---|
+| Hash every input for each run | A pass over 650 MB for a Debian root, twice to cover the run itself. Not built. |
+| `inotify` on every directory | One watch for each directory, against a limit for the user, and an overflow loses events. Not built. |
+| fs-verity | It covers a failing disk too, but needs a file system option and does not cover deletions. Not built. |
+| Hash the metadata of every entry before and after the run | Chosen. A user cannot set a change time, so a reverted change shows too. |
+
+A failing disk changes no metadata, so a tree is also hashed again after an hour. Normalizing used to set every file's times, which
+would have voided the runs of another process on the same store. It now leaves a correct time alone.
+
+## Outside signals
+
+A run that an outside `SIGTERM` ended was signed as a failure. The exit code cannot tell: `make` turns it into 2, and `configure` survives it.
+
+The supervisor of a sealed build sees each delivery, and a sender outside the pid namespace has the id 0. `SIGKILL` has no such stop. So the
+filter traps the calls that can cause one, and any other death by `SIGKILL` voids the run. A build that sets a CPU time limit, or
+`SIGKILL` as its parent death signal, explains every later one.
+
+`isolated` exists for builds that use `ptrace`, so it cannot have a tracer. A pidfd for each process gives the exit status only from Linux 6.15,
+and misses short processes. Repeating a failure was chosen: it doubles the cost of failing isolated builds, and misses a signal that the script survives.
+
+## Errors that are the recipe's
+
+A host error is retried for ever, so each error of the executor and the packer was classified. These became failures: a long path,
+2,560 levels of directories, the two limits of sealing, four more errors of `execve`, an archive above 64 GiB, an oversized synthetic output and an
+input that is no valid archive. The path limit is fixed at 3,072 bytes, because `PATH_MAX` less the data directory's path differs between machines.
+An output that listed both a directory and a path below it failed in `rename`, and now works.
+
+The failure of a `Local` input stays a host error. The dependent's build has then read nothing, and another machine's copy may succeed.

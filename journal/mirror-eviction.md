@@ -29,3 +29,18 @@ reads the local evidence files. So the rules of retention must give a safe resul
 
 **Availability.** A mirror could call a release available whenever its repair queue is empty, in constant time. That is wrong between a
 loss and the scan that finds it, so each query checks the file of every output.
+
+## Which outputs can be had again
+
+The first rule evicted any output without dissent. Three runs on one day agree on the date, so an `isolated` output was lost for good. A recipe that
+copied its input became that blob's producer, and one late dissent restored an evicted output and pinned it past every budget.
+
+| Question | Options | Choice |
+|---|---|---|
+| When to decide | At the binding; or in the eviction pass | The pass. Rows that the previous release wrote need no migration, and an input's loss comes later than the binding. |
+| Which producer | The latest whose inputs do not need the blob; or the first final one | The first. It is acyclic by construction, where the other walks a build graph at each early cutoff. A restoration may rebuild older inputs. |
+| An output of two trust domains | Evict it; or keep it | Keep it. A recipe can bypass sealing, so one domain could otherwise lose another's output. |
+| Where late dissent is charged | With the surplus variants; or in what they leave | What they leave. In one pool, pins displaced variants, which no run reproduces. |
+| Where a failure log is charged | As a surplus variant; or with unbound uploads | Unbound. Disputes fill the variants' space over the years, and every log would then be deleted at once. |
+
+A synthetic job without nondeterminism reads no clock, so it counts as sealed, and `hearth-bench age` still evicts.

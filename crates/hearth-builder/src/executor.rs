@@ -111,12 +111,23 @@ impl FetchedRun {
     }
 }
 
-/// Whether the sandbox sees each signal that the job receives. Otherwise a program outside may have
-/// caused a failure, which is therefore signed only if it repeats.
-fn is_supervised(run: &Run) -> bool {
+/// Runs the job, and runs it again if a signal from outside may have caused its failure. Only the
+/// supervisor of a sealed build sees signals.
+async fn confirm_outcome<F: Future<Output = anyhow::Result<JobOutcome>>>(
+    run: &Run,
+    run_job: impl Fn() -> F,
+) -> anyhow::Result<JobOutcome> {
     let build = &run.assignment.task.build;
-    !matches!(&build.recipe.job, Job::Command(job)
-        if job.profile.to_level(build.level).get_seal_parameters().is_none())
+    let is_isolated = matches!(&build.recipe.job, Job::Command(job)
+        if job.profile.to_level(build.level).get_seal_parameters().is_none());
+    match run_job().await? {
+        JobOutcome::Failure { .. } if is_isolated => {
+            // The second attempt gets the whole timeout.
+            run.run_fetch_phase(async {}).await;
+            run_job().await
+        }
+        outcome => Ok(outcome),
+    }
 }
 
 impl Executor for HostExecutor {
@@ -134,12 +145,7 @@ impl Executor for HostExecutor {
             let job = job.clone();
             (fetched.clone()).run_step(move |execution| execution.run_job(&job))
         };
-        let mut outcome = run_job().await?;
-        if matches!(outcome, JobOutcome::Failure { .. }) && !is_supervised(run) {
-            // The second attempt gets the whole timeout.
-            run.run_fetch_phase(async {}).await;
-            outcome = run_job().await?;
-        }
+        let outcome = confirm_outcome(run, run_job).await?;
         Ok(match outcome {
             JobOutcome::Success { trees, log } => {
                 if let Some(log) = log {
@@ -163,5 +169,43 @@ impl Executor for HostExecutor {
             },
             JobOutcome::Failure { log } => BuildResult::from_failure_log(log),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use hearth_core::{CommandJob, SandboxProfile};
+
+    use super::*;
+    use crate::builder::tests::{create_assignment, create_builder};
+
+    #[tokio::test]
+    async fn only_the_failure_of_an_isolated_build_is_repeated() {
+        for (profile, expected) in [
+            (SandboxProfile::ISOLATED, 2),
+            (SandboxProfile::default(), 1),
+        ] {
+            let mut assignment = create_assignment(0);
+            let build = &mut Arc::make_mut(&mut assignment.task).build;
+            Arc::make_mut(&mut build.recipe).job = Job::Command(CommandJob {
+                script: String::new(),
+                environment: Default::default(),
+                sources: Default::default(),
+                root: "root".parse().unwrap(),
+                root_scripts: Vec::new(),
+                profile,
+            });
+            let (run, attempt_count) =
+                (Run::new(create_builder("", None), assignment), Cell::new(0));
+            let run_job = || async {
+                attempt_count.set(attempt_count.get() + 1);
+                let log = vec![attempt_count.get()];
+                Ok(JobOutcome::Failure { log })
+            };
+            let outcome = confirm_outcome(&run, run_job).await.unwrap();
+            assert!(matches!(outcome, JobOutcome::Failure { log } if log == [expected]));
+        }
     }
 }

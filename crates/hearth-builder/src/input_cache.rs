@@ -16,6 +16,7 @@ use hearth_io::{SizedLru, remove_tree};
 use hearth_sandbox::normalize_tree;
 use hearth_transfer::{DeltaBase, Destination, Fetcher, run_blocking};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::{Run, RunError};
 
@@ -51,6 +52,13 @@ pub struct InputCache {
     inputs: Mutex<SizedLru<BlobRef, Arc<CachedInput>>>,
     /// Lock `inputs` first, and hold it to upgrade an entry, so that no eviction is in progress.
     bases: Mutex<HashMap<OutputRef, Weak<CachedInput>>>,
+}
+
+/// Runs `step`, which traverses a tree, on one of a few threads. Each thread keeps allocator pages.
+async fn run_tree_step<T: Send + 'static>(step: impl FnOnce() -> T + Send + 'static) -> T {
+    static PERMITS: Semaphore = Semaphore::const_new(FETCH_CONCURRENCY);
+    let permit = PERMITS.acquire().await;
+    run_blocking(move || (step(), permit).0).await
 }
 
 fn read_output_name(tree: &Path) -> Option<OutputRef> {
@@ -209,7 +217,7 @@ impl InputCache {
         let is_present = if self.is_deduplicated {
             input.is_fetched.load(Relaxed)
         } else {
-            *verified = run_blocking(move || VerifiedTree::verify(&path, blob, previous)).await;
+            *verified = run_tree_step(move || VerifiedTree::verify(&path, blob, previous)).await;
             verified.is_some()
         };
         if !is_present {
@@ -222,7 +230,7 @@ impl InputCache {
             self.fill_tree(fetcher, blob, base, &input.path).await?;
             if !self.is_deduplicated {
                 let path = input.path.clone();
-                *verified = Some(run_blocking(move || VerifiedTree::new(path)).await?);
+                *verified = Some(run_tree_step(move || VerifiedTree::new(path)).await?);
             }
         }
         let was_fetched = input.is_fetched.swap(true, Relaxed);
@@ -255,7 +263,7 @@ impl InputCache {
         let download = temporary.path().join("download");
         let destination = Destination::Path(download.clone());
         fetcher.fetch_with_base(blob, destination, base).await?;
-        let download = run_blocking(move || normalize_tree(&download).map(|()| download)).await?;
+        let download = run_tree_step(move || normalize_tree(&download).map(|()| download)).await?;
         match fs_err::rename(download, path) {
             Err(_) if self.is_deduplicated && path.exists() => Ok(()),
             result => Ok(result?),

@@ -35,5 +35,5 @@ pub use ranking::SourceReport;
 pub use repeats::REPEATS_HEADER;
 pub use sink::Destination;
 pub use source::{COPY_COUNT, Source, SourceRole, rank_mirrors};
-pub use tasks::{DISK_QUEUE, WaitCounter, run_blocking};
+pub use tasks::{DISK_QUEUE, WaitCounter, run_blocking, run_disk_step};
 pub use upload::{Content, UploadError, Uploader};

@@ -97,6 +97,11 @@ pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + '
     join_task(tokio::task::spawn_blocking(work)).await
 }
 
+/// As [`run_blocking`], for `work` that mostly waits for a disk. Such steps share a few threads.
+pub async fn run_disk_step<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    Workload::Disk.run(work).await
+}
+
 /// Awaits a task that only a runtime shutdown can cancel, and propagates its panic.
 pub(crate) async fn join_task<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
     match task.await {

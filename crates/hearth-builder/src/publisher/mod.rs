@@ -16,7 +16,7 @@ use hearth_api::mirror::{
 use hearth_api::{Backoff, LogError};
 use hearth_blob::Tree;
 use hearth_core::{ActionId, BlobRef, Level, Outcome, OutputName, Record, Signed, Submission};
-use hearth_transfer::{UploadAuthorization, UploadError, run_blocking};
+use hearth_transfer::{UploadAuthorization, UploadError, run_disk_step};
 use tokio::sync::Notify;
 
 use crate::{Builder, Content};
@@ -28,7 +28,7 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The longest time that a record waits for its upload.
 const MAX_RECORD_DELAY: Duration = Duration::from_secs(1);
-/// About ten minutes. After that, the output is uploaded only if a mirror lists it as missing.
+/// At least ten minutes. After that, the output is uploaded only if a mirror lists it as missing.
 const MAX_UPLOAD_ATTEMPTS: u32 = 150;
 
 type PinnedOutputs = Vec<(BlobRef, PinnedOutput)>;
@@ -127,7 +127,7 @@ impl Publisher {
         let record = Signed::new(&self.builder.network, &self.builder.options.key, record);
         if let Some(outbox) = self.builder.outbox.clone() {
             let (action, record) = (record.body.action, record.clone());
-            if let Err(error) = run_blocking(move || outbox.insert(&record)).await {
+            if let Err(error) = run_disk_step(move || outbox.insert(&record)).await {
                 tracing::warn!(%action, %error, "the record is held in memory only");
             }
         }
@@ -194,7 +194,7 @@ impl Publisher {
         // The refusal of the record cancels the upload.
         let _ = tokio::try_join!(upload, append);
         if let Some(outbox) = builder.outbox.clone()
-            && let Err(error) = run_blocking(move || outbox.remove(&record)).await
+            && let Err(error) = run_disk_step(move || outbox.remove(&record)).await
         {
             tracing::warn!(%error, "cannot remove a published record");
         }
@@ -226,6 +226,7 @@ impl Publisher {
                 break;
             }
             backoff.wait().await;
+            uploader.wait_for_retry().await;
         }
         false
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use hearth_blob::{BlobDirectory, BlobError, Durability};
 use hearth_core::BlobRef;
 use hearth_io::{SizedLru, remove_tree};
-use hearth_transfer::run_blocking;
+use hearth_transfer::{run_blocking, run_disk_step};
 use parking_lot::Mutex;
 
 use crate::Content;
@@ -123,7 +123,7 @@ impl OutputStore {
             return true;
         };
         let outputs = self.outputs.clone();
-        run_blocking(move || match directory.verify(blob.id) {
+        run_disk_step(move || match directory.verify(blob.id) {
             Err(error) if error.is_not_found() || matches!(error, BlobError::Corrupt { .. }) => {
                 tracing::warn!(%error, "deleting a damaged output");
                 outputs
@@ -146,7 +146,7 @@ impl OutputStore {
             .evict_entries(self.max_bytes, is_unpinned);
         evicted.retain(|(_, content)| !matches!(**content, Content::Nar(_)));
         if !evicted.is_empty() {
-            run_blocking(move || {
+            run_disk_step(move || {
                 evicted
                     .iter()
                     .for_each(|(_, content)| delete_content(content))

@@ -45,7 +45,8 @@ impl EncodedBlob {
     pub(super) async fn from_content(blob: BlobRef, content: Content) -> Result<Self, BlobError> {
         let workload = match content {
             Content::Nar(_) => Workload::from_size(blob.size),
-            _ => Workload::Blocking,
+            Content::StoredFile(_) => Workload::Disk,
+            Content::Path(_) => Workload::Blocking,
         };
         let encode = move || {
             let storage = encode_content(blob, &content)?;

@@ -3,7 +3,7 @@
 //! TCP alone fills the modem's buffer, and every other request then waits behind it. Here the
 //! unacknowledged bytes are limited to a window that the link delivers in [`MAX_QUEUE_DELAY`].
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -29,6 +29,8 @@ const PROXY_BODY_LIMIT_BYTES: u64 = 1 << 20;
 const MAX_SINGLE_REQUEST_COUNT: usize = 32;
 /// For how long a server that did not answer in time gets no hedged upload.
 const CONGESTION_DURATION: Duration = Duration::from_secs(5);
+/// While uploads fail, one is tried again this often, however many are waiting.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A server whose rate is this many times below another's is the bottleneck, and not the link.
 const SLOW_SERVER_FACTOR: f64 = 8.0;
 
@@ -139,6 +141,9 @@ fn get_stream_limit(class_index: usize) -> usize {
 #[derive(Debug)]
 pub(super) struct Link {
     pub(super) servers: Vec<Server>,
+    /// Whether every server refused the upload that ended last.
+    pub(super) is_failing: AtomicBool,
+    retry_lock: tokio::sync::Mutex<()>,
 }
 
 impl Link {
@@ -154,7 +159,18 @@ impl Link {
             stream_permits: std::array::from_fn(|index| Semaphore::new(get_stream_limit(index))),
         };
         let servers = urls.into_iter().map(create_server).collect();
-        Self { servers }
+        Self {
+            servers,
+            is_failing: AtomicBool::new(false),
+            retry_lock: Default::default(),
+        }
+    }
+
+    pub(super) async fn wait_for_retry(&self) {
+        let _lock = self.retry_lock.lock().await;
+        if self.is_failing.load(Relaxed) {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
     }
 
     /// Returns the number of streams that share the window, which is at least 1.
@@ -205,6 +221,16 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn retries_are_spaced_only_while_uploads_fail() {
+        let (link, started_at) = (Link::new([]), Instant::now());
+        for is_failing in [true, false] {
+            link.is_failing.store(is_failing, Relaxed);
+            futures::future::join_all((0..100).map(|_| link.wait_for_retry())).await;
+            assert_eq!(started_at.elapsed(), 100 * RETRY_INTERVAL);
+        }
+    }
 
     #[test]
     fn the_window_fills_the_link_within_the_queue_delay() {

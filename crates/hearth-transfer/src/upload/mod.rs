@@ -5,6 +5,7 @@ mod link;
 mod sender;
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -91,6 +92,12 @@ impl Uploader {
         self.mirrors.estimate_backlog()
     }
 
+    /// Call this before an upload to a mirror is repeated, so that the rate of retries does not grow
+    /// with the backlog.
+    pub async fn wait_for_retry(&self) {
+        self.mirrors.wait_for_retry().await;
+    }
+
     async fn prepare_upload(
         &self,
         authorization: &UploadAuthorization,
@@ -161,12 +168,16 @@ impl Uploader {
                     for server in &servers[..position] {
                         *server.demoted_until.lock() = Some(Instant::now() + DEMOTION_DURATION);
                     }
+                    self.mirrors.is_failing.store(false, Relaxed);
                     return Ok(());
                 }
                 Ok(Some((position, Err(error)))) => {
                     failures.push(describe_failure(servers[position], error))
                 }
-                Ok(None) => return Err(UploadError::Unavailable { blob, failures }),
+                Ok(None) => {
+                    self.mirrors.is_failing.store(true, Relaxed);
+                    return Err(UploadError::Unavailable { blob, failures });
+                }
                 Err(_) => (senders.iter().filter_map(Weak::upgrade))
                     .for_each(|sender| sender.record_delay()),
             }
