@@ -72,7 +72,9 @@ impl Mirror {
         }
         let (live_ids, now) = (self.list_live_blobs()?, get_unix_time().as_secs());
         let (target_size, mut last_sequence) = (max_size - max_size / HEADROOM_DIVISOR, 0);
-        let mut rebuilds = RebuildCheck::new(self);
+        // During a replay on an empty disk, all that other mirrors have evicted looks lost. That must
+        // not keep the absent dependents expected, or history would be rebuilt.
+        let mut checks = [false, true].map(|counts_losses| RebuildCheck::new(self, counts_losses));
         loop {
             let candidates = self.store.database.read(|reader| {
                 match budget::read_usage(reader)?.size > target_size {
@@ -87,7 +89,10 @@ impl Mirror {
             for (sequence, candidate) in candidates {
                 if sequence <= usage.last_sequence {
                     last_sequence = sequence;
-                    if !live_ids.contains(&candidate.id) && rebuilds.is_evictable(candidate.id)? {
+                    let (id, directory) = (candidate.id, &self.store.directory);
+                    if !live_ids.contains(&id)
+                        && checks[usize::from(directory.contains(id))].is_evictable(id)?
+                    {
                         sequences.push(sequence);
                     }
                 }

@@ -26,13 +26,16 @@ pub(crate) struct RebuildCheck<'a> {
     mirror: &'a Mirror,
     /// A node is false while it is being visited, so an output that needs itself is never evicted.
     results: HashMap<Node, bool>,
+    /// Whether a lost input counts as one that cannot be had.
+    counts_losses: bool,
 }
 
 impl<'a> RebuildCheck<'a> {
-    pub(crate) fn new(mirror: &'a Mirror) -> Self {
+    pub(crate) fn new(mirror: &'a Mirror, counts_losses: bool) -> Self {
         Self {
             mirror,
             results: HashMap::new(),
+            counts_losses,
         }
     }
 
@@ -105,7 +108,7 @@ impl<'a> RebuildCheck<'a> {
     fn find_input_need(&self, id: BlobId) -> io::Result<Option<Option<Node>>> {
         let retention = self.mirror.store.find_row(id)?.map(|row| row.retention);
         let is_kept = retention.is_some_and(Retention::is_bound);
-        let is_lost = self.mirror.repairs.lock().is_lost(id);
+        let is_lost = self.counts_losses && self.mirror.repairs.lock().is_lost(id);
         if matches!(
             retention,
             Some(Retention::Irreplaceable(_) | Retention::Source)

@@ -314,7 +314,6 @@ pub(crate) fn list_signers(
     action: &ActionId,
     blob: BlobRef,
 ) -> Result<Vec<(PublicKey, KeyIndex)>, StoreError> {
-    // The state may be behind the table, if its file was lost.
     let Some(action) = state.get_action(action)? else {
         return Ok(Vec::new());
     };

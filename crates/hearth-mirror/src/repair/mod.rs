@@ -232,12 +232,13 @@ impl Mirror {
     /// Lists each of `blobs` for the latest builder of each operator that signed it. It blocks.
     fn address_listings(&self, blobs: Vec<MissingBlob>) {
         for MissingBlob { blob, retention } in blobs {
-            let list_signers = || match self.store.find_action(retention)? {
-                Some(action) => self.state.read(|state| list_signers(state, &action, blob)),
-                None => Ok(Vec::new()),
+            let find_signers = || match self.store.find_action(retention)? {
+                Some(action) => (self.state.read(|state| list_signers(state, &action, blob)))
+                    .map(|keys| Some(keys).filter(|keys| !keys.is_empty())),
+                None => Ok(Some(Vec::new())),
             };
-            // After a failure, the next query repeats the lookup.
-            if let Ok(keys) = list_signers() {
+            // The state may be closed or behind the table. The next query then repeats the lookup.
+            if let Ok(Some(keys)) = find_signers() {
                 self.repairs.lock().set_signers(blob.id, keys);
             }
         }

@@ -336,3 +336,24 @@ async fn late_dissent_keeps_outputs_within_the_variant_budget_and_restores_none(
     assert_eq!(list_missing_blobs(&network, 0, 0).await, []);
     assert_eq!(check_blobs(&network, 0, &outputs).await, expected);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn absent_outputs_beyond_the_budget_are_not_rebuilt_although_their_inputs_are_lost() {
+    let network = Network::start_with(1, |config| config.max_bound_bytes = Some(1)).await;
+    let recipes = [create_recipe("top", &["base"]), create_recipe("base", &[])];
+    let [top, base] = [0, 1].map(|size| create_nar(size).0);
+    network
+        .update_log(|log| log.publish_release(&recipes))
+        .await;
+    for (recipe, output) in [(&recipes[1], base), (&recipes[0], top)] {
+        network
+            .update_log(|log| bind_outputs(log, recipe, output.into()))
+            .await;
+    }
+    wait_until(async || list_lost_outputs(&network, 0).await.len() == 2).await;
+    network
+        .update_log(|log| log.publish_release(&recipes[1..]))
+        .await;
+    wait_until(async || list_lost_outputs(&network, 0).await.len() == 1).await;
+    assert_eq!(list_lost_outputs(&network, 0).await[0].output, base);
+}
