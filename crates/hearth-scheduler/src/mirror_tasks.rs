@@ -1,6 +1,6 @@
 //! Asks the mirrors which inputs they store, and which outputs they have lost.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -8,14 +8,15 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use hearth_api::mirror::{
-    HAS_BLOBS_PATH, LOST_OUTPUTS_PATH, LostOutput, MAX_LOST_OUTPUT_COUNT, MAX_SYNCED_BLOB_COUNT,
-    SYNC_BLOBS_PATH, SyncRequest,
+    HAS_BLOBS_PATH, LOST_OUTPUTS_PATH, LostOutput, MAX_LOST_OUTPUT_COUNT, SYNC_BLOBS_PATH,
+    SyncRequest,
 };
 use hearth_core::{BlobId, BlobRef, Signed};
 use hearth_io::wire::{encode, fetch_borsh};
 use hearth_planner::Replication;
 use hearth_transfer::COPY_COUNT;
 use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
 
 use crate::node::Node;
 
@@ -24,6 +25,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_RESPONSE_BYTES: usize = 4 + MAX_LOST_OUTPUT_COUNT * size_of::<LostOutput>();
 /// Further blobs join one query while this many are in flight.
 const MAX_CONCURRENT_QUERIES: usize = 32;
+/// The most blobs in one query, and in all that are in flight. A slow mirror then answers each
+/// before its timeout.
+const MAX_QUERY_LENGTH: usize = 500;
+const MAX_QUERIED_BLOB_COUNT: usize = 4_000;
 /// Bounds the rate of queries when builds take no time.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -122,46 +127,76 @@ async fn confirm_blobs(node: &Node, blobs: Vec<BlobRef>, replication: Replicatio
     }
 }
 
+/// The planner repeats its queries on a timer. A blob whose query has not ended is not queued again.
 pub(crate) async fn confirm_blobs_forever(
     node: &Node,
     mut receiver: mpsc::UnboundedReceiver<BlobRef>,
     replication: Replication,
 ) -> Infallible {
-    let batches = futures::stream::poll_fn(|context| {
-        let mut blobs = Vec::new();
-        (receiver.poll_recv_many(context, &mut blobs, MAX_SYNCED_BLOB_COUNT))
-            .map(|count| (count > 0).then_some(blobs))
-    });
-    let pauses = futures::stream::repeat(MIN_QUERY_INTERVAL).then(tokio::time::sleep);
-    (pauses.zip(batches))
-        .for_each_concurrent(MAX_CONCURRENT_QUERIES, |((), blobs)| {
-            confirm_blobs(node, blobs, replication)
-        })
-        .await;
-    std::future::pending().await
+    let (mut pending_blobs, mut queue) = (HashSet::new(), VecDeque::new());
+    let (mut queries, mut ticks) = (
+        FuturesUnordered::new(),
+        tokio::time::interval(MIN_QUERY_INTERVAL),
+    );
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut received_blobs = Vec::new();
+    loop {
+        let can_query = !queue.is_empty()
+            && queries.len() < MAX_CONCURRENT_QUERIES
+            && pending_blobs.len() - queue.len() < MAX_QUERIED_BLOB_COUNT;
+        tokio::select! {
+            1.. = receiver.recv_many(&mut received_blobs, MAX_QUERIED_BLOB_COUNT) => {
+                queue.extend(received_blobs.drain(..).filter(|blob| pending_blobs.insert(*blob)));
+            }
+            _ = ticks.tick(), if can_query => {
+                let blobs = Vec::from_iter(queue.drain(..queue.len().min(MAX_QUERY_LENGTH)));
+                queries.push(async move {
+                    confirm_blobs(node, blobs.clone(), replication).await;
+                    blobs
+                });
+            }
+            Some(blobs) = queries.next() => blobs.iter().for_each(|blob| _ = pending_blobs.remove(blob)),
+            else => std::future::pending().await,
+        }
+    }
 }
 
-async fn fetch_lost_outputs(node: &Node, url: &str, urls: &[String]) -> Vec<BlobId> {
+async fn fetch_lost_outputs(node: &Node, url: &str) -> Option<Vec<BlobRef>> {
     let request = node
         .http
         .get([url, LOST_OUTPUTS_PATH].concat())
         .timeout(REQUEST_TIMEOUT);
     let outputs = fetch_borsh::<Vec<LostOutput>>(request, MAX_RESPONSE_BYTES).await;
-    let blobs = Vec::from_iter(outputs.iter().flatten().map(|lost| lost.output));
-    let other_urls = urls
-        .iter()
-        .filter(|other| *other != url && !blobs.is_empty());
-    let answers =
-        join_all(other_urls.map(|url| query_mirror(node, url, blobs.clone(), false))).await;
-    let stored_blobs = std::collections::HashSet::<_>::from_iter(answers.into_iter().flatten());
-    let (doubtful, lost): (Vec<_>, Vec<_>) = blobs
-        .into_iter()
-        .partition(|blob| stored_blobs.contains(blob));
-    (lost
-        .iter()
-        .chain(doubtful.iter().take(MAX_DOUBTFUL_OUTPUT_COUNT)))
-    .map(|blob| blob.id)
-    .collect()
+    Some(outputs.ok()?.iter().map(|lost| lost.output).collect())
+}
+
+/// Returns the outputs to rebuild, the most urgent first, or `None` if no mirror answered.
+async fn list_lost_outputs(node: &Node) -> Option<Vec<BlobId>> {
+    let urls = list_mirror_urls(node).await;
+    let lists = join_all(urls.iter().map(|url| fetch_lost_outputs(node, url))).await;
+    let listed_blobs: HashSet<_> = lists.iter().flatten().flatten().copied().collect();
+    // A mirror is asked only about the blobs that it has not listed itself.
+    let check_blobs = async |(url, list): (&String, &Option<Vec<BlobRef>>)| {
+        let own_blobs = list.iter().flatten().copied().collect();
+        match Vec::from_iter(listed_blobs.difference(&own_blobs).copied()) {
+            blobs if blobs.is_empty() => blobs,
+            blobs => query_mirror(node, url, blobs, false).await,
+        }
+    };
+    let answers = join_all(urls.iter().zip(&lists).map(check_blobs)).await;
+    let stored_blobs: HashSet<_> = answers.into_iter().flatten().collect();
+    let mut outputs = Vec::new();
+    for list in lists.iter().flatten() {
+        let (doubtful, lost): (Vec<&BlobRef>, Vec<_>) =
+            list.iter().partition(|blob| stored_blobs.contains(blob));
+        let blobs = lost
+            .into_iter()
+            .chain(doubtful.into_iter().take(MAX_DOUBTFUL_OUTPUT_COUNT));
+        // Each mirror lists its most urgent outputs first.
+        outputs.extend(blobs.map(|blob| blob.id).enumerate());
+    }
+    outputs.sort_unstable();
+    (lists.iter().any(Option::is_some)).then(|| outputs.into_iter().map(|(_, id)| id).collect())
 }
 
 pub(crate) async fn restore_outputs_forever(node: &Node) -> Infallible {
@@ -170,16 +205,9 @@ pub(crate) async fn restore_outputs_forever(node: &Node) -> Infallible {
         if node.call(|driver| driver.planner.is_none()).await {
             continue;
         }
-        let urls = list_mirror_urls(node).await;
-        let lists = join_all(urls.iter().map(|url| fetch_lost_outputs(node, url, &urls))).await;
-        // Each mirror lists its most urgent outputs first.
-        let mut outputs = Vec::from_iter(
-            lists
-                .into_iter()
-                .flat_map(|list| list.into_iter().enumerate()),
-        );
-        outputs.sort_unstable();
-        let blobs = Vec::from_iter(outputs.into_iter().map(|(_, blob)| blob));
+        let Some(blobs) = list_lost_outputs(node).await else {
+            continue;
+        };
         let added_count = node.try_call(move |driver| match &mut driver.planner {
             Some(planner) => planner.set_lost_outputs(&driver.state, &blobs),
             None => Ok(0),
