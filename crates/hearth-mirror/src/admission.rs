@@ -1,15 +1,25 @@
 //! Refuses requests before they queue, so that a mirror under overload keeps serving at its capacity.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
+use hearth_api::mirror::MAX_QUERIED_BLOB_COUNT;
 use hearth_io::HttpError;
 use hearth_transfer::DISK_QUEUE;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Mirror;
+
+/// The ids of all long queries that run or wait.
+const MAX_PENDING_ID_COUNT: usize = 4 * MAX_QUERIED_BLOB_COUNT;
+/// More of them would share the processors, and all miss their clients' timeouts together.
+const MAX_RUNNING_QUERY_COUNT: usize = 4;
+/// A quarter of the timeout of mirrors and schedulers.
+const MAX_QUERY_WAIT: Duration = Duration::from_millis(500);
 
 /// Each class is refused while this many steps wait for a thread. Queries go first.
 #[derive(Clone, Copy)]
@@ -18,9 +28,42 @@ pub(crate) enum RequestClass {
     Upload = 1024,
 }
 
-pub(crate) fn create_overload_error(reason: String) -> HttpError {
+fn create_overload_error(reason: String) -> HttpError {
     let message = format!("the mirror is overloaded: {reason}");
     HttpError::new(StatusCode::TOO_MANY_REQUESTS, message)
+}
+
+/// Admits the queries about many blobs.
+pub(crate) struct LongQueries {
+    id_permits: Semaphore,
+    run_permits: Semaphore,
+}
+
+impl LongQueries {
+    pub(crate) fn new() -> Self {
+        Self {
+            id_permits: Semaphore::new(MAX_PENDING_ID_COUNT),
+            run_permits: Semaphore::new(MAX_RUNNING_QUERY_COUNT),
+        }
+    }
+
+    pub(crate) async fn admit_query(
+        &self,
+        id_count: usize,
+    ) -> Result<[SemaphorePermit<'_>; 2], HttpError> {
+        let id_permit = self
+            .id_permits
+            .try_acquire_many(id_count as u32)
+            .map_err(|_| {
+                create_overload_error(format!("{MAX_PENDING_ID_COUNT} ids are being queried"))
+            })?;
+        match tokio::time::timeout(MAX_QUERY_WAIT, self.run_permits.acquire()).await {
+            Ok(Ok(run_permit)) => Ok([id_permit, run_permit]),
+            _ => Err(create_overload_error(format!(
+                "the query has waited for {MAX_QUERY_WAIT:?}"
+            ))),
+        }
+    }
 }
 
 impl Mirror {

@@ -19,7 +19,7 @@ use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole, WaitCounter};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, broadcast, watch};
 
-use crate::admission::{RequestClass, admit_request};
+use crate::admission::{LongQueries, RequestClass, admit_request};
 use crate::follower::StateFile;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
@@ -100,8 +100,7 @@ pub struct Mirror {
     disk_shortage: Mutex<Option<u64>>,
     blocking_permits: Arc<Semaphore>,
     pub(crate) blocking_queue: WaitCounter,
-    /// One for each id of the queries in progress.
-    pub(crate) queried_id_permits: Semaphore,
+    pub(crate) long_queries: LongQueries,
     config: Config,
     _lock: DirectoryLock,
 }
@@ -168,7 +167,7 @@ impl Mirror {
             disk_error: Mutex::default(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
             blocking_queue: WaitCounter::new(),
-            queried_id_permits: Semaphore::new(routes::MAX_PENDING_ID_COUNT),
+            long_queries: LongQueries::new(),
             disk_shortage: Mutex::default(),
             config,
             evidence,

@@ -19,14 +19,11 @@ use hearth_io::{Borsh, HttpError};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Mirror;
-use crate::admission::create_overload_error;
 use crate::availability::get_availability;
 use crate::disputes::get_disputes;
 
 const SYNC_WAIT: Duration = Duration::from_millis(200);
 
-/// The ids of all queries in progress. Further queries get 429.
-pub(crate) const MAX_PENDING_ID_COUNT: usize = 4 * MAX_QUERIED_BLOB_COUNT;
 /// A long query yields its thread after this many ids.
 const IDS_PER_STEP: usize = 500;
 
@@ -75,10 +72,10 @@ async fn get_blob_states(
         }
     };
     // A query of one step is limited by the queue of steps alone, so long ones cannot displace it.
-    let permit_count = ids.len().saturating_sub(IDS_PER_STEP) as u32;
-    let _permit = (mirror.queried_id_permits.try_acquire_many(permit_count)).map_err(|_| {
-        create_overload_error(format!("{MAX_PENDING_ID_COUNT} ids are being queried"))
-    })?;
+    let _permits = match ids.len() > IDS_PER_STEP {
+        true => Some(mirror.long_queries.admit_query(ids.len()).await?),
+        false => None,
+    };
     let mut states = Vec::with_capacity(ids.len());
     for ids in ids.chunks(IDS_PER_STEP).map(<[_]>::to_vec) {
         let get_states =
@@ -126,15 +123,19 @@ async fn sync_blobs(
     }
     let ids = Vec::from_iter(blobs.iter().map(|blob| blob.id));
     let (mut insertions, deadline) = (mirror.insertions.subscribe(), Instant::now() + SYNC_WAIT);
-    let start_copies = move |mirror: &Mirror| {
-        let mut missing_ids = HashSet::new();
-        for blob in request.body.blobs {
-            missing_ids.extend((!mirror.sync_blob(blob)?).then_some(blob.id));
-        }
-        io::Result::Ok(missing_ids)
-    };
-    let mut missing_ids =
-        (mirror.run_blocking(start_copies).await).map_err(HttpError::unavailable)?;
+    let mut missing_ids = HashSet::new();
+    // The remaining steps are dropped if the scheduler stops waiting.
+    for blobs in blobs.chunks(IDS_PER_STEP).map(<[_]>::to_vec) {
+        let start_copies = move |mirror: &Mirror| {
+            let mut missing_ids = Vec::new();
+            for blob in blobs {
+                missing_ids.extend((!mirror.sync_blob(blob)?).then_some(blob.id));
+            }
+            io::Result::Ok(missing_ids)
+        };
+        missing_ids
+            .extend((mirror.run_blocking(start_copies).await).map_err(HttpError::unavailable)?);
+    }
     let unplaced_count = (missing_ids.iter())
         .filter(|&&id| !mirror.placement.read().is_holder(id))
         .count();
