@@ -7,8 +7,8 @@ use serde_json::Value;
 use crate::harness::{TestNetwork, assert_transcript, format_recipe};
 
 const UNIQUE: &str = "nondeterminism_probability = 1.0\nnondeterminism_kind = 'unique'";
-/// The least that can prove a dispute.
-const OPERATOR_COUNT: usize = 4;
+/// The least that can prove a dispute, so each of them has a variant.
+const OPERATOR_COUNT: usize = 3;
 
 /// `library` differs in every run. `static` embeds that difference, and `dynamic` does not.
 fn publish_library(network: &TestNetwork, version: &str) {
