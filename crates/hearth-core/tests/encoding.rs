@@ -242,6 +242,23 @@ fn version_2_record_message_and_ids_match_the_specification() {
 }
 
 #[test]
+fn version_3_ids_add_the_trust_domain_and_closures_keep_version_2() {
+    let hash = |parts: &[&[u8]]| *blake3::hash(&parts.concat()).as_bytes();
+    let [old, recipe] =
+        [Format::V2, Format::V3].map(|format| create_recipe(format, "a", String::new(), &[]));
+    let fields = &borsh::to_vec(&old).unwrap()[4..];
+    let recipe_id = hash(&[b"hearth/recipe\0\x03\x03\0\0\x80\x07\0\0\0", fields]);
+    let (action, spec) = resolve_action(recipe.compute_id(), &recipe, |_| None).unwrap();
+    assert_eq!(
+        action.0,
+        hash(&[b"hearth/action\0\x03", &recipe_id, &[0; 4]])
+    );
+    let create_closure =
+        |recipe| spec.create_closure(recipe, OutputName::get_default(), Content::Empty);
+    assert_eq!(create_closure(&recipe), create_closure(&old));
+}
+
+#[test]
 fn metadata_changes_the_package_id_and_not_the_recipe_id() {
     let package = Package::from(create_recipe(Format::V2, "a", String::new(), &[]));
     let mut described = package.clone();

@@ -465,6 +465,23 @@ fn version_1_operations_replay_and_the_leader_refuses_new_ones() {
 }
 
 #[test]
+fn only_a_publisher_of_the_channel_yanks() {
+    let mut log = Log::new(4);
+    for (role, is_admitted) in [("scheduler", false), ("publisher", true)] {
+        let advisory = Advisory {
+            channel: get_channel(),
+            package: "package-0".parse().unwrap(),
+            version: "1".into(),
+            is_yanked: true,
+            issued_at_ms: 0,
+            message: String::new(),
+        };
+        let result = log.submit(|network| Submission::Advisory(network.sign(role, 0, advisory)));
+        assert_eq!(result.is_ok(), is_admitted, "{role}");
+    }
+}
+
+#[test]
 fn a_release_has_the_domain_of_its_channel() {
     let mut log = Log::new(4);
     let format = (Format::V3, Some(TrustDomain(1)));
