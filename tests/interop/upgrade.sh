@@ -15,7 +15,7 @@ export HEARTH_TRUST_FILE=network/trust.toml HEARTH_PUBLISHER_KEY_FILE=network/ke
 open_fixture() {
   tar -xf "$tests_directory/fixtures/v$1.tar.xz"
   "$HEARTH" --home client fsck
-  "$HEARTH" --home client run hello | grep -q "version $1" || report_failure "the installed program does not run"
+  [[ $("$HEARTH" --home client run hello) == *"version $1" ]] || report_failure "the installed program does not run"
   cp -r network/mirror-1/data static-mirror
   "$HEARTH" --home static init --trust-file network/trust.toml --channel stable
   "$HEARTH" --home static install hello --source static-mirror --no-mirrors

@@ -19,12 +19,13 @@ fn publish_chain() -> Network {
 #[test]
 fn a_derivation_gets_one_speculative_draw_and_one_final_draw() {
     let mut network = publish_chain();
-    let [a, b] = ["a", "b"].map(|name| network.schedule_package(name).unwrap());
-    let invented = vec![(network.find_id("c"), ActionId([1; 32]))];
-    assert!(!network.append_schedule(Schedule {
-        actions: invented,
+    let invented = ["a", "c"].map(|name| (network.find_id(name), ActionId([1; 32])));
+    let schedule = Schedule {
+        actions: invented.into(),
         ..Schedule::default()
-    }));
+    };
+    assert_eq!(network.log.append_schedule(schedule).unwrap(), []);
+    let [a, b] = ["a", "b"].map(|name| network.schedule_package(name).unwrap());
     network.declare_outputs(a, create_outputs(1, 0));
     assert_eq!(network.schedule_package("c"), None);
     network.declare_outputs(b, create_outputs(1, 0));
