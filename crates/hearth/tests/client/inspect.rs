@@ -100,7 +100,7 @@ pub(crate) fn append_record(
 
 #[test]
 fn dispute_is_ranked_explained_and_compared() {
-    let network = TestNetwork::start_with_operators(4);
+    let network = TestNetwork::start();
     let unique = "nondeterminism_probability = 1.0\nnondeterminism_kind = \"unique\"";
     let format_cause = |cause| format!("{unique}\nnondeterminism_cause = \"{cause}\"");
     network.publish(&[
