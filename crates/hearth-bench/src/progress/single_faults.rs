@@ -26,10 +26,11 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(2);
 /// A node by its role and its rank among that role's nodes. `None` is the publisher.
 type Party = (&'static str, Option<(Role, usize)>);
 
+const PLANNER: Party = ("planner", Some((Role::Scheduler, 0)));
 const PARTIES: [Party; 10] = [
     ("leader", Some((Role::Log, 0))),
     ("follower", Some((Role::Log, 1))),
-    ("planner", Some((Role::Scheduler, 0))),
+    PLANNER,
     ("dispatcher", Some((Role::Scheduler, 1))),
     ("dispatcher2", Some((Role::Scheduler, 2))),
     ("mirror", Some((Role::Mirror, 0))),
@@ -47,6 +48,8 @@ enum Fault {
     OneWay(Party, Party),
     /// The first party's requests do not reach the second.
     NoDial(Party, Party),
+    /// The planner reaches no node of this role, and must hand over.
+    CutPlanner(Role),
     Kill(Party),
     Pause(Party),
 }
@@ -57,6 +60,7 @@ impl Fault {
             Self::Cut(from, to) => format!("cut:{}:{}", from.0, to.0),
             Self::OneWay(from, to) => format!("one-way:{}:{}", from.0, to.0),
             Self::NoDial(from, to) => format!("no-dial:{}:{}", from.0, to.0),
+            Self::CutPlanner(role) => format!("cut:planner:every-{}", role.as_str()),
             Self::Kill(party) => format!("kill:{}", party.0),
             Self::Pause(party) => format!("pause:{}", party.0),
         }
@@ -80,7 +84,7 @@ fn list_faults(scheduler_count: usize) -> Vec<Fault> {
     // The last two parties stand only for links within their role.
     let (distinct, twins) = parties.split_at(parties.len() - 2);
     let mut pairs = vec![(PARTIES[1], twins[0]), (PARTIES[5], twins[1])];
-    let mut faults = Vec::new();
+    let mut faults = Vec::from([Role::Log, Role::Mirror].map(Fault::CutPlanner));
     for (index, &party) in distinct.iter().enumerate() {
         pairs.extend(distinct[..index].iter().map(|other| (party, *other)));
         if party.1.is_some() {
@@ -210,12 +214,24 @@ impl SingleFaultsCommand {
             Some((role, rank)) => anyhow::Ok(list_nodes(&devnet, &http, role).await?[rank]),
             None => Ok(publisher_index),
         };
+        let mut unhealthy_url = None;
         match fault {
             Fault::Cut(from, to) | Fault::OneWay(from, to) | Fault::NoDial(from, to) => {
                 links.set_blocked(
                     0,
                     list_flows(fault, find_node(from).await?, find_node(to).await?),
                 );
+            }
+            Fault::CutPlanner(role) => {
+                let planner = find_node(PLANNER).await?;
+                let others = devnet.list_indexes(role).into_iter();
+                links.set_blocked(
+                    0,
+                    others
+                        .flat_map(|other| list_flows(fault, planner, other))
+                        .collect(),
+                );
+                unhealthy_url = Some(format!("{}/health", urls[planner]));
             }
             Fault::Kill(party) | Fault::Pause(party) => {
                 let index = find_node(party).await?;
@@ -232,6 +248,13 @@ impl SingleFaultsCommand {
         while release_seconds.len() < self.releases && !release_seconds.contains(&None) {
             release_seconds.push(releases.time_release(&observers).await?);
             tokio::time::sleep(RELEASE_INTERVAL).await;
+        }
+        if let Some(url) = unhealthy_url {
+            let status = http.get(&url).send().await?.status();
+            ensure!(
+                status.is_server_error(),
+                "{url} answers {status}, expected 503"
+            );
         }
         let delay_seconds = (release_seconds.iter())
             .map(|seconds| seconds.unwrap_or(RELEASE_TIMEOUT.as_secs_f64()) - healthy_seconds)
