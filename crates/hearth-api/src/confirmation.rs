@@ -1,28 +1,28 @@
 //! Builds a replica's [`Confirmation`] from the log's state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 
-use hearth_core::TrieError;
-use hearth_state::{GraphError, State, Store, StoreError};
+use hearth_state::{State, Store, StoreError};
 use hearth_verify::{ActionSummary, Confirmation, ConfirmationRequest};
 
-pub fn create_confirmation(
-    state: &State<impl Store>,
+/// The state is locked for one action at a time, so that a long request delays no append.
+pub fn create_confirmation<S: Store, G: Deref<Target = State<S>>>(
+    lock_state: impl Fn() -> G,
     request: &ConfirmationRequest,
 ) -> Result<Confirmation, StoreError> {
+    let state = lock_state();
     let logged = state.get_release(&request.channel, request.release_sequence)?;
     let mut missing_packages = BTreeSet::new();
     for (logged, name) in logged.iter().cycle().zip(&request.packages) {
-        if let Err(GraphError::Trie(TrieError::UnknownPackage(missing))) =
-            state.load_build_graph(&logged.release, name, &request.platform)?
-        {
-            missing_packages.insert(missing);
+        if (state.find_package_platform(&logged.release, name, &request.platform)?).is_none() {
+            missing_packages.insert(name.clone());
         }
     }
     let size = (request.checkpoint.filter(|_| request.is_as_of_checkpoint))
         .map_or(u64::MAX, |(size, _)| size);
     let summarize_action = |id| {
-        let summary = state.get_action(id)?.map(|action| {
+        let summary = lock_state().get_action(id)?.map(|action| {
             let binding_count = action
                 .bindings
                 .iter()
@@ -43,7 +43,7 @@ pub fn create_confirmation(
     };
     let channel = state.get_channels().get(&request.channel);
     let yanks = state.list_advisories(&request.channel)?.into_iter();
-    Ok(Confirmation {
+    let confirmation = Confirmation {
         request_hash: request.compute_hash(),
         log_size: state.get_size(),
         charter_sequence: state.get_registry().get_charter().sequence,
@@ -54,10 +54,12 @@ pub fn create_confirmation(
             .map(|(index, signed)| (index, signed.body.package))
             .collect(),
         missing_packages,
-        actions: request
-            .actions
-            .iter()
-            .map(summarize_action)
-            .collect::<Result<_, StoreError>>()?,
+        actions: BTreeMap::new(),
+    };
+    drop(state);
+    let actions = request.actions.iter().map(summarize_action);
+    Ok(Confirmation {
+        actions: actions.collect::<Result<_, StoreError>>()?,
+        ..confirmation
     })
 }

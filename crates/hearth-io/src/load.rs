@@ -108,6 +108,19 @@ impl<T: Send + Sync + 'static> ReportCache<T> {
         })
     }
 
+    pub fn find_report(
+        &self,
+        key: &[u8],
+        is_usable: impl Fn(&Report<T>) -> bool,
+    ) -> Option<Arc<Report<T>>> {
+        (self
+            .reports
+            .lock()
+            .get(key)
+            .filter(|report| is_usable(report)))
+        .cloned()
+    }
+
     /// Returns the stored report of `key` if it `is_usable`, and otherwise the result of `compute`.
     pub async fn get_report(
         self: &Arc<Self>,
@@ -115,14 +128,7 @@ impl<T: Send + Sync + 'static> ReportCache<T> {
         is_usable: impl Fn(&Report<T>) -> bool,
         compute: impl Future<Output = Result<Report<T>, HttpError>> + Send + 'static,
     ) -> Result<Arc<Report<T>>, HttpError> {
-        let find_report = || {
-            (self
-                .reports
-                .lock()
-                .get(&key)
-                .filter(|report| is_usable(report)))
-            .cloned()
-        };
+        let find_report = || self.find_report(&key, &is_usable);
         if let Some(report) = find_report() {
             return Ok(report);
         }

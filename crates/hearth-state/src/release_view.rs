@@ -175,9 +175,23 @@ impl<S: Store> State<S> {
         name: &PackageName,
         platform: &Platform,
     ) -> Result<bool, StoreError> {
+        Ok(self
+            .find_package_platform(release, name, platform)?
+            .as_ref()
+            == Some(platform))
+    }
+
+    /// Returns the platform of the package that a lookup of `name` and `platform` finds. In version 1
+    /// it may be another.
+    pub fn find_package_platform(
+        &self,
+        release: &Release,
+        name: &PackageName,
+        platform: &Platform,
+    ) -> Result<Option<Platform>, StoreError> {
         self.read_trie(|objects| {
-            find_package(objects, release.get_trie(), name, platform)
-                .is_ok_and(|(_, package)| package.recipe.platform == *platform)
+            let (_, package) = find_package(objects, release.get_trie(), name, platform).ok()?;
+            Some(package.recipe.platform.clone())
         })
     }
 

@@ -50,7 +50,7 @@ async fn confirm_query(
             let message = format!("the log does not extend the client's checkpoint of size {size}");
             return Ok(HttpError::new(StatusCode::CONFLICT, message).into_response());
         }
-        let confirmation = create_confirmation(node.machine.read().get_state(), &request)?;
+        let confirmation = create_confirmation(|| node.lock_state(), &request)?;
         Ok(Borsh(node.keys.sign_response(&node.network, confirmation)).into_response())
     };
     node.run_read(&node.reads.confirmations, confirm).await

@@ -15,11 +15,11 @@ use hearth_api::{list_regressions, report_release};
 use hearth_core::{ChannelName, Platform, Signed};
 use hearth_io::Borsh;
 use hearth_io::load::{Report, ReportCache};
-use parking_lot::{Mutex, RwLockReadGuard};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Node, NodeError};
-use crate::{LogMachine, StoreError};
+use crate::StoreError;
 
 /// The reports on one channel take at most a fifth of a thread.
 const REPORT_CHARGE_FACTOR: u32 = 5;
@@ -121,9 +121,13 @@ impl Node {
         may_lag: fn(&Report<EncodedStatus>) -> bool,
     ) -> Result<String, NodeError> {
         self.check_recovered()?;
-        self.wait_for_barrier().await?;
-        let (log_size, key) = (*self.size.borrow(), hearth_core::encode(&subject));
+        let key = hearth_core::encode(&subject);
         let cache = self.with_channel_reports(&subject.0, |reports| reports.cache.clone());
+        if let Some(report) = cache.find_report(&key, may_lag) {
+            return Ok(report.value.json.clone());
+        }
+        self.wait_for_barrier().await?;
+        let log_size = *self.size.borrow();
         let encode_status = move |node: &Node| {
             let log_size = *node.size.borrow();
             let json = serde_json::json!(read_release_status(node, &subject)?).to_string();
@@ -150,7 +154,7 @@ fn read_release_status(
     node: &Node,
     (channel, query, baseline): &Subject,
 ) -> Result<Result<LoggedStatus, String>, StoreError> {
-    let lock_state = || RwLockReadGuard::map(node.machine.read(), LogMachine::get_state);
+    let lock_state = || node.lock_state();
     let platform = query.platform.clone().unwrap_or_else(Platform::get_host);
     let status = match report_release(lock_state, channel, query, &platform)? {
         Ok(status) => status,

@@ -8,6 +8,7 @@ use axum::http::{Extensions, HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use bytes::Bytes;
 use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, BUILD_COUNTS_PATH, CHECKPOINT_PATH,
@@ -17,10 +18,12 @@ use hearth_api::log::{
     SUBTREE_DEPTH, SUBTREES_PATH,
 };
 use hearth_core::{ActionId, Object, ObjectId, Signed, TrieLink};
+use hearth_io::wire::encode;
 use hearth_io::{Borsh, HttpError};
 use hearth_tlog::{SignedCheckpoint, TileId, TileKind, split_bundle};
 use hearth_verify::Verdict;
 use serde_json::json;
+use tokio::sync::OwnedSemaphorePermit;
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 use super::{Node, NodeError};
@@ -30,6 +33,7 @@ use crate::StoreError;
 const MAX_QUERY_BYTES: usize = 256 << 10;
 const MAX_PAGE_LENGTH: u64 = 16_384;
 const MAX_PAGE_BYTES: u64 = 4 << 20;
+const SMALL_PAGE_BYTES: u64 = 128 << 10;
 /// How long a read waits for a checkpoint that is recent enough.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Object lookups per hold of the state machine's lock.
@@ -77,6 +81,17 @@ async fn exchange_heartbeats(
     Borsh(table.list_heartbeats(&charter.services.schedulers))
 }
 
+struct PageBody {
+    bytes: Vec<u8>,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for PageBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 async fn get_entries(
     State(node): NodeState,
     Query(query): Query<EntriesQuery>,
@@ -96,12 +111,16 @@ async fn get_entries(
         false => &node.reads.queries,
     };
     let read_page = move |node: &Node| {
-        let bundle = node.files.read_bundle(range, MAX_PAGE_BYTES)?;
+        let permit = node.reads.full_pages.clone().try_acquire_owned().ok();
+        let max_bytes = permit.as_ref().map_or(SMALL_PAGE_BYTES, |_| MAX_PAGE_BYTES);
+        let bundle = node.files.read_bundle(range, max_bytes)?;
         let leaves =
             split_bundle(&bundle).map_err(|error| StoreError::Corrupt(error.to_string()))?;
-        Ok(Borsh(EntryPage {
-            log_size,
-            leaves: leaves.into_iter().map(<[u8]>::to_vec).collect(),
+        let leaves = leaves.into_iter().map(<[u8]>::to_vec).collect();
+        let bytes = encode(&EntryPage { log_size, leaves });
+        Ok(Bytes::from_owner(PageBody {
+            bytes,
+            _permit: permit,
         })
         .into_response())
     };
