@@ -5,13 +5,16 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use clap::ValueEnum;
 use hearth_api::log::{CONFIRM_PATH, ENTRIES_PATH, MAX_BODY_BYTES, RELEASE_STATUS_PATH};
+use hearth_api::scheduler::{POLL_PATH, Poll};
 use hearth_api::status::{RELEASES_PATH, StatusClient, StatusRequest};
-use hearth_core::{Charter, Platform, Release};
+use hearth_core::{
+    Charter, Delegation, OperatorId, Platform, Release, SecretKey, Signed, Submission,
+};
 use hearth_devnet::{Devnet, DevnetOptions, Role};
 use hearth_io::wire::{encode, fetch_bytes};
 use hearth_io::{ClientOptions, build_client};
@@ -45,6 +48,8 @@ enum Load {
     Entries,
     /// Reports from the planner, each on another package.
     Reports,
+    /// Polls of the planner's node by one machine, which accepts no run.
+    Polls,
 }
 
 #[derive(Debug, clap::Args)]
@@ -102,6 +107,7 @@ struct Clients {
     genesis: Charter,
     rebuild: Release,
     package_count: u32,
+    machine_key: SecretKey,
     leader_url: String,
     planner_url: String,
     answer_count: AtomicU64,
@@ -159,6 +165,21 @@ impl Clients {
                     is_as_of_checkpoint: false,
                 };
                 post_to_leader(CONFIRM_PATH, encode(&request))
+            }
+            Load::Polls => {
+                let poll = Poll {
+                    sequence: SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64,
+                    platform: Platform::get_host(),
+                    profiles: Vec::new(),
+                    slot_count: 0,
+                    capacity: Default::default(),
+                    is_accepting_runs: false,
+                    active_runs: Vec::new(),
+                    finished_runs: Vec::new(),
+                };
+                let poll = Signed::new(&self.genesis.compute_network_id(), &self.machine_key, poll);
+                http.post(self.planner_url.clone() + POLL_PATH)
+                    .body(encode(&poll))
             }
             Load::Entries => http.get(format!("{}{ENTRIES_PATH}?start=0", self.leader_url)),
             _ => http.get(format!(
@@ -258,7 +279,18 @@ impl OverloadCommand {
     ) -> Result<PhaseReport> {
         let get_url = |index: usize| devnet.nodes[index].url.clone().unwrap_or_default();
         let get_pid = |index: usize| devnet.nodes[index].get_pid().unwrap_or_default();
+        let machine_key = SecretKey::generate();
+        let delegation = Delegation {
+            operator: OperatorId(0),
+            key: machine_key.public_key(),
+        };
+        let delegation = Signed::new(&devnet.network, &devnet.operators[0].root_key, delegation);
+        devnet
+            .log
+            .append(Submission::Delegation(delegation))
+            .await?;
         let clients = Arc::new(Clients {
+            machine_key,
             genesis: devnet.genesis.clone(),
             rebuild: rebuild.clone(),
             package_count: self.packages,
