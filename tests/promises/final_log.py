@@ -10,8 +10,6 @@ from primitives import MerkleTree, verify_signature
 
 # The `default` policy on a roster of up to 20 operators.
 MIN_OPERATOR_COUNT = 3
-# A tenth of the network's operators, rounded up. On so small a roster only the count clause can pass.
-COLLUDER_COUNT = 1
 
 
 class FinalLog:
@@ -102,7 +100,7 @@ class FinalLog:
 
     def has_dispute_proof(self, action: str, name: str, size: int) -> bool:
         counts = Counter(run.get(name) for run in self.list_runs(action, formats.BASE, size))
-        return counts.total() - max(counts.values(), default=0) > COLLUDER_COUNT
+        return counts.total() - max(counts.values(), default=0) >= MIN_OPERATOR_COUNT
 
     def count_vouchers(self, action: str, binding: Binding) -> int:
         """Counts the runs before `binding` that gave every blob which it or an earlier binding names."""

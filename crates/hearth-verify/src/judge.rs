@@ -102,7 +102,7 @@ impl<'a> Judge<'a> {
 
     /// Whether `output` has two contents or more at `level`, and for each, the vouchers of the
     /// others cannot all be colluders. Then two honest runs differed. Further votes never undo
-    /// this. Before format 3, those vouchers must also number `min_operators`.
+    /// this. Those vouchers also number `min_operators`, unless the roster is too small for that.
     pub fn is_disputed(&self, votes: &[Vote], level: Level, output: &OutputName) -> bool {
         self.has_dispute_proof(&list_successes(votes, level), output)
     }

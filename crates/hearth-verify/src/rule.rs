@@ -54,10 +54,12 @@ impl DrawRule {
             has_odds: format >= Format::V3 && policy.threshold.is_none(),
             colluder_count: count_colluders(table.operator_count(), policy.max_colluding_fraction),
             min_operators,
-            min_dissenters: if format >= Format::V3 {
-                1
-            } else {
-                min_operators
+            min_dissenters: match format {
+                Format::V1 | Format::V2 => min_operators,
+                // If all have answered and no value is accepted, each has this many dissenters.
+                Format::V3 => (table.operator_count() as u32 + 1)
+                    .saturating_sub(min_operators)
+                    .min(min_operators),
             },
             forgery_risk: policy.max_forgery_risk,
             quorum_size: 0,
@@ -152,7 +154,7 @@ impl DrawRule {
         (self.colluder_count + 1).max(self.min_operators as usize)
     }
 
-    /// The same for the dissenters of a dispute proof, which only must not all be colluders.
+    /// The same for the dissenters of a dispute proof. It is lower only on the smallest rosters.
     pub(crate) fn get_dissent_threshold(&self) -> usize {
         (self.colluder_count + 1).max(self.min_dissenters as usize)
     }

@@ -198,8 +198,10 @@ fn decide_votes(rule: &DrawRule, votes: &[Vote]) -> Decision {
 }
 
 #[test]
-fn a_dispute_is_proved_exactly_if_honest_runs_differ_whoever_colludes() {
-    for (operator_count, max_colluding_fraction) in [(3, 0.1), (4, 0.1), (5, 0.1), (6, 0.3)] {
+fn a_dispute_is_proved_only_if_honest_runs_differ_whoever_colludes() {
+    for (operator_count, max_colluding_fraction) in
+        [(3, 0.1), (4, 0.1), (5, 0.1), (6, 0.3), (7, 0.1)]
+    {
         let policy = DrawPolicy {
             max_colluding_fraction,
             ..DrawPolicy::DEFAULT
@@ -218,10 +220,18 @@ fn a_dispute_is_proved_exactly_if_honest_runs_differ_whoever_colludes() {
                     BTreeSet::from_iter(honest_values).len() > 1
                 });
             let is_disputed = judge.is_disputed(&votes, Level::Base, OutputName::get_default());
-            assert_eq!(is_disputed, is_proved, "values {values:?}");
+            let count_dissenters = |value| {
+                values
+                    .iter()
+                    .filter(|each| ![0, value].contains(each))
+                    .count()
+            };
+            let has_enough =
+                (1..4).all(|value| count_dissenters(value) >= 3.min(operator_count as usize - 2));
+            assert_eq!(is_disputed, is_proved && has_enough, "values {values:?}");
             match decide_votes(&rule, &votes) {
                 Decision::Bind { passage, .. } => assert!(passage.is_some() && votes.len() >= 3),
-                Decision::Build(level) => assert_eq!(level == Level::Serial, is_proved),
+                Decision::Build(level) => assert_eq!(level == Level::Serial, is_disputed),
                 decision => assert!(
                     operator_count == 3 && !is_proved,
                     "{decision:?} for values {values:?}"
