@@ -5,6 +5,7 @@
 
 mod authorization;
 mod batch;
+mod cache_order;
 mod chunk;
 mod delta;
 mod error;
@@ -27,6 +28,9 @@ pub mod server;
 
 pub use authorization::UploadAuthorization;
 pub use batch::{BATCH_PATH, MAX_BATCH_LENGTH, format_batch_query};
+pub use cache_order::{
+    CacheIdentity, CacheOrder, MAX_CACHE_ATTEMPT_COUNT, MAX_CACHE_REQUEST_COUNT, PlacementKey,
+};
 pub use chunk::{ChunkRequest, ChunkResponse, Encoding};
 pub use delta::{BASE_HEADER, DeltaBase, MIN_DELTA_BLOB_BYTES};
 pub use error::{Failure, FetchError, SourceFailure};
