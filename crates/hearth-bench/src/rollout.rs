@@ -30,6 +30,8 @@ pub struct RolloutMeasurements {
     pub background_accept_ms: Vec<f64>,
     /// The bytes that mirrors sent to builders during the `rebuild` phase.
     pub mirror_egress_bytes: u64,
+    /// The bytes that volunteers' caches sent to builders in that phase.
+    pub cache_egress_bytes: u64,
     /// In any phase.
     pub forged_accepted_count: u64,
     /// Invalidated actions that ended with a local output `out`, or inconclusive.
@@ -64,6 +66,7 @@ pub struct RolloutReport {
     /// Unlike `builds_per_accepted_action`, includes runs of actions that were never accepted.
     pub all_runs_per_accepted_action: Option<f64>,
     pub mirror_egress_bytes: u64,
+    pub cache_egress_bytes: u64,
     pub background_job_count: usize,
     pub background_start_p99_ms: Option<f64>,
     pub background_accept_p99_ms: Option<f64>,
@@ -142,6 +145,7 @@ impl RolloutReport {
             ),
             all_runs_per_accepted_action: compute_ratio(run_count, accepted_count),
             mirror_egress_bytes: measurements.mirror_egress_bytes,
+            cache_egress_bytes: measurements.cache_egress_bytes,
             background_job_count: measurements.background_start_ms.len(),
             background_start_p99_ms: select_quantile(&mut measurements.background_start_ms, 0.99),
             background_accept_p99_ms: select_quantile(&mut measurements.background_accept_ms, 0.99),

@@ -11,8 +11,9 @@ use anyhow::Result;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::StatusCode;
 use axum::http::header::{CONNECTION, CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hearth_core::BlobId;
@@ -117,9 +118,10 @@ impl Proxy {
                     });
                 (Body::from_stream(chunks), Some(length))
             }
-            SourceBehaviour::Honest | SourceBehaviour::Missing | SourceBehaviour::Stall => {
-                (body.into(), None)
-            }
+            SourceBehaviour::Honest
+            | SourceBehaviour::Missing
+            | SourceBehaviour::Stall
+            | SourceBehaviour::Pending => (body.into(), None),
         }
     }
 }
@@ -160,6 +162,7 @@ async fn handle_request(
     match behaviour {
         SourceBehaviour::Missing => return Err(HttpError::not_found("the source lacks this path")),
         SourceBehaviour::Stall => std::future::pending().await,
+        SourceBehaviour::Pending => return Ok(StatusCode::ACCEPTED.into_response()),
         _ => {}
     }
 

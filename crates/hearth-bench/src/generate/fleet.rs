@@ -91,6 +91,30 @@ pub(super) fn assign_links(options: &GenerateOptions, fleet: &mut Fleet, rng: &m
     fleet.mirror_mbit_s = scale_rate(MIRROR_MBIT_S);
 }
 
+/// Lets `options.cache_share` of the machines with the fastest link serve caches, a fifth of them
+/// faulty.
+pub(super) fn assign_caches(options: &GenerateOptions, fleet: &mut Fleet, rng: &mut impl Rng) {
+    let mirror_mbit_s = fleet.mirror_mbit_s;
+    let mut machines: Vec<_> = (fleet.operators.iter_mut())
+        .flat_map(|operator| &mut operator.machines)
+        .filter(|machine| machine.upload_mbit_s == mirror_mbit_s)
+        .collect();
+    machines.shuffle(rng);
+    machines.truncate((machines.len() as f64 * options.cache_share).round() as usize);
+    let mut bad_behaviours = [&BAD_SOURCE_BEHAVIOURS[..], &[SourceBehaviour::Pending]].concat();
+    bad_behaviours.shuffle(rng);
+    let faulty_count = match options.shape.is_overhead_only() {
+        true => 0,
+        false => (machines.len() as f64 / 5.0).round() as usize,
+    };
+    for (index, machine) in machines.into_iter().enumerate() {
+        machine.serves_cache = true;
+        if index < faulty_count {
+            machine.cache_behaviour = bad_behaviours[index % bad_behaviours.len()];
+        }
+    }
+}
+
 /// The median is 3 machines, and a tenth of the operators have 45% of them.
 fn sample_machine_counts(shape: Shape, operator_count: usize, rng: &mut impl Rng) -> Vec<usize> {
     let sigma = if shape.is_overhead_only() { 0.0 } else { 1.35 };
@@ -130,6 +154,8 @@ fn sample_machine(
         churn: None,
         download_mbit_s: None,
         upload_mbit_s: None,
+        serves_cache: false,
+        cache_behaviour: SourceBehaviour::Honest,
     };
     if !options.shape.is_overhead_only() {
         machine.slots = rng.random_range(1..=4);

@@ -67,6 +67,9 @@ pub struct GenerateOptions {
     /// Omit the machines' and the mirrors' link rates.
     #[arg(long)]
     pub unlimited_links: bool,
+    /// The share of the gigabit machines that serve a cache. With --unlimited-links none does.
+    #[arg(long, default_value_t = 0.1)]
+    pub cache_share: f64,
     /// Spread nondeterminism over all packages, not only those with few dependents.
     #[arg(long)]
     pub uniform_nondeterminism: bool,
@@ -152,6 +155,11 @@ impl GenerateOptions {
             );
         }
         ensure!(
+            (0.0..=1.0).contains(&self.cache_share),
+            "--cache-share must be between 0 and 1, got {}",
+            self.cache_share
+        );
+        ensure!(
             self.operator_count.is_none_or(|count| count >= 3),
             "--operator-count must be at least 3, the least that any policy accepts"
         );
@@ -194,7 +202,8 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload> {
         mut link_rng,
         mut cause_rng,
         mut embedding_rng,
-    ] = [(); 7].map(|()| Xoshiro256PlusPlus::seed_from_u64(seeds.random()));
+        mut cache_rng,
+    ] = [(); 8].map(|()| Xoshiro256PlusPlus::seed_from_u64(seeds.random()));
     let mut packages = graph::generate_packages(options, &mut graph_rng);
     graph::assign_demand(&mut packages, &mut demand_rng);
     if options.shape == Shape::Uniform && !options.irreducible {
@@ -206,6 +215,7 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload> {
     let mut fleet = fleet::generate_fleet(options, &mut fleet_rng);
     if !options.unlimited_links {
         fleet::assign_links(options, &mut fleet, &mut link_rng);
+        fleet::assign_caches(options, &mut fleet, &mut cache_rng);
     }
     let submissions = events::generate_submissions(&packages);
     let draft = Workload::new(packages, fleet, submissions, Metadata::default())?;

@@ -277,6 +277,8 @@ mod tests {
             churn: None,
             download_mbit_s: None,
             upload_mbit_s: Some(8.0),
+            serves_cache: false,
+            cache_behaviour: Default::default(),
         };
         let (_sender, state) = watch::channel(DriverState {
             is_setup_complete: true,

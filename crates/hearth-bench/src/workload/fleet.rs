@@ -81,6 +81,12 @@ pub struct Machine {
     /// `None` is unlimited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upload_mbit_s: Option<f64>,
+    /// Whether the machine runs a cache for the fleet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub serves_cache: bool,
+    /// Applies to every request to that cache after the setup phase.
+    #[serde(default, skip_serializing_if = "SourceBehaviour::is_honest")]
+    pub cache_behaviour: SourceBehaviour,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -102,9 +108,10 @@ pub struct Source {
     pub fault_probability: f64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SourceBehaviour {
+    #[default]
     Honest,
     Corrupt,
     CorruptLastByte,
@@ -116,6 +123,14 @@ pub enum SourceBehaviour {
     StallMidstream,
     /// Serves 1 kB/s.
     Slow,
+    /// Answers 202 forever.
+    Pending,
+}
+
+impl SourceBehaviour {
+    pub fn is_honest(&self) -> bool {
+        *self == Self::Honest
+    }
 }
 
 impl Source {

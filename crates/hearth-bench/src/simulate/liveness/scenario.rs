@@ -53,6 +53,8 @@ pub(super) fn draw_workload(rng: &mut impl Rng) -> Result<Workload> {
                 churn: None,
                 download_mbit_s: None,
                 upload_mbit_s: None,
+                serves_cache: false,
+                cache_behaviour: Default::default(),
             }
         })),
     });
