@@ -73,7 +73,7 @@ pub fn export_provenance(
     let describe_witness = |record: &RecordReport| {
         let message = Record {
             action,
-            format: recipe.get_format(),
+            format: recipe.get_format().to_result_format(),
             level: record.level,
             outcome: record.outcome.clone(),
         }
