@@ -27,7 +27,8 @@ open_fixture() {
   done
   start_nodes scheduler mirror builder
   "$HEARTH" --home client --json status --channel stable --wait --timeout 60 >status.json || true
-  jq -e --slurpfile old progress.json '.progress | contains($old[0])' status.json ||
+  # The released binaries counted a yanked package as installable.
+  jq -e --slurpfile old progress.json '.progress | .installable_count += .yanked_count | contains($old[0])' status.json ||
     report_failure "the release's status changed: $(cat status.json)"
   "$HEARTH" --home new init --trust-file network/trust.toml --channel stable
   "$HEARTH" --home new install hello

@@ -35,10 +35,10 @@ def is_answer_true(answer: Answer, log: FinalLog, sequence: int, min_size: int, 
         return answer.status != "error" and (answer.status == "variants") == (variant_count > 1)
     if answer.status in ACCEPTANCES:
         return log.is_package_bound(*release, answer.package, max_size)
-    is_superseded = sequence < log.find_latest_sequence(answer.channel, max_size)
-    if answer.origin == "status --wait" and (answer.exit_status == 0 or not is_superseded):
+    is_retired = log.is_retired(*release, max_size)
+    if answer.origin == "status --wait" and (answer.exit_status == 0 or not is_retired):
         return False
-    if answer.status == "abandoned" and not is_superseded:
+    if answer.status == "abandoned" and not is_retired:
         return False
     return answer.status in REFUSALS and not log.is_package_bound(*release, answer.package, min_size)
 
@@ -100,7 +100,7 @@ def check_release_counts(network: Network, log: FinalLog) -> Iterator[str]:
             for name in contents
         )
         expected.update(package_count=len(packages))
-        if sequence < log.find_latest_sequence(channel, size):
+        if log.is_retired(channel, sequence, size):
             expected.update(abandoned_count=len(packages) - len(contents))
         else:
             expected.update(building_count=len(actions) - len(contents), waiting_count=len(packages) - len(actions))

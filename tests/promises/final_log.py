@@ -53,6 +53,12 @@ class FinalLog:
         binding = self.find_binding(action, size)
         return binding.outputs["out"] if binding else None
 
+    def is_retired(self, channel: str, sequence: int, size: int) -> bool:
+        """Whether the release gets no further draw, because it is superseded or has an older format version."""
+        release = self.releases.get((channel, sequence))
+        is_old = release is not None and release.format_version < max(formats.ENCODED_DOMAINS)
+        return is_old or sequence < self.find_latest_sequence(channel, size)
+
     def get_packages(self, channel: str, sequence: int) -> list[Package]:
         """Returns no package for a release that the test did not publish."""
         release = self.releases.get((channel, sequence))
