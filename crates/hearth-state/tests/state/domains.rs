@@ -194,3 +194,24 @@ fn retries_of_one_version_inflate_the_number_of_builds() {
     assert_eq!(network.count_builds("a"), ([14, 1, 0], true));
     assert_eq!(network.log.state.list_inflated_packages().unwrap().len(), 1);
 }
+
+#[test]
+fn a_blob_keeps_its_first_producer_and_is_shared_once_another_domain_builds_it() {
+    let (mut network, id) = (Network::new(10), create_blob(7).id);
+    let packages = [
+        create_package("library", 1, &[]),
+        create_package("copy", 1, &["library"]),
+    ];
+    let mut first_action = None;
+    for (channel, domain) in [("stable", TrustDomain(0)), ("community", OTHER_DOMAIN)] {
+        network.publish_on(channel, domain, &packages);
+        let expected = *first_action.get_or_insert(network.build_package("library", 7));
+        network.build_package("copy", 7);
+        let state = &network.log.state;
+        assert_eq!(state.find_producer(&id).unwrap().unwrap().0, expected);
+        assert_eq!(
+            state.is_shared_between_domains(&id).unwrap(),
+            domain == OTHER_DOMAIN
+        );
+    }
+}

@@ -1,0 +1,42 @@
+# What each request costs a mirror
+
+## Problem
+
+The full-scale rebuild collapsed on 20 machines. Mirrors sent 58 MB/s, of which 9 were blobs. They listed 9,000 blobs that only colluders'
+records named, and each of 2,500 builders read that list again whenever a page timed out. So one operator's records added work for every machine.
+
+## The list of missing blobs
+
+| Option | Verdict |
+|---|---|
+| List no variants | The colluders' entries go, but after a real loss the fleet still reads the whole backlog, and a lost variant is never restored. |
+| One list for each operator | A large operator's machines each read its whole backlog. |
+| Send a filter of the builder's outputs | Each poll then costs in proportion to what the builder holds. |
+| One list for each key, from the records that name the blob | Chosen. An entry has one reader for each operator that signed it. |
+
+A blob that only a scheduler's request names is listed for nobody. Its record lists it once a `Schedule` or a binding requires it.
+
+## Every request
+
+| Request | Sender | It grew with | Now |
+|---|---|---|---|
+| `missing-blobs` | each builder, every 2 s | the fleet times the backlog, and colluders' records | its own entries, 1,000 to a page, one request at a time |
+| `blob-states` for a variant or a failure log | mirrors | colluders' records, every 0.5 s, and they could fill the repair queue | 1,024 for each operator and 65,536 in all, slowing to every 30 s |
+| `blob-states` for a required blob | mirrors | the backlog | as before, 20,000 ids a second at most. A 429 starts no rebuild |
+| `has-blobs`, `sync-blobs` | the planner | each review queued every awaited blob again, without bound, 10,000 to a request with a 2 s timeout | each blob is queued once; 500 to a request and about 4,000 in flight. The mirror drops the rest of an abandoned request |
+| `lost-outputs` | the planner, every second | 10,000 entries, each checked with every other mirror. A timeout cancelled every rebuild | only mirrors that did not list an entry are asked. Without any answer nothing changes |
+| `PUT` of a small blob | builders | the builder's backlog, all at once | 32 for each mirror |
+| A repeated upload | builders | the fleet times the backlog, while mirrors refuse | two a second for each builder, until one succeeds |
+| A hedged upload | builders | a slow mirror tripled every upload | none to a mirror that was late itself |
+| The announcement of a queued upload | builders, every 5 s | the builder's own queue | unchanged: a builder takes no run above 60 s of backlog, and an operator has 256 uploads |
+| A batch | readers | one 429 made a fetcher ask for single blobs for good, up to 96 times the requests | a pause of 1 s. Only the refused batch may go as single requests |
+| A hedged download | readers | a slow mirror tripled every request | none from one mirror to another that is demoted |
+| `GET` of a missing blob | readers | it queued for a thread without bound | 202 at once under overload |
+| A download | readers | memory grew with the connections | 429 above 4 GiB |
+| `availability`, `disputes` | `status` | the release's size | unchanged: two at once, then 503 after 2 s. They are shed with other queries |
+| A build's log | builders | nothing | unchanged: each mirror is tried once |
+
+## Shedding
+
+A limit on requests in flight would count slow uplinks, which cost the mirror nothing. The limit is on the steps that wait for a thread instead.
+
