@@ -72,3 +72,9 @@ It maps 1 MB less than the one before, for no identified reason, so the margin i
 - Packed relocations would save under 1 MB, but need glibc 2.36.
 - `MADV_DONTNEED` on the code, or a linker script that reorders it, would lower the counter and free no memory.
 - A separate binary for builders was not built, because users would have two programs to install.
+
+## Growth in `age`
+
+The guess was that hundreds of blocking threads each keep allocator pages, so the steps for records and inputs now share a few threads. It did not
+show. With 1,500 releases of 3,000 packages, one run each on a loaded machine, the largest builder grew by 45% before and after, and the largest
+mirror by 60% and 47%. The cause is not known.

@@ -40,3 +40,27 @@ A blob that only a scheduler's request names is listed for nobody. Its record li
 
 A limit on requests in flight would count slow uplinks, which cost the mirror nothing. The limit is on the steps that wait for a thread instead.
 
+One mirror on two cores of a heavily loaded machine got `has-blobs` queries at three times its measured capacity for 15 s, with a 2 s timeout.
+The machine's load changed between the two measurements of a row, so the figures are rough.
+
+| Version | Capacity, queries/s | Answered/s | Timeouts | Peak memory |
+|---|---|---|---|---|
+| f65d1ca, 20,000 ids each | 10.4 | 1.1 | 451 of 468 | 129 MB |
+| A limit of 400,000 ids in progress alone | 8.8 | 3.5 | 112 of 396 | 103 MB |
+| Four at a time too; a debug build, 5,000 ids each, two runs | 5.6; 10.2 | 6.7; 5.8 | 0 of 251; 1 of 458 | 36 MB; 40 MB |
+
+The first limit admitted twenty queries, which shared the processors and missed their timeout together. Uploads and downloads were not measured under overload.
+
+## After a total loss
+
+Three mirrors and five builders lost their disks, with 12,010 outputs in five releases. A debug build on the loaded machine stands for slow mirrors. One run each.
+
+| Planner's queries | Restored after 200 s | Builders |
+|---|---|---|
+| Repeated without bound | 280 | idle |
+| Each blob queued once | 6,440 | all 20 slots busy from 48 s |
+
+A release build restored all but 73 in 40 s even before that change. The rest were of nondeterministic packages and their dependents, and kept `/health`
+failing. A lost output now counts only while restoration makes progress. Outputs of the latest release have no priority over history unless a reader asks.
+
+The fleet of 2,500 builders was not run again.
