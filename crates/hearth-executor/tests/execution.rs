@@ -327,6 +327,22 @@ fn root_scripts_compose_a_root_that_recipes_share() {
 }
 
 #[test]
+fn only_a_root_script_ignores_file_modes() {
+    let mut fixture = Fixture::new();
+    let script = "cat /var/closed/file; umask 777; echo > file; test ! -r file";
+    let mut recipe = create_command("app", &[], script);
+    if let Job::Command(job) = &mut recipe.job {
+        job.root_scripts = vec![
+            "mkdir -p /var; umask 777; mkdir /var/closed; echo 1 > /var/closed/file; \
+             echo 2 >> /var/closed/file; cat /var/closed/file"
+                .into(),
+        ];
+    }
+    fixture.build_recipe(&recipe);
+    assert_eq!(fixture.log, "1\n2\n1\n2\n");
+}
+
+#[test]
 fn only_an_embedded_dependency_passes_on_a_difference() {
     let build_on_new_machine = |embedded_dependencies| {
         let mut fixture = Fixture::new();

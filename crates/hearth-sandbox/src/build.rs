@@ -52,7 +52,7 @@ pub enum Console<'a> {
 pub enum Target<'a> {
     /// The directory `/pkg/<name>`, which starts empty.
     Package(&'a str),
-    /// A new root. The script runs as user 0, without capabilities, on a writable copy of the old one.
+    /// A new root. The script runs as user 0, with only `CAP_DAC_OVERRIDE`, on a writable copy of the old one.
     Root,
 }
 

@@ -9,7 +9,7 @@ use hearth_core::SandboxProfile;
 use rustix::fs::Mode;
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{self, Pid, Signal, WaitOptions};
-use rustix::thread::CapabilitiesSecureBits;
+use rustix::thread::{CapabilitiesSecureBits, CapabilitySet};
 
 use super::bytecode::update_bytecode_times;
 use super::monitor::fork_process;
@@ -141,7 +141,19 @@ fn enable_loopback() -> io::Result<()> {
     Ok(())
 }
 
-/// Replaces all inherited process state. The capabilities go at `execve`.
+/// Package scripts expect user 0 to ignore file modes: `systemd-sysusers` creates `/etc/gshadow` with
+/// mode 0. The capability applies only to files of the builder's user, and not to a read-only mount.
+fn keep_permission_override() -> io::Result<()> {
+    let mut capabilities = rustix::thread::capabilities(None)?;
+    capabilities.inheritable = CapabilitySet::DAC_OVERRIDE;
+    rustix::thread::set_capabilities(None, capabilities)?;
+    Ok(rustix::thread::configure_capability_in_ambient_set(
+        CapabilitySet::DAC_OVERRIDE,
+        true,
+    )?)
+}
+
+/// Replaces all inherited process state. The other capabilities go at `execve`.
 fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<Infallible> {
     let is_sealed = request.profile.get_seal_parameters().is_some();
     let convert_strings = |strings: &[String]| -> io::Result<Vec<_>> {
@@ -174,6 +186,9 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
     // Otherwise user 0 would keep its capabilities.
     let secure_bits = CapabilitiesSecureBits::NO_ROOT | CapabilitiesSecureBits::NO_ROOT_LOCKED;
     rustix::thread::set_capabilities_secure_bits(secure_bits)?;
+    if request.is_root_writable {
+        keep_permission_override()?;
+    }
     rustix::thread::set_no_new_privs(true)?;
     start_signal.read_exact(&mut [0])?;
     if matches!(request.profile, SandboxProfile::Serial(_)) {
