@@ -11,6 +11,7 @@ require_program gpgv gpgv
 require_program curl curl
 require_program dpkg-source dpkg-dev
 HEARTH=$(realpath "$HEARTH")
+patch_script=$(realpath "$(dirname "$0")/../../crates/hearth-debian/src/scripts/patch.sh")
 work_directory=$(mktemp -d)
 cd "$work_directory"
 chmod 755 .
@@ -205,6 +206,34 @@ signal_builders() { jq '.nodes[] | select(.role == "builder").pid' network/devne
 grep '^sources\.file' collection/debian/packages/sl.toml | cut -d '"' -f 2 | xargs curl --fail --silent --show-error --location --remote-name-all
 dpkg-source --no-check --extract sl_*.dsc a >/dev/null
 patched_version=$archive_version+test1
+
+# Applies the difference from `a` to `b` as a build does, in `build/sl`.
+apply_difference() {
+  diff -ruN a b >difference.patch || true
+  rm -rf build && mkdir -p build/files && cp sl_* build/files && cp -a a build/sl
+  env --chdir build/sl HOME="$PWD/build" directory=sl sh -euc ". $patch_script; apply_patch $PWD/difference.patch" >/dev/null
+}
+for upstream_file in a/sl.c b/debian/sl.c; do
+  write_patch quilt
+  # The diff may also have the quilt patch's effect, and a change besides it.
+  { cat a/sl.c && echo 'const char test_text[] = "quilt";'; } >b/debian/sl.c
+  cp "$upstream_file" b/sl.c
+  echo '/* direct */' >>b/sl.h
+  apply_difference
+  expect_equal "the applied changes" "$(cat build/sl/sl.[ch] | grep -c 'test_text\|direct')" 2
+done
+rm -rf b && cp -a a b
+sed -i '$d' b/debian/patches/series
+apply_difference
+! diff -rq -x debian -x .pc a build/sl >/dev/null || report_failure "a removed quilt patch is still applied"
+write_patch unlisted
+cp a/debian/patches/series b/debian/patches
+expect_status 1 apply_difference
+expect_stderr 'does not list test.patch'
+write_patch stale
+sed -i 's/^ /&stale/' b/debian/patches/test.patch
+! apply_difference 2>/dev/null || report_failure "a quilt patch that does not apply was skipped"
+
 write_patch "first fix"
 expect_status 2 "$HEARTH" review collection --channel staging
 expect_stderr 'sl.patch has changed since the last import'

@@ -1,10 +1,10 @@
 # shellcheck shell=sh disable=SC2154,SC2164,SC2016
 # Applies the file $1 to the extracted source in the working directory, completely or not at all.
 apply_patch() {
-  rm -rf /build/a /build/b
-  cp -a . /build/a
+  rm -rf "$HOME"/a "$HOME"/b
+  cp -a . "$HOME"/a
   patch -p1 --force --no-backup-if-mismatch <"$1"
-  changes=$(diff -rqN /build/a/debian/patches debian/patches 2>/dev/null) || true
+  changes=$(diff -rqN "$HOME"/a/debian/patches debian/patches 2>/dev/null) || true
   if [ -z "$changes" ]; then return; fi
   if ! grep -qsF '3.0 (quilt)' debian/source/format; then
     grep -qE 'quilt|patch' debian/rules && return
@@ -12,30 +12,30 @@ apply_patch() {
     exit 1
   fi
   for name in $(cd debian/patches && find . -type f ! -name '*series' ! -name 'README*' -printf '%P\n'); do
-    if [ ! -e "/build/a/debian/patches/$name" ] && ! awk '{ print $1 }' debian/patches/*series | grep -qxF "$name"; then
+    if [ ! -e "$HOME/a/debian/patches/$name" ] && ! awk '{ print $1 }' debian/patches/*series | grep -qxF "$name"; then
       echo "error: debian/patches/series does not list $name" >&2
       exit 1
     fi
   done
   # dpkg-buildpackage skips a quilt patch that is changed or does not apply, so the series starts again.
   cd ..
-  mv "$directory" /build/b
-  dpkg-source --no-check --no-copy --skip-patches --extract /build/files/*.dsc "$directory"
+  mv "$directory" "$HOME"/b
+  dpkg-source --no-check --no-copy --skip-patches --extract "$HOME"/files/*.dsc "$directory"
   cd "$directory"
-  rm -rf debian /build/a/debian /build/a/.pc /build/b/.pc
-  mv /build/b/debian .
+  rm -rf debian "$HOME"/a/debian "$HOME"/a/.pc "$HOME"/b/.pc
+  mv "$HOME"/b/debian .
   perl -MDpkg::Source::Quilt -e '$quilt = Dpkg::Source::Quilt->new("."); $quilt->push(verbose => 1) while $quilt->next'
   # The patch's changes outside debian/ may repeat those of its quilt patches.
-  (cd /build && diff -ruNa --no-dereference a b >direct.patch) ||
-    patch -p1 --force --fuzz=0 --reverse --dry-run </build/direct.patch >/dev/null ||
-    patch -p1 --force --no-backup-if-mismatch </build/direct.patch
+  (cd "$HOME" && diff -ruNa --no-dereference a b >direct.patch) ||
+    patch -p1 --force --fuzz=0 --reverse --dry-run <"$HOME"/direct.patch >/dev/null ||
+    patch -p1 --force --no-backup-if-mismatch <"$HOME"/direct.patch
 }
 
 # Applies the file $1 without its changelog entry, which was written on top of $changelog_version.
 apply_versionless_patch() {
-  cp debian/changelog /build/changelog
+  cp debian/changelog "$HOME"/changelog
   awk -v heading=" ($changelog_version) " 'heading == " () " || /^[a-z0-9]/ && index($0, heading) { is_kept = 1 } is_kept' \
-    /build/changelog >debian/changelog
+    "$HOME"/changelog >debian/changelog
   apply_patch "$1"
-  cp /build/changelog debian/changelog
+  cp "$HOME"/changelog debian/changelog
 }

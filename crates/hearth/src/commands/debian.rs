@@ -66,10 +66,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             std::io::stdout(),
         )),
         Command::AptMethod { worker_home: None } => {
-            // apt's `argv[0]` need not exist, and `current_exe` needs /proc, which a chroot may lack.
-            let program = OsStr::from_bytes(rustix::param::linux_execfn().to_bytes());
             serve_apt_method(std::io::stdin().lock(), std::io::stdout(), |home| {
-                let mut command = std::process::Command::new(program);
+                let mut command = std::process::Command::new(get_program_path());
                 command
                     .args(["debian", "apt-method", "--worker-home"])
                     .arg(home);
@@ -79,13 +77,18 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     }
 }
 
+/// apt's `argv[0]` need not exist, and `current_exe` needs /proc, which a chroot may lack.
+fn get_program_path() -> &'static OsStr {
+    OsStr::from_bytes(rustix::param::linux_execfn().to_bytes())
+}
+
 fn set_up_channel(arguments: super::init::Arguments, context: &Context) -> anyhow::Result<()> {
     let home = match context.get_home() {
         Some(home) => std::path::absolute(home)?,
         None => get_default_apt_home()?,
     };
     let channel = super::init::initialize_client(arguments, &Directories::under(&home), context)?;
-    let source_path = set_up_apt(&home, &channel, &std::env::current_exe()?)?;
+    let source_path = set_up_apt(&home, &channel, &std::path::absolute(get_program_path())?)?;
     context.print_progress(format_args!(
         "Wrote {}; run `apt update`",
         source_path.display()
