@@ -1,6 +1,7 @@
 //! The text of the recipe files.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
 use anyhow::ensure;
 use debversion::Version;
@@ -12,19 +13,24 @@ use crate::plan::Plan;
 use crate::resolve::Resolver;
 
 const BASE_SCRIPT: &str = include_str!("scripts/base.sh");
-const BUILD_SCRIPT: &str = concat!(
-    include_str!("scripts/patch.sh"),
-    include_str!("scripts/build.sh")
-);
+/// Without the comments, which would count against each recipe's size limit.
+static BUILD_SCRIPT: LazyLock<String> = LazyLock::new(|| {
+    let text = concat!(
+        include_str!("scripts/patch.sh"),
+        include_str!("scripts/build.sh")
+    );
+    text.split_inclusive('\n')
+        .filter(|line| !line.trim_start().starts_with('#'))
+        .collect()
+});
 const INSTALL_SCRIPT: &str = include_str!("scripts/install.sh");
 /// Where the base layer leaves [`INSTALL_SCRIPT`] for the next one.
 const INSTALL_SCRIPT_PATH: &str = "/var/install-packages";
 /// Debian's names have no `_`, so generated names cannot collide with a source's.
 const PINNED_SUFFIX: &str = "_archive";
 pub(crate) const BOOTSTRAP_NAME: &str = "debian_bootstrap";
-/// A bound on the encoded size of the scripts, the metadata and the other small fields.
-const FIXED_RECIPE_BYTES: usize =
-    BASE_SCRIPT.len() + BUILD_SCRIPT.len() + INSTALL_SCRIPT.len() + 4096;
+/// A bound on the encoded size of the metadata and the other small fields.
+const FIXED_RECIPE_BYTES: usize = 4096;
 
 /// Fails if the recipe may exceed the format's limit, which would make the whole collection invalid.
 pub(crate) fn check_size(
@@ -38,6 +44,9 @@ pub(crate) fn check_size(
         .chain(root)
         .map(|binary| &index.binaries[*binary]);
     let byte_count = FIXED_RECIPE_BYTES
+        + BASE_SCRIPT.len()
+        + BUILD_SCRIPT.len()
+        + INSTALL_SCRIPT.len()
         + (inputs
             .map(|each| 7 + each.name.len() + each.source_name.len().max(PINNED_SUFFIX.len())))
         .chain(
@@ -140,7 +149,7 @@ impl Formatter<'_> {
              script = {}\n\n\
              [[template.debian.root_layers]]\nscript = {}\n{}",
             quote_text(bootstrap_path),
-            quote_text(BUILD_SCRIPT),
+            quote_text(&*BUILD_SCRIPT),
             quote_text(base_script),
             self.format_inputs(base.iter().map(|binary| (*binary, None))),
         )

@@ -25,10 +25,13 @@ apply_patch() {
   rm -rf debian "$HOME"/a/debian "$HOME"/a/.pc "$HOME"/b/.pc
   mv "$HOME"/b/debian .
   perl -MDpkg::Source::Quilt -e '$quilt = Dpkg::Source::Quilt->new("."); $quilt->push(verbose => 1) while $quilt->next'
-  # The patch's changes outside debian/ may repeat those of its quilt patches.
-  (cd "$HOME" && diff -ruNa --no-dereference a b >direct.patch) ||
-    patch -p1 --force --fuzz=0 --reverse --dry-run <"$HOME"/direct.patch >/dev/null ||
-    patch -p1 --force --no-backup-if-mismatch <"$HOME"/direct.patch
+  # The patch's change to a file outside debian/ may repeat that of its quilt patches.
+  (cd "$HOME" && diff -rqN --no-dereference a b || true) | sed 's|^[^/]* a/\(.*\) and b/.*|\1|' | while read -r name; do
+    (cd "$HOME" && diff -uNa --no-dereference "a/$name" "b/$name" >direct.patch) || true
+    if cmp -s "$HOME/a/$name" "$name" || ! patch -p1 --force --fuzz=0 --reverse --dry-run <"$HOME"/direct.patch >/dev/null; then
+      patch -p1 --force --no-backup-if-mismatch <"$HOME"/direct.patch
+    fi
+  done
 }
 
 # Applies the file $1 without its changelog entry, which was written on top of $changelog_version.
