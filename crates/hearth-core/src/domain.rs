@@ -34,17 +34,19 @@ impl std::fmt::Display for TrustDomain {
 struct Member {
     keys: BTreeSet<PublicKey>,
     domain: TrustDomain,
-    /// The domain whose last change of keys left this channel out.
-    former_domain: Option<TrustDomain>,
 }
 
 /// Each channel's domain, as the genesis charter and the amendments so far determine it.
 ///
 /// Invariant: the channels of a domain have equal publisher keys. So a key that cannot publish on a
-/// channel cannot cause a draw for that channel's later releases.
+/// channel cannot cause a draw for its releases, unless the channel's publishers moved it out of
+/// their domain.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TrustDomains {
     members: BTreeMap<ChannelName, Member>,
+    /// Each domain that has no channel while its channels' keys differ, with those channels, oldest
+    /// first. Two sets of channels are disjoint, or the earlier one contains the later one.
+    suspended_domains: Vec<(TrustDomain, BTreeSet<ChannelName>)>,
     domain_count: u32,
 }
 
@@ -57,12 +59,12 @@ impl TrustDomains {
             let member = Member {
                 keys: keys.clone(),
                 domain: *domains.entry(keys).or_insert(next_domain),
-                former_domain: None,
             };
             (channel.clone(), member)
         });
         Self {
             members: members.collect(),
+            suspended_domains: Vec::new(),
             domain_count: domains.len() as u32,
         }
     }
@@ -87,9 +89,10 @@ impl TrustDomains {
             CharterChange::Domain { channel, joins } => {
                 let joined = joins.as_ref().and_then(|other| self.get_domain(other));
                 let domain = joined.unwrap_or_else(|| self.create_domain());
-                if let Some(member) = self.members.get_mut(channel) {
-                    (member.domain, member.former_domain) = (domain, None);
-                }
+                self.move_channels([channel], domain);
+                self.suspended_domains.retain(|(_, channels)| {
+                    !(joins.iter().chain([channel])).any(|each| channels.contains(each))
+                });
             }
             _ => {}
         }
@@ -101,42 +104,50 @@ impl TrustDomains {
     }
 
     /// Equal keys alone never join a domain: anyone can give a domain with selected draws the keys
-    /// that another channel is about to take. A channel only returns to its former domain, under
-    /// the keys that its own publishers gave that domain.
+    /// that another channel is about to take.
     fn set_publishers(&mut self, channel: &ChannelName, keys: &BTreeSet<PublicKey>) {
-        let domain = match self.members.get(channel) {
-            None => self.create_domain(),
-            Some(member) if member.keys == *keys => return,
-            Some(member) => {
-                let (domain, former_domain) = (member.domain, member.former_domain);
-                let rejoined = (self.members.values())
-                    .find(|other| Some(other.domain) == former_domain && other.keys == *keys)
-                    .map(|other| other.domain);
-                self.members.remove(channel);
-                rejoined.unwrap_or_else(|| {
-                    self.evacuate_domain(domain);
-                    domain
-                })
-            }
+        let Some(member) = self.members.get_mut(channel) else {
+            let (keys, domain) = (keys.clone(), self.create_domain());
+            self.members
+                .insert(channel.clone(), Member { keys, domain });
+            return;
         };
-        let member = Member {
-            keys: keys.clone(),
-            domain,
-            former_domain: None,
-        };
-        self.members.insert(channel.clone(), member);
+        if std::mem::replace(&mut member.keys, keys.clone()) == *keys {
+            return;
+        }
+        let domain = member.domain;
+        let channels = BTreeSet::from_iter(self.group_channels()[&domain].iter().copied().cloned());
+        if channels.len() == 1 {
+            return self.resume_domain();
+        }
+        // The domain holds releases of all `channels`, so neither set of keys may keep it.
+        let (changed_domain, unchanged_domain) = (self.create_domain(), self.create_domain());
+        self.move_channels(&channels, unchanged_domain);
+        self.move_channels([channel], changed_domain);
+        self.suspended_domains.push((domain, channels));
     }
 
-    /// Moves the channels of `domain`, which keep its replaced keys, to one new domain.
-    fn evacuate_domain(&mut self, domain: TrustDomain) {
-        let has_member = self.members.values().any(|member| member.domain == domain);
-        let new_domain = has_member.then(|| self.create_domain());
-        for member in self.members.values_mut() {
-            match new_domain.filter(|_| member.domain == domain) {
-                Some(new_domain) => {
-                    (member.domain, member.former_domain) = (new_domain, Some(domain));
-                }
-                None => member.former_domain = member.former_domain.filter(|each| *each != domain),
+    /// Resumes the oldest suspended domain whose channels all have equal keys again.
+    fn resume_domain(&mut self) {
+        let has_equal_keys = |(_, channels): &&(_, BTreeSet<ChannelName>)| {
+            BTreeSet::from_iter(channels.iter().map(|each| &self.members[each].keys)).len() == 1
+        };
+        if let Some((domain, channels)) =
+            self.suspended_domains.iter().find(has_equal_keys).cloned()
+        {
+            self.move_channels(&channels, domain);
+            (self.suspended_domains).retain(|(_, others)| !others.is_subset(&channels));
+        }
+    }
+
+    fn move_channels<'a>(
+        &mut self,
+        channels: impl IntoIterator<Item = &'a ChannelName>,
+        domain: TrustDomain,
+    ) {
+        for channel in channels {
+            if let Some(member) = self.members.get_mut(channel) {
+                member.domain = domain;
             }
         }
     }

@@ -69,21 +69,35 @@ fn only_genesis_channels_share_a_domain_by_equal_keys() {
 }
 
 #[test]
-fn a_domain_outlasts_a_rotation_and_excludes_the_replaced_key() {
+fn a_domain_outlasts_a_rotation_and_has_no_channel_while_the_keys_differ() {
     let mut history = History::new();
     history.set_key("stable", 12);
-    assert_eq!(history.get_domains(["stable", "staging"]), [1, 2]);
+    assert_eq!(history.get_domains(["stable", "staging"]), [2, 3]);
     history.set_key("staging", 12);
     assert_eq!(history.get_domains(["stable", "staging"]), [1, 1]);
 }
 
 #[test]
-fn a_channel_does_not_return_to_a_domain_that_took_its_next_keys() {
-    let mut history = History::new();
-    history.set_key("staging", 66);
-    history.set_key("staging", 12);
+fn nested_rotations_resume_their_own_domains() {
+    let (mut history, channels) = (History::new(), ["stable", "staging", "community"]);
+    history.set_key("community", 10);
+    (history.apply_change(create_join("community", Some("stable")))).unwrap();
+    history.set_key("community", 11);
     history.set_key("stable", 12);
-    assert_eq!(history.get_domains(["stable", "staging"]), [2, 1]);
+    history.set_key("staging", 12);
+    assert_eq!(history.get_domains(channels), [3, 3, 2]);
+    history.set_key("stable", 11);
+    history.set_key("staging", 11);
+    assert_eq!(history.get_domains(channels), [1, 1, 1]);
+}
+
+#[test]
+fn a_move_ends_a_suspended_domain() {
+    let mut history = History::new();
+    history.set_key("staging", 12);
+    history.apply_change(create_join("stable", None)).unwrap();
+    history.set_key("staging", 10);
+    assert_eq!(history.get_domains(["stable", "staging"]), [4, 2]);
 }
 
 #[test]
@@ -131,6 +145,26 @@ proptest! {
             for channels in history.domains.group_channels().values() {
                 let keys = BTreeSet::from_iter(channels.iter().map(|name| &history.charter.channels[*name]));
                 prop_assert_eq!(keys.len(), 1);
+            }
+        }
+    }
+
+    #[test]
+    fn changes_of_keys_give_no_channel_a_domain_that_holds_releases_of_other_publishers(
+        steps in prop::collection::vec((0..3usize, 10..13u8), 0..20),
+    ) {
+        let (mut history, names) = (History::new(), ["stable", "staging", "community"]);
+        history.set_key("community", 10);
+        history.apply_change(create_join("community", Some("stable"))).unwrap();
+        let mut memberships = BTreeSet::new();
+        for (channel, key) in steps {
+            memberships.extend(history.get_domains(names).into_iter().zip(names));
+            history.set_key(names[channel], key);
+            let get_keys = |name: &str| &history.charter.channels[&name.parse::<ChannelName>().unwrap()];
+            for (domain, name) in history.get_domains(names).into_iter().zip(names) {
+                for (_, other) in memberships.iter().filter(|each| each.0 == domain) {
+                    prop_assert_eq!(get_keys(name), get_keys(other));
+                }
             }
         }
     }

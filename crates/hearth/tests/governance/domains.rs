@@ -75,7 +75,7 @@ fn channels_share_builds_exactly_while_they_share_a_domain() {
     set_publisher(&workspace, "stable", OLD_KEY_FILE);
     assert_eq!(
         get_domains(),
-        json!({"0": ["stable"], "1": ["community"], "2": ["staging"]})
+        json!({"1": ["community"], "2": ["stable"], "3": ["staging"]})
     );
     set_publisher(&workspace, "staging", OLD_KEY_FILE);
     workspace.run(&format!("promote staging stable --key-file {NEW_KEY_FILE}"));
