@@ -144,7 +144,10 @@ impl<S: Store> State<S> {
             if action.status == ActionStatus::Building(Level::Serial) {
                 action.skips_serial = true;
                 self.update_action(*id, action)?;
-            } else if (derivations.iter()).all(|id| self.get_open_derivation(id).is_none()) {
+            } else if self.has_retired_old_formats()
+                && (derivations.iter()).all(|id| self.get_open_derivation(id).is_none())
+            {
+                // A version 2 log ignored such an item, and its replay must too.
                 self.write_status(*id, action, ActionStatus::Abandoned)?;
             }
         }

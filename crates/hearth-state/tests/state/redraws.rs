@@ -1,6 +1,6 @@
 //! The number of draws that a scheduler can obtain.
 
-use hearth_core::{ActionId, Level, Platform, Schedule};
+use hearth_core::{ActionId, Level, Package, Platform, Recipe, RecipeFormat, Schedule};
 use hearth_state::{PackageStatus, Speculation};
 
 use crate::network::{Network, create_outputs, create_package};
@@ -88,4 +88,23 @@ fn a_refuted_action_does_not_replace_the_producer_of_a_release_output() {
     let blob = create_outputs(7, 0).get_default().unwrap();
     let producer = network.log.state.find_producer(&blob.id).unwrap();
     assert_eq!(producer, Some((final_action, Level::Base)));
+}
+
+#[test]
+fn a_version_2_log_that_abandons_a_base_level_replays_its_later_draws() {
+    let mut network = Network::new(10);
+    let packages = [create_package("a", 1, &[]), create_package("b", 1, &["a"])].map(|package| {
+        Package::from(Recipe {
+            format: RecipeFormat::V2,
+            ..Recipe::clone(&package.recipe)
+        })
+    });
+    network.publish(&packages);
+    let action = network.schedule_package("a").unwrap();
+    network.append_schedule(Schedule {
+        abandoned_escalations: vec![action],
+        ..Schedule::default()
+    });
+    network.declare_outputs(action, create_outputs(1, 0));
+    assert!(network.schedule_package("b").is_some());
 }
