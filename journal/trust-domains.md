@@ -44,10 +44,21 @@ roster change or a local closure. The limits that it listed are in the threat mo
 
 It proposed that a channel whose keys change gets a new domain, and a new amendment, signed by the old and the new keys,
 to rotate a whole domain. That was not built: the documented rotation, one channel at a time and signed by the old keys,
-would have cost a full rebuild. Instead the changed channel keeps the domain, the others leave, and each returns if it
-takes the same keys before the domain's change again. Those keys were chosen by its own publishers, so the last attack
-above does not apply. The cost is that a change to `staging` alone moves `stable` out, unless `staging` first leaves.
-The check did not cover this rule.
+would have cost a full rebuild. In the first version built, the changed channel kept the domain and the others left.
+
+## The review of the code
+
+Another model read the code after it was built. It found no way to more than two draws for each derivation that a domain
+releases: for the scheduler, a source, an added channel, another domain, a replaced key, or formats 1 and 2 after the first
+version 3 release. It found the odds rule's arithmetic and the dispute proof of small networks sound. It found two faults:
+
+| Fault | Rule now |
+|---|---|
+| A key added to `staging` alone inherited the domain that held `stable`'s releases, and could draw for their unbound actions. Letting the unchanged channels keep it gives the same power to a replaced key | A domain is suspended while its channels' keys differ, and resumes once all are equal. Nobody draws in it meanwhile, so taking a channel's announced keys gains nothing |
+| A schedule could abandon any version 2 action, which f65d1ca ignored. A replay of such a log could derive other draws | Only after the first version 3 release |
+
+A rotation still rebuilds nothing. A lasting change to `staging` alone rebuilds both channels, unless `staging` first leaves.
+No second review covered the suspension rule.
 
 ## Unfinished version 2 work
 
