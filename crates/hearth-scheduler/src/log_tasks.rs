@@ -1,5 +1,6 @@
 //! Reads the log into the state, and appends the planner's `Schedule` entries.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,6 +62,29 @@ pub(crate) async fn follow_log_forever(node: &Node) -> Infallible {
     }
 }
 
+/// The planner repeats its items, which must not pile up behind a slow log. They are compared only
+/// when the length reaches another power of two.
+fn merge_schedules(pending: &mut Schedule, schedule: Schedule) {
+    fn merge_items<T: BorshSerialize>(items: &mut Vec<T>, new_items: Vec<T>) {
+        let earlier_length = items.len();
+        items.extend(new_items);
+        if earlier_length > 0 && items.len().ilog2() > earlier_length.ilog2() {
+            let mut encodings = HashSet::new();
+            items.retain(|item| encodings.insert(hearth_core::encode(item)));
+        }
+    }
+    pending.log_size = schedule.log_size;
+    merge_items(
+        &mut pending.speculative_outputs,
+        schedule.speculative_outputs,
+    );
+    merge_items(&mut pending.actions, schedule.actions);
+    merge_items(
+        &mut pending.abandoned_escalations,
+        schedule.abandoned_escalations,
+    );
+}
+
 /// Removes the first items of `pending` that fit in one entry.
 fn split_schedule(pending: &mut Schedule) -> Schedule {
     fn take_items<T: BorshSerialize>(items: &mut Vec<T>, byte_count: &mut usize) -> Vec<T> {
@@ -90,10 +114,7 @@ pub(crate) async fn append_schedules_forever(
     loop {
         tokio::select! {
             Some(schedule) = schedules.recv() => {
-                pending.log_size = schedule.log_size;
-                pending.speculative_outputs.extend(schedule.speculative_outputs);
-                pending.actions.extend(schedule.actions);
-                pending.abandoned_escalations.extend(schedule.abandoned_escalations);
+                merge_schedules(&mut pending, schedule);
             }
             Some(((), ())) = appends.next() => {}
             // An empty append says nothing about one that is failing.
@@ -143,6 +164,19 @@ mod tests {
     use hearth_core::{ActionId, BlobRef, DerivationId};
 
     use super::*;
+
+    #[test]
+    fn repeated_items_do_not_accumulate() {
+        let schedule = Schedule {
+            abandoned_escalations: Vec::from_iter((0..100).map(|byte| ActionId([byte; 32]))),
+            ..Schedule::default()
+        };
+        let mut pending = Schedule::default();
+        for _ in 0..50 {
+            merge_schedules(&mut pending, schedule.clone());
+        }
+        assert_eq!(pending, schedule);
+    }
 
     #[test]
     fn a_large_schedule_is_split_into_entries_that_fit() {

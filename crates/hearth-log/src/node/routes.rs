@@ -33,6 +33,8 @@ use crate::StoreError;
 const MAX_QUERY_BYTES: usize = 256 << 10;
 const MAX_PAGE_LENGTH: u64 = 16_384;
 const MAX_PAGE_BYTES: u64 = 4 << 20;
+/// A reader that lags further waits with the queries.
+const MAX_NEW_ENTRY_COUNT: u64 = 1_024;
 const SMALL_PAGE_BYTES: u64 = 128 << 10;
 /// How long a read waits for a checkpoint that is recent enough.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -106,7 +108,7 @@ async fn get_entries(
     let log_size = *size.borrow();
     let range =
         query.start.min(log_size)..query.start.saturating_add(MAX_PAGE_LENGTH).min(log_size);
-    let queue = match range.end - range.start < MAX_PAGE_LENGTH {
+    let queue = match range.end - range.start <= MAX_NEW_ENTRY_COUNT {
         true => &node.reads.new_entries,
         false => &node.reads.queries,
     };

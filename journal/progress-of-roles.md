@@ -1,0 +1,101 @@
+# Roles that are held by progress, and reads that cannot stop writes
+
+All figures are from one 32-core machine that other work kept at a load average of 120 to 300. They show stalls and
+orders of magnitude, and cannot resolve a difference of a few percent.
+
+## One cut link
+
+The election compared only the time since any replica had answered a read. A planner that was cut from the leader kept its
+role for ever. By reading, a dispatcher that was cut from the planner either became a second planner with part of the fleet,
+or kept its builders and gave them nothing.
+
+| Option | Result |
+|---|---|
+| Hand over when an append fails | Helps the planner alone, and not a builder or a publisher. Kept as the second defence, for every duty |
+| Followers always forward appends | Every hedge to a follower becomes a second copy at a slow leader |
+| Followers forward once the leader has failed the client's probe | Chosen. The first append takes about 2 s longer, and later ones one more hop |
+| Heartbeats only between schedulers | Two schedulers cannot tell a cut link from a lost node |
+| A lease in the log | Adds entries to a permanent log for ever, and needs a quorum |
+| Replicas relay signed heartbeats from memory | Chosen. A dispatcher that sees a planner which it cannot reach refuses polls |
+
+The election compares nodes, and has no absolute limit: when the log or the mirrors fail for all, a handover only loses the
+planner's state. The start of a planner counts as progress, because a start that outlasts the timeout would otherwise
+pass the role back and forth. A killed planner is now replaced after 1.5 s, where a refused connection did it at once.
+
+`hearth-bench single-faults`, two releases during each fault:
+
+| Schedulers | Faults | Longest delay | Its fault |
+|---|---|---|---|
+| 3 | 101 | 8.3 s | a builder's bytes do not reach its dispatcher |
+| 2 | 77 | 9.8 s | the same |
+
+That fault is the worst because the builder loses one poll timeout, is redirected to the same node, and loses another. While
+the cut lasts, it loses one more every 20 s. The slowest of 14 consecutive releases took 13.7 s, when healthy ones took 2 to 6 s.
+
+## Status queries
+
+A report takes time linear in the unfinished work, and ran in the queue that also served followers.
+
+| Option | Result |
+|---|---|
+| Keep the counts and rankings up to date in the state | Costs every append, on every role, whether or not anybody asks. Not built |
+| Share one linearizable report among the waiting requests | Built, within a budget for each channel. Alone, it leaves a signature and a read barrier for each poll |
+| Hold a watcher's request until the next report | 10,000 open requests, and the client cannot tell waiting from silence. Not built |
+| An unsigned recent report, and the replica names the time of the next poll | Built. A wait still ends only on a signed, linearizable report |
+
+So one report still costs more than its answer, but the sum of all reports is bounded.
+
+`hearth-bench overload --build-ms 1000`, with 10,000 watchers of 40,000 packages, in alternating phases. They made 500 polls a
+second, and none failed.
+
+| Version | Added cores, five replicas together | Added cores, planner |
+|---|---|---|
+| A read barrier for each poll | 0.53, 0.78, 0.57 | 0.07, 0.09, 0.07 |
+| A barrier only when the report is outdated | 0.20, 0.15 | 0.08, 0.07 |
+
+That is about 18 us of the log and 8 us of the planner's node for each watcher and second. The effect on a rebuild that the log or
+the planner limits was not measured to 2%: phases without any load ranged from 193 to 310 entries a second.
+
+A flood of confirmations cost a node its role even with its own queue. Each loaded 16 build graphs under the state's
+lock, which stalls the applier. A separate queue does not isolate work that holds a shared lock.
+
+| Flood by 512 clients | Answers/s | Refusals/s | Slowest small release | Notes |
+|---|---|---|---|---|
+| None | | | 0.4 to 1.1 s | |
+| Status, each of another package | 2.7 | 337 | 1.6 s | |
+| Reports of the planner, likewise | 1.7 | 363 | 0.6 s | |
+| Confirmations, with build graphs | 60 | 150 | 4.1 s | a role was lost |
+| Confirmations, with lookups | 817 | 0 | 1.9 s | |
+| Polls | 5,400 | 0 | 3.1 s | the queue's limit was not reached |
+| The first page of entries, two runs | 316, 481 | 29, 13 | 2.5, 15.4 s | the leader peaked at 830 and 990 MB |
+
+The log of that benchmark is shorter than a page, so the last flood shared the planner's queue, which then served the last
+16,384 entries. It now serves the last 1,024. That change was not measured, and a flood of reads of those entries still delays
+followers. The limit of 32 full pages did not lower the peak memory.
+
+Offered 60,000 records a second for 8 s, a log that took 14,700 a second at full speed acknowledged all 480,000, with a p99 of
+19.9 s. So it served at about its capacity while its clients backed off. Its largest heap was 880 MB, with up to 30,000 open requests.
+
+## Requests whose cost grows
+
+| Role | Request | Grows with | Bound |
+|---|---|---|---|
+| Log | release status and progress | the backlog | shared; a fifth of a thread for each channel |
+| Log | confirmation | was the packages' closures; still the votes on 1,024 actions and the channel's yanks | own queue; the lock is held for one action |
+| Log | entries | the follower's lag | pages of 4 MiB, 32 in memory; older pages wait with the queries |
+| Log | records, one action | a colluder's records | 16 for each operator and action; pages of 4 MiB; the query queue |
+| Log | state, revoked keys | the roster's history, and an operator's revoked keys | only the query queue: the answer is not paged |
+| Log | append | the fleet | 1 s of waiting and 32,768 submissions in progress |
+| Scheduler | poll | the fleet | 32,768 polls or 64 MiB wait; an abandoned poll is skipped |
+| Scheduler | release report | the backlog | shared; a tenth of the driver thread for each channel, and a hundredth for watchers |
+| Scheduler | machines | the fleet | shared; a hundredth of the driver thread |
+| Scheduler | node status | the backlog | one at a time, reused for 50 ms |
+| Scheduler | a session's snapshot | the node's machines | a busy planner keeps its sessions for 6 s, and its builders while it answers `/health` |
+| Scheduler | the planner's repeated items and blob queries | the length of an outage | repeats are dropped from the queues |
+
+## An accepted package that was not installable for 200 s
+
+Two runs of `hearth-bench run` failed so under heavy load, and the failure was not reproduced. One mechanism fits. A mirror read
+checkpoints and pages for its evidence with a call timeout of 1 s, which also capped each attempt at 1 or 2 s. It so made no
+progress for as long as a replica took longer, and each retry and hedge began at the page's first byte. Only the long poll has
+that timeout now, and a response that keeps arriving neither times out nor is hedged.
