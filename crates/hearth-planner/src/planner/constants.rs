@@ -17,9 +17,6 @@ pub(super) const MIN_SHARE_SLOT_COUNT: f32 = 0.5;
 /// A small release preempts a run only up to this multiple of the mean build time, which bounds
 /// the lost work and lets every longer build finish.
 pub(super) const MAX_VICTIM_AGE_FACTOR: f32 = 2.0;
-/// How long a run waits behind overdue runs of its own release before it preempts one. They may be
-/// long builds without a history, and restarting those delays the same release.
-pub(super) const BLOCKED_TIMEOUT_MS: Millis = 300_000;
 /// An operator counts with at most this multiple of the median operator's slots. It votes once for
 /// each action, so further slots add little throughput, and they may be a false claim.
 pub(super) const MAX_POOL_FACTOR: f32 = 8.0;

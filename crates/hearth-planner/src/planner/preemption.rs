@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 
 use hearth_core::OperatorId;
 
-use super::constants::{BLOCKED_TIMEOUT_MS, GRACE_MS, MAX_BACKOFF_MS, MAX_VICTIM_AGE_FACTOR};
+use super::constants::{GRACE_MS, MAX_BACKOFF_MS, MAX_VICTIM_AGE_FACTOR};
 use super::fleet::Fleet;
 use super::graph::ReleaseIndex;
 use super::job::Job;
@@ -45,7 +45,8 @@ impl Request<'_> {
 
 impl Pool {
     /// If every capable slot has an overdue or idle-class run, returns the one that a run of `release`,
-    /// queued at `queued_at`, may preempt first, and when.
+    /// queued at `queued_at`, may preempt first, and when. An overdue run of the same release may be a
+    /// long build that the release waits for, so only a reserved run, which passes `None`, preempts it.
     pub(super) fn find_blocking_run(
         &self,
         machines: &[Option<Machine>],
@@ -66,13 +67,11 @@ impl Pool {
                 ..
             } in &machine.occupants
             {
-                let timeout_ms = match (class, tenure.is_overdue) {
-                    (Class::Idle, _) => GRACE_MS,
-                    (_, false) => return None,
-                    _ if release.is_some() && tenure.release == release => BLOCKED_TIMEOUT_MS,
-                    _ => GRACE_MS,
-                };
-                let preempt_at = tenure.protected_until.max(queued_at + timeout_ms);
+                let is_same_release = release.is_some() && tenure.release == release;
+                if class != Class::Idle && (!tenure.is_overdue || is_same_release) {
+                    return None;
+                }
+                let preempt_at = tenure.protected_until.max(queued_at + GRACE_MS);
                 let victim = (preempt_at, Reverse(times.leased_at), job);
                 first = Some(first.map_or(victim, |other| victim.min(other)));
             }

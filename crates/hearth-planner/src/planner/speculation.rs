@@ -24,10 +24,16 @@ impl Planner {
             && job.prior.agreement == Agreement::Unanimous
     }
 
+    /// A forged output would waste a quorum for each dependent, so one with many needs twice the votes.
     fn count_required_votes(&self, job: &Job) -> usize {
-        (SPECULATION_VOTE_SHARE * self.fleet.platforms[job.platform].threshold as f32)
+        let fleet = &self.fleet.platforms[job.platform];
+        let dependent_count =
+            (self.graph.find_owner(job)).map_or(0, |vertex| vertex.dependents.len());
+        let wasted_share = (dependent_count * fleet.threshold as usize) as f32 / fleet.slot_count;
+        let vote_count = (SPECULATION_VOTE_SHARE * fleet.threshold as f32)
             .round()
-            .max(1.0) as usize
+            .max(1.0);
+        vote_count as usize * (1 + usize::from(wasted_share > SPECULATION_VOTE_SHARE))
     }
 
     /// Makes members of `quorum` leads until the job has enough.

@@ -106,7 +106,7 @@ impl Planner {
             pool.node?,
             previous.map_or(queued_at, |entry| entry.queued_at),
         );
-        let release = job.release;
+        let release = job.release.filter(|_| !run.is_reserved);
         let blocker =
             pool.find_blocking_run(&self.fleet.machines, &requirements, release, queued_at);
         let mut victim = None;

@@ -1,5 +1,7 @@
 //! What must hold once only a minority is faulty.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use hearth_core::ActionId;
 use hearth_planner::Millis;
@@ -34,9 +36,10 @@ impl Trial<'_> {
         for id in state.list_open_actions() {
             let action = state.get_action(id)?.context("an open action has no row")?;
             let description = format!(
-                "action {id:.8} is {:?} with {} records",
+                "action {id:.8} is {:?} with {} records, for {} derivations",
                 action.status,
-                action.records.len()
+                action.records.len(),
+                state.list_action_derivations(id).len()
             );
             work.push((self.find_package(id)?, description));
         }
@@ -104,6 +107,20 @@ impl Trial<'_> {
         Ok(self.sum_cpu_ms(builds.chain(workload.compute_build_graph(&packages))))
     }
 
+    fn list_wait_reasons(&self) -> BTreeSet<String> {
+        let ids = self.world.log.state.list_open_derivations();
+        let planners = self
+            .world
+            .nodes
+            .iter()
+            .filter_map(|node| node.planner.as_ref());
+        let reasons = planners.flat_map(|active| {
+            ids.iter()
+                .filter_map(|id| active.planner.get_wait_reason(id))
+        });
+        reasons.map(|reason| reason.text).collect()
+    }
+
     fn has_working_planner(&self) -> bool {
         self.world.list_running_nodes().into_iter().any(|node| {
             self.world.nodes[usize::from(node)].planner.is_some()
@@ -148,8 +165,9 @@ impl Trial<'_> {
             };
             ensure!(
                 elapsed_ms < bound_ms,
-                "P4: after {bound_ms:.0} ms, package-{index} is unfinished, among {}: {description}",
-                work.len()
+                "P4: after {bound_ms:.0} ms, package-{index} is unfinished, among {}: {description}; the planner says {:?}",
+                work.len(),
+                self.list_wait_reasons()
             );
         }
     }
