@@ -12,9 +12,10 @@ use hearth_core::ChannelName;
 use super::constants::{CRITICAL_PATH_SHARE, GRACE_MS};
 use super::estimates::Estimates;
 use super::fleet::{Fleet, PlatformFleet, PlatformIndex};
-use super::job::{Job, Run, Stage};
+use super::job::{Job, Stage};
 use super::job_table::JobTable;
 use super::priority::Priority;
+use super::run::Run;
 use crate::Millis;
 use crate::protocol::{Class, JobId};
 

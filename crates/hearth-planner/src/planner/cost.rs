@@ -5,21 +5,30 @@ use std::sync::Arc;
 use hearth_core::OperatorId;
 use hearth_state::Draw;
 
-use super::Planner;
 use super::constants::{
     CONGESTION_COST, CONGESTION_SMOOTHING, HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUED_COST_FACTOR,
     QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
 };
+use super::estimates::Estimates;
+use super::fleet::Fleet;
 use super::hedging::compute_loss_margin;
-use super::job::{Job, RunState};
+use super::job::Job;
 use super::pool::{Request, Timing};
 use super::priority::Priority;
+use super::run::RunState;
 use super::selection::{Candidate, Goal, Quorum, select_quorum};
 use super::tally::{Tally, list_operators};
 use crate::Millis;
 use crate::protocol::{Class, Requirements};
 
-impl Planner {
+/// Selection keeps no state of its own, and only reads these.
+#[derive(Clone, Copy)]
+pub(super) struct Selector<'a> {
+    pub fleet: &'a Fleet,
+    pub estimates: &'a Estimates,
+}
+
+impl Selector<'_> {
     /// Returns what a machine of `operator` must offer, given the limits that the build exceeded.
     pub(super) fn get_requirements(
         &self,
@@ -65,7 +74,7 @@ impl Planner {
         mut class: Class,
     ) -> Option<Timing> {
         let (mut max_queue_ms, mut queued_at) = (f32::INFINITY, now);
-        match job.find_run(operator).map(|run| (run, run.state)) {
+        match job.find_run(operator).map(|run| (run, run.get_state())) {
             Some((run, RunState::Running)) => {
                 let finish_ms = (run.times).estimate_remaining_ms(now, job.work_ms / run.speed);
                 return Some(Timing::new(0.0, finish_ms));
@@ -124,8 +133,9 @@ impl Planner {
             let run = job.find_run(operator);
             match tally.and_then(|tally| tally.classify_vote(operator)) {
                 Some(true) => return Some(Candidate::Agreed),
-                None if run
-                    .is_none_or(|run| run.is_pending() || run.state == RunState::Unassigned) => {}
+                None if run.is_none_or(|run| {
+                    run.is_pending() || run.get_state() == RunState::Unassigned
+                }) => {}
                 _ => return None,
             }
             let timing = self.estimate_run(now, job, operator, class)?;

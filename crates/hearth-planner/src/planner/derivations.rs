@@ -175,7 +175,7 @@ impl Planner {
                 let has_job = self
                     .graph
                     .get_vertex(&id)
-                    .is_some_and(|vertex| self.find_job(vertex).is_some());
+                    .is_some_and(|vertex| self.jobs.find_job(vertex).is_some());
                 if matches!(row.status, ActionStatus::Building(_)) && !has_job {
                     self.open_job(state, JobId::new(action, Level::Base))?;
                 }

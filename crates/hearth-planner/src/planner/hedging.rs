@@ -13,7 +13,8 @@ use super::constants::{
 };
 use super::estimates::{Estimates, select_median};
 use super::fleet::Fleet;
-use super::job::{Job, Run, RunState};
+use super::job::Job;
+use super::run::{Run, RunState};
 use crate::{Limits, Millis};
 
 #[derive(Debug, Default)]
@@ -86,7 +87,7 @@ impl Job {
     /// Sets `work_ms` to the median of what the runs so far imply.
     pub(super) fn update_work(&mut self, now: Millis, estimates: &Estimates) {
         let expected_ms = self.get_expected_work(estimates);
-        let works = self.runs.iter().filter_map(|run| match run.state {
+        let works = self.runs.iter().filter_map(|run| match run.get_state() {
             RunState::Running => Some(expected_ms.max(run.times.get_build_ms(now) * run.speed)),
             _ => run.get_measured_work(),
         });
@@ -149,7 +150,7 @@ impl Job {
         let record_timeout_ms = GRACE_MS + (OVERDUE_FACTOR * estimates.get_overhead_ms()) as Millis;
         for index in 0..self.runs.len() {
             let mut run = self.runs[index];
-            let previous = (run.state, run.is_overdue, run.exceeded_limit);
+            let previous = (run.get_state(), run.is_overdue, run.exceeded_limit);
             if run.is_started() {
                 let limit_ms = OVERDUE_FACTOR * work_ms / run.speed.min(1.0) + GRACE_MS as f32;
                 let limit_ms = min_limit_ms.max(limit_ms as Millis);
@@ -161,7 +162,7 @@ impl Job {
                 let get_deadline = |time: Millis, limit_ms| {
                     time.saturating_add(double_duration(limit_ms, doubling_count))
                 };
-                let overdue_at = match run.state {
+                let overdue_at = match run.get_state() {
                     // Its machine may be unable to reach the log.
                     RunState::Completed(time) => get_deadline(time, GRACE_MS + record_timeout_ms),
                     _ => get_deadline(origin, limit_ms),
@@ -196,17 +197,18 @@ impl Job {
                     self.last_error = Some("a run was overdue".into());
                 }
             }
-            if matches!(run.state, RunState::Unlisted(time) if is_due(time + record_timeout_ms)) {
+            if matches!(run.get_state(), RunState::Unlisted(time) if is_due(time + record_timeout_ms))
+            {
                 run.reset(fleet);
                 run.failure_count += 1;
                 self.last_error = Some("a builder dropped its run".into());
             }
-            if matches!(run.state, RunState::Backoff(until) if is_due(until)) {
+            if matches!(run.get_state(), RunState::Backoff(until) if is_due(until)) {
                 run.reset(fleet);
             }
             run.exceeded_limit
                 .take_if(|(_, time)| is_due(*time + RETRY_INTERVAL_MS));
-            if (run.state, run.is_overdue, run.exceeded_limit) != previous {
+            if (run.get_state(), run.is_overdue, run.exceeded_limit) != previous {
                 (self.runs[index], self.reselect_at) = (run, 0);
             }
         }

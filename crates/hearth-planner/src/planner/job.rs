@@ -11,7 +11,8 @@ use super::fleet::{Fleet, PlatformIndex};
 use super::graph::ReleaseIndex;
 use super::hedging::Hedging;
 use super::reservation::Reservation;
-pub(super) use super::run::{Run, RunState};
+use super::run::Run;
+use super::speculation::Speculation;
 use super::task::Needs;
 use crate::Millis;
 use crate::protocol::{JobId, Requirements};
@@ -39,8 +40,8 @@ pub(super) struct Job {
     pub releases: Vec<ReleaseIndex>,
     /// The first of them, or else the last that did.
     pub release: Option<ReleaseIndex>,
-    /// Whether a release or the restoration of an output needs it.
-    pub is_needed: bool,
+    /// Its priority among the rebuilds of lost outputs, if it is one.
+    pub rebuild_index: Option<usize>,
     pub recipe: Arc<Recipe>,
     pub platform: PlatformIndex,
     pub prior: Prior,
@@ -79,8 +80,7 @@ pub(super) struct Job {
     pub has_new_vote: bool,
     /// Whether an earlier planner may have assigned runs.
     pub is_inherited: bool,
-    /// Whether this planner has declared the action's speculative outputs.
-    pub is_declared: bool,
+    pub speculation: Speculation,
     pub is_dirty: bool,
     /// When the quorum is selected again. An event that can change it sets this to 0.
     pub reselect_at: Millis,
@@ -97,7 +97,7 @@ impl Job {
             derivation,
             releases: Vec::new(),
             release: None,
-            is_needed: false,
+            rebuild_index: None,
             recipe,
             platform: 0,
             prior: Prior::default(),
@@ -123,12 +123,16 @@ impl Job {
             is_short_of_operators: false,
             has_new_vote: false,
             is_inherited: false,
-            is_declared: false,
+            speculation: Speculation::Useless,
             is_dirty: false,
             reselect_at: 0,
             review_at: Millis::MAX,
             last_error: None,
         }
+    }
+
+    pub(super) fn is_needed(&self) -> bool {
+        self.rebuild_index.is_some() || !self.releases.is_empty()
     }
 
     pub(super) fn count_runs(&self, predicate: impl Fn(&Run) -> bool) -> usize {

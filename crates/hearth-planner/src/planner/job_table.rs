@@ -7,7 +7,8 @@ use foldhash::HashMap;
 use hearth_core::ActionId;
 
 use super::LEVELS;
-use super::job::Job;
+use super::graph::Vertex;
+use super::job::{Job, Stage};
 use crate::Millis;
 use crate::protocol::JobId;
 
@@ -22,6 +23,20 @@ pub(super) struct JobTable {
 impl JobTable {
     pub(super) fn get_job(&self, id: &JobId) -> Option<&Job> {
         self.jobs.get(id).map(Box::as_ref)
+    }
+
+    /// Unlike [`Self::edit_job`], it plans nothing.
+    pub(super) fn get_job_mut(&mut self, id: &JobId) -> Option<&mut Job> {
+        self.jobs.get_mut(id).map(Box::as_mut)
+    }
+
+    /// Returns the job that decides the vertex's action now.
+    pub(super) fn find_job(&self, vertex: &Vertex) -> Option<&Job> {
+        let action = vertex.action?;
+        let mut jobs = LEVELS
+            .into_iter()
+            .filter_map(|level| self.get_job(&JobId { action, level }));
+        jobs.find(|job| job.stage != Stage::Decided)
     }
 
     /// The order is arbitrary, so it must not reach an effect.

@@ -3,39 +3,47 @@
 use hearth_core::{Level, OperatorId, OutputName};
 use hearth_state::{Action, ActionStatus, RecordSummary};
 
-use super::Planner;
 use super::constants::{MIN_PLAUSIBLE_SHARE, URGENCY_FACTOR};
-use super::estimates::Agreement;
-use super::job::{Job, Run, RunState};
+use super::estimates::{Agreement, Estimates};
+use super::fleet::Fleet;
+use super::graph::Graph;
+use super::job::Job;
+use super::run::{Run, RunState};
 use super::tally::{has_local_output, list_votes};
 use crate::Millis;
 
-impl Planner {
+impl Job {
     /// Ends the runs whose votes are logged, and asks for a selection unless all went as planned.
-    pub(super) fn record_votes(&mut self, now: Millis, job: &mut Job, action: &Action) {
-        let min_work_ms = (self.estimates.get_known_work(job.prior)).map_or(0.0, |work_ms| {
-            MIN_PLAUSIBLE_SHARE * (work_ms - self.estimates.get_overhead_ms())
+    pub(super) fn record_votes(
+        &mut self,
+        now: Millis,
+        action: &Action,
+        estimates: &mut Estimates,
+        fleet: &mut Fleet,
+    ) {
+        let min_work_ms = (estimates.get_known_work(self.prior)).map_or(0.0, |work_ms| {
+            MIN_PLAUSIBLE_SHARE * (work_ms - estimates.get_overhead_ms())
         });
         let (mut planned_outcome, mut is_as_planned) = (None, true);
         let (mut answer_count, mut unassigned_count) = (0, 0);
-        for vote in list_votes(action, job.id.level) {
+        for vote in list_votes(action, self.id.level) {
             let is_credible = action.get_outcome(vote).get_outputs().is_some()
-                && !self.estimates.is_suspected(vote.operator);
-            if let Some(run) = job
+                && !estimates.is_suspected(vote.operator);
+            if let Some(run) = self
                 .runs
                 .iter_mut()
                 .find(|run| run.operator == vote.operator)
             {
-                if run.state != RunState::Recorded {
+                if run.get_state() != RunState::Recorded {
                     if let RunState::Completed(completed_at) | RunState::Unlisted(completed_at) =
-                        run.state
+                        run.get_state()
                     {
-                        self.estimates.add_record_latency(now - completed_at);
+                        estimates.add_record_latency(now - completed_at);
                     }
                     let duration_ms = run.build_ms.unwrap_or(now - run.times.leased_at) as f32;
                     let is_plausible = run.is_started() && duration_ms * run.speed >= min_work_ms;
                     run.is_credible = is_credible && is_plausible;
-                    run.record(&mut self.fleet);
+                    run.record(fleet);
                     is_as_planned &= run.is_credible;
                 }
                 is_as_planned &=
@@ -46,26 +54,33 @@ impl Planner {
             }
         }
         // Nobody timed an unassigned vote, unless an earlier planner did.
-        answer_count += match job.is_inherited {
+        answer_count += match self.is_inherited {
             true => unassigned_count,
             false => unassigned_count.min((min_work_ms <= 0.0).into()),
         };
-        let previous_count = std::mem::replace(&mut job.hedging.answer_count, answer_count);
+        let previous_count = std::mem::replace(&mut self.hedging.answer_count, answer_count);
         if answer_count > previous_count {
-            (job.hedging.host_error_count, job.hedging.is_failing) = (0, false);
+            (self.hedging.host_error_count, self.hedging.is_failing) = (0, false);
         }
         // The first answer shows how long the build takes.
         if previous_count == 0 && answer_count > 0 {
-            (job.hedging.hedged_run_count, is_as_planned) = (0, false);
-            job.runs.iter_mut().for_each(|run| run.is_demoted = false);
+            (self.hedging.hedged_run_count, is_as_planned) = (0, false);
+            self.runs.iter_mut().for_each(|run| run.is_demoted = false);
         }
-        if !is_as_planned || !job.runs.iter().any(Run::is_pending) {
-            job.reselect_at = 0;
+        if !is_as_planned || !self.runs.iter().any(Run::is_pending) {
+            self.reselect_at = 0;
         }
     }
 
-    pub(super) fn learn_from_job(&mut self, now: Millis, job: &Job, action: &Action) {
-        let is_accepted = (action.status, job.id.level) == (ActionStatus::Bound, Level::Base)
+    pub(super) fn add_samples(
+        &self,
+        now: Millis,
+        action: &Action,
+        estimates: &mut Estimates,
+        fleet: &mut Fleet,
+        graph: &mut Graph,
+    ) {
+        let is_accepted = (action.status, self.id.level) == (ActionStatus::Bound, Level::Base)
             && !has_local_output(action);
         let is_voucher = |vote: &RecordSummary| {
             action
@@ -73,7 +88,7 @@ impl Planner {
                 .get_outputs()
                 .is_some_and(|outputs| outputs.matches(&action.bound_outputs))
         };
-        let votes = list_votes(action, job.id.level);
+        let votes = list_votes(action, self.id.level);
         let dissenters: Vec<_> = votes
             .clone()
             .filter(|vote| !is_voucher(vote))
@@ -81,11 +96,11 @@ impl Planner {
             .collect();
         // Unassigned votes are left out, or colluders could make any action look nondeterministic.
         let is_honest = |operator: &&OperatorId| {
-            self.estimates.is_trusted(**operator)
-                && job.find_run(**operator).is_some_and(|run| run.is_credible)
+            estimates.is_trusted(**operator)
+                && self.find_run(**operator).is_some_and(|run| run.is_credible)
         };
         let dissent_count = dissenters.iter().filter(is_honest).count()
-            + usize::from(job.prior.agreement != Agreement::Unanimous);
+            + usize::from(self.prior.agreement != Agreement::Unanimous);
         let agreement = match (
             action.status,
             action.bound_outputs.get(OutputName::get_default()),
@@ -94,29 +109,28 @@ impl Planner {
             _ if is_accepted => Agreement::Unanimous,
             (ActionStatus::Bound, Some(content)) if content.is_local() => Agreement::Unreproducible,
             (ActionStatus::Bound, _) => Agreement::Escalated,
-            _ => job.prior.agreement,
+            _ => self.prior.agreement,
         };
         if is_accepted {
             let is_excused = |operator| {
                 agreement == Agreement::Contested
-                    && job.find_run(operator).is_some_and(|run| run.is_credible)
+                    && self.find_run(operator).is_some_and(|run| run.is_credible)
             };
             let is_action_at_fault =
-                2 * job.count_runs(|run| run.failure_count > 0) > job.runs.len();
-            for run in &job.runs {
+                2 * self.count_runs(|run| run.failure_count > 0) > self.runs.len();
+            for run in &self.runs {
                 let has_lapsed = !is_action_at_fault
-                    && (run.failure_count > 0 || self.is_straggling(now, job, run));
+                    && (run.failure_count > 0 || self.is_straggling(now, run, estimates));
                 let has_dissented = dissenters.contains(&run.operator) && !is_excused(run.operator);
-                if run.state == RunState::Recorded || has_lapsed {
-                    self.estimates
-                        .add_delivery(run.operator, has_lapsed || has_dissented);
+                if run.get_state() == RunState::Recorded || has_lapsed {
+                    estimates.add_delivery(run.operator, has_lapsed || has_dissented);
                 }
             }
             for vote in votes.filter(|vote| is_voucher(vote) || !is_excused(vote.operator)) {
-                self.estimates.add_vote(vote.operator, is_voucher(vote));
+                estimates.add_vote(vote.operator, is_voucher(vote));
             }
         }
-        let runs = job
+        let runs = self
             .runs
             .iter()
             .filter(|run| run.is_credible && !dissenters.contains(&run.operator));
@@ -124,34 +138,33 @@ impl Planner {
             .filter_map(|run| run.get_machine().zip(run.build_ms))
             .collect();
         // The serial level has one CPU, so its durations say nothing about the base level.
-        let work_ms = (job.id.level == Level::Base)
-            .then(|| self.estimates.add_durations(&durations))
+        let work_ms = (self.id.level == Level::Base)
+            .then(|| estimates.add_durations(&durations))
             .flatten();
-        if let Some(release) = job
+        if let Some(release) = self
             .release
-            .and_then(|index| self.graph.releases.get_mut(&index))
+            .and_then(|index| graph.releases.get_mut(&index))
             && let Some(sample) =
-                work_ms.and_then(|work_ms| self.estimates.compute_slowdown(job.prior, work_ms))
+                work_ms.and_then(|work_ms| estimates.compute_slowdown(self.prior, work_ms))
         {
             release.slowdown.add_sample(sample);
         }
-        self.estimates.add_history(
-            &job.recipe.name,
-            &job.recipe.compute_id(),
+        estimates.add_history(
+            &self.recipe.name,
+            &self.recipe.compute_id(),
             work_ms,
             agreement,
         );
         for (machine, _) in durations {
-            self.fleet
-                .set_speed(machine, self.estimates.get_speed(machine));
+            fleet.set_speed(machine, estimates.get_speed(machine));
         }
     }
 
-    fn is_straggling(&self, now: Millis, job: &Job, run: &Run) -> bool {
-        let expected_ms = job.work_ms / run.speed;
+    fn is_straggling(&self, now: Millis, run: &Run, estimates: &Estimates) -> bool {
+        let expected_ms = self.work_ms / run.speed;
         let build_ms = run.times.get_build_ms(now);
-        let is_slow = run.state == RunState::Running
-            && build_ms > URGENCY_FACTOR * (expected_ms + self.estimates.get_overhead_ms());
+        let is_slow = run.is_running()
+            && build_ms > URGENCY_FACTOR * (expected_ms + estimates.get_overhead_ms());
         is_slow || (run.is_started() && run.is_overdue)
     }
 }

@@ -1,8 +1,9 @@
 //! The planner: asks the log for the draws of open derivations, and decides which operators run each
 //! action. It is built from a [`State`] alone, and learns of runs in progress from the dispatchers.
 //!
-//! Its five mechanisms are [`admission`], [`priority`], [`selection`] with [`cost`], [`hedging`] and
-//! [`speculation`]. [`plan`] applies them to one job.
+//! [`plan`] applies the mechanisms to one job: [`admission`] with [`preemption`] and [`reservation`],
+//! [`priority`], [`selection`] with [`cost`], [`hedging`], [`speculation`] and [`restoration`]. Each has
+//! its own state, and none sees the [`Planner`]. [`reports`] drives the state machine of each [`run`].
 
 mod admission;
 mod constants;
@@ -35,19 +36,21 @@ mod tickets;
 use std::collections::BTreeSet;
 
 use hearth_core::{BlobId, BlobRef, DerivationId, Level, Schedule};
-use hearth_state::{Event, Registry, State, Store, StoreError};
+use hearth_state::{ActionStatus, Event, Registry, State, Store, StoreError};
 
 use self::admission::Admission;
 use self::constants::{
     GRACE_MS, MAX_BACKOFF_MS, MAX_BATCH_LENGTH, MAX_BATCH_NODE_COUNT, MAX_CACHED_INPUT_COUNT,
-    REVIEW_INTERVAL_MS, VERTICES_PER_FORECAST_MS,
+    REVIEW_INTERVAL_MS,
 };
+use self::cost::Selector;
 pub use self::estimates::Estimates;
 use self::fleet::Fleet;
 use self::graph::Graph;
 use self::job::{Job, Stage};
 use self::job_table::JobTable;
-use self::reports::Reports;
+use self::priority::{Forecaster, Priority};
+use self::reports::{Reconciler, Reports};
 use self::reservation::Reservations;
 use self::restoration::Restoration;
 pub use self::status::{PlannerCounts, WaitKind, WaitReason};
@@ -55,7 +58,7 @@ pub use self::storage::Replication;
 use self::storage::{Storage, Waiter};
 use self::subscriptions::Subscriptions;
 use self::task::TaskFactory;
-use crate::protocol::{JobId, NodeIndex, Order};
+use crate::protocol::{JobId, NodeIndex, Order, Report};
 use crate::{Limits, Millis};
 
 type Result<T = ()> = std::result::Result<T, StoreError>;
@@ -87,6 +90,7 @@ pub struct Planner {
     /// The vertices that may have a new action.
     dirty_derivations: BTreeSet<DerivationId>,
     jobs: JobTable,
+    forecaster: Forecaster,
     admission: Admission,
     reservations: Reservations,
     restoration: Restoration,
@@ -98,7 +102,6 @@ pub struct Planner {
     tasks: TaskFactory,
     schedule: Schedule,
 
-    next_forecast_at: Millis,
     next_review_at: Millis,
     next_synchronization_at: Millis,
     next_sweep_at: Millis,
@@ -137,6 +140,13 @@ impl Planner {
     /// Returns what the planner has learned, for its successor.
     pub fn get_estimates(&self) -> &Estimates {
         &self.estimates
+    }
+
+    fn get_selector(&self) -> Selector<'_> {
+        Selector {
+            fleet: &self.fleet,
+            estimates: &self.estimates,
+        }
     }
 
     fn update_thresholds(&mut self, registry: &Registry) {
@@ -209,6 +219,55 @@ impl Planner {
         Ok(())
     }
 
+    /// Starts a session with the dispatcher of `node`. What an earlier session queued there stays.
+    pub fn attach_node(&mut self, now: Millis, node: NodeIndex) {
+        self.fleet.nodes.insert(node);
+        self.next_synchronization_at = now;
+    }
+
+    /// Ends the session with the dispatcher of `node`. Its machines keep their runs and their queues
+    /// for as long as they need to find another node.
+    pub fn detach_node(&mut self, now: Millis, node: NodeIndex) {
+        self.fleet.nodes.remove(&node);
+        self.fleet.orders.retain(|(other, _)| *other != node);
+        self.next_synchronization_at = now;
+    }
+
+    pub fn handle_report(
+        &mut self,
+        now: Millis,
+        state: &State<impl Store>,
+        node: NodeIndex,
+        report: Report,
+    ) -> Result {
+        // An earlier planner may have started the serial level.
+        if let Report::Machine(_, machine) = &report {
+            for id in machine.runs.iter().map(|run| run.job) {
+                if id.level == Level::Serial
+                    && self.jobs.get_job(&id).is_none()
+                    && (state.get_action(&id.action)?)
+                        .is_some_and(|action| action.status == ActionStatus::Building(id.level))
+                {
+                    self.open_job(state, id)?;
+                }
+            }
+        }
+        self.get_reconciler()
+            .apply_report(now, state.get_registry(), node, report);
+        Ok(())
+    }
+
+    fn get_reconciler(&mut self) -> Reconciler<'_> {
+        Reconciler {
+            reports: &mut self.reports,
+            jobs: &mut self.jobs,
+            fleet: &mut self.fleet,
+            estimates: &mut self.estimates,
+            storage: &mut self.storage,
+            restoration: &mut self.restoration,
+        }
+    }
+
     /// Reports the result of one of [`Effects::blob_queries`].
     pub fn confirm_blob(&mut self, blob: BlobRef, replication: Replication) {
         for waiter in self.storage.confirm_blob(blob, replication) {
@@ -241,6 +300,7 @@ impl Planner {
             added_count += usize::from(self.restoration.get_index(&id).is_some());
             self.open_job(state, id)?;
         }
+        self.restoration.assign_indexes(&mut self.jobs);
         let mut restoration = std::mem::take(&mut self.restoration);
         restoration.update_lost_outputs(&self.storage, |id| self.describe_producer(id));
         self.restoration = restoration;
@@ -253,13 +313,13 @@ impl Planner {
             && now >= self.fleet.last_arrival_at + REVIEW_INTERVAL_MS;
         let is_over = |deadline: &mut Millis| now >= *deadline || is_fleet_known;
         if self.warm_up_deadline.take_if(is_over).is_some() {
-            self.next_forecast_at = now;
+            self.forecaster.next_update_at = now;
         }
         self.jobs.expire_timers(now);
         if now >= self.next_review_at {
             self.next_review_at = now + REVIEW_INTERVAL_MS;
             for key in self.reports.list_silent_machines() {
-                self.remove_machine(now, key);
+                self.get_reconciler().remove_machine(now, key);
             }
             (self.reservations).grant_requests(now, &self.fleet, &mut self.jobs);
             self.storage.repeat_queries();
@@ -277,7 +337,15 @@ impl Planner {
             self.next_sweep_at = now + MAX_BACKOFF_MS;
             self.sweep_state();
         }
-        self.feed_subscribers(state)
+        for (id, operator) in self
+            .subscriptions
+            .list_requests(state, &self.fleet, &self.jobs)?
+        {
+            if let Some(job) = self.open_job(state, id)? {
+                job.extra_operators.push(operator);
+            }
+        }
+        Ok(())
     }
 
     /// Frees the memory of finished work, and repeats the requests for draws that the log skipped.
@@ -308,18 +376,21 @@ impl Planner {
             self.update_derivation(state, id)?;
             step_count += 1;
         }
-        // A new release has no priorities yet. It waits for them only if the graph is much larger.
-        if now >= self.next_forecast_at
-            || self.graph.added_count * VERTICES_PER_FORECAST_MS > self.graph.count_vertices()
-        {
-            let interval_ms = (self.graph.count_vertices() / VERTICES_PER_FORECAST_MS) as Millis;
-            self.next_forecast_at = now + REVIEW_INTERVAL_MS.max(interval_ms);
+        if self.forecaster.is_due(now, &self.graph) {
             self.fleet.update_totals();
-            self.update_forecast(now);
+            self.forecaster.update_forecast(
+                now,
+                &mut self.graph,
+                &self.jobs,
+                &self.fleet,
+                &self.estimates,
+            );
             self.admission.clear_jobs();
             for job in (self.jobs.list_jobs()).filter(|job| job.stage == Stage::Waiting) {
-                self.admission
-                    .push_job(job, &self.compute_priority(now, job));
+                self.admission.push_job(
+                    job,
+                    &Priority::compute(now, job, &self.graph, &self.fleet, &self.estimates),
+                );
             }
         }
         self.tasks.visited_node_count = 0;

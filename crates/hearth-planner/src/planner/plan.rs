@@ -8,11 +8,14 @@ use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
 use super::constants::{DRAW_WINDOW_FACTOR, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS};
 use super::estimates::Agreement;
-use super::job::{Job, Run, RunState, Stage};
+use super::job::{Job, Stage};
+use super::priority::Priority;
+use super::run::{Run, RunState};
 use super::selection::Quorum;
 use super::storage::{Replication, Waiter};
 use super::tally::{Tally, has_local_output, list_operators, list_votes};
 use super::task::{Needs, compute_requirements};
+use super::tickets::TicketIssuer;
 use super::{Planner, Result};
 use crate::Millis;
 use crate::protocol::JobId;
@@ -23,13 +26,14 @@ impl Planner {
             return Ok(());
         };
         let mut is_open = true;
+        job.rebuild_index = self.restoration.get_index(&id);
         self.reservations.expire_grant(now, &mut job);
         if (std::mem::take(&mut job.has_new_vote) || job.reselect_at <= now)
             && let Some(action) = state.get_action(&id.action)?
         {
             // An operator that rebuilds a lost output may have voted long ago.
-            if job.is_voting || self.restoration.get_index(&id).is_none() {
-                self.record_votes(now, &mut job, &action);
+            if job.is_voting || job.rebuild_index.is_none() {
+                job.record_votes(now, &action, &mut self.estimates, &mut self.fleet);
             }
             if job.reselect_at <= now {
                 job.reselect_at = Millis::MAX;
@@ -37,7 +41,8 @@ impl Planner {
                     is_open = self.select_runs(now, state, &mut job, &action, &draw)?;
                 }
             }
-            self.speculate(now, &mut job, &action);
+            let outputs = job.declare_outputs(now, &action, &self.estimates, &mut self.storage);
+            (self.schedule.speculative_outputs).extend(outputs.map(|outputs| (id.action, outputs)));
         }
         if !is_open {
             self.reservations.release_grant(now, &mut job);
@@ -54,6 +59,16 @@ impl Planner {
             self.jobs.insert_job(job, review_at);
         }
         Ok(())
+    }
+
+    fn get_ticket_issuer(&mut self) -> TicketIssuer<'_> {
+        TicketIssuer {
+            jobs: &mut self.jobs,
+            fleet: &mut self.fleet,
+            reservations: &mut self.reservations,
+            estimates: &self.estimates,
+            limits: &self.limits,
+        }
     }
 
     /// Returns the job's tally and the most runs that it may have, if it needs votes.
@@ -96,19 +111,19 @@ impl Planner {
         draw: &Draw,
     ) -> Result<bool> {
         (self.graph).assign_owners(job, &state.list_action_derivations(&job.id.action));
-        let is_rebuild = self.restoration.get_index(&job.id).is_some();
-        job.is_needed = is_rebuild || !job.releases.is_empty();
         if action.status == ActionStatus::Building(Level::Serial) || has_local_output(action) {
             job.extra_operators.append(&mut job.reference_operators);
         }
+        let owner = (self.graph.find_owner(job)).filter(|_| !self.is_speculation_disabled);
+        job.update_speculation(owner, &self.fleet.platforms[job.platform]);
         job.update_work(now, &self.estimates);
         let tally = self.count_votes(job, action, draw);
         if tally.is_none() {
             self.finish_level(now, state, job, action)?;
-            if !is_rebuild {
+            if job.rebuild_index.is_none() {
                 return self.plan_extra_runs(now, state, job, action);
             }
-            for run in (job.runs.iter_mut()).filter(|run| run.state == RunState::Recorded) {
+            for run in (job.runs.iter_mut()).filter(|run| run.get_state() == RunState::Recorded) {
                 run.reset(&mut self.fleet);
             }
         }
@@ -116,7 +131,7 @@ impl Planner {
             job.suspend_runs(now, &mut self.fleet);
         }
         job.is_voting = tally.is_some();
-        let priority = self.compute_priority(now, job);
+        let priority = Priority::compute(now, job, &self.graph, &self.fleet, &self.estimates);
         self.admission.assign_flow(job, &priority, &self.fleet);
         if !self.admission.request_admission(now, job, &priority) {
             if self.admission.is_starving(now, job, &priority) {
@@ -133,7 +148,9 @@ impl Planner {
         }
         job.missing_input_since = None;
         let (tally, max_run_count) = tally.unzip();
-        let mut quorum = self.choose_quorum(now, job, draw, tally.as_ref(), &priority);
+        let mut quorum =
+            self.get_selector()
+                .choose_quorum(now, job, draw, tally.as_ref(), &priority);
         if let Some(max_run_count) = max_run_count.filter(|count| *count < quorum.members.len()) {
             quorum
                 .members
@@ -148,7 +165,8 @@ impl Planner {
             job.reselect_at =
                 now + (quorum.finish_ms as Millis / 2).clamp(REVIEW_INTERVAL_MS, MAX_BACKOFF_MS);
         }
-        self.update_runs(now, job, &quorum, &priority);
+        self.get_ticket_issuer()
+            .update_runs(now, job, &quorum, &priority);
         if job.is_short_of_operators {
             self.relax_needs(job, self.fleet.list_operators());
         }
@@ -193,8 +211,8 @@ impl Planner {
     /// States only the smallest declared needs from now on, if the largest exclude one of `operators`.
     /// Returns whether that is a change.
     fn relax_needs(&self, job: &mut Job, mut operators: impl Iterator<Item = OperatorId>) -> bool {
-        let is_change =
-            job.needs == Needs::Largest && operators.any(|id| self.is_incapable(job, id));
+        let is_change = job.needs == Needs::Largest
+            && operators.any(|id| self.get_selector().is_incapable(job, id));
         if is_change {
             (job.needs, job.task, job.reselect_at) = (Needs::Smallest, None, 0);
         }
@@ -210,7 +228,13 @@ impl Planner {
         action: &Action,
     ) -> Result {
         if std::mem::take(&mut job.is_voting) {
-            self.learn_from_job(now, job, action);
+            job.add_samples(
+                now,
+                action,
+                &mut self.estimates,
+                &mut self.fleet,
+                &mut self.graph,
+            );
         }
         if action.status == ActionStatus::Building(Level::Serial) {
             self.open_job(state, JobId::new(job.id.action, Level::Serial))?;
@@ -236,7 +260,8 @@ impl Planner {
             let operator_count = draw.latest_rule.table().operator_count();
             let is_hopeless = job.stage == Stage::Starved
                 && self.fleet.has_majority(operator_count)
-                && list_operators(draw).any(|operator| self.is_incapable(job, operator));
+                && list_operators(draw)
+                    .any(|operator| self.get_selector().is_incapable(job, operator));
             job.abandon_at = is_hopeless.then(|| job.abandon_at.unwrap_or(now + MAX_BACKOFF_MS));
             if job.abandon_at.take_if(|time| *time <= now).is_some() {
                 self.schedule.abandoned_escalations.push(job.id.action);
@@ -265,13 +290,15 @@ impl Planner {
         let has_task = !operators.is_empty() && self.prepare_task(state, job, action)?;
         job.reselect_at = now + MAX_BACKOFF_MS;
         let has_new_needs = self.relax_needs(job, operators.iter().copied());
-        operators.retain(|&operator| has_new_needs || !self.is_incapable(job, operator));
+        operators
+            .retain(|&operator| has_new_needs || !self.get_selector().is_incapable(job, operator));
         job.extra_operators = operators;
         if has_task && !has_new_needs {
-            let priority = self.compute_priority(now, job);
+            let priority = Priority::compute(now, job, &self.graph, &self.fleet, &self.estimates);
             self.admission.assign_flow(job, &priority, &self.fleet);
             (job.admitted_at, job.is_within_share) = (now, false);
-            self.update_runs(now, job, &Quorum::default(), &priority);
+            self.get_ticket_issuer()
+                .update_runs(now, job, &Quorum::default(), &priority);
         }
         Ok(!job.extra_operators.is_empty())
     }

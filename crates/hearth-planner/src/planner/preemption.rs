@@ -107,12 +107,12 @@ impl Job {
 
     /// Whether a new attempt of `run` is protected without a reservation.
     pub(super) fn is_protected(&self, run: &Run) -> bool {
-        self.is_needed && !run.is_demoted && !self.is_demoted()
+        self.is_needed() && !run.is_demoted && !self.is_demoted()
     }
 
     /// Whether the job may hang and no release needs it. It then runs only in its reservations.
     pub(super) fn is_suspended(&self) -> bool {
-        !self.is_needed && self.is_stalled()
+        !self.is_needed() && self.is_stalled()
     }
 
     pub(super) fn suspend_runs(&mut self, now: Millis, fleet: &mut Fleet) {

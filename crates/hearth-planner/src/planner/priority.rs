@@ -7,13 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::admission::Flow;
-use super::constants::{GRACE_MS, LATENESS_COST, URGENCY_FACTOR};
-use super::estimates::Agreement;
-use super::graph::{OpenRelease, ReleaseIndex, Vertex};
+use super::constants::{
+    GRACE_MS, LATENESS_COST, REVIEW_INTERVAL_MS, URGENCY_FACTOR, VERTICES_PER_FORECAST_MS,
+};
+use super::estimates::{Agreement, Estimates};
+use super::fleet::Fleet;
+use super::graph::{Graph, OpenRelease, ReleaseIndex, Vertex};
 use super::job::{Job, Stage};
-use super::{LEVELS, Planner};
+use super::job_table::JobTable;
+use super::speculation::Speculation;
 use crate::Millis;
-use crate::protocol::{Class, JobId};
+use crate::protocol::Class;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct VertexForecast {
@@ -53,58 +57,74 @@ pub(super) struct Remainder {
     pub load_ms: f32,
 }
 
-impl Planner {
-    /// Returns the job that decides the vertex's action now.
-    pub(super) fn find_job(&self, vertex: &Vertex) -> Option<&Job> {
-        let action = vertex.action?;
-        (LEVELS.into_iter()).find_map(|level| {
-            self.jobs
-                .get_job(&JobId { action, level })
-                .filter(|job| job.stage != Stage::Decided)
-        })
-    }
-
-    pub(super) fn estimate_remainder(&self, now: Millis, vertex: &Vertex) -> Remainder {
-        let fleet = &self.fleet.platforms[vertex.platform];
+impl Remainder {
+    pub(super) fn estimate(
+        now: Millis,
+        vertex: &Vertex,
+        jobs: &JobTable,
+        fleet: &Fleet,
+        estimates: &Estimates,
+    ) -> Self {
+        let fleet = &fleet.platforms[vertex.platform];
         // Runs that disagree need a second round.
         let round_count = 1.0 + f32::from(vertex.prior.agreement != Agreement::Unanimous);
-        let mut work_ms = round_count * self.estimates.get_expected_work(vertex.prior);
-        if let Some(job) = self.find_job(vertex)
+        let mut work_ms = round_count * estimates.get_expected_work(vertex.prior);
+        if let Some(job) = jobs.find_job(vertex)
             && let (Stage::Admitted, Some(time)) = (job.stage, job.expected_finish_at)
         {
             work_ms = (time.saturating_sub(now) as f32 * fleet.quorum_speed).min(job.work_ms);
         }
         Remainder {
-            path_ms: work_ms / fleet.quorum_speed + self.estimates.get_overhead_ms(),
+            path_ms: work_ms / fleet.quorum_speed + estimates.get_overhead_ms(),
             load_ms: work_ms * fleet.threshold as f32 / fleet.total_speed.max(1.0),
         }
     }
+}
 
-    pub(super) fn update_forecast(&mut self, now: Millis) {
-        self.graph.compact();
-        self.graph.added_count = 0;
-        for vertex in self.graph.vertices.iter_mut().flatten() {
+/// Keeps the due times of the releases and the forecasts of the vertices current.
+#[derive(Debug, Default)]
+pub(super) struct Forecaster {
+    pub next_update_at: Millis,
+}
+
+impl Forecaster {
+    /// A new release has no priorities yet. It waits for them only if the graph is much larger.
+    pub(super) fn is_due(&self, now: Millis, graph: &Graph) -> bool {
+        now >= self.next_update_at
+            || graph.added_count * VERTICES_PER_FORECAST_MS > graph.count_vertices()
+    }
+
+    pub(super) fn update_forecast(
+        &mut self,
+        now: Millis,
+        graph: &mut Graph,
+        jobs: &JobTable,
+        fleet: &Fleet,
+        estimates: &Estimates,
+    ) {
+        let interval_ms = (graph.count_vertices() / VERTICES_PER_FORECAST_MS) as Millis;
+        self.next_update_at = now + REVIEW_INTERVAL_MS.max(interval_ms);
+        graph.compact();
+        graph.added_count = 0;
+        for vertex in graph.vertices.iter_mut().flatten() {
             if let Some(index) = vertex.releases.first() {
-                vertex
-                    .prior
-                    .apply_slowdown(self.graph.releases[index].slowdown);
+                vertex.prior.apply_slowdown(graph.releases[index].slowdown);
             }
         }
         let mut remainders = BTreeMap::<(ReleaseIndex, bool), Remainder>::new();
-        let mut forecasts = vec![VertexForecast::default(); self.graph.vertices.len()];
+        let mut forecasts = vec![VertexForecast::default(); graph.vertices.len()];
         // The time until each vertex's dependents can start.
         let mut output_times = vec![0.0f32; forecasts.len()];
-        for (index, vertex) in self.graph.vertices.iter().enumerate() {
+        for (index, vertex) in graph.vertices.iter().enumerate() {
             let Some(vertex) = vertex else { continue };
             let dependencies = vertex.dependencies.iter().map(|&each| each as usize);
             let is_deferred = (vertex.has_local_input
                 || vertex.prior.agreement == Agreement::Unreproducible
                 || dependencies.clone().any(|each| forecasts[each].is_deferred))
-                && !self
-                    .graph
+                && !graph
                     .list_releases(&vertex.releases)
                     .any(OpenRelease::is_small);
-            let own = self.estimate_remainder(now, vertex);
+            let own = Remainder::estimate(now, vertex, jobs, fleet, estimates);
             let input_times = dependencies.map(|each| output_times[each]);
             let finish_ms = input_times.fold(0.0, f32::max) + own.path_ms;
             output_times[index] = if vertex.has_output { 0.0 } else { finish_ms };
@@ -122,7 +142,7 @@ impl Planner {
             };
         }
         let open_releases = BTreeSet::from_iter(remainders.keys().map(|key| key.0));
-        (self.graph.releases).retain(|index, _| open_releases.contains(index));
+        (graph.releases).retain(|index, _| open_releases.contains(index));
         // With equal shares, each part finishes when every smaller one has. Deferred parts are last.
         let mut parts: Vec<_> = remainders.into_iter().collect();
         parts.sort_by(|left, right| {
@@ -133,7 +153,7 @@ impl Planner {
             for (position, ((index, is_deferred), part)) in parts.iter().enumerate() {
                 let load_ms = finished_load_ms + (parts.len() - position) as f32 * part.load_ms;
                 finished_load_ms += part.load_ms;
-                (self.graph.releases.entry(*index)).and_modify(|release| {
+                (graph.releases.entry(*index)).and_modify(|release| {
                     release.due_times[usize::from(*is_deferred)] =
                         now.saturating_add(load_ms.max(part.path_ms) as Millis)
                 });
@@ -141,18 +161,18 @@ impl Planner {
         }
         let get_start = |due_at: Millis, chain_ms: f32| due_at.saturating_sub(chain_ms as Millis);
         for index in (0..forecasts.len()).rev() {
-            let Some(vertex) = &self.graph.vertices[index] else {
+            let Some(vertex) = &graph.vertices[index] else {
                 continue;
             };
             let own = &mut forecasts[index];
-            let releases = self.graph.list_releases(&vertex.releases);
+            let releases = graph.list_releases(&vertex.releases);
             let due_times = releases.map(|release| release.due_times[usize::from(own.is_deferred)]);
             let own_due_at = due_times.min().unwrap_or(now);
             if own_due_at < get_start(own.due_at, own.chain_ms) {
                 (own.due_at, own.chain_ms) = (own_due_at, 0.0);
             }
             let (due_at, chain_ms) = (own.due_at, own.chain_ms + own.duration_ms);
-            let demand = own.demand / self.graph.list_vertices(&vertex.dependencies).count() as f32;
+            let demand = own.demand / graph.list_vertices(&vertex.dependencies).count() as f32;
             for &dependency in &vertex.dependencies {
                 let other = &mut forecasts[dependency as usize];
                 other.demand += demand;
@@ -161,30 +181,38 @@ impl Planner {
                 }
             }
         }
-        for (vertex, forecast) in self.graph.vertices.iter_mut().zip(forecasts) {
+        for (vertex, forecast) in graph.vertices.iter_mut().zip(forecasts) {
             if let Some(vertex) = vertex {
                 vertex.forecast = forecast;
             }
         }
     }
+}
 
-    pub(super) fn compute_priority(&self, now: Millis, job: &Job) -> Priority {
-        let fleet = &self.fleet.platforms[job.platform];
+impl Priority {
+    pub(super) fn compute(
+        now: Millis,
+        job: &Job,
+        graph: &Graph,
+        fleet: &Fleet,
+        estimates: &Estimates,
+    ) -> Self {
+        let fleet = &fleet.platforms[job.platform];
         let work_ms = if job.runs.is_empty() {
-            self.estimates.get_expected_work(job.prior)
+            estimates.get_expected_work(job.prior)
         } else {
             job.work_ms
         };
         let build_ms = work_ms / fleet.quorum_speed;
-        let releases = self.graph.list_releases(&job.releases);
-        let owner =
-            (self.graph.find_owner(job)).zip(releases.clone().min_by_key(|each| each.due_times));
+        let releases = graph.list_releases(&job.releases);
+        let owner = (graph.find_owner(job)).zip(releases.clone().min_by_key(|each| each.due_times));
         let Some((vertex, release)) = owner.filter(|_| job.stage != Stage::Decided) else {
             // Mirrors list the outputs that readers wait for first.
-            let repair_index = self.restoration.get_index(&job.id);
             return Priority {
-                flows: vec![repair_index.map_or(Flow::Background, |_| Flow::Repair)],
-                latest_start_at: repair_index.map_or(Millis::MAX, |index| index as Millis),
+                flows: vec![job.rebuild_index.map_or(Flow::Background, |_| Flow::Repair)],
+                latest_start_at: job
+                    .rebuild_index
+                    .map_or(Millis::MAX, |index| index as Millis),
                 due_ms: URGENCY_FACTOR * build_ms,
                 ..Priority::default()
             };
@@ -203,8 +231,8 @@ impl Planner {
         let output_due_ms =
             build_ms + fill * (available_ms - height_ms).max(0.0) * build_ms / height_ms;
         let has_dependents = !vertex.dependents.is_empty() && !vertex.has_output;
-        let is_overhead_bound = self.estimates.is_overhead_bound(work_ms);
-        let can_speculate = self.can_speculate(job) && !is_overhead_bound;
+        let is_overhead_bound = estimates.is_overhead_bound(work_ms);
+        let can_speculate = job.speculation != Speculation::Useless && !is_overhead_bound;
         let latest_start_at = forecast
             .due_at
             .max(now)
@@ -221,7 +249,7 @@ impl Planner {
             is_small: releases.clone().any(OpenRelease::is_small),
             is_urgent: latest_start_at <= now,
             latest_start_at,
-            demand_per_ms: forecast.demand / (work_ms + self.estimates.get_overhead_ms()),
+            demand_per_ms: forecast.demand / (work_ms + estimates.get_overhead_ms()),
             due_ms: if has_dependents && !can_speculate {
                 output_due_ms
             } else {

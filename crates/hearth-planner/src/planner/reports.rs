@@ -4,16 +4,18 @@
 use std::collections::BTreeMap;
 
 use hearth_api::scheduler::{POLL_WAIT_MS, RunResult};
-use hearth_core::{KeyIndex, Level, OperatorId};
-use hearth_state::{State, Store};
+use hearth_core::{KeyIndex, OperatorId};
+use hearth_state::Registry;
 
 use super::constants::{GRACE_MS, REVIEW_INTERVAL_MS};
+use super::estimates::Estimates;
 use super::fleet::Fleet;
 use super::hedging::compute_backoff_ms;
 use super::job_table::JobTable;
 use super::pool::Machine;
-use super::run::{Listing, Run, RunState};
-use super::{Planner, Result};
+use super::restoration::Restoration;
+use super::run::{Listing, Run};
+use super::storage::Storage;
 use crate::protocol::{JobId, ListedRun, MachineState, NodeIndex, Order, Report, Version};
 use crate::{Millis, TICK_INTERVAL_MS};
 
@@ -89,32 +91,28 @@ impl JobTable {
     }
 }
 
-impl Planner {
-    /// Starts a session with the dispatcher of `node`. What an earlier session queued there stays.
-    pub fn attach_node(&mut self, now: Millis, node: NodeIndex) {
-        self.fleet.nodes.insert(node);
-        self.next_synchronization_at = now;
-    }
+/// What a report can change.
+pub(super) struct Reconciler<'a> {
+    pub reports: &'a mut Reports,
+    pub jobs: &'a mut JobTable,
+    pub fleet: &'a mut Fleet,
+    pub estimates: &'a mut Estimates,
+    pub storage: &'a mut Storage,
+    pub restoration: &'a mut Restoration,
+}
 
-    /// Ends the session with the dispatcher of `node`. Its machines keep their runs and their queues
-    /// for as long as they need to find another node.
-    pub fn detach_node(&mut self, now: Millis, node: NodeIndex) {
-        self.fleet.nodes.remove(&node);
-        self.fleet.orders.retain(|(other, _)| *other != node);
-        self.next_synchronization_at = now;
-    }
-
-    pub fn handle_report(
+impl Reconciler<'_> {
+    pub(super) fn apply_report(
         &mut self,
         now: Millis,
-        state: &State<impl Store>,
+        registry: &Registry,
         node: NodeIndex,
         report: Report,
-    ) -> Result {
+    ) {
         let get_version = |key| self.reports.machines.get(&key).map(|last| last.version);
         match report {
             Report::Machine(key, machine) if get_version(key) < Some(machine.version) => {
-                self.reconcile_machine(now, state, (node, key), &machine)?;
+                self.reconcile_machine(now, registry, (node, key), &machine);
             }
             Report::Offline(key, version)
                 if get_version(key).is_some_and(|last| last <= version) =>
@@ -125,23 +123,20 @@ impl Planner {
                 operator,
                 last_ticket_id,
                 runs,
-            } => {
-                (self.jobs).reconcile_queue(&mut self.fleet, (node, operator), last_ticket_id, runs)
-            }
+            } => (self.jobs).reconcile_queue(self.fleet, (node, operator), last_ticket_id, runs),
             Report::Machine(..) | Report::Offline(..) => {}
         }
-        Ok(())
     }
 
     fn reconcile_machine(
         &mut self,
         now: Millis,
-        state: &State<impl Store>,
+        registry: &Registry,
         (node, key): (NodeIndex, KeyIndex),
         reported: &MachineState,
-    ) -> Result {
-        let Some(builder) = state.get_registry().get_keys().get(key.0 as usize) else {
-            return Ok(());
+    ) {
+        let Some(builder) = registry.get_keys().get(key.0 as usize) else {
+            return;
         };
         let (operator, known) = (builder.operator, self.fleet.get_machine(key));
         let speed = known.map_or_else(|| self.estimates.get_speed(key), |known| known.speed);
@@ -172,19 +167,10 @@ impl Planner {
                 .is_some_and(|run| !is_listed(run))
                 && let Some(run) = self.jobs.edit_started_run(id, key)
             {
-                run.unlist(now, &mut self.fleet);
+                run.unlist(now, self.fleet);
             }
         }
         for listed in &reported.runs {
-            // An earlier planner may have started the serial level.
-            if listed.job.level == Level::Serial
-                && self.jobs.get_job(&listed.job).is_none()
-                && state.get_action(&listed.job.action)?.is_some_and(|action| {
-                    action.status == hearth_state::ActionStatus::Building(Level::Serial)
-                })
-            {
-                self.open_job(state, listed.job)?;
-            }
             let listing = self.jobs.get_job(&listed.job).map(|job| {
                 (job.find_run(operator))
                     .map_or(Listing::Changed, |run| run.classify_listing(key, listed))
@@ -197,7 +183,6 @@ impl Planner {
                 Listing::Known | Listing::Obsolete => {}
             }
         }
-        Ok(())
     }
 
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) {
@@ -207,15 +192,15 @@ impl Planner {
         self.fleet.remove_machine(key);
         for id in self.reports.machines.remove(&key).unwrap_or_default().jobs {
             match self.jobs.edit_started_run(id, key) {
-                Some(run) if run.state == RunState::Running => {
-                    run.reset(&mut self.fleet);
+                Some(run) if run.is_running() => {
+                    run.reset(self.fleet);
                     if !is_outage {
                         self.estimates.add_exposure(now - run.times.leased_at, true);
                         run.failure_count += 1;
                     }
                     self.jobs.reselect_job(id);
                 }
-                Some(run) => run.unlist(now, &mut self.fleet),
+                Some(run) => run.unlist(now, self.fleet),
                 None => {}
             }
         }
@@ -230,20 +215,20 @@ impl Planner {
         let threshold = self.fleet.platforms[job.platform].threshold.max(1);
         let run = job.get_or_add_run(operator);
         let is_planned = run.is_active();
-        run.start(now, &mut self.fleet, (key, speed), listed);
+        run.start(now, self.fleet, (key, speed), listed);
         let error = match &listed.result {
             None => {
                 let run = *run;
-                job.update_occupant(&run, &mut self.fleet);
+                job.update_occupant(&run, self.fleet);
                 None
             }
             Some(RunResult::Completed(outcome)) => {
-                run.complete(now, &mut self.fleet, listed.build_ms.unwrap_or(0));
+                run.complete(now, self.fleet, listed.build_ms.unwrap_or(0));
                 self.estimates
                     .add_exposure(now - run.times.leased_at, false);
                 // The log appends nothing for a repeated record, as when a lost output is rebuilt.
                 if !job.is_voting {
-                    (self.restoration).count_outcome(now, job, operator, outcome, &mut self.fleet);
+                    (self.restoration).count_outcome(now, job, operator, outcome, self.fleet);
                     job.reselect_at = 0;
                 }
                 None
@@ -264,7 +249,7 @@ impl Planner {
             job.reselect_at = 0;
         }
         job.last_error = Some(error?);
-        job.get_or_add_run(operator).fail(now, &mut self.fleet);
+        job.get_or_add_run(operator).fail(now, self.fleet);
         if matches!(listed.result, Some(RunResult::HostError(_))) {
             job.count_host_error(threshold);
         }

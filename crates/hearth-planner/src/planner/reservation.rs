@@ -134,7 +134,7 @@ impl Reservations {
             } else {
                 used_ms = paid_ms.min(now - granted_at.max(run.times.leased_at));
             }
-            if !matches!(run.state, RunState::Completed(_) | RunState::Recorded) {
+            if !matches!(run.get_state(), RunState::Completed(_) | RunState::Recorded) {
                 job.reservation.finish_tag = None;
             }
             (run.is_reserved, run.class) = (false, Class::Idle);
@@ -165,7 +165,7 @@ impl Reservations {
         }
         let is_in_need = |run: &&Run| {
             let is_exposed = !job.is_protected(run) || run.class == Class::Idle;
-            match run.state {
+            match run.get_state() {
                 RunState::Unassigned => !job.is_protected(run),
                 RunState::Queued(entry) => is_exposed || now >= entry.queued_at + MAX_BACKOFF_MS,
                 RunState::Running => {

@@ -10,6 +10,7 @@ use super::constants::{
 use super::fleet::Fleet;
 use super::hedging::double_duration;
 use super::job::Job;
+use super::job_table::JobTable;
 use super::storage::{Storage, Waiter};
 use crate::Millis;
 use crate::protocol::JobId;
@@ -60,6 +61,15 @@ impl Restoration {
     /// Returns the job's priority among the rebuilds, if it is one.
     pub(super) fn get_index(&self, id: &JobId) -> Option<usize> {
         Some(self.rebuilds.get(id)?.index)
+    }
+
+    /// Passes the mirrors' order on to the jobs, which may wait for admission.
+    pub(super) fn assign_indexes(&self, jobs: &mut JobTable) {
+        for (id, rebuild) in &self.rebuilds {
+            if let Some(job) = jobs.get_job_mut(id) {
+                job.rebuild_index = Some(rebuild.index);
+            }
+        }
     }
 
     /// Counts a completed run of `job`. One with other outputs ends, so that another can start.

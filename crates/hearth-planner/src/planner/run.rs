@@ -40,7 +40,7 @@ pub(super) enum RunState {
 pub(super) struct Run {
     job: JobId,
     pub operator: OperatorId,
-    pub state: RunState,
+    state: RunState,
     pub class: Class,
     /// Whether speculation waits for its vote.
     pub is_lead: bool,
@@ -100,6 +100,10 @@ impl Run {
             failure_count: 0,
             exceeded_limit: None,
         }
+    }
+
+    pub(super) fn get_state(&self) -> RunState {
+        self.state
     }
 
     pub(super) fn is_queued(&self) -> bool {

@@ -7,7 +7,9 @@ use hearth_state::{State, Store};
 
 use super::Planner;
 use super::graph::Vertex;
-use super::job::{Job, Run, RunState, Stage};
+use super::job::{Job, Stage};
+use super::priority::Remainder;
+use super::run::{Run, RunState};
 use super::storage::Waiter;
 use crate::Millis;
 use crate::protocol::{JobId, Requirements};
@@ -182,7 +184,7 @@ impl Planner {
     }
 
     fn classify_vertex(&self, vertex: &Vertex) -> (WaitKind, Option<&Job>) {
-        match (self.find_job(vertex), vertex.action) {
+        match (self.jobs.find_job(vertex), vertex.action) {
             (Some(job), _) => (self.classify_job(job), Some(job)),
             (None, None) => (WaitKind::Dependencies, None),
             (None, action) if action == vertex.requested_action => (WaitKind::Draw, None),
@@ -195,8 +197,10 @@ impl Planner {
         let (has_quorum, run_count) = (!job.is_short_of_operators, job.count_runs(Run::is_active));
         let lacks_only_overdue_runs = job.has_run(|run| run.is_started() && run.is_overdue)
             && run_count + job.hedging.answer_count >= fleet.threshold as usize;
-        let is_incapable =
-            |id| self.fleet.get_pool(job.platform, id).is_some() && self.is_incapable(job, id);
+        let is_incapable = |id| {
+            self.fleet.get_pool(job.platform, id).is_some()
+                && self.get_selector().is_incapable(job, id)
+        };
         match job.stage {
             Stage::Drawing => WaitKind::Draw,
             Stage::MissingInput => WaitKind::MissingInput,
@@ -209,7 +213,9 @@ impl Planner {
             _ if has_quorum => WaitKind::Retrying,
             _ if lacks_only_overdue_runs => WaitKind::Overdue,
             _ if job.has_run(|run| run.exceeded_limit.is_some()) => WaitKind::OverLimit,
-            _ if job.has_run(|run| matches!(run.state, RunState::Backoff(_))) => WaitKind::Retrying,
+            _ if job.has_run(|run| matches!(run.get_state(), RunState::Backoff(_))) => {
+                WaitKind::Retrying
+            }
             _ if self.fleet.list_operators().any(is_incapable) => WaitKind::NoCapableMachine,
             _ => WaitKind::TooFewOperators,
         }
@@ -226,7 +232,7 @@ impl Planner {
             match self.classify_vertex(vertex) {
                 (WaitKind::Building, Some(job)) if job.has_known_duration(&self.estimates) => {
                     is_advancing |= job.has_run(|run| {
-                        let is_listed = !matches!(run.state, RunState::Unlisted(_));
+                        let is_listed = !matches!(run.get_state(), RunState::Unlisted(_));
                         run.is_started()
                             && is_listed
                             && !run.is_overdue
@@ -238,7 +244,7 @@ impl Planner {
                 (kind, _) if kind.is_unbuildable() => return None,
                 _ => {}
             }
-            let own = self.estimate_remainder(now, vertex);
+            let own = Remainder::estimate(now, vertex, &self.jobs, &self.fleet, &self.estimates);
             let input_times =
                 (vertex.dependencies.iter()).filter_map(|each| output_times.get(each));
             let finish_ms = input_times.copied().fold(0.0, f32::max) + own.path_ms;

@@ -8,8 +8,10 @@ use hearth_core::{ChannelName, DerivationId, OperatorId};
 use hearth_state::{State, Store};
 
 use super::constants::{MAX_BATCH_LENGTH, QUEUED_RUNS_PER_SLOT};
+use super::fleet::Fleet;
+use super::job_table::JobTable;
 use super::tally::list_votes;
-use super::{LEVELS, Planner, Result};
+use super::{LEVELS, Result};
 use crate::protocol::JobId;
 
 /// What one operator has yet to build of one channel's latest release.
@@ -53,24 +55,31 @@ impl Subscriptions {
         };
         self.0.values().filter(is_busy).count()
     }
-}
 
-impl Planner {
-    pub(super) fn feed_subscribers(&mut self, state: &State<impl Store>) -> Result {
-        let mut subscriptions = std::mem::take(&mut self.subscriptions);
-        subscriptions.0.retain(|key, _| self.fleet.is_online(key.0));
+    /// Returns the jobs that each subscriber should build next.
+    pub(super) fn list_requests(
+        &mut self,
+        state: &State<impl Store>,
+        fleet: &Fleet,
+        jobs: &JobTable,
+    ) -> Result<Vec<(JobId, OperatorId)>> {
+        self.0.retain(|key, _| fleet.is_online(key.0));
+        let mut requests = Vec::new();
         let mut has_loaded_release = false;
         for (&operator, subscription) in state.get_registry().get_subscriptions() {
             for name in &subscription.channels {
                 match (
-                    subscriptions.0.entry((operator, name.clone())),
+                    self.0.entry((operator, name.clone())),
                     state.get_channels().get(name),
                 ) {
                     (Entry::Occupied(entry), _) => {
-                        self.feed_subscriber(state, operator, entry.into_mut())?
+                        let ids = entry
+                            .into_mut()
+                            .request_jobs(state, operator, fleet, jobs)?;
+                        requests.extend(ids.iter().map(|id| (*id, operator)));
                     }
                     (Entry::Vacant(entry), Some(channel))
-                        if self.fleet.is_online(operator) && !has_loaded_release =>
+                        if fleet.is_online(operator) && !has_loaded_release =>
                     {
                         let graph = state.load_graph(&channel.release.body)?;
                         let derivations = graph
@@ -87,28 +96,31 @@ impl Planner {
                 }
             }
         }
-        self.subscriptions = subscriptions;
-        Ok(())
+        Ok(requests)
     }
+}
 
-    fn feed_subscriber(
+impl Subscription {
+    /// Returns the jobs that it adds to `requested_jobs`.
+    fn request_jobs(
         &mut self,
         state: &State<impl Store>,
         operator: OperatorId,
-        subscription: &mut Subscription,
-    ) -> Result {
+        fleet: &Fleet,
+        jobs: &JobTable,
+    ) -> Result<&[JobId]> {
         let Subscription {
             derivations,
             cursor,
             requested_jobs,
-        } = subscription;
+        } = self;
         requested_jobs.retain(|id| {
-            self.jobs
-                .get_job(id)
+            jobs.get_job(id)
                 .is_some_and(|job| job.extra_operators.contains(&operator))
         });
-        let pools = (0..self.fleet.platforms.len())
-            .filter_map(|platform| self.fleet.get_pool(platform, operator));
+        let previous_count = requested_jobs.len();
+        let pools =
+            (0..fleet.platforms.len()).filter_map(|platform| fleet.get_pool(platform, operator));
         let max_job_count =
             (1.0 + QUEUED_RUNS_PER_SLOT) * pools.map(|pool| pool.slot_count as f32).sum::<f32>();
         let start = cursor.take().unwrap_or(DerivationId([0; 32]));
@@ -131,15 +143,11 @@ impl Planner {
             derivations.remove(&id);
             for (row, level) in state.get_action(&action)?.iter().cycle().zip(LEVELS) {
                 let mut votes = list_votes(row, level).peekable();
-                if votes.peek().is_some()
-                    && votes.all(|vote| vote.operator != operator)
-                    && let Some(job) = self.open_job(state, JobId { action, level })?
-                {
-                    job.extra_operators.push(operator);
-                    requested_jobs.push(job.id);
+                if votes.peek().is_some() && votes.all(|vote| vote.operator != operator) {
+                    requested_jobs.push(JobId { action, level });
                 }
             }
         }
-        Ok(())
+        Ok(&requested_jobs[previous_count..])
     }
 }

@@ -2,14 +2,18 @@
 
 use hearth_core::OperatorId;
 
-use super::Planner;
 use super::constants::GRACE_MS;
-use super::fleet::QueueEntry;
-use super::job::{Job, Run, RunState, Stage};
+use super::cost::Selector;
+use super::estimates::Estimates;
+use super::fleet::{Fleet, QueueEntry};
+use super::job::{Job, Stage};
+use super::job_table::JobTable;
 use super::priority::Priority;
+use super::reservation::Reservations;
+use super::run::{Run, RunState};
 use super::selection::Quorum;
-use crate::Millis;
 use crate::protocol::{Class, NodeIndex, Order, Ticket};
+use crate::{Limits, Millis};
 
 impl Job {
     /// A run in progress follows its job between flows. Demotion applies only to new runs.
@@ -27,7 +31,23 @@ impl Job {
     }
 }
 
-impl Planner {
+pub(super) struct TicketIssuer<'a> {
+    /// The other jobs, whose runs may be preempted.
+    pub jobs: &'a mut JobTable,
+    pub fleet: &'a mut Fleet,
+    pub reservations: &'a mut Reservations,
+    pub estimates: &'a Estimates,
+    pub limits: &'a Limits,
+}
+
+impl TicketIssuer<'_> {
+    fn get_selector(&self) -> Selector<'_> {
+        Selector {
+            fleet: self.fleet,
+            estimates: self.estimates,
+        }
+    }
+
     /// Stops the runs that are no longer needed, and queues the new ones.
     pub(super) fn update_runs(
         &mut self,
@@ -43,23 +63,23 @@ impl Planner {
         }
         self.reservations.assign_grant(now, job, &operators);
         // A run that moves to another operator does not start to wait anew.
-        let queue_times = job.runs.iter().filter_map(|run| match run.state {
+        let queue_times = job.runs.iter().filter_map(|run| match run.get_state() {
             RunState::Queued(entry) if !operators.contains(&run.operator) => Some(entry.queued_at),
             _ => None,
         });
         let queued_at = queue_times.min().unwrap_or(now);
         let is_decided = job.stage == Stage::Decided;
-        job.stop_runs(&mut self.fleet, |run| {
+        job.stop_runs(self.fleet, |run| {
             (run.is_queued() || is_decided) && !operators.contains(&run.operator)
         });
         for index in 0..job.runs.len() {
             if job.runs[index].is_running() {
                 job.runs[index].class = job.classify_run(&job.runs[index], priority);
-                job.update_occupant(&job.runs[index], &mut self.fleet);
+                job.update_occupant(&job.runs[index], self.fleet);
             }
         }
         if priority.output_due_ms.is_some() {
-            self.choose_leads(job, quorum);
+            job.choose_leads(quorum, self.estimates);
         }
         let tickets = operators.into_iter();
         let mut tickets = Vec::from_iter(
@@ -86,7 +106,7 @@ impl Planner {
     ) -> Option<(NodeIndex, Ticket)> {
         let run = *job.find_run(operator)?;
         let is_paused = now < job.hedging.paused_until || job.is_suspended();
-        let previous = match run.state {
+        let previous = match run.get_state() {
             RunState::Queued(entry) => Some(entry),
             RunState::Unassigned
                 if now >= job.hedging.retry_at && (run.is_reserved || !is_paused) =>
@@ -100,7 +120,7 @@ impl Planner {
             Class::Bulk if lead_due_ms.is_some() && job.can_overtake => Class::Urgent,
             class => class,
         };
-        let requirements = self.get_requirements(job, operator)?;
+        let requirements = self.get_selector().get_requirements(job, operator)?;
         let pool = self.fleet.get_pool(job.platform, operator)?;
         let (node, queued_at) = (
             pool.node?,
@@ -124,12 +144,14 @@ impl Planner {
         if victim.is_none() && previous.is_some_and(is_current) {
             return None;
         }
-        let timing = self.estimate_run(now, job, operator, class)?;
+        let timing = self
+            .get_selector()
+            .estimate_run(now, job, operator, class)?;
         if let Some(other) = victim
             .or(timing.victim)
             .and_then(|id| self.jobs.reselect_job(id))
         {
-            other.preempt_run(now, operator, &mut self.fleet);
+            other.preempt_run(now, operator, self.fleet);
         }
         self.fleet.last_ticket_id += 1;
         let ticket = Ticket {
@@ -160,7 +182,7 @@ impl Planner {
         let protected_ms = job.interval_ms * Millis::from(job.is_protected(&run));
         let run = job.get_or_add_run(operator);
         run.protected_ms = run.protected_ms.max(protected_ms);
-        run.enqueue(&mut self.fleet, entry);
+        run.enqueue(self.fleet, entry);
         Some((node, ticket))
     }
 }
