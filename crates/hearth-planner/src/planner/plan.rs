@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hearth_core::{Content, Level, OperatorId};
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
-use super::constants::{DRAW_WINDOW_FACTOR, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS};
+use super::constants::{DRAW_WINDOW_FACTOR, GRACE_MS, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS};
 use super::estimates::Agreement;
 use super::job::{Job, Stage};
 use super::priority::Priority;
@@ -142,7 +142,10 @@ impl Planner {
         if !self.prepare_task(state, job, action)? {
             job.stage = Stage::MissingInput;
             job.stop_runs(&mut self.fleet, Run::is_queued);
-            self.reservations.assign_grant(now, job, &[]);
+            // The mirrors are asked again from time to time, which must not cancel a request.
+            if now >= *job.missing_input_since.get_or_insert(now) + GRACE_MS {
+                self.reservations.assign_grant(now, job, &[]);
+            }
             self.abandon_unneeded_job(now, state, job)?;
             return Ok(true);
         }
@@ -187,7 +190,7 @@ impl Planner {
         state: &State<impl Store>,
         job: &mut Job,
     ) -> Result {
-        let missing_since = *job.missing_input_since.get_or_insert(now);
+        let missing_since = job.missing_input_since.unwrap_or(now);
         job.reselect_at = now + MAX_BACKOFF_MS;
         if !job.releases.is_empty() || !job.is_voting || now < missing_since + MAX_BACKOFF_MS {
             return Ok(());

@@ -35,6 +35,12 @@ pub(super) struct Reports {
 }
 
 impl Reports {
+    /// Returns whether the departure is part of an outage. Machines that leave together share a cause,
+    /// which says nothing about each of them.
+    fn count_departure(&mut self, now: Millis) -> bool {
+        now <= std::mem::replace(&mut self.last_departure_at, now) + TICK_INTERVAL_MS
+    }
+
     /// Returns the machines that had time for a poll that times out and for one to another node.
     pub(super) fn list_silent_machines(&mut self) -> Vec<KeyIndex> {
         let keys = self.machines.iter_mut().filter_map(|(key, report)| {
@@ -186,9 +192,7 @@ impl Reconciler<'_> {
     }
 
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) {
-        // Machines that leave together share a cause, which says nothing about each of them.
-        let is_outage =
-            now <= std::mem::replace(&mut self.reports.last_departure_at, now) + TICK_INTERVAL_MS;
+        let is_outage = self.reports.count_departure(now);
         self.fleet.remove_machine(key);
         for id in self.reports.machines.remove(&key).unwrap_or_default().jobs {
             match self.jobs.edit_started_run(id, key) {
@@ -258,5 +262,18 @@ impl Reconciler<'_> {
         job.hedging.retry_at =
             (now + compute_backoff_ms(earlier_round_count)).max(job.hedging.retry_at);
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_machines_going_offline_at_once_are_an_outage_and_steady_churn_is_not() {
+        let mut reports = Reports::default();
+        assert!(!(1..100).any(|second| reports.count_departure(1_000 * second)));
+        let outage_count = (0..100).filter(|index| reports.count_departure(100_000 + 30 * index));
+        assert_eq!(outage_count.count(), 99);
     }
 }

@@ -5,7 +5,7 @@
 //! its share and pays in advance, so a hung build holds no more than that share. Requests are served by
 //! self-clocked fair queueing, so a long interval neither starves nor delays the short ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hearth_core::OperatorId;
 
@@ -22,7 +22,10 @@ use crate::protocol::{Class, JobId};
 enum Status {
     #[default]
     Unrequested,
-    Requested,
+    /// The interval is fixed, so that a cost cannot grow faster than the credit.
+    Requested {
+        interval_ms: Millis,
+    },
     Granted {
         granted_at: Millis,
         paid_ms: Millis,
@@ -47,11 +50,13 @@ impl Reservation {
 
 #[derive(Debug, Default)]
 struct Account {
-    /// The slot time that the flow has used and not yet earned. A negative value is saved for the
-    /// first request. Without a request nothing is saved, beyond a burst of [`MAX_BACKOFF_MS`].
+    /// The slot time that the flow has used and not yet earned. It may reach [`MAX_BACKOFF_MS`].
+    /// A negative value is saved for the first request. Without a request it returns to 0 gradually, so
+    /// one that is withdrawn for a moment loses little.
     debt_ms: f64,
     virtual_time: u64,
-    requests: BTreeSet<(u64, JobId)>,
+    /// The interval of each request, by its finish tag.
+    requests: BTreeMap<(u64, JobId), Millis>,
 }
 
 #[derive(Debug, Default)]
@@ -69,14 +74,15 @@ impl Reservations {
             let flow_count = platforms.iter().filter(|each| **each == platform).count();
             let slot_count =
                 (MIN_SHARE * fleet.platforms[platform].slot_count).max(MIN_SHARE_SLOT_COUNT);
-            account.debt_ms -=
-                f64::from(slot_count) * REVIEW_INTERVAL_MS as f64 / flow_count as f64;
-            while let Some(&(finish_tag, id)) = account.requests.first() {
-                let paid_ms = jobs
-                    .get_job(&id)
-                    .map_or(0, |job| job.compute_interval_ms(0));
+            let credit_ms = f64::from(slot_count) * REVIEW_INTERVAL_MS as f64 / flow_count as f64;
+            if account.requests.is_empty() {
+                account.debt_ms -= account.debt_ms.clamp(-credit_ms, credit_ms);
+                return account.debt_ms != 0.0;
+            }
+            account.debt_ms -= credit_ms;
+            while let Some((&(finish_tag, id), &paid_ms)) = account.requests.first_key_value() {
                 if account.debt_ms + paid_ms as f64 > MAX_BACKOFF_MS as f64 {
-                    return true;
+                    break;
                 }
                 account.requests.pop_first();
                 account.debt_ms += paid_ms as f64;
@@ -88,7 +94,7 @@ impl Reservations {
                     };
                 }
             }
-            account.debt_ms > 0.0
+            true
         });
     }
 
@@ -97,8 +103,13 @@ impl Reservations {
         let is_same_flow = job.reservation.flow == *job.get_flow();
         match (job.reservation.status, job.reservation.finish_tag) {
             (Status::Granted { .. }, _) => return,
-            (Status::Requested, _) if is_requested && is_same_flow => return,
-            (Status::Requested, Some(tag)) => {
+            (Status::Requested { interval_ms }, _)
+                if is_requested && is_same_flow && interval_ms >= job.interval_ms =>
+            {
+                return;
+            }
+            (Status::Requested { .. }, Some(tag)) => {
+                job.reservation.finish_tag = None;
                 self.get_account(job).requests.remove(&(tag, job.id));
             }
             _ => {}
@@ -107,14 +118,11 @@ impl Reservations {
         if is_requested {
             let kept_tag = job.reservation.finish_tag.filter(|_| is_same_flow);
             job.reservation.flow = job.get_flow().clone();
-            let account = self.get_account(job);
-            let tag = kept_tag.unwrap_or(
-                account
-                    .virtual_time
-                    .saturating_add(job.compute_interval_ms(0)),
-            );
-            account.requests.insert((tag, job.id));
-            (job.reservation.status, job.reservation.finish_tag) = (Status::Requested, Some(tag));
+            let (account, interval_ms) = (self.get_account(job), job.compute_interval_ms(0));
+            let tag = kept_tag.unwrap_or(account.virtual_time.saturating_add(interval_ms));
+            account.requests.insert((tag, job.id), interval_ms);
+            job.reservation.status = Status::Requested { interval_ms };
+            job.reservation.finish_tag = Some(tag);
         }
     }
 

@@ -108,9 +108,34 @@ fn hung_builds_hold_no_more_than_their_share_of_an_indispensable_slot() {
         network.publish("staging", create_packages("hung", hung_count));
         network.advance(60_000);
         network.publish("stable", create_packages("long", 100));
-        network.advance(2_400_000);
+        network.advance(30_000);
+        network.started_runs.clear();
+        network.advance(2_370_000);
         assert_eq!(count_installable(&network, "long", 100), 100);
         // They have kept their share too.
-        assert!(network.count_started("hung-0") > 3);
+        let names = Vec::from_iter(network.started_runs.iter().map(|run| get_name(&run.1)));
+        let last_index = names.iter().rposition(|name| name.starts_with("long"));
+        assert!((names[..last_index.unwrap()].iter()).any(|name| name.starts_with("hung")));
+    }
+}
+
+#[test]
+fn a_superseded_long_build_with_an_input_finishes_beside_hung_builds() {
+    let mut network = Network::new(3, |_, task| match get_name(task) {
+        "library" => Script::QUICK,
+        "program" => Script::with_build_ms(150_000),
+        _ => Script::with_ending(Ending::Hang),
+    });
+    let packages = [
+        create_package("library", &[]),
+        create_package("program", &["library"]),
+    ];
+    network.publish("stable", packages);
+    network.advance(60_000);
+    let action = network.get_action("stable", "program");
+    network.publish("stable", create_packages("hung", 2));
+    while (network.log.state.list_open_actions()).any(|open| *open == action) {
+        assert!(network.now < 8_000_000);
+        network.advance(10_000);
     }
 }
