@@ -125,10 +125,6 @@ The simulator charges no time for planning. On real processes, the binding of on
 and one flush took over 5 s, so that builders timed out. Creating tasks took 60% of it. A flush now ends after 500 jobs
 or 50,000 closure nodes, and the node answers polls before the next.
 
-## Not solved
+## What followed
 
-- Preemption counts only build time as lost work. A background action that was preempted before its builds got far
-  restarted 28 times in one test.
-- With exactly three operators, an always-differing action is inconclusive.
-- An action that no release needs cannot finish if its speculative input does not reproduce and every mirror lost it.
-- The simulator's test of a site outage allows 30 s more. It takes 20 s on its seed, and about 30 s on others.
+[liveness.md](liveness.md) replaces the special cases of hedging above, and resolves what this design left unsolved.
