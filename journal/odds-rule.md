@@ -61,13 +61,16 @@ draws, the second row's p99 and p100 were 249 and 441 s.
 ## Disputes on small networks
 
 A dispute proof needed `min_operators` dissenters from each value, so an even split among four operators was
-inconclusive. It now needs only more dissenters than can collude. Of 24 two-valued packages on four operators, none is
-inconclusive, and neither is any of 24 always-differing ones on three.
+inconclusive. The first repair asked only for more dissenters than can collude. The fault benchmark then failed: its two colluders
+among seven operators exceed the policy's tenth, had been held off by `min_operators`, and now moved reproducible packages to `serial`.
+So a proof needs `min_operators` dissenters again, or as many as a roster of three or four can leave. Of 24 two-valued packages on four
+operators, none is inconclusive, and neither is any of 24 always-differing ones on three.
 
-Three operators that split two to one remain inconclusive: 21 of 24 two-valued packages in one run, where three quarters
-are expected. Those records are exactly what one liar and a reproducible package give, so no rule can use them as a proof.
+Three operators that split two to one were still inconclusive: 21 of 24 two-valued packages in one run. Those records are exactly what
+one liar and a reproducible package give, so no rule can use them as a proof.
 
-| Option, not built | Cost |
+| Option | Result |
 |---|---|
-| Operators repeat their runs, and a later run counts as dissent | Sound, and settles nearly all. The planner must repeat runs and give up in the log, and evidence must carry repeated records |
+| Operators repeat their runs, and a later run counts as dissent | Built. It is sound, and each round settles three quarters of the two-valued packages. The scheduler gives up in the log, because an equal record leaves no trace there |
+| Count the runs of both levels in one proof | A package that reproduces at each level, with other bytes at `serial`, would have a proof |
 | Run the `serial` level without a proof, and bind what all three agree on | Changes only the judge, and admits no foreign bytes. But one colluder can then move a reproducible package to `serial`, and most packages that also differ there stay inconclusive |

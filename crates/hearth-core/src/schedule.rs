@@ -22,8 +22,8 @@ pub struct Schedule {
     /// final.
     pub actions: Vec<(DerivationId, ActionId)>,
     /// Escalated actions that no machine can finish at [`crate::Level::Serial`]. Their disputed
-    /// outputs are bound as [`crate::Content::Local`]. An action that is not escalated is abandoned
-    /// instead, unless a live release needs it, until `actions` lists it again.
+    /// outputs are bound as [`crate::Content::Local`]. An action that waits for repeated runs
+    /// becomes inconclusive instead. Any other is abandoned, unless a live release needs it, until `actions` lists it again.
     pub abandoned_escalations: Vec<ActionId>,
 }
 

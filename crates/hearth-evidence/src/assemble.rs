@@ -17,7 +17,7 @@ use crate::objects::IdentifiedPackage;
 use crate::snapshot::DecodedLeaf;
 use crate::{LookupError, ReadError, Snapshot};
 
-/// The most records that count for nothing which a detailed bundle shows for one action.
+/// The most records besides the votes that a bundle shows for one action.
 const MAX_OTHER_RECORD_COUNT: usize = 256;
 
 impl Snapshot {
@@ -49,7 +49,6 @@ impl Snapshot {
             bound_actions: Vec::new(),
             voted_actions: Vec::new(),
             unbound_actions: HashSet::new(),
-            detailed_actions: Vec::new(),
         };
         let is_evidence_sufficient = selection.select_governance()?;
         selection.select_bindings(&layers)?;
@@ -124,11 +123,10 @@ struct Selection<'a> {
     key_indexes: BTreeSet<KeyIndex>,
     /// Actions that the witnesses of a binding prove, except those that the client has verified.
     bound_actions: Vec<ActionId>,
-    /// The other actions, which are shown with every vote.
+    /// The other actions, which are shown with every record.
     voted_actions: Vec<ActionId>,
-    /// Those of `voted_actions` that have no binding, and those that are shown in full.
+    /// Those of `voted_actions` that have no binding.
     unbound_actions: HashSet<ActionId>,
-    detailed_actions: Vec<ActionId>,
 }
 
 impl Selection<'_> {
@@ -242,7 +240,6 @@ impl Selection<'_> {
         {
             return;
         }
-        self.detailed_actions.extend(is_detailed.then_some(action));
         self.unbound_actions
             .extend((!bindings.has_binding).then_some(action));
         match is_detailed || bindings.witness_keys.is_empty() {
@@ -300,12 +297,8 @@ impl Selection<'_> {
             };
             records.extend(votes.into_iter().filter(is_pinned));
         }
-        let keys: Vec<_> = self
-            .detailed_actions
-            .iter()
-            .copied()
-            .map(Key::OtherRecords)
-            .collect();
+        // On the smallest rosters, repeated runs are part of a dispute proof.
+        let keys = Vec::from_iter(self.voted_actions.iter().copied().map(Key::OtherRecords));
         let locations = self.snapshot.find_locations(&keys)?.into_iter();
         let locations = locations.flat_map(|all| all.into_iter().take(MAX_OTHER_RECORD_COUNT));
         records.extend(self.snapshot.read_leaves(locations)?);

@@ -68,6 +68,8 @@ pub struct Action {
     pub bindings: Vec<(u64, Level)>,
     /// Whether the recipe skips [`Level::Serial`], or the scheduler abandoned it.
     pub skips_serial: bool,
+    /// Whether the scheduler has given up repeating runs that differ without a dispute proof.
+    pub skips_repeats: bool,
     pub speculative_outputs: Option<Outputs>,
     /// The leaf index and the output of a version 1 `Provisional` entry.
     pub provisional: Option<(u64, BlobRef)>,
@@ -100,6 +102,13 @@ impl Action {
             .records
             .iter()
             .filter(|record| record.vote_status.is_counted());
+        records.map(|record| self.to_vote(record)).collect()
+    }
+
+    /// Returns the argument of [`Judge::with_repeats`].
+    pub fn list_repeats(&self) -> Vec<Vote> {
+        let records =
+            (self.records.iter()).filter(|record| record.vote_status == VoteStatus::Repeated);
         records.map(|record| self.to_vote(record)).collect()
     }
 

@@ -144,6 +144,9 @@ impl<S: Store> State<S> {
             if action.status == ActionStatus::Building(Level::Serial) {
                 action.skips_serial = true;
                 self.update_action(*id, action)?;
+            } else if (self.get_draw(id, &action)).is_some_and(|draw| draw.needs_repeats(&action)) {
+                action.skips_repeats = true;
+                self.update_action(*id, action)?;
             } else if self.has_retired_old_formats()
                 && (derivations.iter()).all(|id| self.get_open_derivation(id).is_none())
             {
@@ -239,6 +242,7 @@ impl<S: Store> State<S> {
             unbound_outputs: vec![OutputName::get_default().clone()],
             bindings: Vec::new(),
             skips_serial: false,
+            skips_repeats: false,
             speculative_outputs: None,
             provisional: None,
             outcomes: Vec::new(),

@@ -15,13 +15,31 @@ use crate::{Action, ActionStatus, Draw, Event, RecordSummary, State};
 
 impl Draw {
     fn decide_action(&self, action: &Action) -> Decision {
-        self.create_judge().decide_action(&ActionVotes {
-            action: self.action,
-            votes: &action.list_votes(),
-            bound_outputs: &action.bound_outputs,
-            unbound_outputs: &action.unbound_outputs,
-            skips_serial: action.skips_serial,
-        })
+        let repeats = action.list_repeats();
+        self.create_judge()
+            .with_repeats(&repeats)
+            .decide_action(&ActionVotes {
+                action: self.action,
+                votes: &action.list_votes(),
+                bound_outputs: &action.bound_outputs,
+                unbound_outputs: &action.unbound_outputs,
+                skips_serial: action.skips_serial,
+                skips_repeats: action.skips_repeats,
+            })
+    }
+
+    /// Whether every operator has answered, and only repeated runs can still prove a dispute.
+    pub fn needs_repeats(&self, action: &Action) -> bool {
+        let is_inconclusive_without = || {
+            let action = Action {
+                skips_repeats: true,
+                ..action.clone()
+            };
+            self.decide_action(&action) == Decision::Inconclusive
+        };
+        self.rule.counts_repeated_runs()
+            && action.status == ActionStatus::Building(Level::Base)
+            && is_inconclusive_without()
     }
 
     /// Returns a binding without witnesses, and the votes whose signatures are its witnesses.

@@ -38,6 +38,7 @@ struct ResolvedAction<'a> {
     draw: ActionDraw,
     records: &'a [RecordReport],
     votes: Vec<Vote>,
+    repeats: Vec<Vote>,
 }
 
 impl<'a> Assessor<'a> {
@@ -83,6 +84,7 @@ impl<'a> Assessor<'a> {
             },
             records: &records,
             votes: records.iter().filter_map(RecordReport::to_vote).collect(),
+            repeats: records.iter().filter_map(RecordReport::to_repeat).collect(),
         };
         let statuses = match recipe.get_format() {
             Format::V1 => vec![self.assess_v1_output(&resolved)?],
@@ -205,13 +207,17 @@ impl<'a> Assessor<'a> {
             .clone()
             .filter(|name| !bound_outputs.contains_key(*name));
         let latest_rule = self.get_rule(self.view.roster.sequence, resolved.recipe)?;
-        let judge = resolved.create_judge().with_later_rule(&latest_rule);
+        let judge = resolved
+            .create_judge()
+            .with_later_rule(&latest_rule)
+            .with_repeats(&resolved.repeats);
         let decision = judge.decide_action(&ActionVotes {
             action: resolved.action,
             votes: &resolved.votes,
             bound_outputs: &bound_outputs,
             unbound_outputs: &Vec::from_iter(unbound_outputs.cloned()),
             skips_serial: resolved.recipe.skips_serial,
+            skips_repeats: true,
         });
         let assess_unbound = |name| match decision {
             Decision::Failed => Status::Failed,
@@ -231,7 +237,11 @@ impl<'a> Assessor<'a> {
         name: &OutputName,
     ) -> Result<Status, EvidenceError> {
         let content = binding.outputs[name];
-        let is_disputed = |judge: Judge<'_>| judge.is_disputed(&resolved.votes, Level::Base, name);
+        let is_disputed = |judge: Judge<'_>| {
+            judge
+                .with_repeats(&resolved.repeats)
+                .is_disputed(&resolved.votes, Level::Base, name)
+        };
         if (content.is_local() || binding.level == Level::Serial)
             && !self.check_draw_rule(resolved, is_disputed)?
         {

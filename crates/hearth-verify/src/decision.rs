@@ -19,6 +19,8 @@ pub struct ActionVotes<'a> {
     pub unbound_outputs: &'a [OutputName],
     /// Whether the recipe skips [`Level::Serial`], or the scheduler abandoned it.
     pub skips_serial: bool,
+    /// Whether operators who differ without a dispute proof are not asked to build again.
+    pub skips_repeats: bool,
 }
 
 /// What follows from an action's votes.
@@ -51,7 +53,7 @@ impl Judge<'_> {
             return binding;
         }
         let (disputed, undisputed): (Vec<_>, Vec<_>) = (action.unbound_outputs.iter().cloned())
-            .partition(|name| self.has_dispute_proof(&successes, name));
+            .partition(|name| self.has_dispute_proof(&successes, Level::Base, name));
         if undisputed.is_empty() {
             return self.decide_escalation(action);
         }
@@ -68,9 +70,17 @@ impl Judge<'_> {
         if !has_every_answer {
             return Decision::Build(Level::Base);
         }
+        let is_split = |name| group_vouchers(&successes, |run| run.get_content(name)).len() > 1;
+        let needs_repeats =
+            self.counts_repeated_runs() && !action.skips_repeats && undisputed.iter().any(is_split);
+        let undecided = if needs_repeats {
+            Decision::Build(Level::Base)
+        } else {
+            Decision::Inconclusive
+        };
         (undisputed.chunks(1).filter_map(find_binding))
             .min_by_key(|(voucher_count, _)| Reverse(*voucher_count))
-            .map_or(Decision::Inconclusive, |(_, binding)| binding)
+            .map_or(undecided, |(_, binding)| binding)
     }
 
     /// Every unbound output has a dispute proof at `Base`.
@@ -90,7 +100,7 @@ impl Judge<'_> {
             || self.has_every_answer(action.votes, Level::Serial)
             || self.check_vouchers(contradictors).is_some();
         let outputs: BTreeMap<_, _> = (action.unbound_outputs.iter())
-            .filter(|name| is_exhausted || self.has_dispute_proof(&successes, name))
+            .filter(|name| is_exhausted || self.has_dispute_proof(&successes, Level::Serial, name))
             .map(|name| (name.clone(), Content::Local(action.action)))
             .collect();
         if outputs.is_empty() {

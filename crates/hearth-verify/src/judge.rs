@@ -1,6 +1,6 @@
 //! What an action's votes prove. The log, the scheduler and the client all ask this one judge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_core::{ActionId, Content, Level, OperatorId, Outcome, OutputName, Outputs, Seed};
 
@@ -40,6 +40,7 @@ pub enum Verdict {
 pub struct Judge<'a> {
     rule: &'a DrawRule,
     later_rule: Option<&'a DrawRule>,
+    repeats: &'a [Vote],
     seed: Seed,
     action: ActionId,
 }
@@ -49,6 +50,7 @@ impl<'a> Judge<'a> {
         Self {
             rule,
             later_rule: None,
+            repeats: &[],
             seed,
             action,
         }
@@ -63,6 +65,16 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// Also counts `repeats`, the records that follow their operators' first successes, toward a
+    /// dispute proof if [`DrawRule::counts_repeated_runs`]. They never vouch.
+    pub fn with_repeats(self, repeats: &'a [Vote]) -> Self {
+        Self { repeats, ..self }
+    }
+
+    pub(crate) fn counts_repeated_runs(&self) -> bool {
+        self.rule.counts_repeated_runs()
+    }
+
     /// Judges `output` by the `votes` at `level`. Every method takes votes in log order, and counts
     /// only an operator's first successful one at a level.
     ///
@@ -75,7 +87,7 @@ impl<'a> Judge<'a> {
                 return Verdict::Accepted { content, passage };
             }
         }
-        if self.has_dispute_proof(&successes, output) {
+        if self.has_dispute_proof(&successes, level, output) {
             Verdict::Disputed
         } else if self.has_failed(votes, level) {
             Verdict::Failed
@@ -104,7 +116,7 @@ impl<'a> Judge<'a> {
     /// others cannot all be colluders. Then two honest runs differed. Further votes never undo
     /// this. Those vouchers also number `min_operators`, unless the roster is too small for that.
     pub fn is_disputed(&self, votes: &[Vote], level: Level, output: &OutputName) -> bool {
-        self.has_dispute_proof(&list_successes(votes, level), output)
+        self.has_dispute_proof(&list_successes(votes, level), level, output)
     }
 
     /// The clause by which `vouchers` pass, if any. An operator that is listed twice counts once.
@@ -116,14 +128,22 @@ impl<'a> Judge<'a> {
         self.check_sorted(&sort_distinct(vouchers))
     }
 
-    pub(crate) fn has_dispute_proof(&self, successes: &[Success<'_>], output: &OutputName) -> bool {
-        let groups = group_vouchers(successes, |run| run.get_content(output));
-        groups.len() >= 2
-            && groups.iter().all(|(_, vouchers)| {
-                let operators = successes.iter().map(|(operator, _)| *operator);
-                let dissenters =
-                    operators.filter(|operator| vouchers.binary_search(operator).is_err());
-                self.can_dissent(dissenters)
+    pub(crate) fn has_dispute_proof(
+        &self,
+        successes: &[Success<'_>],
+        level: Level,
+        output: &OutputName,
+    ) -> bool {
+        let repeats = (self.repeats.iter())
+            .filter(|vote| vote.level == level && self.counts_repeated_runs())
+            .filter_map(|vote| Some((vote.operator, vote.outcome.get_outputs()?)));
+        let runs = successes.iter().copied().chain(repeats);
+        let runs = Vec::from_iter(runs.map(|(operator, run)| (operator, run.get_content(output))));
+        let contents = BTreeSet::from_iter(runs.iter().map(|(_, content)| content));
+        contents.len() >= 2
+            && contents.into_iter().all(|content| {
+                let dissent = runs.iter().filter(|(_, other)| other != content);
+                self.can_dissent(dissent.map(|(operator, _)| *operator))
             })
     }
 

@@ -29,11 +29,20 @@ pub struct RecordReport {
 impl RecordReport {
     /// The vote, if the record counts.
     pub fn to_vote(&self) -> Option<Vote> {
-        self.vote_status.is_counted().then(|| Vote {
+        self.vote_status.is_counted().then(|| self.describe_run())
+    }
+
+    /// The same for a record that follows its operator's vote.
+    pub(crate) fn to_repeat(&self) -> Option<Vote> {
+        (self.vote_status == VoteStatus::Repeated).then(|| self.describe_run())
+    }
+
+    fn describe_run(&self) -> Vote {
+        Vote {
             operator: self.operator,
             level: self.level,
             outcome: self.outcome.clone(),
-        })
+        }
     }
 
     /// The outputs that the record vouches for, if it does.

@@ -159,6 +159,12 @@ impl DrawRule {
         (self.colluder_count + 1).max(self.min_dissenters as usize)
     }
 
+    /// Whether the roster is so small that one run of each operator can leave neither an acceptance
+    /// nor a dispute proof, while further runs can give a proof.
+    pub fn counts_repeated_runs(&self) -> bool {
+        self.get_dissent_threshold() < self.count_threshold()
+    }
+
     /// Returns the state of the draw clause before the first operator of an order.
     pub fn start_walk<M: Magnitude>(&self) -> Walk<'_, M> {
         Walk::new(self)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_core::{
     ActionId, BlobId, BlobRef, DrawPolicy, Format, Level, OperatorId, Outcome, OutputName, Seed,
 };
-use hearth_verify::{ActionVotes, Decision, DrawRule, Passage, Vote, Walk, format_odds};
+use hearth_verify::{ActionVotes, Decision, DrawRule, Passage, Verdict, Vote, Walk, format_odds};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -194,6 +194,7 @@ fn decide_votes(rule: &DrawRule, votes: &[Vote]) -> Decision {
         bound_outputs: &BTreeMap::new(),
         unbound_outputs: &[OutputName::get_default().clone()],
         skips_serial: false,
+        skips_repeats: true,
     })
 }
 
@@ -238,6 +239,38 @@ fn a_dispute_is_proved_only_if_honest_runs_differ_whoever_colludes() {
                 ),
             }
         }
+    }
+}
+
+#[test]
+fn repeated_runs_of_three_operators_prove_a_dispute_exactly_if_honest_runs_differ() {
+    let rule = DrawRule::new(vec![1; 3], &DrawPolicy::DEFAULT, Format::V3);
+    let (judge, output) = (
+        rule.create_judge(SEED, create_action(0)),
+        OutputName::get_default(),
+    );
+    for code in 0..1 << 12 {
+        let [(votes, values), (repeats, repeated_values)] =
+            [code >> 6, code].map(|code| decode_votes(3, code));
+        let is_proved = (0..3).all(|colluder| {
+            let runs = values
+                .iter()
+                .enumerate()
+                .chain(repeated_values.iter().enumerate());
+            let honest_runs = runs.filter(|(operator, value)| *operator != colluder && **value > 0);
+            BTreeSet::from_iter(honest_runs.map(|(_, value)| value)).len() > 1
+        });
+        let judge = judge.with_repeats(&repeats);
+        let is_disputed = judge.is_disputed(&votes, Level::Base, output);
+        assert_eq!(
+            is_disputed, is_proved,
+            "{values:?}, then {repeated_values:?}"
+        );
+        let is_accepted = matches!(
+            judge.judge_output(&votes, Level::Base, output),
+            Verdict::Accepted { .. }
+        );
+        assert_eq!(is_accepted, values[0] > 0 && values == [values[0]; 3]);
     }
 }
 

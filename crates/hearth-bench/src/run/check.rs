@@ -196,7 +196,8 @@ impl Checker<'_> {
             .records
             .retain(|record| record.leaf_index < entry_index);
         if binding.outputs.values().all(Content::is_local) {
-            let votes = action.list_votes();
+            let (votes, repeats) = (action.list_votes(), action.list_repeats());
+            let judge = judge.with_repeats(&repeats);
             ensure!(
                 binding
                     .outputs

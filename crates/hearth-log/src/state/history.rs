@@ -93,7 +93,8 @@ impl<S: LogStore> LogMachine<S> {
             .state
             .get_draw_at(&id, &action, judged_size)
             .and_then(|draw| {
-                let (judge, votes) = (draw.create_judge(), action.list_votes());
+                let (votes, repeats) = (action.list_votes(), action.list_repeats());
+                let judge = draw.create_judge().with_repeats(&repeats);
                 match binding {
                     Some((_, Content::Local(_), _)) => Some(Verdict::Disputed),
                     Some((_, content, binding)) => {

@@ -55,6 +55,9 @@ pub(super) const MAX_SCANNED_MACHINE_COUNT: usize = 32;
 /// votes. That takes 18 runs that all differ, which happens to fewer than one in ten million
 /// actions of a package whose runs agree 70% of the time.
 pub(super) const DISPUTE_DEVIATIONS: f32 = 3.75;
+/// Operators that differ without a dispute proof repeat this many runs before the action is
+/// inconclusive. If 30% of the runs differ, three operators miss the proof once in a million times.
+pub(super) const MAX_REPEAT_COUNT: u32 = 60;
 
 // Hedging
 

@@ -75,6 +75,8 @@ pub(super) struct Job {
     pub missing_input_since: Option<Millis>,
     /// Whether the level needed votes at the last selection.
     pub is_voting: bool,
+    /// Whether it needed [`hearth_state::Draw::needs_repeats`] instead.
+    pub is_repeating: bool,
     /// Whether that selection found no quorum. Overdue runs do not count toward one.
     pub is_short_of_operators: bool,
     pub has_new_vote: bool,
@@ -120,6 +122,7 @@ impl Job {
             abandon_at: None,
             missing_input_since: None,
             is_voting: false,
+            is_repeating: false,
             is_short_of_operators: false,
             has_new_vote: false,
             is_inherited: false,

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use hearth_core::{Content, Level, OperatorId};
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
-use super::constants::{DRAW_WINDOW_FACTOR, GRACE_MS, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS};
+use super::constants::{
+    DRAW_WINDOW_FACTOR, GRACE_MS, MAX_BACKOFF_MS, MAX_REPEAT_COUNT, REVIEW_INTERVAL_MS,
+};
 use super::estimates::Agreement;
 use super::job::{Job, Stage};
 use super::priority::Priority;
@@ -31,8 +33,8 @@ impl Planner {
         if (std::mem::take(&mut job.has_new_vote) || job.reselect_at <= now)
             && let Some(action) = state.get_action(&id.action)?
         {
-            // An operator that rebuilds a lost output may have voted long ago.
-            if job.is_voting || job.rebuild_index.is_none() {
+            // An operator that repeats its run, or rebuilds a lost output, has voted before.
+            if !job.is_repeating && (job.is_voting || job.rebuild_index.is_none()) {
                 job.record_votes(now, &action, &mut self.estimates, &mut self.fleet);
             }
             if job.reselect_at <= now {
@@ -117,11 +119,19 @@ impl Planner {
         let owner = (self.graph.find_owner(job)).filter(|_| !self.is_speculation_disabled);
         job.update_speculation(owner, &self.fleet.platforms[job.platform]);
         job.update_work(now, &self.estimates);
-        let tally = self.count_votes(job, action, draw);
+        let needs_repeats = draw.needs_repeats(action);
+        if std::mem::replace(&mut job.is_repeating, needs_repeats) && !needs_repeats {
+            job.record_votes(now, action, &mut self.estimates, &mut self.fleet);
+        }
+        let tally = (self.count_votes(job, action, draw)).filter(|_| !needs_repeats);
         if tally.is_none() {
             self.finish_level(now, state, job, action)?;
-            if job.rebuild_index.is_none() {
+            if !needs_repeats && job.rebuild_index.is_none() {
                 return self.plan_extra_runs(now, state, job, action);
+            }
+            // A repeat that agrees with its operator's vote adds no record, so it counts as lost.
+            if needs_repeats && job.count_failures() >= MAX_REPEAT_COUNT {
+                self.schedule.abandoned_escalations.push(job.id.action);
             }
             for run in (job.runs.iter_mut()).filter(|run| run.get_state() == RunState::Recorded) {
                 run.reset(&mut self.fleet);

@@ -178,3 +178,22 @@ fn collection_counts_the_inputs_of_local_builds() {
     assert!((500_000..510_000).contains(&collect_bytes()));
     assert_eq!(collect_bytes(), 0);
 }
+
+#[test]
+fn two_valued_packages_are_bound_on_three_operators() {
+    let network = TestNetwork::start_with_operators(3);
+    let two_valued = "nondeterminism_probability = 0.5\nnondeterminism_kind = 'two_valued'";
+    let names = Vec::from_iter((0..8).map(|index| format!("coin-{index}")));
+    network.publish(&Vec::from_iter(
+        names
+            .iter()
+            .map(|name| format_recipe(name, "1", &[], two_valued)),
+    ));
+    for name in &names {
+        let info = network.run_json(&format!("info {name}")).to_string();
+        assert!(
+            info.contains("\"accepted\"") || info.contains("\"built_locally\""),
+            "{info}"
+        );
+    }
+}
