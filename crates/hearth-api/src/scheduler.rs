@@ -105,6 +105,8 @@ pub struct PollResponse {
     pub cancelled_leases: Vec<LeaseId>,
     /// The URL, from the charter, of the scheduler node that this builder should poll instead.
     pub redirect_url: Option<String>,
+    /// The version of this node's [`crate::caches::CacheList`], once it has one.
+    pub cache_list_version: Option<u64>,
 }
 
 /// An action to run. The builder computes the id itself, so it signs only what it ran.

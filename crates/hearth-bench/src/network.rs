@@ -58,6 +58,7 @@ pub(crate) fn create_builder(
     key: SecretKey,
     slot_count: u32,
     url_overrides: UrlOverrides,
+    proxy: Option<reqwest::Proxy>,
     max_output_bytes: u64,
 ) -> Result<Builder> {
     let options = BuilderOptions {
@@ -74,7 +75,10 @@ pub(crate) fn create_builder(
     };
     Ok(Builder::new(
         options,
-        build_client(&ClientOptions::default())?,
+        build_client(&ClientOptions {
+            proxy,
+            ..ClientOptions::default()
+        })?,
     )?)
 }
 

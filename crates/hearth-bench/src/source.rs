@@ -43,6 +43,12 @@ struct Proxy {
     upstream_url: String,
     http: reqwest::Client,
     fault_count: AtomicU64,
+    injector: FaultInjector,
+}
+
+/// Applies a [`SourceBehaviour`] to responses.
+#[derive(Default)]
+pub(crate) struct FaultInjector {
     /// What a `stale` source serves in place of the next blob.
     previous_body: Mutex<Bytes>,
 }
@@ -54,7 +60,7 @@ impl ScriptedSource {
             upstream_url: upstream_url.to_owned(),
             http: build_client(&ClientOptions::default())?,
             fault_count: AtomicU64::new(0),
-            previous_body: Mutex::default(),
+            injector: FaultInjector::default(),
         });
         let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), None)?;
         let (url, shutdown) = (listener.get_url(), CancellationToken::new());
@@ -79,6 +85,35 @@ impl Proxy {
     /// Whether `key` falls in a fixed subset of size `fraction`, chosen per source and `purpose`.
     fn is_selected(&self, purpose: &str, key: &[u8], fraction: f64) -> bool {
         hash_to_fraction(&format!("{purpose} {}", self.script.name), key) < fraction
+    }
+}
+
+impl FaultInjector {
+    /// `respond` gives the honest response.
+    pub(crate) async fn apply_behaviour(
+        &self,
+        behaviour: SourceBehaviour,
+        respond: impl Future<Output = Result<Response, HttpError>>,
+    ) -> Result<Response, HttpError> {
+        match behaviour {
+            SourceBehaviour::Missing => {
+                return Err(HttpError::not_found("the source lacks this path"));
+            }
+            SourceBehaviour::Stall => std::future::pending().await,
+            SourceBehaviour::Pending => return Ok(StatusCode::ACCEPTED.into_response()),
+            _ => {}
+        }
+        let response = respond.await?;
+        if behaviour.is_honest() || !response.status().is_success() {
+            return Ok(response);
+        }
+        let (mut parts, body) = response.into_parts();
+        let bytes = axum::body::to_bytes(body, usize::MAX).await;
+        let (body, declared_length) =
+            self.create_body(behaviour, bytes.map_err(HttpError::unavailable)?);
+        parts.headers.remove(CONTENT_LENGTH);
+        (parts.headers).extend(declared_length.map(|length| (CONTENT_LENGTH, length.into())));
+        Ok(Response::from_parts(parts, body))
     }
 
     fn create_body(&self, behaviour: SourceBehaviour, body: Bytes) -> (Body, Option<usize>) {
@@ -159,13 +194,6 @@ async fn handle_request(
         proxy.fault_count.fetch_add(1, Relaxed);
         behaviour = script.behaviour;
     }
-    match behaviour {
-        SourceBehaviour::Missing => return Err(HttpError::not_found("the source lacks this path")),
-        SourceBehaviour::Stall => std::future::pending().await,
-        SourceBehaviour::Pending => return Ok(StatusCode::ACCEPTED.into_response()),
-        _ => {}
-    }
-
     parts.headers.remove(HOST);
     let url = format!("{}{}", proxy.upstream_url, parts.uri);
     let request = proxy
@@ -173,20 +201,14 @@ async fn handle_request(
         .request(parts.method, url)
         .headers(parts.headers)
         .body(body);
-    let upstream = request.send().await.map_err(HttpError::unavailable)?;
-    let (status, mut headers) = (upstream.status(), upstream.headers().clone());
-    headers.remove(CONNECTION);
-    headers.remove(TRANSFER_ENCODING);
-    let body = if behaviour == SourceBehaviour::Honest || !status.is_success() {
-        Body::from_stream(upstream.bytes_stream())
-    } else {
-        let bytes = upstream.bytes().await.map_err(HttpError::unavailable)?;
-        let (body, declared_length) = proxy.create_body(behaviour, bytes);
-        headers.remove(CONTENT_LENGTH);
-        headers.extend(declared_length.map(|length| (CONTENT_LENGTH, length.into())));
-        body
+    let respond = async {
+        let upstream = request.send().await.map_err(HttpError::unavailable)?;
+        let (status, mut headers) = (upstream.status(), upstream.headers().clone());
+        headers.remove(CONNECTION);
+        headers.remove(TRANSFER_ENCODING);
+        let mut response = Response::new(Body::from_stream(upstream.bytes_stream()));
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        Ok(response)
     };
-    let mut response = Response::new(body);
-    (*response.status_mut(), *response.headers_mut()) = (status, headers);
-    Ok(response)
+    proxy.injector.apply_behaviour(behaviour, respond).await
 }

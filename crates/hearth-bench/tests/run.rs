@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use hearth_bench::generate::{GenerateOptions, Shape, generate_workload};
 use hearth_bench::workload::{
     Behaviour, Event, EventKind, FaultKind, FaultRole, NondeterminismCause, NondeterminismKind,
-    Phase, Workload,
+    Phase, SourceBehaviour, Workload,
 };
 use serde_json::Value;
 
@@ -19,6 +19,7 @@ fn create_workload(operator_count: usize) -> Workload {
         forge_probability: 1.0,
         supersede: true,
         background_interval_ms: Some(1000.0),
+        cache_share: 0.0,
         ..GenerateOptions::new(Shape::Deep, 0.0004)
     };
     generate_workload(&options).unwrap()
@@ -90,6 +91,33 @@ fn a_rollout_is_no_faster_than_the_mirror_links_allow() {
     let transfer_ms = get_number("mirror_egress_bytes") / 600.0;
     assert!(
         (2_000.0..1.5 * get_number("p100_ms")).contains(&transfer_ms),
+        "{report:#}"
+    );
+}
+
+#[test]
+fn caches_carry_a_rollout_although_some_are_faulty() {
+    let mut workload = create_workload(10);
+    for package in &mut workload.packages {
+        package.output_bytes = 160_000;
+    }
+    let behaviours = [
+        SourceBehaviour::Stall,
+        SourceBehaviour::Corrupt,
+        SourceBehaviour::Pending,
+    ];
+    for (index, operator) in workload.fleet.operators.iter_mut().enumerate() {
+        let machine = &mut operator.machines[0];
+        (machine.serves_cache, machine.churn) = (true, None);
+        (machine.download_mbit_s, machine.upload_mbit_s) = (Some(1_000.0), Some(1_000.0));
+        machine.cache_behaviour = behaviours.get(index).copied().unwrap_or_default();
+    }
+    let (status, report) = run_workload(&workload);
+    assert_eq!(status, Some(0), "{report:#}");
+    assert_eq!(report["unfinished_scored_count"], 0);
+    let get_number = |field| report[field].as_f64().unwrap();
+    assert!(
+        get_number("cache_egress_bytes") > 3.0 * get_number("mirror_egress_bytes"),
         "{report:#}"
     );
 }

@@ -37,27 +37,28 @@ impl HostExecutor {
     /// Deletes the scratch directories of an earlier process.
     pub(crate) fn open(
         data_directory: &Path,
-        max_cache_bytes: u64,
+        max_cache_bytes: Option<u64>,
         limits: Limits,
     ) -> std::io::Result<Self> {
         let scratch_directory = data_directory.join("scratch");
         remove_tree(&scratch_directory)?;
         fs_err::create_dir_all(&scratch_directory)?;
+        let inputs = InputCache::open(
+            data_directory.join("inputs"),
+            scratch_directory.clone(),
+            max_cache_bytes,
+        )?;
         Ok(Self(Arc::new(Machine {
             resources: ResourcePool::new(
                 hearth_sandbox::measure_machine(&scratch_directory)?,
                 &limits,
             ),
-            inputs: InputCache::open(
-                data_directory.join("inputs"),
-                scratch_directory.clone(),
-                max_cache_bytes,
-            )?,
             derived: DerivedCache::open(
                 data_directory.join("derived"),
                 scratch_directory,
-                max_cache_bytes / 4,
+                inputs.get_max_bytes() / 4,
             )?,
+            inputs,
             limits,
         })))
     }

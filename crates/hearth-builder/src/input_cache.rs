@@ -14,14 +14,20 @@ use hearth_executor::VerifiedTree;
 use hearth_io::fs::ignore_not_found;
 use hearth_io::{SizedLru, remove_tree};
 use hearth_sandbox::normalize_tree;
-use hearth_transfer::{DeltaBase, Destination, Fetcher, run_blocking};
+use hearth_transfer::{
+    DeltaBase, Destination, PlacedJob, PlacementKey, VolunteerFetcher, run_blocking,
+};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{Run, RunError};
 
-/// The most inputs that one run downloads at once.
-const FETCH_CONCURRENCY: usize = 8;
+/// The most trees that are verified or normalized at once.
+const TREE_CONCURRENCY: usize = 8;
+/// By default the inputs get this share of the space that is free or theirs. With the derived trees
+/// that is half, and the other half is for builds.
+const DEFAULT_SPACE_SHARE: f64 = 0.4;
+const MAX_DEFAULT_BYTES: u64 = 100 << 30;
 /// A symlink with this extension, beside a tree, has the name of its package output as the target.
 const NAME_EXTENSION: &str = "name";
 
@@ -42,6 +48,13 @@ impl CachedInput {
     }
 }
 
+/// An input that one call checks or replaces.
+struct LockedInput<'a> {
+    input: &'a Arc<CachedInput>,
+    name: Option<OutputRef>,
+    verified: tokio::sync::MutexGuard<'a, Option<VerifiedTree>>,
+}
+
 #[derive(Debug)]
 pub struct InputCache {
     directory: PathBuf,
@@ -56,9 +69,14 @@ pub struct InputCache {
 
 /// Runs `step`, which traverses a tree, on one of a few threads. Each thread keeps allocator pages.
 async fn run_tree_step<T: Send + 'static>(step: impl FnOnce() -> T + Send + 'static) -> T {
-    static PERMITS: Semaphore = Semaphore::const_new(FETCH_CONCURRENCY);
+    static PERMITS: Semaphore = Semaphore::const_new(TREE_CONCURRENCY);
     let permit = PERMITS.acquire().await;
     run_blocking(move || (step(), permit).0).await
+}
+
+fn compute_default_bytes(free_bytes: u64, stored_bytes: u64) -> u64 {
+    let share = (free_bytes as f64 + stored_bytes as f64) * DEFAULT_SPACE_SHARE;
+    MAX_DEFAULT_BYTES.min(share as u64)
 }
 
 fn read_output_name(tree: &Path) -> Option<OutputRef> {
@@ -75,17 +93,18 @@ fn parse_file_name(path: &Path) -> Option<BlobRef> {
 }
 
 impl InputCache {
-    /// `scratch_directory` is on the same file system as `directory`.
+    /// `scratch_directory` is on the same file system as `directory`. Without `max_bytes`, the limit
+    /// follows its free space.
     pub(crate) fn open(
         directory: PathBuf,
         scratch_directory: PathBuf,
-        max_bytes: u64,
+        max_bytes: Option<u64>,
     ) -> io::Result<Self> {
         fs_err::create_dir_all(&directory)?;
-        let cache = Self {
+        let mut cache = Self {
             directory,
             scratch_directory,
-            max_bytes,
+            max_bytes: 0,
             is_deduplicated: false,
             inputs: Mutex::default(),
             bases: Mutex::default(),
@@ -105,7 +124,15 @@ impl InputCache {
                 remove_tree(&path)?;
             }
         }
+        let status = rustix::fs::statvfs(&cache.directory)?;
+        let free_bytes = status.f_bavail.saturating_mul(status.f_frsize);
+        let default_bytes = compute_default_bytes(free_bytes, cache.inputs.lock().get_total_size());
+        cache.max_bytes = max_bytes.unwrap_or(default_bytes);
         Ok(cache)
+    }
+
+    pub(crate) fn get_max_bytes(&self) -> u64 {
+        self.max_bytes
     }
 
     /// Opens an empty cache that stores each tree once for all caches in `directory`, so that a
@@ -168,11 +195,8 @@ impl InputCache {
                 output: node.output.clone(),
             })
         };
-        futures::stream::iter(blobs)
-            .map(|blob| self.fetch_input(run.get_fetcher(), blob, find_name(blob)))
-            .buffered(FETCH_CONCURRENCY)
-            .try_collect()
-            .await
+        let inputs = blobs.into_iter().map(|blob| (blob, find_name(blob)));
+        self.fetch_trees(run.get_fetcher(), inputs.collect()).await
     }
 
     fn pin_base(&self, name: &OutputRef) -> Option<Arc<CachedInput>> {
@@ -203,71 +227,145 @@ impl InputCache {
         })
     }
 
-    /// Returns the verified tree of `blob`, whose `name` is `None` if it is a source. Concurrent
-    /// calls share one download.
-    async fn fetch_input(
+    /// Returns the verified tree of each blob, whose name is `None` if it is a source. Concurrent
+    /// calls share one download of each.
+    async fn fetch_trees(
         &self,
-        fetcher: &Fetcher,
-        blob: BlobRef,
-        name: Option<OutputRef>,
-    ) -> Result<Arc<CachedInput>, RunError> {
-        let input = self.pin_input(blob);
-        let mut verified = input.verified.lock().await;
-        let (path, previous) = (input.path.clone(), verified.clone());
-        let is_present = if self.is_deduplicated {
-            input.is_fetched.load(Relaxed)
-        } else {
-            *verified = run_tree_step(move || VerifiedTree::verify(&path, blob, previous)).await;
-            verified.is_some()
-        };
-        if !is_present {
-            let pinned_base = name.as_ref().and_then(|name| self.pin_base(name));
-            let base =
-                (pinned_base.as_ref().filter(|base| base.blob != blob)).map(|base| DeltaBase {
-                    blob: base.blob,
-                    path: base.path.clone(),
-                });
-            self.fill_tree(fetcher, blob, base, &input.path).await?;
-            if !self.is_deduplicated {
-                let path = input.path.clone();
-                *verified = Some(run_tree_step(move || VerifiedTree::new(path)).await?);
+        fetcher: &VolunteerFetcher,
+        blobs: Vec<(BlobRef, Option<OutputRef>)>,
+    ) -> Result<Vec<Arc<CachedInput>>, RunError> {
+        let inputs = Vec::from_iter(blobs.iter().map(|(blob, _)| self.pin_input(*blob)));
+        let mut remaining = Vec::from_iter(inputs.iter().zip(blobs.into_iter().map(|each| each.1)));
+        let mut awaited_guard = None;
+        loop {
+            // It waits for a lock only while it holds none, so calls cannot deadlock.
+            let mut locked_inputs = Vec::new();
+            for (input, name) in std::mem::take(&mut remaining) {
+                match (awaited_guard.take()).or_else(|| input.verified.try_lock().ok()) {
+                    Some(verified) => locked_inputs.push(LockedInput {
+                        input,
+                        name,
+                        verified,
+                    }),
+                    None => remaining.push((input, name)),
+                }
+            }
+            let checks =
+                Vec::from_iter(locked_inputs.into_iter().map(|each| self.check_tree(each)));
+            let results = futures::stream::iter(checks).buffer_unordered(TREE_CONCURRENCY);
+            let missing_inputs = results.collect::<Vec<_>>().await.into_iter().flatten();
+            self.fill_trees(fetcher, missing_inputs.collect()).await?;
+            match remaining.first() {
+                Some(&(input, _)) => awaited_guard = Some(input.verified.lock().await),
+                None => break,
             }
         }
-        let was_fetched = input.is_fetched.swap(true, Relaxed);
-        drop(verified);
-        if let Some(name) = name.filter(|_| !was_fetched) {
-            self.record_base(name, &input);
-        }
-        Ok(input)
+        drop(awaited_guard);
+        Ok(inputs)
     }
 
-    /// Only this future renames to or from `path`, so a blocking task that outlives a cancelled
-    /// call cannot change the tree under a later run.
-    async fn fill_tree(
+    /// Returns `locked` if its tree is missing or damaged.
+    async fn check_tree<'a>(&self, mut locked: LockedInput<'a>) -> Option<LockedInput<'a>> {
+        let is_present = if self.is_deduplicated {
+            locked.input.is_fetched.load(Relaxed)
+        } else {
+            let (path, blob) = (locked.input.path.clone(), locked.input.blob);
+            let previous = locked.verified.clone();
+            *locked.verified =
+                run_tree_step(move || VerifiedTree::verify(&path, blob, previous)).await;
+            locked.verified.is_some()
+        };
+        if !is_present {
+            return Some(locked);
+        }
+        self.release_input(locked);
+        None
+    }
+
+    fn release_input(&self, locked: LockedInput<'_>) {
+        let was_fetched = locked.input.is_fetched.swap(true, Relaxed);
+        if let Some(name) = locked.name.filter(|_| !was_fetched) {
+            self.record_base(name, locked.input);
+        }
+    }
+
+    /// Downloads the trees in one call, so that small ones share requests, and releases each as soon
+    /// as it is complete. Only this future renames to or from an input's path, so a blocking task that
+    /// outlives a cancelled call cannot change the tree under a later run.
+    async fn fill_trees(
         &self,
-        fetcher: &Fetcher,
-        blob: BlobRef,
-        base: Option<DeltaBase>,
-        path: &Path,
+        fetcher: &VolunteerFetcher,
+        locked_inputs: Vec<LockedInput<'_>>,
     ) -> Result<(), RunError> {
-        if self.is_deduplicated && path.exists() {
-            return Ok(fetcher
-                .fetch_with_base(blob, Destination::Discard, base)
-                .await?);
+        let (mut jobs, mut downloads, mut pinned_bases) = (Vec::new(), Vec::new(), Vec::new());
+        let mut temporary = None;
+        for (index, locked) in locked_inputs.into_iter().enumerate() {
+            let (CachedInput { blob, path, .. }, name) = (&**locked.input, locked.name.as_ref());
+            let mut download_path = None;
+            if !self.is_deduplicated || !path.exists() {
+                let directory = match &temporary {
+                    Some(directory) => directory,
+                    None => temporary.insert(tempfile::tempdir_in(&self.scratch_directory)?),
+                };
+                if !self.is_deduplicated {
+                    let damaged_path = directory.path().join(format!("damaged-{index}"));
+                    ignore_not_found(fs_err::rename(path, damaged_path))?;
+                    fs_err::create_dir_all(&self.directory)?;
+                }
+                download_path = Some(directory.path().join(index.to_string()));
+            }
+            let base =
+                (name.and_then(|name| self.pin_base(name))).filter(|base| base.blob != *blob);
+            jobs.push(PlacedJob {
+                blob: *blob,
+                placement: name
+                    .map_or_else(|| PlacementKey::from_blob(blob.id), PlacementKey::from_name),
+                destination: (download_path.clone())
+                    .map_or(Destination::Discard, Destination::Path),
+                base: base.as_ref().map(|base| DeltaBase {
+                    blob: base.blob,
+                    path: base.path.clone(),
+                }),
+            });
+            pinned_bases.extend(base);
+            downloads.push(Some((locked, download_path)));
         }
-        let temporary = tempfile::tempdir_in(&self.scratch_directory)?;
+        if jobs.is_empty() {
+            return Ok(());
+        }
+        let (sender, receiver) = futures::channel::mpsc::unbounded();
+        let fetch = fetcher.fetch_many(jobs, move |index| {
+            if let Some(download) = downloads[index].take() {
+                let _ = sender.unbounded_send(self.commit_tree(download.0, download.1));
+            }
+        });
+        let commit = receiver.buffer_unordered(TREE_CONCURRENCY).try_collect();
+        // The trees that arrived before an error are kept.
+        let (fetched, committed) = tokio::join!(fetch, commit);
+        fetched?;
+        committed
+    }
+
+    /// `download_path` is `None` if another deduplicated cache has stored the tree.
+    async fn commit_tree(
+        &self,
+        mut locked: LockedInput<'_>,
+        download_path: Option<PathBuf>,
+    ) -> Result<(), RunError> {
+        let path = locked.input.path.clone();
+        if let Some(download) = download_path {
+            let download =
+                run_tree_step(move || normalize_tree(&download).map(|()| download)).await?;
+            match fs_err::rename(download, &path) {
+                Err(_) if self.is_deduplicated && path.exists() => {}
+                result => result?,
+            }
+        }
         if !self.is_deduplicated {
-            ignore_not_found(fs_err::rename(path, temporary.path().join("damaged")))?;
-            fs_err::create_dir_all(&self.directory)?;
+            *locked.verified = Some(run_tree_step(move || VerifiedTree::new(path)).await?);
         }
-        let download = temporary.path().join("download");
-        let destination = Destination::Path(download.clone());
-        fetcher.fetch_with_base(blob, destination, base).await?;
-        let download = run_tree_step(move || normalize_tree(&download).map(|()| download)).await?;
-        match fs_err::rename(download, path) {
-            Err(_) if self.is_deduplicated && path.exists() => Ok(()),
-            result => Ok(result?),
-        }
+        self.release_input(locked);
+        Ok(())
     }
 
     /// Removes unused inputs until the rest fit in the size limit. It blocks.
@@ -300,10 +398,76 @@ impl InputCache {
 mod tests {
     use hearth_blob::{BlobDirectory, Durability, Tree};
     use hearth_io::{CancellationToken, Listener};
-    use hearth_transfer::Source;
     use hearth_transfer::server::BlobServer;
+    use hearth_transfer::{Fetcher, Source};
 
     use super::*;
+
+    impl InputCache {
+        async fn fetch_input(
+            &self,
+            fetcher: &Fetcher,
+            blob: BlobRef,
+            name: Option<OutputRef>,
+        ) -> Result<Arc<CachedInput>, RunError> {
+            let fetcher = VolunteerFetcher::from_fallback(fetcher.clone());
+            Ok(self
+                .fetch_trees(&fetcher, vec![(blob, name)])
+                .await?
+                .remove(0))
+        }
+    }
+
+    #[test]
+    fn default_limit_follows_the_disk_and_not_its_own_contents() {
+        assert_eq!(compute_default_bytes(150 << 30, 0), 60 << 30);
+        assert_eq!(compute_default_bytes(90 << 30, 60 << 30), 60 << 30);
+        assert_eq!(compute_default_bytes(10 << 30, 0), 4 << 30);
+        assert_eq!(compute_default_bytes(u64::MAX, 1), MAX_DEFAULT_BYTES);
+    }
+
+    #[tokio::test]
+    async fn concurrent_runs_download_each_input_once_and_in_batches() {
+        let directory = tempfile::tempdir().unwrap();
+        let source =
+            BlobDirectory::open(directory.path().join("source"), Durability::Unsynced).unwrap();
+        let insert_blob = |index: u8| source.insert_nar(&Tree::from_contents([index]).to_nar());
+        let blobs = Vec::from_iter((0..60).map(|index| insert_blob(index).unwrap()));
+        let batch_lengths = Arc::new(Mutex::new(Vec::new()));
+        let recorded_lengths = batch_lengths.clone();
+        let record_request = move |request: axum::extract::Request| {
+            let query = request.uri().query().unwrap_or_default();
+            recorded_lengths.lock().push(query.split(',').count());
+            std::future::ready(request)
+        };
+        let router = BlobServer::new(source, 0, Arc::new(())).create_router();
+        let router = router.layer(axum::middleware::map_request(record_request));
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let http = hearth_io::build_client(&Default::default()).unwrap();
+        let fetcher = Fetcher::new(http, vec![Source::parse(&listener.get_url())]);
+        let fetcher = VolunteerFetcher::from_fallback(fetcher);
+        tokio::spawn(listener.serve(router, CancellationToken::new()));
+        let cache = InputCache::open(
+            directory.path().join("inputs"),
+            directory.path().into(),
+            None,
+        )
+        .unwrap();
+
+        let fetch_trees = async |indexes: Vec<usize>| {
+            let blobs = Vec::from_iter(indexes.into_iter().map(|index| (blobs[index], None)));
+            let inputs = cache.fetch_trees(&fetcher, blobs.clone()).await.unwrap();
+            for (input, (blob, _)) in inputs.iter().zip(blobs) {
+                assert_eq!(hearth_blob::hash_path(&input.path).unwrap(), blob);
+            }
+        };
+        tokio::join!(
+            fetch_trees((0..40).chain([7]).collect()),
+            fetch_trees((20..60).rev().collect())
+        );
+        batch_lengths.lock().sort_unstable();
+        assert_eq!(*batch_lengths.lock(), [20, 40]);
+    }
 
     #[tokio::test]
     async fn damaged_input_is_refetched_and_pinned_input_is_kept() {
@@ -318,7 +482,12 @@ mod tests {
         let http = hearth_io::build_client(&Default::default()).unwrap();
         let fetcher = Fetcher::new(http, vec![Source::parse(source_path.to_str().unwrap())]);
         let open_cache = || {
-            InputCache::open(directory.path().join("inputs"), directory.path().into(), 0).unwrap()
+            InputCache::open(
+                directory.path().join("inputs"),
+                directory.path().into(),
+                Some(0),
+            )
+            .unwrap()
         };
 
         let first_path = open_cache()
@@ -370,7 +539,7 @@ mod tests {
         };
         let inputs_path = directory.path().join("inputs");
         let open_cache =
-            || InputCache::open(inputs_path.clone(), directory.path().into(), 0).unwrap();
+            || InputCache::open(inputs_path.clone(), directory.path().into(), Some(0)).unwrap();
 
         let cache = open_cache();
         assert!(measure_download(&cache, "zlib", 1).await > 8192);

@@ -1,9 +1,10 @@
 //! The builder: polls a scheduler, runs actions, uploads outputs and appends signed records.
 //!
-//! A builder only dials out. It trusts the scheduler for nothing that it signs: it computes each
+//! A builder only dials out, unless it serves a cache. It trusts the scheduler for nothing that it signs: it computes each
 //! action id from the recipe and the inputs that it verified itself.
 
 mod builder;
+mod caches;
 mod executor;
 mod input_cache;
 mod metrics;
@@ -17,6 +18,6 @@ mod run;
 pub use builder::{Builder, BuilderOptions};
 pub use hearth_transfer::Content;
 pub use input_cache::{CachedInput, InputCache};
-pub use node::{Config, run};
+pub use node::{CacheConfig, Config, run};
 pub use publisher::{BuildResult, Publisher};
 pub use run::{Executor, Run, RunError};

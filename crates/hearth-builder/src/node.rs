@@ -6,22 +6,27 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use hearth_api::caches::MIN_CACHE_PORT;
 use hearth_api::{UrlOverrides, read_trust_file};
 use hearth_core::{Platform, SandboxProfile};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
 use hearth_io::{
-    CancellationToken, ClientOptions, Listener, SourceLocation, TlsConfig, build_client,
+    CancellationToken, ClientOptions, Listener, Registry, SourceLocation, TlsConfig, build_client,
     create_monitoring_router,
 };
+use hearth_mirror::cache::VolunteerLimits;
 use hearth_sandbox::Limits;
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
 
 use crate::executor::HostExecutor;
 use crate::{Builder, BuilderOptions};
 
-const DEFAULT_MAX_CACHE_BYTES: u64 = 20 << 30;
 const DEFAULT_MAX_OUTPUT_BYTES: u64 = 5 << 30;
+const DEFAULT_MAX_MONTHLY_BYTES: u64 = 1 << 40;
+/// The memory for the blobs that the builder's cache has served recently.
+const CACHE_MEMORY_BYTES: u64 = 256 << 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,15 +36,17 @@ pub struct Config {
     pub key_file: PathBuf,
     /// How many builds run at once.
     pub slot_count: NonZeroU32,
-    /// The total size of the unpacked inputs that are kept between builds.
-    #[serde(default = "get_default_max_cache_bytes")]
-    pub max_cache_bytes: u64,
+    /// The total size of the unpacked inputs that are kept between builds. The default follows the
+    /// free disk space.
+    pub max_cache_bytes: Option<u64>,
     /// The total compressed size of the outputs that are kept, in case the mirrors lose them.
     #[serde(default = "get_default_max_output_bytes")]
     pub max_output_bytes: u64,
     /// The operator's own cache nodes, which are asked for inputs before the mirrors.
     #[serde(default)]
     pub cache_urls: Vec<String>,
+    /// Runs a cache for the other builders.
+    pub serve_cache: Option<CacheConfig>,
     /// Limits on each build.
     #[serde(default)]
     pub limits: Limits,
@@ -50,8 +57,25 @@ pub struct Config {
     pub url_overrides: UrlOverrides,
 }
 
-fn get_default_max_cache_bytes() -> u64 {
-    DEFAULT_MAX_CACHE_BYTES
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CacheConfig {
+    /// The other builders dial this port at the address from which this one reaches the schedulers.
+    pub listen: SocketAddr,
+    /// The disk space for blobs.
+    #[serde(default = "get_default_max_served_bytes")]
+    pub max_bytes: u64,
+    /// The most bytes that the cache sends in a month.
+    #[serde(default = "get_default_max_monthly_bytes")]
+    pub max_monthly_bytes: u64,
+}
+
+fn get_default_max_served_bytes() -> u64 {
+    hearth_mirror::cache::DEFAULT_MAX_BYTES
+}
+
+fn get_default_max_monthly_bytes() -> u64 {
+    DEFAULT_MAX_MONTHLY_BYTES
 }
 
 fn get_default_max_output_bytes() -> u64 {
@@ -73,6 +97,37 @@ fn probe_profiles(directory: &Path) -> Vec<SandboxProfile> {
         .collect()
 }
 
+/// Starts the cache of `builder`, and returns the task that ends with it.
+fn start_cache(
+    builder: &Builder,
+    config: &CacheConfig,
+    directory: &Path,
+    registry: &mut Registry,
+    shutdown: CancellationToken,
+) -> anyhow::Result<JoinHandle<std::io::Result<()>>> {
+    anyhow::ensure!(
+        !(1..MIN_CACHE_PORT).contains(&config.listen.port()),
+        "`serve_cache.listen` is {}, but builders dial no port below {MIN_CACHE_PORT}",
+        config.listen
+    );
+    let listener = Listener::bind(config.listen, None)?;
+    let limits = VolunteerLimits {
+        max_bytes: config.max_bytes,
+        memory_cache_bytes: CACHE_MEMORY_BYTES,
+        max_monthly_bytes: config.max_monthly_bytes,
+    };
+    let (builder, cache) = (builder.clone(), builder.open_cache(directory, limits)?);
+    cache.register_metrics(registry.sub_registry_with_prefix("cache"));
+    Ok(tokio::spawn(async move {
+        let port = listener.get_address().port();
+        tokio::select! {
+            () = listener.serve(cache.create_router(), shutdown) => {}
+            () = builder.announce_cache(&cache, port) => {}
+        }
+        cache.save_usage()
+    }))
+}
+
 /// Runs a builder until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let genesis = Arc::new(read_trust_file(&config.trust_file)?);
@@ -87,6 +142,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let _lock = DirectoryLock::acquire(&directory)?;
     let executor = HostExecutor::open(&directory, config.max_cache_bytes, config.limits)?;
     tracing::info!(key = %key.public_key(), slot_count = config.slot_count, "starting the builder");
+    let cache_directory = directory.join("served");
     let options = BuilderOptions {
         genesis,
         key,
@@ -100,14 +156,30 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         max_output_bytes: config.max_output_bytes,
     };
     let builder = Builder::new(options, build_client(&ClientOptions::default())?)?;
+    let mut registry = builder.metrics.create_registry();
+    let cache_task = (config.serve_cache.as_ref())
+        .map(|cache| {
+            start_cache(
+                &builder,
+                cache,
+                &cache_directory,
+                &mut registry,
+                shutdown.clone(),
+            )
+        })
+        .transpose()?;
     if let Some(address) = config.listen {
         let monitored = builder.clone();
         let check_health = move || match monitored.metrics.is_disconnected.load(Relaxed) {
             true => Err("no scheduler accepts this builder's polls".to_owned()),
             false => Ok(()),
         };
-        let router = create_monitoring_router(builder.metrics.create_registry(), check_health);
+        let router = create_monitoring_router(registry, check_health);
         tokio::spawn(Listener::bind(address, config.tls.as_ref())?.serve(router, shutdown.clone()));
     }
-    Ok(builder.run(Arc::new(executor), shutdown).await?)
+    builder.run(Arc::new(executor), shutdown).await?;
+    if let Some(task) = cache_task {
+        task.await??;
+    }
+    Ok(())
 }

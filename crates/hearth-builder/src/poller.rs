@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::caches::ListOffer;
 use crate::run::BuildClock;
 use crate::{Builder, Executor, Run};
 
@@ -200,6 +201,11 @@ impl<E: Executor> Poller<E> {
                 .position(|each| each.url == url);
             return self.switch_scheduler(index.unwrap_or(self.scheduler_index + 1), false);
         }
+        let offer = response.cache_list_version.map(|version| ListOffer {
+            scheduler_index: self.scheduler_index,
+            version,
+        });
+        (self.builder.list_offer).send_if_modified(|old| std::mem::replace(old, offer) != offer);
         self.failure_count = 0;
         self.failure_backoff.reset();
         self.refusal_backoff.reset();

@@ -8,7 +8,7 @@ use hearth_api::scheduler::{Assignment, Build, RunPhase, RunResult};
 use hearth_core::{ActionId, BlobId};
 use hearth_io::CancellationToken;
 use hearth_sandbox::HostError;
-use hearth_transfer::{FetchError, Fetcher};
+use hearth_transfer::{FetchError, VolunteerFetcher};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
@@ -129,7 +129,7 @@ impl Run {
         result
     }
 
-    pub fn get_fetcher(&self) -> &Fetcher {
+    pub fn get_fetcher(&self) -> &VolunteerFetcher {
         &self.builder.fetcher
     }
 

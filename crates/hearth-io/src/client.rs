@@ -22,6 +22,8 @@ pub struct ClientOptions {
     pub read_timeout: Duration,
     /// Zero by default: an untrusted node must not steer requests to other hosts.
     pub max_redirects: usize,
+    /// Takes precedence over the environment's proxies.
+    pub proxy: Option<Proxy>,
 }
 
 impl Default for ClientOptions {
@@ -33,6 +35,7 @@ impl Default for ClientOptions {
             connect_timeout: Duration::from_secs(5),
             read_timeout: Duration::from_secs(90),
             max_redirects: 0,
+            proxy: None,
         }
     }
 }
@@ -61,6 +64,9 @@ pub fn build_client(options: &ClientOptions) -> anyhow::Result<reqwest::Client> 
         .tcp_nodelay(true)
         .redirect(redirect_policy)
         .no_proxy();
+    if let Some(proxy) = &options.proxy {
+        builder = builder.proxy(proxy.clone());
+    }
     let exclusions = format!(
         "{LOOPBACK_HOSTS},{}",
         read_variable("no_proxy").unwrap_or_default()

@@ -1,5 +1,7 @@
 //! The cache between mock upstream servers and its readers.
 
+mod volunteers;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;

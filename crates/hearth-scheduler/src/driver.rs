@@ -8,7 +8,7 @@ use std::time::Instant;
 use hearth_api::LogPage;
 use hearth_api::scheduler::{Poll, PollResponse};
 use hearth_api::status::NodeStatus;
-use hearth_core::{BlobRef, Charter, KeyIndex, PublicKey, Schedule, Scheduler};
+use hearth_core::{BlobRef, Charter, KeyIndex, OperatorId, PublicKey, Schedule, Scheduler};
 use hearth_io::HttpError;
 use hearth_planner::protocol::{NodeIndex, Report};
 use hearth_planner::{Dispatcher, Estimates, Limits, Millis, Planner, Replication};
@@ -163,23 +163,25 @@ impl Driver {
             .ok_or_else(|| HttpError::unavailable(crate::routes::NOT_READY_MESSAGE))
     }
 
+    pub(crate) fn find_builder(
+        &self,
+        signer: &PublicKey,
+    ) -> Result<(KeyIndex, OperatorId), HttpError> {
+        self.require_ready()?;
+        let key = self.state.get_registry().find_key(signer);
+        let key = key.filter(|key| !key.is_revoked()).ok_or_else(|| {
+            HttpError::forbidden(format!(
+                "key {signer} is not delegated by an operator, or is revoked"
+            ))
+        })?;
+        Ok((key.index, key.operator))
+    }
+
     /// `signer` has signed `poll`.
     pub(crate) fn handle_poll(&mut self, signer: &PublicKey, poll: &Poll, sender: PollSender) {
         self.metrics.polls.inc();
-        let builder = self.require_ready().and_then(|_| {
-            (self
-                .state
-                .get_registry()
-                .find_key(signer)
-                .filter(|key| !key.is_revoked()))
-            .ok_or_else(|| {
-                HttpError::forbidden(format!(
-                    "key {signer} is not delegated by an operator, or is revoked"
-                ))
-            })
-        });
-        let (key, operator) = match builder {
-            Ok(key) => (key.index, key.operator),
+        let (key, operator) = match self.find_builder(signer) {
+            Ok(builder) => builder,
             Err(error) => return drop(sender.send(Err(error))),
         };
         self.poll_times.insert(key, self.now);

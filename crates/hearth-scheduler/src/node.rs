@@ -32,6 +32,7 @@ pub(crate) struct Node {
     pub log: LogClient,
     pub metrics: Arc<Metrics>,
     pub election: election::SharedElection,
+    pub caches: parking_lot::Mutex<crate::caches::CacheRegistry>,
     /// The current charter, once the log is replayed.
     pub charter: watch::Sender<Option<Arc<Charter>>>,
     /// The number of log entries in the state.
@@ -82,6 +83,7 @@ impl Node {
             http,
             metrics,
             election: election::SharedElection::new(),
+            caches: Default::default(),
             charter: watch::Sender::default(),
             applied_size: watch::Sender::default(),
             planner_url: watch::Sender::default(),

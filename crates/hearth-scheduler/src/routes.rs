@@ -50,6 +50,7 @@ pub(crate) fn create_router(node: Arc<Node>) -> Router {
         .route(HEARTBEATS_PATH, post(exchange_heartbeats))
         .route(ESTIMATES_PATH, post(get_estimates))
         .merge(crate::queries::create_router())
+        .merge(crate::caches::create_router())
         .with_state(node)
         .merge(monitoring)
 }
@@ -111,7 +112,11 @@ async fn answer_poll(
     });
     let response = receiver.await;
     guard.poll = None;
-    response.unwrap_or_else(|_| Ok(PollResponse::default()))
+    let response = response.unwrap_or_else(|_| Ok(PollResponse::default()))?;
+    Ok(PollResponse {
+        cache_list_version: node.caches.lock().get_version(),
+        ..response
+    })
 }
 
 async fn handle_link_request(

@@ -8,6 +8,8 @@ use hearth_core::{BlobId, OperatorId, OutputRef, PublicKey};
 pub const MAX_CACHE_ATTEMPT_COUNT: u32 = 6;
 /// A cache that is serving this many requests answers 429.
 pub const MAX_CACHE_REQUEST_COUNT: usize = 32;
+/// The [`PlacementKey`] of each requested blob, in hex and separated by commas.
+pub(crate) const PLACEMENT_HEADER: &str = "hearth-placement";
 /// How many caches share the first requests for a blob.
 const FIRST_WINDOW_LENGTH: usize = 2;
 
@@ -29,6 +31,16 @@ impl PlacementKey {
     /// For a blob that is no package's output.
     pub fn from_blob(id: BlobId) -> Self {
         Self(hash_bytes(&id.0))
+    }
+
+    pub(crate) fn format_header(placements: impl IntoIterator<Item = Self>) -> String {
+        Vec::from_iter(placements.into_iter().map(|key| format!("{:x}", key.0))).join(",")
+    }
+
+    /// Parses the item at `index` of the `header` of a request.
+    pub(crate) fn parse_header(header: &str, index: usize) -> Option<Self> {
+        let text = header.split(',').nth(index)?;
+        u64::from_str_radix(text, 16).ok().map(Self)
     }
 }
 

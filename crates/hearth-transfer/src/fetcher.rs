@@ -22,6 +22,7 @@ use crate::segments::{MAX_BUFFERED_SEGMENT_COUNT, SegmentReader};
 use crate::sink::{DestinationSink, Sink, WriterSink};
 use crate::tasks::Workload;
 use crate::transfer::Transfer;
+use crate::volunteers::CacheRequestOptions;
 use crate::{DeltaBase, Destination, FetchError, Source, SourceReport};
 
 #[derive(Debug, Clone, Copy)]
@@ -59,6 +60,8 @@ impl Default for FetchOptions {
 pub(crate) struct Engine {
     pub(crate) http: reqwest::Client,
     pub(crate) options: FetchOptions,
+    /// Set if the only source is a volunteer's cache.
+    pub(crate) cache_request: Option<CacheRequestOptions>,
     pub(crate) received_bytes: AtomicU64,
     pub(crate) segment_buffers: Arc<Semaphore>,
     /// One permit for each repeated frame that any fetch holds as its base.
@@ -70,6 +73,20 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
+    pub(crate) fn new(http: reqwest::Client, sources: Vec<Source>, options: FetchOptions) -> Self {
+        Self {
+            http,
+            options,
+            cache_request: None,
+            received_bytes: AtomicU64::new(0),
+            segment_buffers: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENT_COUNT)),
+            repeat_buffers: Arc::new(Semaphore::new(MAX_REPEATED_FRAME_COUNT)),
+            verified_bytes: AtomicU64::new(0),
+            sources: RwLock::new(Arc::new(SourceList::new(sources, &SourceList::default()))),
+            typical_speed: Mutex::default(),
+        }
+    }
+
     pub(crate) async fn fetch_to_sink<S: Sink>(
         self: Arc<Self>,
         context: Arc<BlobContext>,
@@ -160,16 +177,7 @@ impl Fetcher {
         sources: Vec<Source>,
         options: FetchOptions,
     ) -> Self {
-        let engine = Arc::new(Engine {
-            http,
-            options,
-            received_bytes: AtomicU64::new(0),
-            segment_buffers: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENT_COUNT)),
-            repeat_buffers: Arc::new(Semaphore::new(MAX_REPEATED_FRAME_COUNT)),
-            verified_bytes: AtomicU64::new(0),
-            sources: RwLock::new(Arc::new(SourceList::new(sources, &SourceList::default()))),
-            typical_speed: Mutex::default(),
-        });
+        let engine = Arc::new(Engine::new(http, sources, options));
         Self { engine }
     }
 

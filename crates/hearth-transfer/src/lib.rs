@@ -22,6 +22,7 @@ mod stream;
 mod tasks;
 mod transfer;
 mod upload;
+mod volunteers;
 
 pub mod peers;
 pub mod server;
@@ -41,3 +42,4 @@ pub use sink::Destination;
 pub use source::{COPY_COUNT, Source, SourceRole, rank_mirrors};
 pub use tasks::{DISK_QUEUE, WaitCounter, run_blocking, run_disk_step};
 pub use upload::{Content, UploadError, Uploader};
+pub use volunteers::{CACHE_HOLD_DURATION, PlacedJob, ReaderRole, VolunteerFetcher, VolunteerList};

@@ -97,20 +97,19 @@ struct Planner {
     step_guard: mpsc::Sender<()>,
 }
 
+pub(crate) fn is_batchable(blob: BlobRef, has_base: bool) -> bool {
+    (1..=MAX_BATCHED_BLOB_BYTES).contains(&blob.size)
+        && (!has_base || blob.size < MIN_UNBATCHED_DELTA_BYTES)
+}
+
 pub(crate) async fn fetch_jobs(
     engine: Arc<Engine>,
     mut jobs: Vec<Job>,
     mut on_complete: impl FnMut(usize),
 ) -> Result<(), FetchError> {
     jobs.sort_by_key(|job| Reverse(job.blob.size));
-    let max_small_size = if engine.options.uses_batches {
-        MAX_BATCHED_BLOB_BYTES
-    } else {
-        0
-    };
     let small_jobs = jobs.extract_if(.., |job| {
-        (1..=max_small_size).contains(&job.blob.size)
-            && (job.base.is_none() || job.blob.size < MIN_UNBATCHED_DELTA_BYTES)
+        engine.options.uses_batches && is_batchable(job.blob, job.base.is_some())
     });
     let mut group = Group {
         jobs: small_jobs.collect(),

@@ -329,8 +329,12 @@ impl SourceList {
                 )
             })
             .min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
+        Some(self.lease_source(index))
+    }
+
+    pub(crate) fn lease_source(&self, index: usize) -> SourceLease {
         let state = self.states[index].clone();
         state.request_count.fetch_add(1, Relaxed);
-        Some(SourceLease { index, state })
+        SourceLease { index, state }
     }
 }

@@ -85,6 +85,7 @@ impl SegmentReader {
     /// and fetches those frames as the base of the rest.
     async fn switch_to_repeats(&mut self) -> Result<(), FetchError> {
         if !self.needs_stored
+            && self.engine.cache_request.is_none()
             && let Some(indexes) = self.context.get_unused_repeats()
             && let Ok(permit) =
                 (self.engine.repeat_buffers.clone()).try_acquire_many_owned(indexes.len() as u32)
@@ -105,7 +106,10 @@ impl SegmentReader {
     fn start_segments(&mut self) {
         let frame_count = self.context.get_frame_count();
         while self.next_frame_index < frame_count && self.segments.len() < MAX_SEGMENTS_PER_BLOB {
-            let is_split = frame_count > MAX_UNSPLIT_FRAME_COUNT && self.context.allows_ranges();
+            // A volunteer's cache gets one request, so that it cannot turn busy in mid-blob.
+            let is_split = frame_count > MAX_UNSPLIT_FRAME_COUNT
+                && self.engine.cache_request.is_none()
+                && self.context.allows_ranges();
             let rate = self.engine.get_typical_speed().get_bytes_per_second();
             let permit = (is_split && rate >= MIN_PARALLEL_BYTES_PER_SECOND)
                 .then(|| self.engine.segment_buffers.clone().try_acquire_owned().ok())

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use reqwest::{RequestBuilder, Response, StatusCode, header};
 use tokio::time::Instant;
 
+use crate::cache_order::PLACEMENT_HEADER;
 use crate::fetcher::Engine;
 use crate::progress::ByteCounts;
 use crate::ranking::SourceState;
@@ -64,8 +65,11 @@ impl RequestContext {
     pub(crate) async fn send(
         &self,
         source: &SourceState,
-        request: RequestBuilder,
+        mut request: RequestBuilder,
     ) -> Result<Response, Failure> {
+        if let Some(options) = &self.engine.cache_request {
+            request = request.header(PLACEMENT_HEADER, &options.placements);
+        }
         let started_at = Instant::now();
         let response = tokio::time::timeout(self.stall_timeout, request.send())
             .await
@@ -259,7 +263,11 @@ impl ByteStream {
                 self.offset
             )));
         }
-        let credit = Duration::from_secs_f64(size as f64 / MIN_BYTES_PER_SECOND);
+        let min_rate = (self.context.engine.cache_request.as_ref())
+            .map_or(MIN_BYTES_PER_SECOND, |options| {
+                options.get_min_bytes_per_second()
+            });
+        let credit = Duration::from_secs_f64(size as f64 / min_rate);
         self.stall_allowance = (self.stall_allowance.saturating_sub(started_at.elapsed()) + credit)
             .min(self.context.stall_timeout);
         self.context.record_chunk(size);

@@ -91,7 +91,7 @@ impl Executor for ScriptedExecutor {
             .iter()
             .map(|&blob| (blob, Destination::Discard))
             .collect();
-        run.run_fetch_phase(run.get_fetcher().fetch_many(jobs, |_| {}))
+        run.run_fetch_phase(run.get_fetcher().fallback.fetch_many(jobs, |_| {}))
             .await?;
         self.held_blobs.lock().extend(inputs);
         tokio::time::sleep(Duration::from_millis(rand::random_range(BUILD_MS))).await;
@@ -177,6 +177,7 @@ impl Fleet {
                 key,
                 SLOT_COUNT,
                 self.url_overrides.clone(),
+                None,
                 MAX_KEPT_OUTPUT_BYTES,
             )?;
             let executor = Arc::new(ScriptedExecutor {

@@ -2,6 +2,9 @@
 //!
 //! They do not parse the traffic, so polls, records, retries and blobs all compete for a link. All
 //! hosts share the mirrors' links, so the driver holds those and hosts reserve bytes from it.
+//!
+//! Caches are too many for a port each, so a builder reaches them all through one HTTP proxy. It reads
+//! a connection's destination from its first request line.
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -14,6 +17,7 @@ use hearth_api::UrlOverrides;
 use hearth_core::Charter;
 use hearth_io::wire::{encode, fetch_borsh};
 use parking_lot::Mutex;
+use reqwest::Url;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -29,11 +33,24 @@ use crate::workload::Machine;
 /// Ethernet's TCP segment size. With loopback's, a sender's kernel buffers megabytes of an upload.
 const SEGMENT_BYTES: u32 = 1460;
 const INITIAL_CHUNK_BYTES: u32 = 10 * SEGMENT_BYTES;
-const MAX_CHUNK_BYTES: u32 = 64 << 10;
+pub(super) const MAX_CHUNK_BYTES: u32 = 64 << 10;
 /// A connection's chunk size halves after a longer delay and doubles after a shorter one, so a
 /// congested link delivers single segments and a fast one needs few reservations.
 const TARGET_CHUNK_DELAY: Duration = Duration::from_millis(10);
 const LISTEN_BACKLOG: u32 = 1024;
+
+const MAX_REQUEST_PREFIX_BYTES: usize = 80;
+
+/// The other end of a builder's connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Peer {
+    Mirror {
+        index: u16,
+    },
+    Cache,
+    /// A scheduler or a replica.
+    Control,
+}
 
 /// A reservation, and the channel for its delay in milliseconds.
 type PendingReservation = (Reservation, oneshot::Sender<f64>);
@@ -44,6 +61,8 @@ pub(super) struct MirrorLinks {
     reservations: mpsc::UnboundedSender<PendingReservation>,
     /// The bytes that mirrors sent to this host's builders since the end of setup.
     pub(super) egress_bytes: AtomicU64,
+    /// The same for caches.
+    pub(super) cache_egress_bytes: AtomicU64,
 }
 
 impl MirrorLinks {
@@ -53,6 +72,7 @@ impl MirrorLinks {
         let links = Self {
             reservations,
             egress_bytes: AtomicU64::new(0),
+            cache_egress_bytes: AtomicU64::new(0),
         };
         (Arc::new(links), receiver)
     }
@@ -86,6 +106,18 @@ pub(super) async fn forward_reservations(
         }
     }
     Ok(())
+}
+
+/// Returns the host and the port of the first request on `stream`, which has an absolute URL. A
+/// client writes a request's head at once, and keeps each connection for one destination.
+async fn peek_destination(stream: &TcpStream) -> Result<String> {
+    let mut prefix = [0; MAX_REQUEST_PREFIX_BYTES];
+    let length = stream.peek(&mut prefix).await?;
+    let prefix = String::from_utf8_lossy(&prefix[..length]);
+    let address = prefix.split('/').nth(2);
+    Ok(address
+        .context("the request has no absolute URL")?
+        .to_owned())
 }
 
 /// Limits the traffic of one machine, once setup is complete.
@@ -122,25 +154,40 @@ impl TrafficShaper {
     }
 
     /// Spawns proxies into `tasks`, and returns the URLs through which the builder reaches the
-    /// nodes. Mirrors always have a proxy, which counts their egress.
+    /// nodes, and its proxy for caches. Mirrors and caches always have a proxy, which counts their egress.
     pub(super) fn start_proxies(
         self: &Arc<Self>,
         charter: &Charter,
         tasks: &mut JoinSet<Result<()>>,
-    ) -> Result<UrlOverrides> {
-        let mirrors = (charter.services.mirror_urls.iter()).zip((0..).map(Some));
-        let other_nodes = (charter.replicas.iter().map(|replica| &replica.url))
-            .chain(charter.services.schedulers.iter().map(|each| &each.url))
-            .filter(|_| self.is_machine_limited);
-        let mut overrides = UrlOverrides::default();
-        for (url, mirror_index) in mirrors.chain(other_nodes.map(|url| (url, None))) {
+    ) -> Result<(UrlOverrides, reqwest::Proxy)> {
+        let mut start_proxy = |node_url: Option<&String>, peer| {
             let listener = self.bind_listener()?;
             let proxy_url = format!("http://{}", listener.local_addr()?);
-            overrides.0.insert(url.clone(), proxy_url);
-            let address = url.trim_start_matches("http://").to_owned();
-            tasks.spawn(self.clone().run_proxy(listener, address, mirror_index));
+            let address = node_url.map(|url| url.trim_start_matches("http://").to_owned());
+            tasks.spawn(self.clone().run_proxy(listener, address, peer));
+            anyhow::Ok(proxy_url)
+        };
+        let mirrors =
+            (charter.services.mirror_urls.iter()).zip((0..).map(|index| Peer::Mirror { index }));
+        let other_nodes = (charter.replicas.iter().map(|replica| &replica.url))
+            .chain(charter.services.schedulers.iter().map(|each| &each.url));
+        let (mut overrides, mut node_urls) = (UrlOverrides::default(), Vec::new());
+        for (url, peer) in mirrors.chain(other_nodes.map(|url| (url, Peer::Control))) {
+            if peer != Peer::Control || self.is_machine_limited {
+                overrides
+                    .0
+                    .insert(url.clone(), start_proxy(Some(url), peer)?);
+            }
+            node_urls.push(Url::parse(&overrides.resolve_url(url))?);
         }
-        Ok(overrides)
+        let proxy_url = Url::parse(&start_proxy(None, Peer::Cache)?)?;
+        let cache_proxy = reqwest::Proxy::custom(move |url| {
+            let is_node = node_urls
+                .iter()
+                .any(|node| node.authority() == url.authority());
+            (!is_node).then(|| proxy_url.clone())
+        });
+        Ok((overrides, cache_proxy))
     }
 
     fn bind_listener(&self) -> std::io::Result<TcpListener> {
@@ -156,40 +203,35 @@ impl TrafficShaper {
     async fn run_proxy(
         self: Arc<Self>,
         listener: TcpListener,
-        node_address: String,
-        mirror_index: Option<u16>,
+        node_address: Option<String>,
+        peer: Peer,
     ) -> Result<()> {
         loop {
             let (builder, _) = (listener.accept().await)
                 .context("a link's proxy cannot accept a connection; raise --host-count")?;
             // An error closes the connection, which the builder handles.
-            tokio::spawn((self.clone()).forward_connection(
-                builder,
-                node_address.clone(),
-                mirror_index,
-            ));
+            tokio::spawn((self.clone()).forward_connection(builder, node_address.clone(), peer));
         }
     }
 
     async fn forward_connection(
         self: Arc<Self>,
         mut builder: TcpStream,
-        node_address: String,
-        mirror_index: Option<u16>,
+        node_address: Option<String>,
+        peer: Peer,
     ) -> Result<()> {
+        let node_address = match node_address {
+            Some(address) => address,
+            None => peek_destination(&builder).await?,
+        };
         let mut node = TcpStream::connect(node_address).await?;
         builder.set_nodelay(true)?;
         node.set_nodelay(true)?;
         let (builder_reader, builder_writer) = builder.split();
         let (node_reader, node_writer) = node.split();
         tokio::try_join!(
-            self.forward_bytes(builder_reader, node_writer, Direction::Upload, mirror_index),
-            self.forward_bytes(
-                node_reader,
-                builder_writer,
-                Direction::Download,
-                mirror_index
-            ),
+            self.forward_bytes(builder_reader, node_writer, Direction::Upload, peer),
+            self.forward_bytes(node_reader, builder_writer, Direction::Download, peer),
         )?;
         Ok(())
     }
@@ -199,7 +241,7 @@ impl TrafficShaper {
         mut reader: ReadHalf<'_>,
         mut writer: WriteHalf<'_>,
         direction: Direction,
-        mirror_index: Option<u16>,
+        peer: Peer,
     ) -> Result<()> {
         let mut chunk_limit = INITIAL_CHUNK_BYTES;
         let mut chunk = Vec::with_capacity(chunk_limit as usize);
@@ -211,9 +253,7 @@ impl TrafficShaper {
                 return Ok(writer.shutdown().await?);
             }
             if self.state.borrow().is_setup_complete {
-                let delay = self
-                    .wait_for_links(direction, mirror_index, byte_count)
-                    .await?;
+                let delay = self.wait_for_links(direction, peer, byte_count).await?;
                 if delay > TARGET_CHUNK_DELAY {
                     chunk_limit = (chunk_limit / 2).max(SEGMENT_BYTES);
                 } else if byte_count == u64::from(chunk_limit) {
@@ -225,23 +265,43 @@ impl TrafficShaper {
         }
     }
 
+    /// Returns the milliseconds until the machine's link has transmitted `byte_count` more bytes.
+    fn reserve_bytes(&self, direction: Direction, byte_count: u64, size_factor: f64) -> f64 {
+        let now_ms = self.created_at.elapsed().as_secs_f64() * 1e3;
+        self.links.lock()[direction as usize].reserve_scaled_bytes(now_ms, byte_count, size_factor)
+    }
+
+    /// Waits until the machine's link has transmitted `byte_count` bytes of its cache.
+    pub(super) async fn wait_for_uplink(&self, byte_count: u64, size_factor: f64) {
+        let delay_ms = self.reserve_bytes(Direction::Upload, byte_count, size_factor);
+        if delay_ms > 0.0 {
+            tokio::time::sleep(Duration::from_secs_f64(delay_ms / 1e3)).await;
+        }
+    }
+
     /// Waits until the machine's link and the mirror's have both transmitted `byte_count` bytes,
     /// and returns the delay that they imposed.
     async fn wait_for_links(
         &self,
         direction: Direction,
-        mirror_index: Option<u16>,
+        peer: Peer,
         byte_count: u64,
     ) -> Result<Duration> {
         let now = Instant::now();
-        let now_ms = (now - self.created_at).as_secs_f64() * 1e3;
-        let size_factor = mirror_index.map_or(self.size_factor, |_| 1.0);
-        let mut delay_ms = self.links.lock()[direction as usize].reserve_scaled_bytes(
-            now_ms,
-            byte_count,
-            size_factor,
-        );
-        if let Some(mirror_index) = mirror_index {
+        let size_factor = match (peer, direction) {
+            (Peer::Control, _) | (Peer::Cache, Direction::Upload) => self.size_factor,
+            _ => 1.0,
+        };
+        let mut delay_ms = self.reserve_bytes(direction, byte_count, size_factor);
+        if (peer, direction) == (Peer::Cache, Direction::Download) {
+            self.mirrors
+                .cache_egress_bytes
+                .fetch_add(byte_count, Relaxed);
+        }
+        if let Peer::Mirror {
+            index: mirror_index,
+        } = peer
+        {
             if direction == Direction::Download {
                 self.mirrors.egress_bytes.fetch_add(byte_count, Relaxed);
             }
@@ -285,16 +345,12 @@ mod tests {
             ..DriverState::default()
         });
         let shaper = TrafficShaper::new(&machine, 0.5, false, MirrorLinks::new().0, state);
-        let exchange_bytes = async |mirror_index| {
+        let exchange_bytes = async |peer| {
             let node = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
             let listener = shaper.bind_listener()?;
             let mut builder = TcpStream::connect(listener.local_addr()?).await?;
             let node_address = node.local_addr()?.to_string();
-            tokio::spawn(
-                shaper
-                    .clone()
-                    .run_proxy(listener, node_address, mirror_index),
-            );
+            tokio::spawn(shaper.clone().run_proxy(listener, Some(node_address), peer));
             let (mut node, _) = node.accept().await?;
             let (request, mut received) = (vec![7; BYTE_COUNT], vec![0; BYTE_COUNT]);
             tokio::try_join!(builder.write_all(&request), node.read_exact(&mut received))?;
@@ -303,7 +359,10 @@ mod tests {
             builder.read_u32().await
         };
         let start = Instant::now();
-        let responses = tokio::try_join!(exchange_bytes(Some(0)), exchange_bytes(None));
+        let responses = tokio::try_join!(
+            exchange_bytes(Peer::Mirror { index: 0 }),
+            exchange_bytes(Peer::Control)
+        );
         assert_eq!(responses.unwrap(), (9, 9));
         assert!(start.elapsed() >= Duration::from_millis(145));
         assert_eq!(shaper.mirrors.egress_bytes.load(Relaxed), 4);

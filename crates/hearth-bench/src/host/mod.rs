@@ -1,6 +1,7 @@
 //! `hearth-bench host`: a process that runs some of a workload's machines as real builders, each
 //! with its own key, connections and state.
 
+mod cache;
 mod executor;
 mod links;
 pub(crate) mod script;
@@ -11,15 +12,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hearth_api::UrlOverrides;
-use hearth_builder::InputCache;
-use hearth_core::Charter;
+use hearth_builder::{Builder, InputCache};
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_io::{CancellationToken, ClientOptions, build_client};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use cache::ScriptedCache;
 use executor::{HostContext, ScriptedExecutor};
 use links::{MirrorLinks, TrafficShaper, forward_reservations};
 use script::*;
@@ -45,13 +45,14 @@ pub struct HostCommand {
     host_index: u32,
     #[arg(long, default_value_t = 1)]
     thread_count: usize,
-    /// Holds the builders' unpacked inputs. Hosts may share it. The default is a temporary one.
+    /// Holds the builders' unpacked inputs and their caches. Hosts may share it. The default is a temporary one.
     #[arg(long, value_name = "DIR")]
     cache_directory: Option<PathBuf>,
 }
 
 impl HostCommand {
     pub fn run(&self) -> Result<()> {
+        hearth_io::fs::raise_open_file_limit();
         let mut builder = tokio::runtime::Builder::new_current_thread();
         if self.thread_count > 1 {
             builder = tokio::runtime::Builder::new_multi_thread();
@@ -78,7 +79,7 @@ impl HostCommand {
             started_runs: Default::default(),
             finished_builds: Default::default(),
         });
-        let genesis = Arc::new(script.genesis);
+        let genesis = Arc::new(script.genesis.clone());
         let temporary_directory;
         let cache_directory = match &self.cache_directory {
             Some(directory) => directory.as_path(),
@@ -95,8 +96,8 @@ impl HostCommand {
             reservations_url,
             reservations,
         ));
-        let mut executors = Vec::new();
-        for machine in script.machines {
+        let mut machines = Vec::new();
+        for machine in &script.machines {
             let shaper = TrafficShaper::new(
                 &machine.machine,
                 script.size_factor,
@@ -104,7 +105,32 @@ impl HostCommand {
                 mirrors.clone(),
                 host.state.clone(),
             );
-            let url_overrides = shaper.start_proxies(&genesis, &mut tasks)?;
+            let (url_overrides, cache_proxy) = shaper.start_proxies(&genesis, &mut tasks)?;
+            let slot_multiplier = match machine.behaviour {
+                Behaviour::Hoard { slot_multiplier } => slot_multiplier,
+                _ => 1,
+            };
+            let builder = create_builder(
+                genesis.clone(),
+                (machine.list_keys().next()).context("the machine has no key")?,
+                machine.machine.slots * slot_multiplier,
+                url_overrides,
+                Some(cache_proxy),
+                MAX_KEPT_OUTPUT_BYTES,
+            )?;
+            let mut served_cache = None;
+            if machine.machine.serves_cache {
+                let state = host.state.clone();
+                let start = ScriptedCache::start(
+                    &script,
+                    machine,
+                    &builder,
+                    cache_directory,
+                    shaper,
+                    state,
+                );
+                served_cache = Some(start.await?);
+            }
             let cache = InputCache::open_deduplicated(cache_directory, script.max_cache_bytes)?;
             let executor = Arc::new(ScriptedExecutor {
                 host: host.clone(),
@@ -117,13 +143,13 @@ impl HostCommand {
             if script.is_restored {
                 executor.restore_cache(cache_directory)?;
             }
-            executors.push(executor.clone());
-            tasks.spawn(run_machine(
+            let machine = RunningMachine {
+                builder,
                 executor,
-                genesis.clone(),
-                machine,
-                url_overrides,
-            ));
+                served_cache,
+            };
+            machines.push(machine.clone());
+            tasks.spawn(machine.run());
         }
 
         let measure_age = |time: &std::time::Instant| time.elapsed().as_micros() as u64;
@@ -135,11 +161,17 @@ impl HostCommand {
             let started_runs = std::mem::take(&mut *host.started_runs.lock());
             let finished_builds = std::mem::take(&mut *host.finished_builds.lock());
             let state_version = state_sender.borrow().version;
+            let listed_cache_count = (machines.iter())
+                .filter(|machine| !machine.is_offline(&state_sender.borrow()))
+                .map(|machine| machine.builder.count_listed_caches() as u32)
+                .fold(u32::MAX, u32::min);
             let send_report = || {
                 let report = HostReport {
                     host_index: self.host_index,
                     state_version,
                     mirror_egress_bytes: mirrors.egress_bytes.load(Relaxed),
+                    cache_egress_bytes: mirrors.cache_egress_bytes.load(Relaxed),
+                    listed_cache_count,
                     started_runs: (started_runs.iter())
                         .map(|(action, start)| (*action, measure_age(start)))
                         .collect(),
@@ -162,8 +194,11 @@ impl HostCommand {
             if state.version == state_version {
                 tokio::time::sleep(Duration::from_millis(script.report_interval_ms)).await;
             } else {
-                for executor in executors.iter().filter(|_| state.is_setup_saved) {
-                    executor.save_cache(cache_directory)?;
+                for machine in machines.iter().filter(|_| state.is_setup_saved) {
+                    machine.executor.save_cache(cache_directory)?;
+                    if let Some(cache) = &machine.served_cache {
+                        cache.save_blob_ids()?;
+                    }
                 }
                 state_sender.send_replace(state);
             }
@@ -186,36 +221,36 @@ where
     }
 }
 
-/// Runs one builder whenever its machine is online. Going offline loses the runs in progress.
-async fn run_machine(
+#[derive(Clone)]
+struct RunningMachine {
+    builder: Builder,
     executor: Arc<ScriptedExecutor>,
-    genesis: Arc<Charter>,
-    script: MachineScript,
-    url_overrides: UrlOverrides,
-) -> Result<()> {
-    let slot_multiplier = match script.behaviour {
-        Behaviour::Hoard { slot_multiplier } => slot_multiplier,
-        _ => 1,
-    };
-    let key = script
-        .list_keys()
-        .next()
-        .context("the machine has no key")?;
-    let slot_count = script.machine.slots * slot_multiplier;
-    let builder = create_builder(
-        genesis,
-        key,
-        slot_count,
-        url_overrides,
-        MAX_KEPT_OUTPUT_BYTES,
-    )?;
-    let mut state = executor.host.state.clone();
-    let is_offline = |state: &DriverState| state.offline_machines.contains(&script.index);
-    loop {
-        state.wait_for(|state| !is_offline(state)).await?;
-        tokio::select! {
-            _ = builder.run(executor.clone(), CancellationToken::new()) => anyhow::bail!("a builder stopped"),
-            _ = state.wait_for(is_offline) => {}
+    served_cache: Option<Arc<ScriptedCache>>,
+}
+
+impl RunningMachine {
+    fn is_offline(&self, state: &DriverState) -> bool {
+        (state.offline_machines).contains(&self.executor.machine_index)
+    }
+
+    /// Runs the builder whenever the machine is online. Going offline loses the runs in progress.
+    async fn run(self) -> Result<()> {
+        let mut state = self.executor.host.state.clone();
+        let announce_cache = async || match &self.served_cache {
+            Some(served) => {
+                self.builder
+                    .announce_cache(&served.cache, served.port)
+                    .await
+            }
+            None => std::future::pending().await,
+        };
+        loop {
+            state.wait_for(|state| !self.is_offline(state)).await?;
+            tokio::select! {
+                _ = self.builder.run(self.executor.clone(), CancellationToken::new()) => anyhow::bail!("a builder stopped"),
+                () = announce_cache() => {}
+                _ = state.wait_for(|state| self.is_offline(state)) => {}
+            }
         }
     }
 }

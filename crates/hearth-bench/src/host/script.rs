@@ -100,6 +100,10 @@ pub(crate) struct HostReport {
     pub(crate) finished_builds: Vec<(ActionId, u32, Range<u64>)>,
     /// The bytes that mirrors sent to this host's builders since the end of setup.
     pub(crate) mirror_egress_bytes: u64,
+    /// The same for caches.
+    pub(crate) cache_egress_bytes: u64,
+    /// The length of the shortest list of caches that an online builder of this host has.
+    pub(crate) listed_cache_count: u32,
 }
 
 /// The effect of the events so far on one host.

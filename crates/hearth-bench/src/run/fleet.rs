@@ -10,6 +10,7 @@ use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
+use hearth_api::caches::{MAX_CACHE_COUNT, MAX_CACHES_PER_OPERATOR};
 use hearth_core::{ActionId, Charter, SecretKey, hash_in_domain};
 use hearth_devnet::DevnetOperator;
 use hearth_io::{Borsh, HttpError};
@@ -51,8 +52,10 @@ struct FleetState {
     offline_names: HashSet<OfflineName>,
     /// Per host: the state version that it has applied.
     applied_versions: Vec<u64>,
-    /// Per host: its latest [`HostReport::mirror_egress_bytes`].
-    mirror_egress_bytes: Vec<u64>,
+    /// Per host: its latest [`HostReport::mirror_egress_bytes`] and [`HostReport::cache_egress_bytes`].
+    egress_bytes: Vec<[u64; 2]>,
+    /// Per host: its latest [`HostReport::listed_cache_count`].
+    listed_cache_counts: Vec<u32>,
     run_starts: HashMap<ActionId, Vec<Instant>>,
     run_count: u64,
     /// The first finished build of each action by each operator.
@@ -99,7 +102,8 @@ impl FleetDriver {
             .collect();
         let mut state = FleetState {
             applied_versions: vec![0; host_count],
-            mirror_egress_bytes: vec![0; host_count],
+            egress_bytes: vec![[0; 2]; host_count],
+            listed_cache_counts: vec![0; host_count],
             ..FleetState::default()
         };
         state.common.version = 1;
@@ -206,9 +210,42 @@ impl FleetDriver {
         Ok(())
     }
 
-    /// Returns the bytes that mirrors sent to builders since the end of setup.
-    pub(super) fn sum_mirror_egress_bytes(&self) -> u64 {
-        self.state.lock().mirror_egress_bytes.iter().sum()
+    /// Waits until every online builder has a list with the caches that are online.
+    pub(super) async fn wait_for_cache_lists(&self) -> Result<()> {
+        let deadline = Instant::now() + HOST_TIMEOUT;
+        loop {
+            let (expected, listed_count) = {
+                let state = self.state.lock();
+                let count_caches = |machines: &[(usize, MachineScript)]| {
+                    let caches = (machines.iter())
+                        .filter(|each| each.1.machine.serves_cache && !state.is_offline(each));
+                    caches.count().min(MAX_CACHES_PER_OPERATOR)
+                };
+                let operator_machines = self.machines.chunk_by(|left, right| left.0 == right.0);
+                let expected = operator_machines
+                    .map(count_caches)
+                    .sum::<usize>()
+                    .min(MAX_CACHE_COUNT);
+                (
+                    expected,
+                    *state.listed_cache_counts.iter().min().unwrap_or(&0) as usize,
+                )
+            };
+            if listed_count >= expected {
+                return Ok(());
+            }
+            anyhow::ensure!(
+                Instant::now() < deadline,
+                "a builder lists {listed_count} of {expected} caches after {HOST_TIMEOUT:?}; the schedulers must reach the hosts' ports"
+            );
+            tokio::time::sleep(Duration::from_millis(MIN_REPORT_INTERVAL_MS)).await;
+        }
+    }
+
+    /// Returns the bytes that mirrors, and that caches, sent to builders since the end of setup.
+    pub(super) fn sum_egress_bytes(&self) -> [u64; 2] {
+        let state = self.state.lock();
+        [0, 1].map(|index| state.egress_bytes.iter().map(|counts| counts[index]).sum())
     }
 
     pub(super) fn get_run_count(&self) -> u64 {
@@ -285,7 +322,8 @@ async fn handle_report(
         .map(|(_, script)| script.index)
         .collect();
     state.applied_versions[host_index] = report.state_version;
-    state.mirror_egress_bytes[host_index] = report.mirror_egress_bytes;
+    state.egress_bytes[host_index] = [report.mirror_egress_bytes, report.cache_egress_bytes];
+    state.listed_cache_counts[host_index] = report.listed_cache_count;
     state.run_count += report.started_runs.len() as u64;
     let convert_age = |age_us| (now.checked_sub(Duration::from_micros(age_us))).unwrap_or(now);
     for (action, age_us) in report.started_runs {

@@ -52,9 +52,33 @@ use crate::remote::RemoteOptions;
 use crate::report::{ReportOptions, select_quantile};
 use crate::rollout::RolloutReport;
 use crate::roster::{FleetRoster, PolicyName};
-use crate::workload::Workload;
+use crate::workload::{Fleet, Workload};
 
 const MACHINES_PER_HOST: usize = 80;
+/// The connections between builders and caches that one host holds. Some pairs have several, and a
+/// process may be limited to 20,000 descriptors.
+const MAX_CACHE_SOCKETS_PER_HOST: usize = 10_000;
+
+/// Each builder has three sockets for each cache, with its proxy's, and each cache one for each builder.
+fn choose_host_count(fleet: &Fleet) -> usize {
+    let serves_caches = Vec::from_iter(
+        fleet
+            .list_machines()
+            .map(|(_, machine)| machine.serves_cache),
+    );
+    let machine_count = serves_caches.len();
+    let cache_count = serves_caches.iter().filter(|&&serves| serves).count();
+    let is_sufficient = |&host_count: &usize| {
+        (0..host_count).all(|host_index| {
+            let machines = serves_caches.iter().skip(host_index).step_by(host_count);
+            let socket_counts =
+                machines.map(|&serves| 3 * cache_count + usize::from(serves) * machine_count);
+            socket_counts.sum::<usize>() <= MAX_CACHE_SOCKETS_PER_HOST
+        })
+    };
+    let mut host_counts = machine_count.div_ceil(MACHINES_PER_HOST)..machine_count;
+    host_counts.find(is_sufficient).unwrap_or(machine_count)
+}
 
 #[derive(Debug, clap::Args)]
 pub struct RunCommand {
@@ -75,7 +99,8 @@ pub struct RunCommand {
     scheduler_count: u16,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     mirror_count: u16,
-    /// The number of builder host processes. The default is one for 80 machines.
+    /// The number of builder host processes. The default is one for 80 machines, or as many as the
+    /// connections to caches need.
     #[arg(long)]
     host_count: Option<usize>,
     /// Afterwards, repeat background jobs on the idle network, and report how much slower they were.
@@ -176,10 +201,8 @@ impl RunCommand {
 
     fn get_host_count(&self, workload: &Workload) -> usize {
         let machine_count = workload.fleet.list_machines().count();
-        (self
-            .host_count
-            .unwrap_or(machine_count.div_ceil(MACHINES_PER_HOST)))
-        .clamp(1, machine_count)
+        let choose_count = || choose_host_count(&workload.fleet);
+        (self.host_count.unwrap_or_else(choose_count)).clamp(1, machine_count)
     }
 
     fn compute_setup_hash(&self, workload: &Workload) -> [u8; 32] {
@@ -221,7 +244,7 @@ impl RunCommand {
             driver.run_rebuild(start).await?;
             let usage = driver.network.read_usage(&setup_times);
             driver.fleet.synchronize_hosts().await?;
-            let mirror_egress_bytes = driver.fleet.sum_mirror_egress_bytes();
+            let egress_bytes = driver.fleet.sum_egress_bytes();
             driver.run_after_rebuild().await?;
             let mut slowdowns = Vec::new();
             if self.compare_idle_jobs {
@@ -234,7 +257,7 @@ impl RunCommand {
                 start - setup_start,
                 start,
                 usage,
-                mirror_egress_bytes,
+                egress_bytes,
                 slowdowns,
             )))
         };
@@ -244,15 +267,17 @@ impl RunCommand {
         };
         watchers.shutdown().await;
         driver.network.stop_processes();
-        let Some((setup_duration, start, usage, mirror_egress_bytes, mut slowdowns)) = result?
-        else {
+        let Some((setup_duration, start, usage, egress_bytes, mut slowdowns)) = result? else {
             complete_setup(directory, self.compute_setup_hash(&workload))?;
             return Ok(None);
         };
 
         let ground_truth = &driver.ground_truth;
         let (mut measurements, node_faults) = driver.collect_measurements(start);
-        measurements.mirror_egress_bytes = mirror_egress_bytes;
+        [
+            measurements.mirror_egress_bytes,
+            measurements.cache_egress_bytes,
+        ] = egress_bytes;
         let level_p50_ms = driver.compute_level_p50_ms();
         let observations = &driver.observer.observations.lock();
         let policy = self.policy;

@@ -135,6 +135,7 @@ impl Driver {
         }
         self.observe_revision(0)?;
         self.fleet.synchronize_hosts().await?;
+        self.fleet.wait_for_cache_lists().await?;
         self.play_phase(Phase::Setup, Instant::now()).await?;
         ensure!(
             self.wait_until_settled(0).await?,

@@ -8,10 +8,14 @@ use std::time::Duration;
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_core::{Charter, NetworkId, Platform, Resources, SandboxProfile, SecretKey};
 use hearth_io::CancellationToken;
-use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole, Uploader};
+use hearth_transfer::{
+    FetchOptions, Fetcher, ReaderRole, Source, SourceRole, Uploader, VolunteerFetcher,
+    VolunteerList,
+};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
+use crate::caches::ListOffer;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::poller::Poller;
@@ -21,6 +25,8 @@ use crate::{Executor, Publisher};
 const CHARTER_REFRESH_INTERVAL: Duration = Duration::from_secs(600);
 /// How long a run waits for an input that a mirror or a cache is still receiving.
 const INPUT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+/// The most blobs or batches that one run downloads from the mirrors at once.
+const MAX_MIRROR_CONCURRENCY: usize = 8;
 
 #[derive(Debug, Clone)]
 pub struct BuilderOptions {
@@ -63,7 +69,11 @@ pub struct Shared {
     pub(crate) network: NetworkId,
     pub(crate) http: reqwest::Client,
     pub(crate) log: LogClient,
-    pub(crate) fetcher: Fetcher,
+    pub(crate) fetcher: VolunteerFetcher,
+    pub(crate) volunteers: VolunteerList,
+    /// Fills the cache that this machine serves.
+    pub(crate) fill_fetcher: Fetcher,
+    pub(crate) list_offer: watch::Sender<Option<ListOffer>>,
     pub(crate) outbox: Option<Outbox>,
     pub(crate) outputs: OutputStore,
     pub(crate) metrics: Metrics,
@@ -87,17 +97,30 @@ impl Builder {
         let resolve_url = |url: &str| options.url_overrides.resolve_url(url);
         let get_directory = |name| options.data_directory.as_ref().map(|path| path.join(name));
         let fetch_options = FetchOptions {
+            max_concurrency: MAX_MIRROR_CONCURRENCY,
             pending_window: INPUT_UPLOAD_TIMEOUT,
             ..FetchOptions::default()
         };
+        let volunteers = VolunteerList::default();
         Ok(Self(Arc::new(Shared {
             network: genesis.compute_network_id(),
             log: LogClient::new(http.clone(), genesis, options.url_overrides.clone()),
-            fetcher: Fetcher::with_options(
-                http.clone(),
-                options.list_sources(genesis),
-                fetch_options,
-            ),
+            fetcher: VolunteerFetcher {
+                // An operator's own cache nodes replace the volunteers' caches.
+                list: match options.cache_urls.is_empty() {
+                    true => volunteers.clone(),
+                    false => VolunteerList::default(),
+                },
+                role: ReaderRole::Builder,
+                fallback: Fetcher::with_options(
+                    http.clone(),
+                    options.list_sources(genesis),
+                    fetch_options,
+                ),
+            },
+            volunteers,
+            fill_fetcher: Fetcher::new(http.clone(), Source::list_nodes(genesis, resolve_url)),
+            list_offer: watch::Sender::default(),
             outbox: get_directory("outbox")
                 .as_deref()
                 .map(Outbox::open)
@@ -149,6 +172,7 @@ impl Builder {
         tokio::select! {
             () = shutdown.cancelled() => {}
             () = self.follow_charter() => {}
+            () = self.follow_cache_list() => {}
             () = restore_outputs_forever(self) => {}
             () = Poller::new(self.clone(), executor).poll_forever() => {}
         }
@@ -174,8 +198,8 @@ impl Builder {
                 .apply_amendment(&self.network, amendment)?;
             let resolve_url = |url: &str| self.options.url_overrides.resolve_url(url);
             self.log.update_replicas(&charter);
-            self.fetcher
-                .set_sources(self.options.list_sources(&charter));
+            (self.fetcher.fallback).set_sources(self.options.list_sources(&charter));
+            (self.fill_fetcher).set_sources(Source::list_nodes(&charter, resolve_url));
             let uploader = Uploader::new(self.http.clone(), &charter, resolve_url);
             *self.charter.write() = (Arc::new(charter), uploader);
         }

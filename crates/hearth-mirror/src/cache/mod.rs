@@ -3,10 +3,12 @@
 
 mod evidence;
 mod store;
+mod volunteer;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::middleware::map_response;
@@ -19,12 +21,17 @@ use hearth_io::{
     build_client, create_monitoring_router,
 };
 use hearth_transfer::server::{BlobServer, forbid_caching_by_default};
-use hearth_transfer::{Fetcher, Source};
+use hearth_transfer::{Fetcher, Source, VolunteerFetcher};
 use serde::{Deserialize, Serialize};
 use tower_http::services::ServeDir;
 
 use crate::config::get_default_memory_cache_bytes;
 use store::{CacheHooks, CacheStore};
+pub use volunteer::{VolunteerCache, VolunteerLimits};
+
+pub const DEFAULT_MAX_BYTES: u64 = 20 << 30;
+/// How long a request waits for a download, well below a client's stall timeout.
+const HOLD_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,7 +56,7 @@ pub struct Config {
 }
 
 fn get_default_max_bytes() -> u64 {
-    20 << 30
+    DEFAULT_MAX_BYTES
 }
 
 /// Runs a cache until `shutdown`.
@@ -97,8 +104,14 @@ pub async fn serve(
         ),
         _ => upstream.clone().create_router(),
     };
-    let fetcher = Fetcher::new(http, sources);
-    let store = CacheStore::open(directory.clone(), fetcher, upstream, config.max_bytes)?;
+    let fetcher = VolunteerFetcher::from_fallback(Fetcher::new(http, sources));
+    let store = CacheStore::open(
+        directory.clone(),
+        fetcher,
+        Some(upstream),
+        config.max_bytes,
+        HOLD_DURATION,
+    )?;
     let server = BlobServer::with_deltas(
         directory,
         config.memory_cache_bytes,

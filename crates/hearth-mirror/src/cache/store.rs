@@ -13,7 +13,7 @@ use hearth_core::{BlobId, BlobRef};
 use hearth_io::wire::fetch_bytes;
 use hearth_io::{Registry, SizedLru};
 use hearth_transfer::server::{Fill, ServerHooks};
-use hearth_transfer::{Fetcher, run_blocking};
+use hearth_transfer::{Destination, PlacedJob, PlacementKey, VolunteerFetcher, run_blocking};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -28,13 +28,15 @@ const BLOCK_BYTES: u64 = 4096;
 const DOWNLOAD_SPACE_DIVISOR: u64 = 4;
 const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 128;
 const MAX_QUEUED_DOWNLOAD_COUNT: usize = 20_000;
-/// After this the client is told to ask again, well before its own stall timeout.
-const FILL_WAIT: Duration = Duration::from_secs(2);
+const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct CacheStore {
     directory: BlobDirectory,
-    fetcher: Fetcher,
-    upstream: Upstream,
+    fetcher: VolunteerFetcher,
+    /// Without it, a request must state the blob's size.
+    upstream: Option<Upstream>,
+    /// After this the client is told to ask again.
+    hold_duration: Duration,
     max_stored_bytes: u64,
     usage: Mutex<SizedLru<BlobId, ()>>,
     /// Keyed by size too, so that a client with a wrong size fails only its own request.
@@ -49,9 +51,10 @@ pub(super) struct CacheStore {
 impl CacheStore {
     pub(super) fn open(
         directory: BlobDirectory,
-        fetcher: Fetcher,
-        upstream: Upstream,
+        fetcher: VolunteerFetcher,
+        upstream: Option<Upstream>,
         max_bytes: u64,
+        hold_duration: Duration,
     ) -> std::io::Result<Arc<Self>> {
         let download_bytes = max_bytes / DOWNLOAD_SPACE_DIVISOR;
         let max_download_block_count =
@@ -60,6 +63,7 @@ impl CacheStore {
             directory,
             fetcher,
             upstream,
+            hold_duration,
             max_stored_bytes: max_bytes - download_bytes,
             usage: Mutex::default(),
             downloads: Mutex::default(),
@@ -115,7 +119,7 @@ impl CacheStore {
     }
 
     /// Joins the download of `blob`, or starts one that outlives the request.
-    async fn wait_for_download(self: &Arc<Self>, blob: BlobRef) -> Fill {
+    async fn wait_for_download(self: &Arc<Self>, blob: BlobRef, placement: PlacementKey) -> Fill {
         let download = {
             let mut downloads = self.downloads.lock();
             if downloads.len() >= MAX_QUEUED_DOWNLOAD_COUNT {
@@ -124,7 +128,7 @@ impl CacheStore {
             let start_download = || {
                 let store = self.clone();
                 let task = tokio::spawn(async move {
-                    let fill = store.download_blob(blob).await;
+                    let fill = store.download_blob(blob, placement).await;
                     store.downloads.lock().remove(&blob);
                     fill
                 });
@@ -134,12 +138,12 @@ impl CacheStore {
             };
             downloads.entry(blob).or_insert_with(start_download).clone()
         };
-        tokio::time::timeout(FILL_WAIT, download)
+        tokio::time::timeout(self.hold_duration, download)
             .await
             .unwrap_or(Fill::Pending)
     }
 
-    async fn download_blob(self: &Arc<Self>, blob: BlobRef) -> Fill {
+    async fn download_blob(self: &Arc<Self>, blob: BlobRef, placement: PlacementKey) -> Fill {
         // The previous download may have ended just after the request looked.
         if self.directory.contains(blob.id) {
             return Fill::Done;
@@ -150,9 +154,15 @@ impl CacheStore {
         }
         let _slot = self.download_slots.acquire().await;
         let _blocks = self.download_blocks.acquire_many(block_count as u32).await;
-        if let Err(error) = self.fetcher.fetch_to_directory(blob, &self.directory).await {
+        let job = PlacedJob {
+            blob,
+            placement,
+            destination: Destination::Directory(self.directory.clone()),
+            base: None,
+        };
+        if let Err(error) = self.fetcher.fetch_many(vec![job], |_| {}).await {
             tracing::debug!(%error, "cannot fill the cache");
-            return if error.is_pending() {
+            return if error.is_pending() || error.is_busy() {
                 Fill::Pending
             } else {
                 Fill::Missing
@@ -166,13 +176,14 @@ impl CacheStore {
 
     /// Reads the size from an upstream header, for a plain HTTP client that did not state it.
     async fn find_blob_ref(&self, id: BlobId) -> Option<BlobRef> {
-        let requests = self.upstream.urls.iter().map(|url| {
-            let request = (self
-                .upstream
-                .http
-                .get(format!("{url}/{}", get_blob_path(id))))
-            .header("range", format!("bytes=0-{}", PREAMBLE_BYTES - 1))
-            .timeout(FILL_WAIT);
+        let upstream = self
+            .upstream
+            .as_ref()
+            .filter(|each| !each.urls.is_empty())?;
+        let requests = upstream.urls.iter().map(|url| {
+            let request = (upstream.http.get(format!("{url}/{}", get_blob_path(id))))
+                .header("range", format!("bytes=0-{}", PREAMBLE_BYTES - 1))
+                .timeout(PREAMBLE_TIMEOUT);
             async move {
                 anyhow::Ok(parse_preamble(
                     id,
@@ -181,9 +192,6 @@ impl CacheStore {
             }
             .boxed()
         });
-        if self.upstream.urls.is_empty() {
-            return None;
-        }
         select_ok(requests).await.ok().map(|(blob, _)| blob)
     }
 }
@@ -191,14 +199,20 @@ impl CacheStore {
 pub(super) struct CacheHooks(pub(super) Arc<CacheStore>);
 
 impl ServerHooks for CacheHooks {
-    fn fill_blob(&self, id: BlobId, size: Option<u64>) -> BoxFuture<'_, Fill> {
+    fn fill_blob(
+        &self,
+        id: BlobId,
+        size: Option<u64>,
+        placement: Option<PlacementKey>,
+    ) -> BoxFuture<'_, Fill> {
         Box::pin(async move {
             let blob = match size {
                 Some(size) => Some(BlobRef { id, size }),
                 None => self.0.find_blob_ref(id).await,
             };
+            let placement = placement.unwrap_or_else(|| PlacementKey::from_blob(id));
             match blob {
-                Some(blob) => self.0.wait_for_download(blob).await,
+                Some(blob) => self.0.wait_for_download(blob, placement).await,
                 None => Fill::Missing,
             }
         })

@@ -285,7 +285,12 @@ impl Mirror {
 pub(crate) struct RepairHooks(pub(crate) Weak<Mirror>);
 
 impl ServerHooks for RepairHooks {
-    fn fill_blob(&self, id: BlobId, _: Option<u64>) -> BoxFuture<'_, Fill> {
+    fn fill_blob(
+        &self,
+        id: BlobId,
+        _: Option<u64>,
+        _: Option<hearth_transfer::PlacementKey>,
+    ) -> BoxFuture<'_, Fill> {
         let request_blob = move |mirror: &Mirror| {
             // After a failure the reader gets a 404, and the follower reports the cause.
             let _ = mirror.restore_output(id, Requester::Reader);

@@ -26,8 +26,8 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::BATCH_PATH;
 use crate::tasks::Workload;
+use crate::{BATCH_PATH, PlacementKey};
 use deltas::DeltaEncoder;
 use local_copy::{LocalCopy, Part, ReadMode};
 pub use receiver::{BlobReceiver, ChunkedUpload};
@@ -58,8 +58,14 @@ pub enum Fill {
 /// What a node adds to plain serving.
 #[allow(unused_variables)]
 pub trait ServerHooks: Send + Sync + 'static {
-    /// Called for a `GET` of a blob that is not in the directory. `size` is the client's claim.
-    fn fill_blob(&self, id: BlobId, size: Option<u64>) -> BoxFuture<'_, Fill> {
+    /// Called for a `GET` of a blob that is not in the directory. `size` and `placement` are the
+    /// client's claims.
+    fn fill_blob(
+        &self,
+        id: BlobId,
+        size: Option<u64>,
+        placement: Option<PlacementKey>,
+    ) -> BoxFuture<'_, Fill> {
         Box::pin(async { Fill::Missing })
     }
 
@@ -255,13 +261,15 @@ impl BlobServer {
         self: &Arc<Self>,
         id: BlobId,
         size: Option<u64>,
+        placements: &str,
     ) -> Result<OpenBlob, HttpError> {
         let mut blob = match self.cache.get(&CacheKey::Blob(id)) {
             Some(stored) => Some(OpenBlob::Memory(stored)),
             None => self.open_blob(id).await?,
         };
         if blob.is_none() {
-            match self.hooks.fill_blob(id, size).await {
+            let placement = PlacementKey::parse_header(placements, 0);
+            match self.hooks.fill_blob(id, size, placement).await {
                 Fill::Done => blob = self.open_blob(id).await?,
                 Fill::Pending => {
                     return Err(HttpError::new(
@@ -281,7 +289,11 @@ impl BlobServer {
     }
 
     /// [`Self::find_blob`] for a batch, in at most two trips to a blocking thread.
-    async fn find_small_blobs(self: &Arc<Self>, blobs: &[BlobRef]) -> Vec<Option<Bytes>> {
+    async fn find_small_blobs(
+        self: &Arc<Self>,
+        blobs: &[BlobRef],
+        placements: &str,
+    ) -> Vec<Option<Bytes>> {
         let mut entries: Vec<_> = blobs
             .iter()
             .map(|blob| self.cache.get(&CacheKey::Blob(blob.id)))
@@ -299,7 +311,12 @@ impl BlobServer {
         let fills = list_missing(&entries)
             .into_iter()
             .map(|(index, blob)| async move {
-                (self.hooks.fill_blob(blob.id, Some(blob.size)).await == Fill::Done)
+                let placement = PlacementKey::parse_header(placements, index);
+                (self
+                    .hooks
+                    .fill_blob(blob.id, Some(blob.size), placement)
+                    .await
+                    == Fill::Done)
                     .then_some((index, blob))
             });
         let filled = join_all(fills).await.into_iter().flatten().collect();

@@ -17,6 +17,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::{BlobServer, MAX_CACHED_BLOB_BYTES, OpenBlob, SIZE_HEADER};
 use crate::batch::{BATCH_CONTENT_TYPE, MAX_BATCH_BYTES, MAX_BATCH_LENGTH, parse_batch_query};
+use crate::cache_order::PLACEMENT_HEADER;
 use crate::segments::MAX_UNSPLIT_FRAME_COUNT;
 use crate::{BASE_HEADER, REPEATS_HEADER};
 
@@ -35,6 +36,10 @@ impl<S: Sync> FromRequestParts<S> for BlobPath {
     }
 }
 
+fn get_placements(headers: &HeaderMap) -> &str {
+    (headers.get(PLACEMENT_HEADER)).map_or("", |value| value.to_str().unwrap_or_default())
+}
+
 pub(super) async fn get_blob(
     State(server): State<Arc<BlobServer>>,
     BlobPath(id): BlobPath,
@@ -42,7 +47,9 @@ pub(super) async fn get_blob(
 ) -> Result<Response, HttpError> {
     let get_text = |name| headers.get(name).and_then(|value| value.to_str().ok());
     let nar_size = get_text(SIZE_HEADER).and_then(|text| text.parse().ok());
-    let blob = server.find_blob(id, nar_size).await?;
+    let blob = server
+        .find_blob(id, nar_size, get_placements(&headers))
+        .await?;
     let size = blob.get_size();
     let requested_range = get_text("range").and_then(|text| parse_range(text, size));
     let range = requested_range.clone().unwrap_or(0..size);
@@ -124,6 +131,7 @@ pub(super) async fn probe_blob(
 pub(super) async fn get_batch(
     State(server): State<Arc<BlobServer>>,
     uri: Uri,
+    headers: HeaderMap,
 ) -> Result<Response, HttpError> {
     let blobs = (uri.query().and_then(parse_batch_query)).ok_or_else(|| {
         HttpError::bad_request(format!(
@@ -135,7 +143,9 @@ pub(super) async fn get_batch(
         .map(|blob| 4 + get_max_stored_size(blob.size))
         .sum();
     let _memory_permit = server.reserve_memory(max_size)?;
-    let entries = server.find_small_blobs(&blobs).await;
+    let entries = server
+        .find_small_blobs(&blobs, get_placements(&headers))
+        .await;
     let mut parts = Vec::with_capacity(blobs.len());
     for (blob, entry) in blobs.iter().zip(&entries) {
         // The check keeps understated sizes from inflating the response.

@@ -1,0 +1,433 @@
+//! Volunteers' caches in front of one mirror, some of them faulty.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use hearth_api::caches::CacheEntry;
+use hearth_blob::{BlobDirectory, Durability, Tree, get_blob_path, hash_path};
+use hearth_core::{BlobRef, OperatorId, PublicKey};
+use hearth_io::{CancellationToken, Listener, build_client};
+use hearth_mirror::cache::{VolunteerCache, VolunteerLimits};
+use hearth_transfer::server::BlobServer;
+use hearth_transfer::*;
+use parking_lot::Mutex;
+use tower::ServiceExt;
+
+const LIMITS: VolunteerLimits = VolunteerLimits {
+    max_bytes: 1 << 30,
+    memory_cache_bytes: 1 << 20,
+    max_monthly_bytes: u64::MAX,
+};
+const PLACEMENT: PlacementKey = PlacementKey(7);
+/// Tells a hang from a bounded wait.
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+enum Fault {
+    #[default]
+    None,
+    Stalls,
+    StallsMidstream,
+    /// 10 kB/s, which a mirror's minimum rate would allow.
+    Trickles,
+    Corrupts,
+    Answers(StatusCode),
+}
+
+#[derive(Default)]
+struct Server {
+    fault: Mutex<Fault>,
+    request_count: AtomicU64,
+    sent_bytes: AtomicU64,
+}
+
+async fn apply_fault(State(server): State<Arc<Server>>, request: Request, next: Next) -> Response {
+    server.request_count.fetch_add(1, Relaxed);
+    let fault = *server.fault.lock();
+    match fault {
+        Fault::Stalls => std::future::pending().await,
+        Fault::Answers(status) => return status.into_response(),
+        _ => {}
+    }
+    let (parts, body) = next.run(request).await.into_parts();
+    let body = axum::body::to_bytes(body, usize::MAX).await;
+    let mut bytes = body.unwrap().to_vec();
+    let middle = bytes.len() / 2;
+    server.sent_bytes.fetch_add(bytes.len() as u64, Relaxed);
+    let fault = *server.fault.lock();
+    let body = match fault {
+        _ if parts.status != StatusCode::OK => bytes.into(),
+        Fault::Stalls | Fault::StallsMidstream => {
+            let prefix = stream::iter([io::Result::Ok(bytes[..middle].to_vec())]);
+            Body::from_stream(prefix.chain(stream::pending()))
+        }
+        Fault::Trickles => {
+            Body::from_stream(stream::iter(bytes).chunks(1_000).then(async |chunk| {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                io::Result::Ok(chunk)
+            }))
+        }
+        Fault::Corrupts => {
+            bytes[middle] ^= 1;
+            bytes.into()
+        }
+        _ => bytes.into(),
+    };
+    Response::from_parts(parts, body)
+}
+
+fn start_server(router: Router) -> (Arc<Server>, std::net::SocketAddr) {
+    let server = Arc::new(Server::default());
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+    let (address, layer) = (
+        listener.get_address(),
+        from_fn_with_state(server.clone(), apply_fault),
+    );
+    tokio::spawn(listener.serve(router.layer(layer), CancellationToken::new()));
+    (server, address)
+}
+
+struct Fleet {
+    root: tempfile::TempDir,
+    blobs: BlobDirectory,
+    http: reqwest::Client,
+    mirror: Arc<Server>,
+    mirror_url: String,
+    entries: Vec<CacheEntry>,
+    /// In the order of `entries`.
+    caches: Vec<Arc<Server>>,
+}
+
+impl Fleet {
+    /// Starts one cache for each of `operators`. Their keys give them that order for [`PLACEMENT`],
+    /// apart from the rule of distinct operators.
+    fn start(operators: &[u32]) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let blobs = BlobDirectory::open(root.path().join("mirror"), Durability::Unsynced).unwrap();
+        let (mirror, address) =
+            start_server(BlobServer::new(blobs.clone(), 0, Arc::new(())).create_router());
+        let mut fleet = Self {
+            root,
+            blobs,
+            http: build_client(&Default::default()).unwrap(),
+            mirror,
+            mirror_url: format!("http://{address}"),
+            entries: Vec::new(),
+            caches: Vec::new(),
+        };
+        let keys = Vec::from_iter((0..operators.len()).map(|index| PublicKey([index as u8; 32])));
+        let identities =
+            (keys.iter().zip(0..)).map(|(key, id)| CacheIdentity::new(key, OperatorId(id)));
+        let order = CacheOrder::new(&Vec::from_iter(identities), PLACEMENT);
+        let mut lists = Vec::new();
+        for (index, &operator) in order.list_indexes().zip(operators) {
+            let (key, fetcher) = (keys[index], fleet.create_fetcher(ReaderRole::Cache));
+            lists.push(fetcher.list.clone());
+            let directory = fleet.root.path().join(index.to_string());
+            let cache = VolunteerCache::open(&directory, key, fetcher, LIMITS).unwrap();
+            let (server, address) = start_server(cache.create_router());
+            fleet.caches.push(server);
+            fleet.entries.push(CacheEntry {
+                key,
+                operator: OperatorId(operator),
+                host: address.ip(),
+                port: address.port(),
+            });
+        }
+        for (list, entry) in lists.iter().zip(&fleet.entries) {
+            list.set_entries(&fleet.entries, &entry.key, entry.operator);
+        }
+        fleet
+    }
+
+    fn create_fetcher(&self, role: ReaderRole) -> VolunteerFetcher {
+        VolunteerFetcher {
+            list: VolunteerList::default(),
+            role,
+            fallback: Fetcher::new(self.http.clone(), vec![Source::parse(&self.mirror_url)]),
+        }
+    }
+
+    fn create_reader(&self, operator: u32) -> VolunteerFetcher {
+        let reader = self.create_fetcher(ReaderRole::Builder);
+        (reader.list).set_entries(&self.entries, &PublicKey([255; 32]), OperatorId(operator));
+        reader
+    }
+
+    /// Inserts `size` incompressible bytes, of which any shorter blob's are a prefix.
+    fn insert_blob(&self, size: usize) -> BlobRef {
+        let mut contents = vec![0; size];
+        blake3::Hasher::new().finalize_xof().fill(&mut contents);
+        self.blobs
+            .insert_nar(&Tree::from_contents(contents).to_nar())
+            .unwrap()
+    }
+
+    /// Downloads and checks `blobs`, and returns the directory that has each under its index.
+    async fn fetch_blobs(
+        &self,
+        reader: &VolunteerFetcher,
+        blobs: &[(BlobRef, PlacementKey)],
+        base: Option<DeltaBase>,
+    ) -> Result<tempfile::TempDir, FetchError> {
+        let directory = tempfile::tempdir_in(self.root.path()).unwrap();
+        let get_path = |index: usize| directory.path().join(index.to_string());
+        let jobs = (blobs.iter().enumerate()).map(|(index, &(blob, placement))| PlacedJob {
+            blob,
+            placement,
+            destination: Destination::Path(get_path(index)),
+            base: base.clone(),
+        });
+        let mut indexes = Vec::new();
+        let fetch = reader.fetch_many(jobs.collect(), |index| indexes.push(index));
+        tokio::time::timeout(TEST_TIMEOUT, fetch).await.unwrap()?;
+        indexes.sort_unstable();
+        assert!(indexes.into_iter().eq(0..blobs.len()));
+        for (index, (blob, _)) in blobs.iter().enumerate() {
+            assert_eq!(hash_path(&get_path(index)).unwrap(), *blob);
+        }
+        Ok(directory)
+    }
+
+    async fn fetch_blob(&self, reader: &VolunteerFetcher, blob: BlobRef) {
+        self.fetch_blobs(reader, &[(blob, PLACEMENT)], None)
+            .await
+            .unwrap();
+    }
+
+    fn list_request_counts(&self) -> Vec<u64> {
+        Vec::from_iter(
+            self.caches
+                .iter()
+                .map(|cache| cache.request_count.load(Relaxed)),
+        )
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_share_the_mirrors_bytes_and_small_blobs_share_requests() {
+    let fleet = Fleet::start(&[0, 1, 2, 3]);
+    let blobs = Vec::from_iter(
+        (0..60).map(|index| (fleet.insert_blob(1_000 + index), PlacementKey(index as u64))),
+    );
+    let total_bytes: u64 = blobs.iter().map(|(blob, _)| blob.size).sum();
+    // The operator of this reader has the first cache, which fills from the others.
+    fleet
+        .fetch_blobs(&fleet.create_reader(0), &blobs, None)
+        .await
+        .unwrap();
+    let cold_count: u64 = fleet.list_request_counts().iter().sum();
+    for _ in 0..10 {
+        fleet
+            .fetch_blobs(&fleet.create_reader(9), &blobs, None)
+            .await
+            .unwrap();
+    }
+    let mirror_bytes = fleet.mirror.sent_bytes.load(Relaxed);
+    assert!(
+        mirror_bytes < 2 * total_bytes,
+        "{mirror_bytes} of {total_bytes}"
+    );
+    let request_count = fleet.list_request_counts().iter().sum::<u64>() - cold_count;
+    assert!(
+        request_count < 300,
+        "{request_count} requests for 600 downloads"
+    );
+
+    let previous_counts = fleet.list_request_counts();
+    fleet
+        .fetch_blobs(&fleet.create_reader(0), &blobs, None)
+        .await
+        .unwrap();
+    let counts = fleet.list_request_counts();
+    assert_eq!(
+        (counts[0] - previous_counts[0], &counts[1..]),
+        (1, &previous_counts[1..])
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_version_arrives_as_a_delta() {
+    let fleet = Fleet::start(&[0, 1]);
+    let (reader, base) = (fleet.create_reader(1), fleet.insert_blob(100_000));
+    let directory = fleet
+        .fetch_blobs(&reader, &[(base, PLACEMENT)], None)
+        .await
+        .unwrap();
+    let base = Some(DeltaBase {
+        blob: base,
+        path: directory.path().join("0"),
+    });
+    let previous_bytes = fleet.caches[1].sent_bytes.load(Relaxed);
+    fleet
+        .fetch_blobs(&reader, &[(fleet.insert_blob(101_000), PLACEMENT)], base)
+        .await
+        .unwrap();
+    let byte_count = fleet.caches[1].sent_bytes.load(Relaxed) - previous_bytes;
+    assert!((1_000..10_000).contains(&byte_count), "{byte_count}");
+}
+
+/// All six keys of one operator rank before the others.
+#[tokio::test(flavor = "multi_thread")]
+async fn faulty_caches_with_chosen_keys_send_no_reader_to_the_mirror() {
+    let check_fault = async |fault| {
+        let fleet = Fleet::start(&[7, 7, 7, 7, 7, 7, 0, 1, 2, 3]);
+        let (large, small) = (
+            fleet.insert_blob(1_500_000),
+            [100, 200].map(|size| fleet.insert_blob(size)),
+        );
+        for cache in &fleet.caches[..6] {
+            *cache.fault.lock() = fault;
+        }
+        let reader = fleet.create_reader(9);
+        let blobs = [large, small[0], small[1]].map(|blob| (blob, PLACEMENT));
+        for _ in 0..20 {
+            fleet.fetch_blobs(&reader, &blobs, None).await.unwrap();
+        }
+        // Without the caches, the mirror would have sent it 20 times.
+        let copy_count = fleet.mirror.sent_bytes.load(Relaxed) / large.size;
+        assert!(copy_count <= 5, "{fault:?}: {copy_count}");
+    };
+    let statuses = [
+        StatusCode::ACCEPTED,
+        StatusCode::NOT_FOUND,
+        StatusCode::TOO_MANY_REQUESTS,
+        StatusCode::BAD_GATEWAY,
+    ];
+    let faults = [
+        Fault::Stalls,
+        Fault::StallsMidstream,
+        Fault::Trickles,
+        Fault::Corrupts,
+    ];
+    join_all(
+        faults
+            .into_iter()
+            .chain(statuses.map(Fault::Answers))
+            .map(check_fault),
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_demoted_cache_gets_only_probes_and_returns_once_it_passes_one() {
+    let fleet = Fleet::start(&[0, 1]);
+    let (reader, blob) = (fleet.create_reader(1), fleet.insert_blob(1_000));
+    *fleet.caches[1].fault.lock() = Fault::Stalls;
+    for _ in 0..20 {
+        fleet.fetch_blob(&reader, blob).await;
+    }
+    let request_count = fleet.list_request_counts()[1];
+    assert!((1..5).contains(&request_count), "{request_count}");
+    *fleet.caches[1].fault.lock() = Fault::None;
+    let wait_for_return = async {
+        while fleet.caches[1].sent_bytes.load(Relaxed) < 20 * blob.size {
+            fleet.fetch_blob(&reader, blob).await;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, wait_for_return)
+        .await
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_download_ends_when_all_caches_are_lost_at_peak() {
+    let fleet = Fleet::start(&Vec::from_iter(0..8));
+    let blobs = Vec::from_iter((0..24).map(|index| {
+        (
+            fleet.insert_blob(30_000 * index + 1),
+            PlacementKey(index as u64),
+        )
+    }));
+    let readers = Vec::from_iter((4..12).map(|operator| fleet.create_reader(operator)));
+    let lose_caches = async {
+        while fleet.list_request_counts().iter().sum::<u64>() < 40 {
+            tokio::task::yield_now().await;
+        }
+        for cache in &fleet.caches {
+            *cache.fault.lock() = Fault::Stalls;
+        }
+    };
+    let fetch_twice = async |reader| {
+        for _ in 0..2 {
+            fleet.fetch_blobs(reader, &blobs, None).await.unwrap();
+        }
+    };
+    tokio::join!(lose_caches, join_all(readers.iter().map(fetch_twice)));
+    let total_bytes: u64 = blobs.iter().map(|(blob, _)| blob.size).sum();
+    assert!(fleet.mirror.sent_bytes.load(Relaxed) > 4 * total_bytes);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_seventh_attempt_goes_to_a_mirror_and_so_does_a_missing_blob() {
+    let fleet = Fleet::start(&Vec::from_iter(0..10));
+    let (reader, blob) = (fleet.create_reader(99), BlobRef::from_nar(b"absent"));
+    let result = fleet.fetch_blobs(&reader, &[(blob, PLACEMENT)], None).await;
+    assert!(result.unwrap_err().is_missing());
+    let mirror_count = fleet.mirror.request_count.load(Relaxed);
+    assert!(mirror_count < 20, "{mirror_count}");
+
+    for cache in &fleet.caches {
+        *cache.fault.lock() = Fault::Answers(StatusCode::TOO_MANY_REQUESTS);
+        cache.request_count.store(0, Relaxed);
+    }
+    fleet
+        .fetch_blob(&fleet.create_reader(99), fleet.insert_blob(100))
+        .await;
+    assert_eq!(fleet.list_request_counts().iter().sum::<u64>(), 6);
+}
+
+#[tokio::test]
+async fn a_cache_refuses_beyond_its_slots_and_its_monthly_limit_even_after_a_restart() {
+    let fleet = Fleet::start(&[]);
+    let blob = fleet.insert_blob(10_000);
+    let directory = fleet.root.path().join("cache");
+    let stored = fs_err::read(fleet.blobs.get_path(blob.id)).unwrap();
+    let blobs = BlobDirectory::open(&directory, Durability::Unsynced).unwrap();
+    blobs.insert_stored(blob, &stored).unwrap();
+    let open_cache = || {
+        let limits = VolunteerLimits {
+            max_monthly_bytes: 2 * stored.len() as u64,
+            ..LIMITS
+        };
+        let fetcher = fleet.create_fetcher(ReaderRole::Cache);
+        VolunteerCache::open(&directory, PublicKey([0; 32]), fetcher, limits).unwrap()
+    };
+    let request_blob = async |cache: &Arc<VolunteerCache>| {
+        let request = Request::get(format!("/{}", get_blob_path(blob.id))).body(Body::empty());
+        cache
+            .create_router()
+            .oneshot(request.unwrap())
+            .await
+            .unwrap()
+    };
+    let read_body =
+        async |response: Response| axum::body::to_bytes(response.into_body(), usize::MAX).await;
+
+    let cache = open_cache();
+    let mut responses = join_all((0..MAX_CACHE_REQUEST_COUNT).map(|_| request_blob(&cache))).await;
+    assert_eq!(
+        request_blob(&cache).await.status(),
+        StatusCode::TOO_MANY_REQUESTS
+    );
+    assert_eq!(read_body(responses.pop().unwrap()).await.unwrap(), stored);
+    assert_eq!(read_body(request_blob(&cache).await).await.unwrap(), stored);
+    assert!(read_body(responses.pop().unwrap()).await.is_err());
+    cache.save_usage().unwrap();
+    let cache = open_cache();
+    assert!(!cache.is_within_monthly_limit());
+    assert_eq!(
+        request_blob(&cache).await.status(),
+        StatusCode::SERVICE_UNAVAILABLE
+    );
+}

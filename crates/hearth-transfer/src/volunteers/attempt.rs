@@ -1,0 +1,187 @@
+//! One attempt at one cache. The blob's size bounds each wait.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::health::VolunteerState;
+use super::{CACHE_HOLD_DURATION, Download, ReaderRole};
+use crate::batch::fetch_batch;
+use crate::fetcher::Engine;
+use crate::frame_reader::BlobContext;
+use crate::planner::{Group, Job};
+use crate::sink::DestinationSink;
+use crate::transfer::Transfer;
+use crate::{Failure, FetchError, FetchOptions, PlacementKey, Source, SourceRole};
+
+/// The silence after which a first attempt ends. Each failure adds half of it, because the reader's
+/// own link may be the cause.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A cache indexes a delta base at this rate at least, or sends stored frames after the maximum.
+const MIN_INDEXING_BYTES_PER_SECOND: f64 = 4e6;
+const MAX_INDEXING_DURATION: Duration = Duration::from_secs(2);
+/// A request that stays below its share of this rate uses up its stall timeout.
+const MIN_TOTAL_BYTES_PER_SECOND: f64 = 512e3;
+
+/// Makes an [`Engine`] one attempt at a volunteer's cache. It counts as a request until it is dropped.
+#[derive(Debug)]
+pub(crate) struct CacheRequestOptions {
+    /// The value of [`crate::cache_order::PLACEMENT_HEADER`].
+    pub(crate) placements: String,
+    request_count: Arc<AtomicU32>,
+}
+
+impl CacheRequestOptions {
+    pub(crate) fn get_min_bytes_per_second(&self) -> f64 {
+        MIN_TOTAL_BYTES_PER_SECOND / f64::from(self.request_count.load(Relaxed))
+    }
+}
+
+impl Drop for CacheRequestOptions {
+    fn drop(&mut self) {
+        self.request_count.fetch_sub(1, Relaxed);
+    }
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct CacheClient {
+    pub(super) http: reqwest::Client,
+    /// The machine's requests to all caches, which share its link.
+    pub(super) request_count: Arc<AtomicU32>,
+}
+
+/// Returns the cache's failure, or an error that no other source would avoid.
+async fn repeat_while_pending<T, F: Future<Output = Result<T, FetchError>>>(
+    deadline: Instant,
+    send_request: impl Fn() -> F,
+) -> Result<Result<(), Failure>, FetchError> {
+    loop {
+        let next_request_at = Instant::now() + CACHE_HOLD_DURATION;
+        let failure = match send_request().await.map(drop) {
+            Ok(()) => return Ok(Ok(())),
+            Err(FetchError::Unavailable { mut failures, .. }) => {
+                failures.pop().map_or(Failure::Slow, |each| each.failure)
+            }
+            Err(error) => return Err(error),
+        };
+        if failure != Failure::Pending || Instant::now() >= deadline {
+            return Ok(Err(failure));
+        }
+        tokio::time::sleep_until(next_request_at).await;
+    }
+}
+
+fn compute_stall_timeout(download: &Download) -> Duration {
+    let base_size = download.job.base.as_ref().map_or(0, |base| base.blob.size);
+    let indexing = Duration::from_secs_f64(base_size as f64 / MIN_INDEXING_BYTES_PER_SECOND);
+    STALL_TIMEOUT
+        + STALL_TIMEOUT / 2 * download.failures.len() as u32
+        + indexing.min(MAX_INDEXING_DURATION)
+}
+
+impl CacheClient {
+    fn create_engine(
+        &self,
+        cache: &VolunteerState,
+        placements: impl IntoIterator<Item = PlacementKey>,
+        stall_timeout: Duration,
+    ) -> Arc<Engine> {
+        let url = format!("http://{}", cache.entry.get_address());
+        let options = FetchOptions {
+            stall_timeout,
+            retry_window: Duration::ZERO,
+            ..FetchOptions::default()
+        };
+        let sources = vec![Source::new(&url, SourceRole::Cache)];
+        let mut engine = Engine::new(self.http.clone(), sources, options);
+        self.request_count.fetch_add(1, Relaxed);
+        engine.cache_request = Some(CacheRequestOptions {
+            placements: PlacementKey::format_header(placements),
+            request_count: self.request_count.clone(),
+        });
+        Arc::new(engine)
+    }
+
+    /// Returns the result of each of `downloads`, or `None` for one that a batch omitted.
+    pub(super) async fn fetch_blobs(
+        &self,
+        cache: &VolunteerState,
+        role: ReaderRole,
+        downloads: &[Download],
+    ) -> Result<Vec<Option<Result<(), Failure>>>, FetchError> {
+        match downloads {
+            [download] => Ok(vec![Some(self.fetch_blob(cache, role, download).await?)]),
+            _ => self.fetch_batch(cache, downloads).await,
+        }
+    }
+
+    async fn fetch_blob(
+        &self,
+        cache: &VolunteerState,
+        role: ReaderRole,
+        download: &Download,
+    ) -> Result<Result<(), Failure>, FetchError> {
+        // A builder outwaits a cache that waits for another. The timeout doubles each time, because
+        // every cache is slow while the mirrors are congested.
+        let doubling_count = download.count_failures(Failure::Pending)
+            + usize::from(matches!(role, ReaderRole::Builder));
+        let deadline = Instant::now() + download.compute_fill_timeout() * (1 << doubling_count);
+        let job = &download.job;
+        let base = (job.base.clone()).filter(|_| job.destination.accepts_deltas());
+        let send_request = || {
+            let engine =
+                self.create_engine(cache, [job.placement], compute_stall_timeout(download));
+            let context =
+                BlobContext::new(job.blob, engine.get_sources(), Vec::new(), base.clone());
+            let sink = DestinationSink::Unopened(job.blob, job.destination.clone());
+            engine.fetch_to_sink(context, sink)
+        };
+        repeat_while_pending(deadline, send_request).await
+    }
+
+    async fn fetch_batch(
+        &self,
+        cache: &VolunteerState,
+        downloads: &[Download],
+    ) -> Result<Vec<Option<Result<(), Failure>>>, FetchError> {
+        let placements = downloads.iter().map(|download| download.job.placement);
+        // `fetch_batch` halves it.
+        let stall_timeout = 2 * compute_stall_timeout(&downloads[0]);
+        let engine = self.create_engine(cache, placements, stall_timeout);
+        let create_job = |(index, download): (usize, &Download)| Job {
+            index,
+            blob: download.job.blob,
+            destination: download.job.destination.clone(),
+            base: None,
+        };
+        let group = Group {
+            jobs: downloads.iter().enumerate().map(create_job).collect(),
+            ..Group::default()
+        };
+        let sources = engine.get_sources();
+        let outcome = fetch_batch(engine, sources.clone(), sources.lease_source(0), group).await?;
+        let failure = sources.states[0].health.lock().report.failure.clone();
+        let mut results = vec![failure.map(Err); downloads.len()];
+        for index in outcome.finished_indexes {
+            results[index] = Some(Ok(()));
+        }
+        Ok(results)
+    }
+
+    /// Requests the first frame of `download` in the background, and records the result.
+    pub(super) fn start_probe(&self, cache: Arc<VolunteerState>, download: &Download) {
+        let (client, blob, placement) = (self.clone(), download.job.blob, download.job.placement);
+        let deadline = Instant::now() + 2 * download.compute_fill_timeout();
+        tokio::spawn(async move {
+            let send_request = || {
+                let engine = client.create_engine(&cache, [placement], STALL_TIMEOUT);
+                let context = BlobContext::new(blob, engine.get_sources(), Vec::new(), None);
+                async move { Transfer::new(engine, context, 0..1).fetch_frame().await }
+            };
+            let result = repeat_while_pending(deadline, send_request).await;
+            cache.record_probe(result.unwrap_or(Ok(())));
+        });
+    }
+}

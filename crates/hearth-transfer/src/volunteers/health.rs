@@ -1,0 +1,145 @@
+//! Whether a volunteer's cache is asked. A demoted one returns only through a probe, for which no
+//! download waits. So a faulty cache delays a machine once, and a wrong demotion is short.
+
+use std::time::Duration;
+
+use hearth_api::caches::CacheEntry;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::Failure;
+
+/// The delay of a probe doubles with each recent failure, up to 512 s.
+const FIRST_PROBE_DELAY: Duration = Duration::from_secs(2);
+const MAX_DOUBLING_COUNT: u32 = 8;
+/// One failure is forgotten in each such time for which the cache is usable.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Availability {
+    Usable,
+    Demoted,
+    /// The caller must probe the cache and call [`VolunteerState::record_probe`].
+    NeedsProbe,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Status {
+    UsableSince(Instant),
+    DemotedUntil(Instant),
+    Probing,
+}
+
+#[derive(Debug)]
+struct Health {
+    status: Status,
+    failure_count: u32,
+}
+
+impl Health {
+    fn schedule_probe(&mut self, is_corrupt: bool) {
+        let doubling_count = match is_corrupt {
+            true => MAX_DOUBLING_COUNT,
+            false => self.failure_count.min(MAX_DOUBLING_COUNT),
+        };
+        self.status =
+            Status::DemotedUntil(Instant::now() + FIRST_PROBE_DELAY * (1 << doubling_count));
+        self.failure_count = doubling_count + 1;
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct VolunteerState {
+    pub(super) entry: CacheEntry,
+    health: Mutex<Health>,
+}
+
+impl VolunteerState {
+    pub(super) fn new(entry: CacheEntry) -> Self {
+        let health = Mutex::new(Health {
+            status: Status::UsableSince(Instant::now()),
+            failure_count: 0,
+        });
+        Self { entry, health }
+    }
+
+    pub(super) fn is_demoted(&self) -> bool {
+        !matches!(self.health.lock().status, Status::UsableSince(_))
+    }
+
+    pub(super) fn check_availability(&self) -> Availability {
+        let status = &mut self.health.lock().status;
+        match *status {
+            Status::UsableSince(_) => Availability::Usable,
+            Status::DemotedUntil(end) if end <= Instant::now() => {
+                *status = Status::Probing;
+                Availability::NeedsProbe
+            }
+            _ => Availability::Demoted,
+        }
+    }
+
+    pub(super) fn record_failure(&self, failure: &Failure) {
+        tracing::debug!(cache = %self.entry.get_address(), %failure, "cache failed");
+        if !matches!(failure, Failure::Busy | Failure::Missing | Failure::Pending) {
+            self.demote(matches!(failure, Failure::Corrupt(_)));
+        }
+    }
+
+    /// Concurrent requests fail together, and count as one failure.
+    pub(super) fn demote(&self, is_corrupt: bool) {
+        let mut health = self.health.lock();
+        if let Status::UsableSince(start) = health.status {
+            let expired_count = start.elapsed().div_duration_f32(FAILURE_LIFETIME) as u32;
+            health.failure_count = health.failure_count.saturating_sub(expired_count);
+            health.schedule_probe(is_corrupt);
+        }
+    }
+
+    pub(super) fn record_probe(&self, result: Result<(), Failure>) {
+        let mut health = self.health.lock();
+        match result {
+            Ok(()) | Err(Failure::Busy) => health.status = Status::UsableSince(Instant::now()),
+            Err(failure) => health.schedule_probe(matches!(failure, Failure::Corrupt(_))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{OperatorId, PublicKey};
+
+    use super::*;
+
+    async fn wait_for_probe(state: &VolunteerState) -> u64 {
+        let start = Instant::now();
+        while state.check_availability() != Availability::NeedsProbe {
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(state.check_availability(), Availability::Demoted);
+        start.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn passing_probes_does_not_erase_recent_failures() {
+        let state = VolunteerState::new(CacheEntry {
+            key: PublicKey([0; 32]),
+            operator: OperatorId(0),
+            host: [127, 0, 0, 1].into(),
+            port: 7490,
+        });
+        state.record_failure(&Failure::Busy);
+        assert!(!state.is_demoted());
+        for expected in [2, 4, 8, 16, 32, 64, 128, 256, 512, 512] {
+            state.record_failure(&Failure::Slow);
+            state.record_failure(&Failure::Slow);
+            assert_eq!(wait_for_probe(&state).await, expected);
+            state.record_probe(Ok(()));
+        }
+        tokio::time::advance(10 * FAILURE_LIFETIME).await;
+        state.record_failure(&Failure::Slow);
+        assert_eq!(wait_for_probe(&state).await, 2);
+        state.record_probe(Err(Failure::Corrupt(String::new())));
+        assert_eq!(wait_for_probe(&state).await, 512);
+    }
+}
