@@ -26,7 +26,7 @@ apply_patch() {
   mv "$HOME"/b/debian .
   perl -MDpkg::Source::Quilt -e '$quilt = Dpkg::Source::Quilt->new("."); $quilt->push(verbose => 1) while $quilt->next'
   # The patch's change to a file outside debian/ may repeat that of its quilt patches.
-  (cd "$HOME" && diff -rqN --no-dereference a b || true) | sed 's|^[^/]* a/\(.*\) and b/.*|\1|' | while read -r name; do
+  { (cd "$HOME" && diff -rqN --no-dereference a b) || true; } | sed 's|^[^/]* a/\(.*\) and b/.*|\1|' | while read -r name; do
     (cd "$HOME" && diff -uNa --no-dereference "a/$name" "b/$name" >direct.patch) || true
     if cmp -s "$HOME/a/$name" "$name" || ! patch -p1 --force --fuzz=0 --reverse --dry-run <"$HOME"/direct.patch >/dev/null; then
       patch -p1 --force --no-backup-if-mismatch <"$HOME"/direct.patch
