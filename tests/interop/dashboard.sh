@@ -159,6 +159,7 @@ expect_text action 'badge accepted'
 
 # A restarted dashboard answers 503 or "accepted", and nothing in between.
 kill "$dashboard_pid"
+wait "$dashboard_pid"
 wait_until shows_text 'the dashboard does not answer'
 start_dashboard
 curl -sf --retry 100 --retry-delay 1 --retry-max-time 60 "$url$action_path" >restarted.html

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::Context;
 use hearth_api::LogClient;
 use hearth_api::status::StatusClient;
 use hearth_core::{ChannelName, Charter};
@@ -82,7 +83,9 @@ pub async fn serve_dashboard(
 ) -> anyhow::Result<()> {
     let (http, state) = (
         build_client(&ClientOptions::default())?,
-        open_dashboard_state(state_path, genesis)?,
+        open_dashboard_state(state_path, genesis).with_context(|| {
+            format!("cannot open the dashboard's state {}", state_path.display())
+        })?,
     );
     let sources = Source::list_nodes(state.get_registry().get_charter(), str::to_owned);
     let dashboard = Arc::new(Dashboard {
