@@ -115,13 +115,13 @@ impl Job {
             && self.has_run(|run| run.is_demoted || (run.is_started() && run.is_overdue))
     }
 
-    /// Counts a host error of a run that has failed already. The job is failing after a few for each
-    /// failed operator, or for each of a quorum.
-    pub(super) fn count_host_error(&mut self, threshold: u32) {
-        let operator_count = self.count_runs(|run| run.failure_count > 0) as u32;
-        self.hedging.host_error_count += 1;
-        self.hedging.is_failing |=
-            self.hedging.host_error_count >= HEDGES_PER_DOUBLING * operator_count.min(threshold);
+    /// Marks the job as failing after a few host errors for each of a quorum, or for each failed
+    /// operator if the others have no quorum.
+    pub(super) fn judge_host_errors(&mut self, threshold: u32) {
+        let failed_count = self.count_runs(|run| run.failure_count > 0) as u32;
+        self.hedging.is_failing |= (self.is_short_of_operators || failed_count >= threshold)
+            && self.hedging.host_error_count
+                >= HEDGES_PER_DOUBLING * failed_count.min(threshold).max(1);
     }
 
     /// Whether further runs are unlikely to finish, and so may use only idle slots and reservations.

@@ -171,6 +171,7 @@ impl Planner {
             quorum.members.truncate(max_run_count);
         }
         job.is_short_of_operators = !quorum.is_sufficient;
+        job.judge_host_errors(self.fleet.platforms[job.platform].threshold);
         job.expected_finish_at = quorum
             .is_sufficient
             .then(|| now.saturating_add(quorum.finish_ms as Millis));

@@ -255,7 +255,7 @@ impl Reconciler<'_> {
         job.last_error = Some(error?);
         job.get_or_add_run(operator).fail(now, self.fleet);
         if matches!(listed.result, Some(RunResult::HostError(_))) {
-            job.count_host_error(threshold);
+            job.hedging.host_error_count += 1;
         }
         // Once a whole quorum has failed, the cause is probably the action and not its operators.
         let earlier_round_count = (job.count_failures() / threshold).checked_sub(1)?;

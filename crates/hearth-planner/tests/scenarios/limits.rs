@@ -1,5 +1,7 @@
 //! Builds that need more than machines have.
 
+use hearth_api::scheduler::{FinishedRun, LeaseId, RunResult};
+use hearth_core::Level;
 use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::Installable;
 
@@ -93,4 +95,29 @@ fn repeated_host_errors_show_as_unbuildable_and_are_tried_again() {
         network.choose_script = Box::new(|_, _| Script::QUICK);
         network.wait_for_status("stable", "program", Installable, 32_000);
     }
+}
+
+#[test]
+fn host_errors_of_a_dispensable_operator_do_not_make_a_package_unbuildable() {
+    let mut network = Network::new(10, |_, _| Script::with_build_ms(60_000));
+    network.publish("stable", [create_package("program", &[])]);
+    network.advance(1_000);
+    let action = network.get_action("stable", "program");
+    let index = (0..10).find(|index| network.started_runs.iter().all(|run| run.0 != *index));
+    for second in 0..30 {
+        network.builders[index.unwrap()]
+            .poll
+            .finished_runs
+            .push(FinishedRun {
+                lease: LeaseId(u64::MAX - second),
+                action,
+                level: Level::Base,
+                build_ms: 0,
+                result: RunResult::HostError("the disk is broken".into()),
+            });
+        network.advance(1_000);
+        let reason = network.get_reason("stable", "program");
+        assert!(!reason.kind.is_unbuildable(), "{reason:?}");
+    }
+    network.wait_for_status("stable", "program", Installable, 32_000);
 }
