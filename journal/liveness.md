@@ -46,6 +46,10 @@ action with an impossible need is tried on ordinary machines.
 No run can give such an action a verdict. Refusing a speculative output that no record names would not help, because a
 named one can be lost too. The scheduler therefore abandons the action in the log, if no release needs it. It keeps its draw.
 
+The first rule abandoned it after any speculative input was unconfirmed for 30 s, or any input was lost. An outage of the
+mirrors then ended the action for good, a restored input did not resume it, and the liveness check took that for a
+verdict. Now the input must be refuted, and either lost or named by no record. The check counts an abandoned action as unfinished.
+
 ## Speculation
 
 With the real election in the simulator, one forged speculative output wasted 729 of 2,636 runs. An output whose dependents

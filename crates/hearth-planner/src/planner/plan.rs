@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use hearth_core::{Content, Level, OperatorId};
+use hearth_core::{Content, Level, OperatorId, Outcome};
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
 use super::constants::{
@@ -193,8 +193,8 @@ impl Planner {
         Ok(true)
     }
 
-    /// Abandons a job that no release needs if a missing input is lost, or is a speculative output that
-    /// has not appeared. A bound output is waited for, because the mirrors may only be unreachable.
+    /// Abandons a job that no release needs if it reads a refuted speculative output that no record
+    /// names or that is lost. Any other input is waited for, because it may return.
     fn abandon_unneeded_job(
         &mut self,
         now: Millis,
@@ -210,11 +210,18 @@ impl Planner {
             let producer = state
                 .find_producer(blob)?
                 .map(|(action, _)| state.get_action(&action));
-            let is_bound = producer.transpose()?.flatten().is_some_and(|action| {
-                let mut outputs = action.bound_outputs.values().filter_map(Content::get_blob);
-                outputs.any(|output| output.id == *blob)
-            });
-            if !is_bound || self.restoration.get_cause(blob).is_some() {
+            let Some(producer) = producer.transpose()?.flatten() else {
+                continue;
+            };
+            let is_refuted = !matches!(producer.status, ActionStatus::Building(_))
+                && (producer
+                    .bound_outputs
+                    .values()
+                    .filter_map(Content::get_blob))
+                .all(|output| output.id != *blob);
+            let is_recorded = (producer.outcomes.iter().flat_map(Outcome::list_blobs))
+                .any(|output| output.id == *blob);
+            if is_refuted && (!is_recorded || self.restoration.get_cause(blob).is_some()) {
                 self.schedule.abandoned_escalations.push(job.id.action);
                 break;
             }

@@ -1,3 +1,10 @@
+//! The speculation rule: dependents start once [`SPECULATION_VOTE_SHARE`] of the threshold agrees.
+//!
+//! That many of the quorum's runs are its *leads*, which go ahead of the queues. The draw picks them
+//! from the faster half, so colluders cannot win them with fast machines. A vote counts if the planner
+//! assigned it to a trusted operator and it took a plausible time: a lead's in full, and any other by
+//! a quarter. Votes for other outputs are subtracted. An operator whose outputs lose is no longer trusted.
+
 use hearth_core::{Level, Outputs};
 use hearth_state::{Action, RecordSummary};
 

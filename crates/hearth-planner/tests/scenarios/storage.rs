@@ -1,6 +1,6 @@
 //! Inputs that are not stored yet, slow to fetch, or lost.
 
-use hearth_core::{ActionId, BlobRef, Schedule, hash_in_domain};
+use hearth_core::{ActionId, BlobRef, Level, Schedule, hash_in_domain};
 use hearth_planner::WaitKind;
 use hearth_state::ActionStatus;
 use hearth_state::PackageStatus::{Blocked, Installable};
@@ -172,6 +172,8 @@ fn schedule_on_missing_output(network: &mut Network, variant: u64) -> ActionId {
     action
 }
 
+const BUILDING: ActionStatus = ActionStatus::Building(Level::Base);
+
 fn get_action_status(network: &Network, action: ActionId) -> ActionStatus {
     network
         .log
@@ -199,24 +201,63 @@ fn dependents_of_a_speculative_output_that_no_record_names_get_a_verdict() {
 }
 
 #[test]
-fn an_unneeded_action_whose_input_is_lost_is_abandoned_until_a_release_needs_it() {
+fn a_refuted_input_is_waited_for_until_the_mirrors_list_it_as_lost() {
+    for is_lost in [false, true] {
+        let mut run_count = 0;
+        let mut network = Network::new(5, move |_, _| {
+            run_count += 1;
+            Script::with_ending(Ending::Output(u64::from(run_count == 1)))
+        });
+        network.held_uploads = Some(Vec::new());
+        let action = schedule_on_missing_output(&mut network, 1);
+        network.advance(100_000);
+        assert_eq!(get_action_status(&network, action), BUILDING);
+        let uploads = network.held_uploads.take().unwrap();
+        let (blobs, expected) = match is_lost {
+            true => (&mut network.lost_blobs, ActionStatus::Abandoned),
+            false => (&mut network.stored_blobs, ActionStatus::Bound),
+        };
+        blobs.extend(uploads);
+        network.advance(65_000);
+        assert_eq!(get_action_status(&network, action), expected);
+    }
+}
+
+/// Returns an action that no release needs, and whose accepted input is in `held_uploads`.
+fn create_superseded_action() -> (Network, ActionId) {
     let mut network = Network::new(3, |_, _| Script::QUICK);
     network.held_uploads = Some(Vec::new());
     let action = schedule_on_missing_output(&mut network, 0);
     network.advance(2_000);
     network.publish("stable", []);
+    (network, action)
+}
+
+#[test]
+fn a_superseded_action_resumes_when_its_lost_input_returns() {
+    let (mut network, action) = create_superseded_action();
+    (network.lost_blobs).extend(network.held_uploads.take().unwrap());
+    network.choose_script = Box::new(|_, task| {
+        Script::with_ending(Ending::Output((get_name(task) == "library").into()))
+    });
     network.advance(100_000);
-    assert!(matches!(
-        get_action_status(&network, action),
-        ActionStatus::Building(_)
-    ));
-    network
-        .lost_blobs
-        .extend(network.held_uploads.take().unwrap());
-    network.choose_script = Box::new(|_, _| Script::with_ending(Ending::Output(1)));
-    network.advance(65_000);
-    assert_eq!(get_action_status(&network, action), ActionStatus::Abandoned);
+    assert_eq!(get_action_status(&network, action), BUILDING);
+    assert_eq!(network.count_started("program"), 0);
     network.stored_blobs.append(&mut network.lost_blobs);
+    network.advance(3_000);
+    assert_eq!(get_action_status(&network, action), ActionStatus::Bound);
+}
+
+#[test]
+fn an_abandoned_action_resumes_when_a_release_needs_it() {
+    let (mut network, action) = create_superseded_action();
+    network.append_schedule(Schedule {
+        abandoned_escalations: vec![action],
+        ..Schedule::default()
+    });
+    network.advance(1_000);
+    assert_eq!(get_action_status(&network, action), ActionStatus::Abandoned);
+    (network.stored_blobs).extend(network.held_uploads.take().unwrap());
     network.publish(
         "stable",
         [
