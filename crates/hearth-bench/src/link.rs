@@ -35,6 +35,10 @@ impl Link {
         self.reserve_scaled_bytes(now_ms, byte_count, 1.0)
     }
 
+    pub(crate) fn count_queued_bytes(&self, now_ms: f64) -> u64 {
+        ((self.idle_at_ms - now_ms) * self.bytes_per_ms) as u64
+    }
+
     /// As [`Self::reserve_bytes`], for bytes that are multiplied by `size_factor` first. A workload
     /// scales its links and outputs by that factor, but polls, assignments and records keep their size.
     pub(crate) fn reserve_scaled_bytes(

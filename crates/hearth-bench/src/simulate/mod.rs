@@ -14,6 +14,7 @@ mod saved_setup;
 mod schedulers;
 mod script;
 mod transfer;
+mod volunteers;
 mod world;
 
 use std::path::PathBuf;

@@ -166,10 +166,13 @@ impl Observer {
         total
     }
 
-    pub(super) fn count_fetched_bytes(&mut self, byte_count: u64) {
+    pub(super) fn count_fetched_bytes(&mut self, byte_count: u64, is_from_cache: bool) {
         if self.is_timing {
             self.details.fetched_input_bytes += byte_count;
-            self.measurements.mirror_egress_bytes += byte_count;
+            match is_from_cache {
+                true => self.measurements.cache_egress_bytes += byte_count,
+                false => self.measurements.mirror_egress_bytes += byte_count,
+            }
         }
     }
 

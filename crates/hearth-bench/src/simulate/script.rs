@@ -64,6 +64,7 @@ pub(super) fn run_rebuild(world: &mut World, bound_ms: f64) -> Result<()> {
     let world = &mut *script.world;
     world.is_setup = false;
     world.limit_links();
+    world.start_volunteers();
     world.observer.is_timing = true;
     world.observer.change_started_at =
         world.now + world.ground_truth.get_change_start_ms() as Millis;

@@ -36,7 +36,22 @@ const MESSAGE_OVERHEAD_BYTES: usize = 256;
 pub(super) struct PendingInput {
     pub blob: BlobRef,
     /// A hash of the names of its package and output.
-    name_hash: u64,
+    pub name_hash: u64,
+    /// The volunteer that sends it, or `None` for the mirrors.
+    pub source: Option<KeyIndex>,
+    /// When that source can start.
+    pub ready_at: Millis,
+}
+
+impl PendingInput {
+    fn new(blob: BlobRef, name_hash: u64) -> Self {
+        Self {
+            blob,
+            name_hash,
+            source: None,
+            ready_at: 0,
+        }
+    }
 }
 
 /// Blobs are keyed by [`truncate_id`].
@@ -176,6 +191,30 @@ impl World<'_> {
         machine_ms.max(mirror_ms) as Millis
     }
 
+    /// The same for a download from the volunteer `source`, or else from the mirrors.
+    pub(super) fn reserve_download(
+        &mut self,
+        key: KeyIndex,
+        source: Option<KeyIndex>,
+        byte_count: u64,
+    ) -> Millis {
+        self.observer
+            .count_fetched_bytes(byte_count, source.is_some());
+        match source {
+            None => self.reserve_chunk(key, Direction::Download, byte_count),
+            Some(source) if source == key => 0,
+            Some(source) => {
+                let delays_ms = [(key, Direction::Download), (source, Direction::Upload)].map(
+                    |(key, direction)| {
+                        self.builders[key.0 as usize].links[direction as usize]
+                            .reserve_bytes(self.now as f64, byte_count)
+                    },
+                );
+                delays_ms[0].max(delays_ms[1]) as Millis
+            }
+        }
+    }
+
     /// Charges a message to or from a scheduler or a replica to the machine's link, and returns the
     /// time until it is transmitted.
     pub(super) fn reserve_message(
@@ -198,14 +237,21 @@ impl World<'_> {
     pub(super) fn start_fetch(&mut self, key: KeyIndex, assignment: &Assignment) -> Fetch {
         let builder = &mut self.builders[key.0 as usize];
 
-        let pending_inputs: Vec<_> = (assignment.task.closure.iter())
+        let mut pending_inputs: Vec<_> = (assignment.task.closure.iter())
             .filter_map(|node| {
                 let blob =
                     (node.content.get_blob()).filter(|blob| !builder.cache.use_blob(blob))?;
                 let name_hash = FixedState::default().hash_one((&node.name, &node.output));
-                Some(PendingInput { blob, name_hash })
+                Some(PendingInput::new(blob, name_hash))
             })
             .collect();
+        for input in &mut pending_inputs {
+            let byte_count = self.builders[key.0 as usize]
+                .cache
+                .compute_download_size(*input);
+            self.choose_source(key, input, byte_count);
+        }
+        pending_inputs.sort_by_key(|input| Reverse(input.ready_at));
         let assignment_ms = self.reserve_message(key, Direction::Download, assignment);
         let round_trip_count = pending_inputs.len().div_ceil(FETCH_CONCURRENCY) as u64;
         let lease = assignment.lease;
@@ -227,7 +273,7 @@ impl World<'_> {
     /// Downloads chunks until one has to wait for a link. After the last one, starts the build.
     pub(super) fn continue_fetch(&mut self, key: KeyIndex, lease: LeaseId) {
         let outage_ms = self.get_round_trip_outage_ms(Endpoint::Machine(key), Endpoint::Mirrors);
-        let mut delay_ms = 0;
+        let (mut delay_ms, mut parts) = (0, Vec::new());
         while delay_ms == 0 {
             let builder = &mut self.builders[key.0 as usize];
             let Some(run) = builder.runs.iter_mut().find(|run| run.lease == lease) else {
@@ -241,16 +287,27 @@ impl World<'_> {
                     fetch.retry_ms = 0;
                 } else if byte_count < CHUNK_BYTES
                     && outage_ms == 0
+                    && input.ready_at <= self.now
                     && self.mirrors.has_blob(&input.blob.id)
                 {
-                    byte_count += cache.receive_bytes(input, CHUNK_BYTES - byte_count);
+                    let part_bytes = cache.receive_bytes(input, CHUNK_BYTES - byte_count);
+                    parts.push((input.source, part_bytes));
+                    byte_count += part_bytes;
                 } else {
                     break;
                 }
             }
             delay_ms = if byte_count > 0 {
-                self.observer.count_fetched_bytes(byte_count);
-                self.reserve_chunk(key, Direction::Download, byte_count)
+                let delays_ms = parts
+                    .drain(..)
+                    .map(|(source, part_bytes)| self.reserve_download(key, source, part_bytes));
+                delays_ms.max().unwrap_or(0)
+            } else if let Some(input) = fetch
+                .pending_inputs
+                .last()
+                .filter(|input| input.ready_at > self.now)
+            {
+                input.ready_at - self.now
             } else if fetch.pending_inputs.is_empty() {
                 let max_bytes = self
                     .workload
@@ -281,7 +338,7 @@ mod tests {
                 id: BlobId([id_byte; 32]),
                 size: 100_000,
             };
-            cache.receive_bytes(PendingInput { blob, name_hash }, u64::MAX)
+            cache.receive_bytes(PendingInput::new(blob, name_hash), u64::MAX)
         };
         let mut cache = InputCache::default();
         assert_eq!(download_input(&mut cache, 1, 7), 100_000);

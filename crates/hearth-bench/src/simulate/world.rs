@@ -20,6 +20,7 @@ use super::mirrors::{Mirrors, Upload};
 use super::network::{Endpoint, Network};
 use super::observer::{Details, Observer};
 use super::schedulers::Node;
+use super::volunteers::Volunteers;
 use super::{Settings, SimulateOptions};
 
 use crate::behaviour::{OutputVariant, is_forgery_target};
@@ -106,6 +107,7 @@ pub(super) struct World<'a> {
     pub mirrors: Mirrors,
     /// Indexed by direction.
     pub mirror_links: [Link; 2],
+    pub volunteers: Volunteers,
 
     pub subscribers: Vec<OperatorId>,
     /// The workload's packages and its background jobs.
@@ -169,6 +171,7 @@ impl<'a> World<'a> {
             log_available_at: 0,
             mirrors: Mirrors::default(),
             mirror_links: [Link::new(None); 2],
+            volunteers: Volunteers::default(),
 
             subscribers: ((0..).map(OperatorId).zip(&workload.fleet.operators))
                 .filter(|(_, operator)| operator.behaviour == Behaviour::Honest)
