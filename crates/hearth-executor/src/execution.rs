@@ -5,13 +5,14 @@ use std::path::Path;
 
 use anyhow::{Context as _, anyhow};
 use hearth_blob::BlobError;
-use hearth_core::{BlobRef, CommandJob, Content, Job, OutputName, Recipe};
+use hearth_core::{BlobRef, CommandJob, Content, Job, OutputName};
 use hearth_io::CancellationToken;
 use hearth_sandbox::{Build, Console, HostError, Input, Limits, Mount, Outcome, Target, run_build};
 
 use crate::outputs::split_tree;
 use crate::plan::LocalCopy;
 use crate::resolve::{Mounts, ResolvedBuild};
+use crate::root::{ComposedRoot, reduce_to_layer};
 use crate::{
     DerivedCache, DerivedTrees, OutputTrees, Plan, TemporaryTree, VerifiedTree, synthetic,
 };
@@ -56,27 +57,32 @@ pub struct PreparedJob(Result<MountedInputs, Vec<u8>>);
 
 struct MountedInputs {
     inputs: Vec<Input>,
-    /// The downloaded trees among `inputs`.
+    /// The trees of `inputs`.
     trees: Vec<VerifiedTree>,
-    /// The others.
+    /// Keeps the derived ones from being evicted.
     pins: Vec<DerivedTrees>,
 }
 
 impl MountedInputs {
     /// Voids a run that may have read other bytes than its action names. Call it after the run.
     fn check_unchanged(&self) -> Result<(), HostError> {
-        let derived_trees = self.pins.iter().flat_map(|pin| pin.trees.values());
-        (self.trees.iter().chain(derived_trees)).try_for_each(VerifiedTree::check_unchanged)
+        (self.trees.iter()).try_for_each(VerifiedTree::check_unchanged)
     }
 
-    fn replace_root(&mut self, job: &CommandJob, root: Option<DerivedTrees>) {
+    /// Replaces the recipe's root unless `root` has no layers.
+    fn replace_root(&mut self, job: &CommandJob, root: &ComposedRoot) {
         let input = self
             .inputs
             .iter_mut()
             .find(|input| input.name == job.root.as_str());
-        if let (Some(input), Some(root)) = (input, root) {
-            input.trees = Vec::from_iter(root.get_path(OutputName::get_default()));
-            self.pins.push(root);
+        if let Some(input) = input.filter(|_| !root.layers.is_empty()) {
+            input.trees = root.list_trees();
+            input.is_layered = true;
+            if input.runtime_tree_count > 0 {
+                input.runtime_tree_count = input.trees.len();
+            }
+            let trees = root.layers.iter().flat_map(|layer| layer.trees.values());
+            self.trees.extend(trees.cloned());
         }
     }
 }
@@ -186,7 +192,10 @@ impl Execution<'_> {
         if let Job::Command(job) = &build.recipe.job {
             (inputs.trees).extend(job.sources.values().map(|blob| self.trees[blob].clone()));
             match self.compose_root(build, job)? {
-                Ok(root) => inputs.replace_root(job, root),
+                Ok(root) => {
+                    inputs.replace_root(job, &root);
+                    inputs.pins.extend(root.layers);
+                }
                 Err(log) => return Ok(PreparedJob(Err(log))),
             }
         }
@@ -225,9 +234,11 @@ impl Execution<'_> {
             inputs.push(Input {
                 name: name.to_string(),
                 trees: list_trees(true).chain(list_trees(false)).collect(),
+                is_layered: false,
                 runtime_tree_count: list_trees(true).count(),
                 distance: package.distance,
             });
+            trees.extend(copy.iter().flat_map(|copy| copy.trees.values().cloned()));
             pins.extend(copy);
         }
         Ok(MountedInputs {
@@ -237,24 +248,17 @@ impl Execution<'_> {
         })
     }
 
-    /// Runs the root scripts after the last one whose result is cached. The inner error is a log.
+    /// Runs the root scripts whose results are not cached. The inner error is a log.
     fn compose_root(
         &self,
         build: &ResolvedBuild,
         job: &CommandJob,
-    ) -> anyhow::Result<Result<Option<DerivedTrees>, Vec<u8>>> {
-        let (mut root, mut missing_layers) = (None, Vec::new());
-        for (layer, script) in build.root_layers.iter().zip(&job.root_scripts).rev() {
-            root = self.cache.find_trees(layer.key)?;
-            if root.is_some() {
-                break;
-            }
-            missing_layers.push((layer, script));
-        }
-        for (layer, script) in missing_layers.into_iter().rev() {
+    ) -> anyhow::Result<Result<ComposedRoot, Vec<u8>>> {
+        let mut root = ComposedRoot::default();
+        for (layer, script) in build.root_layers.iter().zip(&job.root_scripts) {
             let run_script = || {
                 let mut mounted = self.mount_packages(&layer.mounts)?;
-                mounted.replace_root(job, root);
+                mounted.replace_root(job, &root);
                 let build = Build {
                     target: Target::Root,
                     outputs: &BTreeMap::new(),
@@ -269,17 +273,15 @@ impl Execution<'_> {
                     cancel: self.options.cancel,
                     console: self.get_background_console(),
                 };
-                let result = self.run_command(&build, None)?;
+                let result = self.run_command(&build, |tree| reduce_to_layer(tree, &root))?;
                 mounted.check_unchanged()?;
                 Ok(result.map(|(trees, _)| trees))
             };
-            root = match self
-                .cache
-                .get_or_build(layer.key, self.options.cancel, run_script)?
-            {
-                Ok(trees) => Some(trees),
+            let key = root.compute_next_key(layer);
+            match (self.cache).get_or_build(key, self.options.cancel, run_script)? {
+                Ok(trees) => root.layers.push(trees),
                 Err(log) => return Ok(Err(log)),
-            };
+            }
         }
         Ok(Ok(root))
     }
@@ -349,7 +351,8 @@ impl Execution<'_> {
             cancel: self.options.cancel,
             console,
         };
-        Ok(match self.run_command(&build, Some(recipe))? {
+        let result = self.run_command(&build, |tree| split_tree(tree, recipe))?;
+        Ok(match result {
             Ok((trees, log)) => JobOutcome::Success {
                 trees,
                 log: Some(log),
@@ -361,11 +364,14 @@ impl Execution<'_> {
     fn run_command(
         &self,
         build: &Build<'_>,
-        recipe: Option<&Recipe>,
+        create_outputs: impl FnOnce(TemporaryTree) -> Result<OutputTrees, BlobError>,
     ) -> anyhow::Result<CommandResult> {
         let (mut log, reason) = match run_build(build)? {
             Outcome::Failure { exit_code, log } => {
-                let subject = recipe.map_or("a root script", |_| "the build");
+                let subject = match build.target {
+                    Target::Root => "a root script",
+                    Target::Package(_) => "the build",
+                };
                 (log, format!("{subject} exited with code {exit_code}"))
             }
             Outcome::Success {
@@ -374,7 +380,7 @@ impl Execution<'_> {
             } => {
                 let tree = TemporaryTree::new(&self.cache.scratch_directory);
                 fs_err::rename(output_directory, &*tree)?;
-                match split_tree(tree, recipe) {
+                match create_outputs(tree) {
                     Ok(trees) => return Ok(Ok((trees, log))),
                     Err(BlobError::Unarchivable { reason, .. }) => {
                         (log, format!("invalid output: {reason}"))

@@ -11,6 +11,7 @@ mod local;
 mod outputs;
 mod plan;
 mod resolve;
+mod root;
 pub mod synthetic;
 mod task;
 mod verified;

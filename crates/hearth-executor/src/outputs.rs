@@ -53,13 +53,8 @@ impl OutputTrees {
 }
 
 /// Moves the paths of the outputs of `recipe` out of the directory `tree`, which becomes `out`.
-/// Without a recipe, everything is `out`.
-pub(crate) fn split_tree(
-    tree: TemporaryTree,
-    recipe: Option<&Recipe>,
-) -> Result<OutputTrees, BlobError> {
-    let outputs = recipe.into_iter().flat_map(|recipe| &recipe.outputs);
-    let owners: BTreeMap<_, _> = outputs
+pub(crate) fn split_tree(tree: TemporaryTree, recipe: &Recipe) -> Result<OutputTrees, BlobError> {
+    let owners: BTreeMap<_, _> = (recipe.outputs.iter())
         .flat_map(|(name, paths)| paths.iter().map(move |path| (Path::new(path), name)))
         .collect();
     let mut trees = BTreeMap::new();
@@ -74,6 +69,12 @@ pub(crate) fn split_tree(
     if fs_err::read_dir(&*tree)?.next().is_some() {
         trees.insert(OutputName::get_default(), tree);
     }
+    hash_trees(trees)
+}
+
+pub(crate) fn hash_trees<'a>(
+    trees: impl IntoIterator<Item = (&'a OutputName, TemporaryTree)>,
+) -> Result<OutputTrees, BlobError> {
     let hash_tree = |(name, tree): (&OutputName, TemporaryTree)| match hash_path(&tree)? {
         blob if blob.size <= MAX_BLOB_BYTES => Ok((name.clone(), blob, tree)),
         blob => Err(BlobError::Unarchivable {
@@ -101,12 +102,17 @@ fn move_path(source: &Path, destination: &Path, path: &Path) -> io::Result<()> {
     fs_err::create_dir_all(destination.join(path.parent().unwrap_or(path)))?;
     merge_tree(&source.join(path), &destination.join(path))?;
     for parent in path.ancestors().skip(1).filter(|parent| *parent != "") {
-        match fs_err::remove_dir(source.join(parent)) {
-            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => break,
-            result => result?,
-        }
+        remove_empty_directory(&source.join(parent))?;
     }
     Ok(())
+}
+
+/// Leaves a directory that has entries.
+pub(crate) fn remove_empty_directory(path: &Path) -> io::Result<()> {
+    match fs_err::remove_dir(path) {
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
+        result => result,
+    }
 }
 
 /// Moves `source` to `destination`, which exists if the output also lists a path below it.
@@ -131,7 +137,7 @@ mod tests {
         let tree = TemporaryTree::new(directory.path());
         fs_err::create_dir_all(tree.join("bin")).unwrap();
         let count_entries = || fs_err::read_dir(directory.path()).unwrap().count();
-        let outputs = split_tree(tree, None).unwrap();
+        let outputs = hash_trees([(OutputName::get_default(), tree)]).unwrap();
         assert_eq!(count_entries(), 1);
         // Cancelling a run drops its future, which owns the outputs.
         drop(outputs);

@@ -8,6 +8,7 @@ use hearth_core::{ActionId, BlobRef, Content, Format, OutputName, Resources, has
 
 use crate::derived::DerivedKey;
 use crate::resolve::{Closures, ResolvedBuild, resolve_build};
+use crate::root::ComposedRoot;
 use crate::{DerivedCache, DerivedTrees, InvalidTask};
 
 /// A copy of an action's outputs that this machine builds for itself.
@@ -118,13 +119,11 @@ impl Plan {
         };
         let build = resolve_build(build, closures)?;
         let mut packages: Vec<_> = build.mounts.values().collect();
-        for layer in build.root_layers.iter().rev() {
-            if let Some(trees) = cache.find_trees(layer.key)? {
-                self.pins.push(trees);
-                break;
-            }
+        let root = ComposedRoot::find_cached(&build.root_layers, cache)?;
+        for layer in &build.root_layers[root.layers.len()..] {
             packages.extend(layer.mounts.values());
         }
+        self.pins.extend(root.layers);
         let mut copies = Vec::new();
         for package in packages {
             self.blobs

@@ -46,7 +46,7 @@ pub(crate) struct ResolvedBuild {
 
 #[derive(Debug)]
 pub(crate) struct RootLayer {
-    /// Covers all that the script can observe, so recipes with the same first scripts share a root.
+    /// Covers all that the script can observe but the results of the scripts before it.
     pub key: DerivedKey,
     pub profile: SandboxProfile,
     pub mounts: Mounts,
@@ -86,11 +86,10 @@ pub(crate) fn resolve_build(
                 *output == root || u8::try_from(index).map(DependencyKind::Root) == Ok(kind)
             });
             let profile = SandboxProfile::default().to_level(build.level);
-            let previous_key = root_layers.last().map(|layer| layer.key.0);
             root_layers.push(RootLayer {
                 key: DerivedKey(hash_in_domain(
                     "root-layer",
-                    &(previous_key, &job.root, script, &inputs, &profile),
+                    &(&job.root, script, &inputs, &profile),
                 )),
                 profile,
                 mounts: resolve_mounts(inputs, closures)?,

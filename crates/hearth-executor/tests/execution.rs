@@ -29,7 +29,7 @@ impl Fixture {
     fn new() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let root = directory.path().join("root");
-        let script = "mkdir -p $0/bin; for name in sh cat date id ln ls mkdir rm; do path=$(command -v $name)
+        let script = "mkdir -p $0/bin; for name in sh cat chmod date id ln ls mkdir rm; do path=$(command -v $name)
             cp $path $0/bin; ldd $path | grep -o '/[^ ]*' | xargs cp -Lu --parents -t $0; done";
         assert!(
             Command::new("sh")
@@ -324,6 +324,87 @@ fn root_scripts_compose_a_root_that_recipes_share() {
             .read_failure_log(&create_layered("exit 3"))
             .contains("a root script exited with code 3")
     );
+}
+
+fn create_layered_command(root_scripts: &[&str], script: &str) -> Recipe {
+    let mut recipe = create_command("app", &[], script);
+    if let Job::Command(job) = &mut recipe.job {
+        job.root_scripts = root_scripts.iter().map(|&script| script.into()).collect();
+    }
+    recipe
+}
+
+impl Fixture {
+    /// Returns the path of each file called `name` in the store.
+    fn find_stored_files(&self, name: &str) -> Vec<std::path::PathBuf> {
+        (walkdir::WalkDir::new(self.directory.path().join("store")).into_iter())
+            .map(|entry| entry.unwrap().into_path())
+            .filter(|path| path.ends_with(name))
+            .collect()
+    }
+}
+
+#[test]
+fn layered_root_shows_what_its_last_script_left() {
+    let base_script = "mkdir -p /opt/directory/child /opt/empty; cd /opt; echo 1 > file; \
+                       echo 1 > unchanged; echo 1 > directory/child/file; ln -s file link";
+    // Prints each path with its type, its mode and its content.
+    let print_tree = "print_tree() { for path in $1/*; do
+        if [ -L $path ]; then echo $path link $(cat $path)
+        elif [ -d $path ]; then echo $path/; print_tree $path
+        elif [ -e $path ]; then echo $path $(cat $path) $(test -x $path && echo executable); fi
+        done; }; cd /opt; print_tree .";
+    let mut fixture = Fixture::new();
+    for (change, is_complete) in [
+        (":", false),
+        ("echo 2 > file", false),
+        ("echo 2 > directory/child/new; mkdir new", false),
+        ("chmod +x file", false),
+        ("echo 2 > new; ln -sf new link", false),
+        ("rm link; mkdir link; echo 2 > link/file", false),
+        ("rm link; echo 1 > link", false),
+        ("rm directory/child/file", true),
+        ("rm -r empty", true),
+        ("rm -r directory; echo 2 > directory", true),
+        ("rm -r empty; ln -s file empty", true),
+    ] {
+        let previous_count = fixture.find_stored_files("unchanged").len().max(1);
+        let second_script = format!("cd /opt; {change}; {print_tree}");
+        // The third script and the build must both see what the second printed.
+        let third_script = format!("echo > /etc/third; {print_tree}");
+        let scripts = [base_script, &second_script, &third_script];
+        let recipe = create_layered_command(&scripts, print_tree);
+        fixture.build_recipe(&recipe);
+        let composition_log = fixture.log.clone();
+        fixture.build_recipe(&recipe);
+        assert!(fixture.log.contains("./unchanged 1"), "{}", fixture.log);
+        assert_eq!(composition_log, fixture.log.repeat(3), "{change}");
+        let copy_count = fixture.find_stored_files("unchanged").len() - previous_count;
+        assert_eq!(copy_count, usize::from(is_complete), "{change}");
+    }
+}
+
+#[test]
+fn damaged_layer_is_rebuilt() {
+    let mut fixture = Fixture::new();
+    let scripts = [
+        "echo base; echo 1 > /etc/base-file",
+        "echo second; cat /etc/base-file > /etc/second-file",
+    ];
+    let recipe = create_layered_command(&scripts, "cat /etc/base-file /etc/second-file");
+    fixture.build_recipe(&recipe);
+    for (name, expected_log) in [
+        ("second-file", "second\n1\n1\n"),
+        ("base-file", "base\n1\n1\n"),
+    ] {
+        let [path] = &fixture.find_stored_files(name)[..] else {
+            panic!("expected one copy of {name}");
+        };
+        std::fs::remove_file(path).unwrap();
+        std::fs::write(path, "2\n").unwrap();
+        fixture.build_recipe(&recipe);
+        assert_eq!(fixture.log, expected_log);
+    }
 }
 
 #[test]

@@ -21,6 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let create_input = |name, path| Input {
         name,
         trees: vec![path],
+        is_layered: false,
         distance: 0,
         runtime_tree_count: 0,
     };

@@ -13,6 +13,9 @@ pub struct Input {
     /// Shown merged at `/pkg/<name>`. Where two have a path that is not a directory in both, the
     /// first wins. Each has the modes and times of [`crate::normalize_tree`].
     pub trees: Vec<PathBuf>,
+    /// For the root only: no tree replaces a later one's directory with a file, and one overlayfs
+    /// mount shows them all. Otherwise each entry of a directory that two trees have is a mount.
+    pub is_layered: bool,
     /// 0 if the recipe declares it, or else the number of runtime dependencies that lead to it.
     pub distance: u32,
     /// How many of the first `trees` are installed with the output.
@@ -29,6 +32,7 @@ impl Input {
         self.trees.iter().enumerate().map(|(index, tree)| Self {
             name: self.name.clone(),
             trees: vec![tree.clone()],
+            is_layered: false,
             distance: self.distance,
             runtime_tree_count: usize::from(index < self.runtime_tree_count),
         })
@@ -89,4 +93,21 @@ pub fn find_in_tree(tree: &Path, path: &Path) -> io::Result<Option<(PathBuf, Met
         };
     }
     Ok(Some((host_path, metadata)))
+}
+
+/// Returns the paths of each name in those of `sources` that are directories.
+pub fn group_children(sources: &[PathBuf]) -> io::Result<BTreeMap<OsString, Vec<PathBuf>>> {
+    let mut children: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for source in sources {
+        if fs_err::symlink_metadata(source)?.is_dir() {
+            for entry in fs_err::read_dir(source)? {
+                let entry = entry?;
+                children
+                    .entry(entry.file_name())
+                    .or_default()
+                    .push(entry.path());
+            }
+        }
+    }
+    Ok(children)
 }

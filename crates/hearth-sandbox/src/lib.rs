@@ -33,7 +33,7 @@ pub use build::{Build, Console, Mount, Outcome, Target, run_build};
 pub use error::HostError;
 pub use helper::host_view::enter_host_view;
 pub use host::measure_machine;
-pub use input::{Input, find_in_tree};
+pub use input::{Input, find_in_tree, group_children};
 pub use limits::{Limits, Resource};
 pub use probe::probe;
 pub use snapshot::TreeSnapshot;

@@ -51,6 +51,8 @@ pub fn probe(directory: &Path, profile: &SandboxProfile) -> Result<(), HostError
     fs_err::create_dir_all(root.join("bin"))?;
     fs_err::write(&shell, create_executable(&PROBE_CODE.concat()))?;
     fs_err::set_permissions(&shell, Permissions::from_mode(0o755))?;
+    let upper_layer = temporary.path().join("layer");
+    fs_err::create_dir(&upper_layer)?;
     let outcome = run_build(&Build {
         target: crate::Target::Package("probe"),
         outputs: &BTreeMap::new(),
@@ -60,7 +62,8 @@ pub fn probe(directory: &Path, profile: &SandboxProfile) -> Result<(), HostError
         profile,
         inputs: &[Input {
             name: "root".into(),
-            trees: vec![root],
+            trees: vec![upper_layer, root],
+            is_layered: true,
             distance: 0,
             runtime_tree_count: 0,
         }],

@@ -26,6 +26,7 @@ pub(crate) const SANDBOX_DIRECTORIES: [&str; 6] = ["build", "dev", "pkg", "proc"
 /// Other subdirectories of the scratch directory.
 pub(crate) const OUTPUT_DIRECTORY: &str = "output";
 pub(crate) const ROOT_DIRECTORY: &str = "root";
+pub(crate) const OVERLAY_DIRECTORY: &str = "overlay";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Request {
@@ -35,6 +36,8 @@ pub(crate) struct Request {
     pub environment: Vec<String>,
     /// Each list of trees is merged, and its first tree takes precedence.
     pub root: Vec<HostPath>,
+    /// If there are any, init first mounts their union on [`OVERLAY_DIRECTORY`].
+    pub overlay_layers: Vec<HostPath>,
     /// If set, the output directory holds a copy of `root` and is mounted at `/`.
     pub is_root_writable: bool,
     pub inputs: BTreeMap<String, Vec<HostPath>>,

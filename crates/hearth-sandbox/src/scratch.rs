@@ -88,8 +88,14 @@ pub(crate) fn prepare_request(
     for input in build.inputs {
         inputs.insert(input.name.clone(), convert_paths(&input.trees)?);
     }
-    let root_trees = [&[standard_files], &root.trees[..]].concat();
     let is_root_writable = build.target == Target::Root;
+    let (mut root_trees, mut overlay_layers) = (root.trees.clone(), Vec::new());
+    if root.is_layered && root_trees.len() > 1 && !is_root_writable {
+        overlay_layers = convert_paths(&root_trees)?;
+        root_trees = vec![build.scratch_directory.join(protocol::OVERLAY_DIRECTORY)];
+        inputs.insert(root.name.clone(), convert_paths(&root_trees)?);
+    }
+    root_trees.insert(0, standard_files);
     if is_root_writable {
         inputs.remove(build.root);
         copy_root(
@@ -104,6 +110,7 @@ pub(crate) fn prepare_request(
             .into(),
         environment: compute_environment(build, search_paths),
         root: convert_paths(&root_trees)?,
+        overlay_layers,
         is_root_writable,
         inputs,
         sources: (build.sources.iter())

@@ -1,6 +1,6 @@
 //! The sandbox's root file system. It holds nothing of the host but inputs and six devices.
 
-use std::ffi::OsStr;
+use std::ffi::{CString, OsStr};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
@@ -12,11 +12,11 @@ use rustix::fs::CWD;
 use rustix::mount::{MountFlags, OpenTreeFlags, mount, open_tree};
 
 use super::namespaces::{
-    bind_mount, expose_merged, expose_path, group_children, mount_tmpfs, restrict_mounts,
-    switch_root,
+    bind_mount, expose_merged, expose_path, mount_tmpfs, restrict_mounts, switch_root,
 };
 use super::procfs::mount_procfs;
 use crate::error::Context;
+use crate::group_children;
 use crate::protocol::{self, HostPath, Request};
 use crate::tree::set_input_times;
 
@@ -56,6 +56,13 @@ pub(super) struct SupervisorMounts {
 pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     let scratch_directory = request.scratch_directory.as_path();
     let root = scratch_directory.join(protocol::ROOT_DIRECTORY);
+    if !request.overlay_layers.is_empty() {
+        let layers = convert_paths(&request.overlay_layers);
+        mount_overlay(
+            &layers,
+            &scratch_directory.join(protocol::OVERLAY_DIRECTORY),
+        )?;
+    }
     mount_tmpfs(&root)?;
     // Relative targets keep each of the thousands of path lookups below short.
     std::env::set_current_dir(&root)?;
@@ -120,6 +127,20 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
 
 fn convert_paths(paths: &[HostPath]) -> Vec<PathBuf> {
     paths.iter().map(|path| path.as_path().to_owned()).collect()
+}
+
+/// Mounts the read-only union of `layers` on the new directory `target`. The first takes precedence.
+fn mount_overlay(layers: &[PathBuf], target: &Path) -> io::Result<()> {
+    fs_err::create_dir(target)?;
+    // Short links keep the options within one page, and free of the host's `:` and `,`.
+    std::env::set_current_dir(target)?;
+    let names = Vec::from_iter((0..layers.len()).map(|index| index.to_string()));
+    for (layer, name) in layers.iter().zip(&names) {
+        symlink(layer, name)?;
+    }
+    let options = CString::new(format!("userxattr,lowerdir={}", names.join(":")))?;
+    mount("overlay", target, "overlay", MountFlags::RDONLY, &*options)
+        .context("mount the root's layers with overlayfs")
 }
 
 fn expose_root_entries(trees: &[PathBuf]) -> io::Result<()> {

@@ -1,7 +1,6 @@
 //! Namespace and mount primitives shared by builds and by `hearth run`.
 
-use std::collections::BTreeMap;
-use std::ffi::{CString, OsString};
+use std::ffi::CString;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -11,6 +10,7 @@ use rustix::process::{getegid, geteuid};
 use rustix::thread::UnshareFlags;
 
 use crate::error::{Context, check_errno};
+use crate::group_children;
 use crate::tree::set_input_times;
 
 pub(super) fn unshare_namespaces(flags: UnshareFlags) -> io::Result<()> {
@@ -75,23 +75,6 @@ pub(super) fn expose_merged(sources: &[PathBuf], target: &Path) -> io::Result<()
         expose_merged(&children, &target.join(name))?;
     }
     set_input_times(target)
-}
-
-/// Returns the paths of each name in those of `sources` that are directories.
-pub(super) fn group_children(sources: &[PathBuf]) -> io::Result<BTreeMap<OsString, Vec<PathBuf>>> {
-    let mut children: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for source in sources {
-        if fs_err::symlink_metadata(source)?.is_dir() {
-            for entry in fs_err::read_dir(source)? {
-                let entry = entry?;
-                children
-                    .entry(entry.file_name())
-                    .or_default()
-                    .push(entry.path());
-            }
-        }
-    }
-    Ok(children)
 }
 
 pub(super) fn create_mount_point(target: &Path, is_directory: bool) -> io::Result<()> {

@@ -122,6 +122,7 @@ fn last_of_three_thousand_inputs_is_found() {
         std::fs::create_dir_all(tree.join(subdirectory)).unwrap();
     }
     fixture.inputs.extend((0..3000).map(|index| Input {
+        is_layered: false,
         distance: 1,
         runtime_tree_count: 1,
         ..create_input(&format!("{index:0>100}"), &tree)

@@ -114,6 +114,7 @@ fn create_input(name: &str, path: &Path) -> Input {
     Input {
         name: name.into(),
         trees: vec![path.into()],
+        is_layered: false,
         distance: 0,
         runtime_tree_count: 0,
     }
