@@ -30,6 +30,7 @@ run_apt() { run_in_root apt-get --yes --quiet --no-install-recommends "$@"; }
 get_installed_version() { dpkg-query --admindir=root/var/lib/dpkg --show "$1" | cut -f 2; }
 get_candidate_version() { run_in_root apt-cache policy "$1" | awk '$1 == "Candidate:" { print $2 }'; }
 list_upgrades() { run_apt --simulate upgrade | awk '$1 == "Inst" { print $2 }' | sort | xargs; }
+get_method_user() { stat -c %U "$apt_home"/apt/data/builds-1/*/staging.json; }
 has_candidate() { run_apt update && [ "$(get_candidate_version "$1")" = "$2" ]; }
 expect_equal() { [ "$2" = "$3" ] || report_failure "$1: expected ${3@Q}, got ${2@Q}"; }
 expect_stderr() { grep -q "$1" stderr.txt || report_failure "expected ${1@Q} in: $(cat stderr.txt)"; }
@@ -155,7 +156,7 @@ expect_status 0 run_apt update
 expect_stderr 'not offered: mixed:random is disputed'
 expect_stderr 'not offered: invalid:invalid has no valid stanza: the field Depends'
 expect_equal "the pin of an earlier setup" "$(ls root/etc/apt/preferences.d)" ""
-expect_equal "the method's user" "$(stat -c %U "$apt_home"/apt/data/builds-1/*/staging.json)" _apt
+expect_equal "the method's user" "$(get_method_user)" _apt
 expect_status 100 run_apt install random
 # The method applies the policy to each request, whatever apt's lists say.
 printf '600 URI Acquire\nURI: hearth:%s/staging/1_mixed_random.deb\nFilename: %s\n\n' "$apt_home" "$PWD/random.deb" |
@@ -182,13 +183,15 @@ run_apt install sl constant app-data
 [[ -x root/usr/games/sl && -e root/constant.txt ]] || report_failure "apt did not install the files"
 archive_version=$(sed -n 's/^version = "\(.*\)"/\1/p' collection/debian/packages/sl.toml)
 expect_equal "the version of sl" "$(get_installed_version sl)" "$archive_version+~r1"
+expect_equal "the version of a handwritten recipe" "$(get_installed_version constant)" '1:1+~r1'
 expect_equal "the upgrades after an install" "$(list_upgrades)" ""
 
 # Whether sl is identical depends on the tools with which the archive built it.
 "$HEARTH" debian compare "${archive_options[@]}" --json >comparison.json || true
-jq -e --arg version "$archive_version" 'INDEX(.binary) |
+built_sha256=$(run_in_root apt-cache show "sl=$archive_version+~r1" | sed -n 's/^SHA256: //p')
+jq -e --arg version "$archive_version" --arg sha256 "$built_sha256" 'INDEX(.binary) |
   .constant.result == "not_in_archive" and .random.result == "not_installable" and
-  (.sl | .version == $version and (.result == "identical" or .archive_sha256 != .sha256))' comparison.json >/dev/null ||
+  (.sl | .version == $version and .sha256 == $sha256 and (.result == "identical" or .archive_sha256 != .sha256))' comparison.json >/dev/null ||
   report_failure "unexpected comparison: $(cat comparison.json)"
 
 # Writes a debdiff whose quilt patch puts the text "$1" into the program. Its changelog entry has today's date.
@@ -275,12 +278,26 @@ run_apt upgrade
 grep -q 'second fix' root/usr/games/sl || report_failure "sl lacks its corrected patch"
 expect_equal "the reverted library in app" "$(<root/app.txt)" original
 
-# A client without a history derives the same index.
+# A client without a history derives the same index. A source that _apt cannot read does not keep it root.
+chmod 700 corrupt
 cp root/var/lib/apt/lists/*staging_Packages old-index
 rm -r "$apt_home/apt" root/var/lib/apt/lists/*staging_*
-run_apt update
+expect_status 0 run_apt update
+expect_stderr '_apt cannot read'
+expect_equal "the method's user" "$(get_method_user)" _apt
 cmp old-index root/var/lib/apt/lists/*staging_Packages
 
 run_as_publisher yank mixed 1 --message 'a test'
 wait_until is_refused_as_yanked constant
+
+# Release 4 adds a package of another platform, which has the name of one that apt gets.
+"$HEARTH" roster show --json | jq -r '.operators[] |
+  "[[operator]]\nname = \"\(.name)\"\nroot_key = \"\(.root_key)\"\ncapacity = { x86_64-linux = 2, riscv64-linux = 2 }"' >roster.toml
+"$HEARTH" roster propose roster.toml --output proposal.json
+"$HEARTH" proposal sign proposal.json --key network/keys/curator*.key
+"$HEARTH" proposal submit proposal.json
+printf '[[package]]\nname = "app_source"\nplatform = "riscv64-linux"\nimport.path = "sources/library"\n' >collection/other.toml
+echo 'third fix' >collection/sources/library
+run_as_publisher publish collection
+wait_until has_candidate app '1:1+~r4'
 echo "a Debian source is imported, built, installed, patched and upgraded with apt"

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
 use hearth_client::{Client, Recency};
-use hearth_core::{BlobRef, ChannelName, OutputName, OutputRef, PackageName, Recipe};
+use hearth_core::{BlobRef, ChannelName, OutputName, OutputRef, PackageName, Platform, Recipe};
 use hearth_transfer::{Failure, FetchError, Fetcher};
 use hearth_verify::{Query, VerifiedGraph};
 
@@ -68,6 +68,7 @@ impl ChannelIndex {
             client,
             head: &head,
             sequence: head.release.sequence,
+            platform: Platform::get_host(),
         };
         let mut packages = reader.fetch_all_packages().await?;
         packages.retain(|package| is_selected(&package.recipe));
@@ -308,7 +309,7 @@ impl PackageSearch<'_> {
                             apt_version: String::new(),
                             yank_version: state.format_yank_version(blob),
                         },
-                        state.is_version_in_archive(),
+                        state.can_share_archive_version(),
                     ),
                     Err(error) if is_outage(&error) => return Err(error),
                     Err(error) => drop(stanza_errors.insert(name.clone(), format!("{error:#}"))),

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use hearth_client::{Client, ClientError, Recency, Yank};
-use hearth_core::{BlobRef, Job, OutputName, OutputRef, Package, PackageName, Recipe, build_trie};
+use hearth_core::{
+    BlobRef, Job, OutputName, OutputRef, Package, PackageName, Platform, Recipe, build_trie,
+};
 use hearth_evidence::{FetchError, LookupError, SearchRequest, search_packages};
 use hearth_io::SourceLocation;
 use hearth_verify::{Query, Status, VerifiedGraph};
@@ -81,9 +83,9 @@ impl PackageState {
         }
     }
 
-    /// Whether the importer wrote the recipe, and no patch gives it a version of its own.
-    pub(crate) fn is_version_in_archive(&self) -> bool {
-        self.has_source("file0") && !self.has_source("patch")
+    /// Only a patch's own version is known to be higher than the archive's. A handwritten recipe may have any.
+    pub(crate) fn can_share_archive_version(&self) -> bool {
+        !(self.has_source("file0") && self.has_source("patch"))
     }
 
     fn has_source(&self, name: &str) -> bool {
@@ -103,10 +105,11 @@ pub(crate) struct ReleaseReader<'a> {
     pub client: &'a Client,
     pub head: &'a VerifiedGraph,
     pub sequence: u64,
+    pub platform: Platform,
 }
 
 impl ReleaseReader<'_> {
-    /// Returns every package of the release of `head`.
+    /// Returns every package that the release of `head` has for `platform`.
     pub(crate) async fn fetch_all_packages(&self) -> anyhow::Result<Vec<Arc<Package>>> {
         let mut failure = None;
         for sources in self.client.list_evidence_sources()?.chunks(1) {
@@ -161,20 +164,30 @@ impl ReleaseReader<'_> {
         Ok(states)
     }
 
-    /// A listing is not signed, but only the complete one gives the release's trie root.
+    /// A listing is not signed, but only the complete one gives the release's trie root. That covers
+    /// every platform, and a publisher uses only those of the roster.
     async fn fetch_complete_listing(
         &self,
         sources: &[SourceLocation],
     ) -> anyhow::Result<Vec<Arc<Package>>> {
-        let packages = self
-            .fetch_packages(&Vec::from_iter(self.search_names(sources).await?))
-            .await?;
+        let operators = self.head.roster.operators.iter();
+        let mut platforms = BTreeSet::from_iter(operators.flat_map(|each| each.weights.keys()));
+        platforms.insert(&self.platform);
+        let mut packages = Vec::new();
+        for platform in platforms {
+            let reader = Self {
+                platform: platform.clone(),
+                ..*self
+            };
+            let names = Vec::from_iter(reader.search_names(sources).await?);
+            packages.extend(reader.fetch_packages(&names).await?);
+        }
         let (root, _) = build_trie(packages.iter().map(|package| package.to_trie_leaf()))?;
         ensure!(
             root == self.head.release.root,
-            "the listing omits packages, or the channel has another platform than {}",
-            self.create_query().platform
+            "the listing omits packages, or the release has a platform that no operator builds"
         );
+        packages.retain(|package| package.recipe.platform == self.platform);
         Ok(packages)
     }
 
@@ -227,6 +240,7 @@ impl ReleaseReader<'_> {
     fn create_query(&self) -> Query {
         Query {
             release_sequence: Some(self.sequence),
+            platform: self.platform.clone(),
             ..Query::new(self.head.release.channel.clone(), [])
         }
     }

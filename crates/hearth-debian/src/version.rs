@@ -46,18 +46,19 @@ impl BinaryHistory {
     }
 
     /// Sets the `apt_version` of `build`, and records it unless a later release is recorded.
-    /// With `is_version_in_archive`, Debian has a file of the same version, which apt must not prefer.
-    pub(crate) fn record_build(&mut self, mut build: Build, is_version_in_archive: bool) {
+    /// With `can_share_archive_version`, Debian may have a file of the same version, which apt must not prefer.
+    pub(crate) fn record_build(&mut self, mut build: Build, can_share_archive_version: bool) {
         let revision = format!("{REVISION_MARKER}{}", build.sequence);
         build.apt_version.clone_from(&build.built_version);
-        if is_version_in_archive {
+        if can_share_archive_version {
             build.apt_version += &revision;
         }
         if let Some(last) = self.builds.last_mut() {
             if build.sequence < last.sequence {
                 return;
             }
-            let lacks_revision = is_version_in_archive && last.apt_version == last.built_version;
+            let lacks_revision =
+                can_share_archive_version && last.apt_version == last.built_version;
             if build.blob_id == last.blob_id && !lacks_revision {
                 (last.sequence, last.yank_version) = (build.sequence, build.yank_version);
                 return;
@@ -96,7 +97,7 @@ mod tests {
     #[test]
     fn version_rises_exactly_when_the_content_changes() {
         let mut history = BinaryHistory::default();
-        for (sequence, content, version, is_version_in_archive, expected) in [
+        for (sequence, content, version, can_share_archive_version, expected) in [
             (1, "archive", "1:2-1", false, "1:2-1"),
             (2, "archive", "1:2-1", true, "1:2-1+~r2"),
             (3, "archive", "1:2-1", true, "1:2-1+~r2"),
@@ -117,7 +118,7 @@ mod tests {
                 apt_version: String::new(),
                 yank_version: String::new(),
             };
-            history.record_build(build, is_version_in_archive);
+            history.record_build(build, can_share_archive_version);
             assert_eq!(history.builds.last().unwrap().apt_version, expected);
         }
         assert_eq!(history.builds.len(), MAX_BUILD_COUNT);

@@ -36,8 +36,9 @@ pub(super) fn open_client(home: &Path) -> anyhow::Result<Client> {
     Ok(client)
 }
 
-/// Gives the working directory to `user`, and becomes that user if the process is root. Like apt
-/// with a `file:` source, it returns a warning instead if `user` cannot read a source of `client`.
+/// Gives the working directory to `user`, and becomes that user if the process is root. Returns a
+/// warning if `user` cannot read a source of `client`. If all sources are directories, the process then
+/// stays root, as apt does with a `file:` source.
 pub(super) fn drop_privileges(client: &Client, user: &str) -> anyhow::Result<Option<String>> {
     if !rustix::process::geteuid().is_root() {
         return Ok(None);
@@ -45,24 +46,25 @@ pub(super) fn drop_privileges(client: &Client, user: &str) -> anyhow::Result<Opt
     run_program(Command::new("chown").args(["-R", "--", &format!("{user}:"), "."]))?;
     let metadata = fs_err::metadata(".")?;
     let (user_id, group_id) = (metadata.uid(), metadata.gid());
-    for source in &client.get_settings().sources {
-        if let SourceLocation::Directory(path) = SourceLocation::parse(source)
-            && let path = client.get_directories().config.join(path)
-            && path.exists()
-            && run_program(
-                Command::new("test")
-                    .arg("-r")
-                    .arg(&path)
-                    .uid(user_id)
-                    .gid(group_id),
-            )
-            .is_err()
-        {
-            return Ok(Some(format!(
-                "the download runs as root, because the user {user} cannot read {}",
-                path.display()
-            )));
+    let settings = client.get_settings();
+    let (mut has_network_source, mut warning) =
+        (settings.use_mirrors || !settings.peers.is_empty(), None);
+    for source in &settings.sources {
+        let SourceLocation::Directory(path) = SourceLocation::parse(source) else {
+            has_network_source = true;
+            continue;
+        };
+        let path = client.get_directories().config.join(path);
+        let mut command = Command::new("test");
+        command.arg("-r").arg(&path).uid(user_id).gid(group_id);
+        if path.exists() && run_program(&mut command).is_err() {
+            warning = Some(format!("the user {user} cannot read {}", path.display()));
         }
+    }
+    if let Some(warning) = warning.as_ref().filter(|_| !has_network_source) {
+        return Ok(Some(format!(
+            "the download runs as root, because {warning}"
+        )));
     }
     // SAFETY: `setgroups` reads one id. The C library applies each call to every thread.
     let is_dropped = unsafe {
@@ -75,7 +77,7 @@ pub(super) fn drop_privileges(client: &Client, user: &str) -> anyhow::Result<Opt
         "cannot become the user {user}: {}",
         std::io::Error::last_os_error()
     );
-    Ok(None)
+    Ok(warning)
 }
 
 /// Returns the program's stdout.
