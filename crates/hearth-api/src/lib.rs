@@ -4,6 +4,7 @@
 //! `/v1` prefix is their version.
 
 pub mod caches;
+pub mod closures;
 pub mod heartbeat;
 pub mod log;
 pub mod mirror;

@@ -9,9 +9,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    ActionId, ActionSpec, BlobId, BlobRef, ClosureId, ClosureNode, Content, Level, Outcome,
-    OutputName, Platform, Recipe, Resources, SandboxProfile, Signable,
+    ActionId, ActionSpec, BlobId, BlobRef, ClosureId, Content, Level, Outcome, OutputName,
+    Platform, Recipe, Resources, SandboxProfile, Signable,
 };
+
+use crate::closures::{EncodedClosures, HashedNode};
 
 /// `POST`: `Signed<Poll>`, by a delegated builder key, to a zstd-compressed [`PollResponse`].
 pub const POLL_PATH: &str = "/v1/poll";
@@ -49,6 +51,8 @@ pub struct Poll {
     /// Runs that ended, the oldest first. Each is repeated until a poll that lists it is answered, and
     /// until its record and its upload are done. A run that is neither listed nor in the log is lost.
     pub finished_runs: Vec<FinishedRun>,
+    /// Changes whenever the builder discards the closure nodes that it has received.
+    pub closure_decoder_id: u64,
 }
 
 impl Signable for Poll {
@@ -102,6 +106,8 @@ pub struct PollResponse {
     /// An assignment may be repeated until a poll lists its lease. Assignments beyond the slot
     /// count wait on the builder, in order.
     pub assignments: Vec<Assignment>,
+    /// On the wire, the closures of the assignments' tasks are here instead.
+    pub closures: EncodedClosures,
     pub cancelled_leases: Vec<LeaseId>,
     /// The URL, from the charter, of the scheduler node that this builder should poll instead.
     pub redirect_url: Option<String>,
@@ -124,7 +130,7 @@ pub struct Task {
     pub build: Build,
     /// The nodes of the inputs of `build` and `local_builds`, and of their runtime closures, in any
     /// order.
-    pub closure: Vec<Arc<ClosureNode>>,
+    pub closure: Vec<Arc<HashedNode>>,
     /// The actions that `closure` names as `Content::Local`, each after those that it needs.
     pub local_builds: Vec<LocalBuild>,
 }

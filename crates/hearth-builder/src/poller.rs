@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use hearth_api::Backoff;
+use hearth_api::closures::ClosureDecoder;
 use hearth_api::scheduler::{
     ActiveRun, Assignment, FinishedRun, LeaseId, MAX_FINISHED_RUN_COUNT, MAX_POLL_RESPONSE_BYTES,
     POLL_PATH, POLL_WAIT_MS, Poll, PollResponse, RunResult,
@@ -69,6 +70,8 @@ pub(crate) struct Poller<E> {
     runs: JoinSet<(FinishedRun, Weak<()>)>,
     ended_runs: Vec<EndedRun>,
     finished_leases: VecDeque<LeaseId>,
+    closure_decoder: ClosureDecoder,
+    closure_decoder_id: u64,
     polls: JoinSet<AnsweredPoll>,
     sequence: u64,
     answered_sequence: u64,
@@ -92,6 +95,8 @@ impl<E: Executor> Poller<E> {
             runs: JoinSet::new(),
             ended_runs: Vec::new(),
             finished_leases: VecDeque::new(),
+            closure_decoder: ClosureDecoder::default(),
+            closure_decoder_id: rand::random(),
             polls: JoinSet::new(),
             sequence: 0,
             answered_sequence: 0,
@@ -161,6 +166,7 @@ impl<E: Executor> Poller<E> {
                 .iter()
                 .map(|each| each.run.clone())
                 .collect(),
+            closure_decoder_id: self.closure_decoder_id,
         };
         let url = options
             .url_overrides
@@ -181,7 +187,7 @@ impl<E: Executor> Poller<E> {
     }
 
     fn handle_poll(&mut self, poll: AnsweredPoll) {
-        let response = match poll.result {
+        let mut response = match poll.result {
             Ok(response) => response,
             Err(error) => {
                 let is_refused = error.get_status() == Some(StatusCode::FORBIDDEN);
@@ -206,6 +212,14 @@ impl<E: Executor> Poller<E> {
             version,
         });
         (self.builder.list_offer).send_if_modified(|old| std::mem::replace(old, offer) != offer);
+        if !response.assignments.is_empty() {
+            let tasks = response.assignments.iter_mut().map(|each| &mut each.task);
+            let decoder = &mut self.closure_decoder;
+            if decoder.decode_closures(response.closures, tasks).is_err() {
+                // The next response repeats the assignments with all their nodes.
+                return self.switch_scheduler(self.scheduler_index, false);
+            }
+        }
         self.failure_count = 0;
         self.failure_backoff.reset();
         self.refusal_backoff.reset();
@@ -234,6 +248,8 @@ impl<E: Executor> Poller<E> {
     /// Abandons the polls in flight. The next one repeats everything that they reported.
     fn switch_scheduler(&mut self, index: usize, is_refused: bool) {
         self.polls = JoinSet::new();
+        // Their responses may have held closure nodes.
+        (self.closure_decoder, self.closure_decoder_id) = (Default::default(), rand::random());
         self.scheduler_index = index;
         let delay = match self.failure_count {
             0 => Duration::ZERO,

@@ -59,7 +59,7 @@ impl Plan {
         let closures: Closures = task
             .closure
             .iter()
-            .map(|node| (node.compute_id(), node.clone()))
+            .map(|node| (node.get_id(), node.clone()))
             .collect();
         let local_builds: HashMap<_, _> = (task.local_builds.iter())
             .map(|local| (local.build.compute_action_id(), &local.build))

@@ -4,16 +4,17 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
+use hearth_api::closures::HashedNode;
 use hearth_api::scheduler::Build;
 use hearth_core::{
-    ActionId, ClosureId, ClosureNode, Content, DependencyKind, Job, Level, OutputName, OutputRef,
-    PackageName, Recipe, SandboxProfile, hash_in_domain,
+    ActionId, ClosureId, Content, DependencyKind, Job, Level, OutputName, OutputRef, PackageName,
+    Recipe, SandboxProfile, hash_in_domain,
 };
 
 use crate::InvalidTask;
 use crate::derived::DerivedKey;
 
-pub(crate) type Closures = HashMap<ClosureId, Arc<ClosureNode>>;
+pub(crate) type Closures = HashMap<ClosureId, Arc<HashedNode>>;
 pub(crate) type Mounts = BTreeMap<PackageName, MountedPackage>;
 
 /// The outputs of one package that a script sees, merged at `/pkg/<name>`.

@@ -3,14 +3,15 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use hearth_api::closures::HashedNode;
 use hearth_api::scheduler::{Build, LocalBuild, Task};
-use hearth_core::{ActionId, ClosureId, ClosureNode, Content, Level};
+use hearth_core::{ActionId, ClosureId, Content, Level};
 use hearth_verify::{PackageReport, VerifiedGraph};
 
 /// Returns `None` if a lookup fails for a closure or a local input that `build` needs.
 pub fn create_task(
     build: Build,
-    get_closure: impl Fn(&ClosureId) -> Option<Arc<ClosureNode>>,
+    get_closure: impl Fn(&ClosureId) -> Option<Arc<HashedNode>>,
     get_local_build: impl Fn(&ActionId) -> Option<LocalBuild>,
 ) -> Option<Task> {
     let (mut closure, mut local_builds) = (Vec::new(), Vec::new());
@@ -40,7 +41,7 @@ pub fn create_task(
 
 /// The resolved actions of a verified graph.
 pub struct GraphTasks {
-    closures: HashMap<ClosureId, Arc<ClosureNode>>,
+    closures: HashMap<ClosureId, Arc<HashedNode>>,
     builds: HashMap<ActionId, LocalBuild>,
 }
 
@@ -68,14 +69,14 @@ impl GraphTasks {
 
 fn list_closure_nodes(
     package: &PackageReport,
-) -> impl Iterator<Item = (ClosureId, Arc<ClosureNode>)> {
+) -> impl Iterator<Item = (ClosureId, Arc<HashedNode>)> {
     package.outputs.iter().filter_map(|output| {
         let node =
             package
                 .spec
                 .as_ref()?
                 .create_closure(&package.recipe, &output.name, output.content?);
-        Some((output.closure_id?, Arc::new(node)))
+        Some((output.closure_id?, Arc::new(HashedNode::new(node))))
     })
 }
 

@@ -5,10 +5,11 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
+use hearth_api::closures::HashedNode;
 use hearth_api::scheduler::{Build, LocalBuild, Task};
 use hearth_core::{
-    ActionId, ClosureId, ClosureNode, CommandJob, Content, DependencyKind, Job, Level,
-    NondeterminismKind, OutputRef, Outputs, Recipe, SandboxProfile, SyntheticJob, resolve_action,
+    ActionId, ClosureId, CommandJob, Content, DependencyKind, Job, Level, NondeterminismKind,
+    OutputRef, Outputs, Recipe, SandboxProfile, SyntheticJob, resolve_action,
 };
 use hearth_executor::{LocalOutcome, LocalStore, Options, create_task};
 use hearth_sandbox::{Console, Limits};
@@ -17,7 +18,7 @@ use parking_lot::Mutex;
 struct Fixture {
     store: LocalStore,
     closure_ids: HashMap<OutputRef, ClosureId>,
-    closures: HashMap<ClosureId, Arc<ClosureNode>>,
+    closures: HashMap<ClosureId, Arc<HashedNode>>,
     builds: HashMap<ActionId, Build>,
     /// What the scripts of the last task printed.
     log: String,
@@ -130,7 +131,8 @@ impl Fixture {
                 format!("{}:{name}", recipe.name).parse().unwrap(),
                 node.compute_id(),
             );
-            self.closures.insert(node.compute_id(), node.into());
+            self.closures
+                .insert(node.compute_id(), HashedNode::new(node).into());
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The scheduler node: a thread that owns the state machines of `hearth-planner`, and the tasks that
 //! connect it to the log, the builders, the mirrors and the other nodes.
 
+mod builder_closures;
 mod caches;
 mod config;
 mod driver;

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_api::closures::ClosureDecoder;
 use hearth_core::{Signable, Signed};
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_io::{HttpError, RequestError};
@@ -15,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::Driver;
 use crate::node::Node;
-use crate::order_batch::{OrderBatch, OrderDecoder, OrderEncoder};
+use crate::order_batch::{OrderBatch, OrderEncoder};
 
 /// `POST`: `Signed<LinkRequest>`, by a scheduler key, to [`OrderBatch`].
 pub(crate) const LINK_PATH: &str = "/v1/link";
@@ -287,10 +288,10 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
         anyhow::Ok(())
     };
     let fetch_orders = async {
-        let mut decoder = OrderDecoder::default();
+        let mut decoder = ClosureDecoder::default();
         for batch_index in 0.. {
             let batch = send_message(Message::FetchOrders { batch_index }).await?;
-            let orders = decoder.decode_orders(batch)?;
+            let orders = batch.decode_orders(&mut decoder)?;
             node.send_command(|driver| {
                 orders
                     .into_iter()

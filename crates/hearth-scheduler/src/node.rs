@@ -12,6 +12,7 @@ use hearth_planner::{Replication, TICK_INTERVAL_MS};
 use hearth_state::StoreError;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::builder_closures::BuilderClosures;
 use crate::driver::{Driver, EffectSenders};
 use crate::metrics::Metrics;
 use crate::{Config, election, estimates_file, log_tasks, mirror_tasks, routes};
@@ -31,6 +32,7 @@ pub(crate) struct Node {
     pub http: reqwest::Client,
     pub log: LogClient,
     pub metrics: Arc<Metrics>,
+    pub closures: parking_lot::Mutex<BuilderClosures>,
     pub election: election::SharedElection,
     pub caches: parking_lot::Mutex<crate::caches::CacheRegistry>,
     /// The current charter, once the log is replayed.
@@ -81,6 +83,7 @@ impl Node {
             config,
             key,
             http,
+            closures: BuilderClosures::new().into(),
             metrics,
             election: election::SharedElection::new(),
             caches: Default::default(),

@@ -75,7 +75,11 @@ async fn handle_poll(
     Extension(memory): Extension<Arc<Semaphore>>,
     Borsh(poll): Borsh<Signed<Poll>>,
 ) -> Response {
-    let answer = answer_poll(&node, memory, poll).await;
+    let (signer, decoder_id) = (poll.signer, poll.body.closure_decoder_id);
+    let mut answer = answer_poll(&node, memory, poll).await;
+    if let Ok(response) = &mut answer {
+        (node.closures.lock()).encode_response(signer, decoder_id, response);
+    }
     // A builder that is refused or redirected polls another node next. Its idle connection would
     // hold one of this node's descriptors, and a refused builder would hold one on every node.
     let is_leaving = !matches!(&answer, Ok(response) if response.redirect_url.is_none());
@@ -245,6 +249,7 @@ mod tests {
                 slot_count: 1,
                 capacity: Default::default(),
                 is_accepting_runs: true,
+                closure_decoder_id: 0,
                 active_runs: Vec::new(),
                 finished_runs: Vec::new(),
             };

@@ -115,7 +115,7 @@ impl ScriptedExecutor {
         let (task, trees) = (&run.assignment.task, self.cache.fetch_closure(run).await?);
         let mut inputs = RunInputs {
             contents: (task.closure.iter())
-                .map(|node| (node.compute_id(), node.content))
+                .map(|node| (node.get_id(), node.content))
                 .collect(),
             trees: task.list_input_blobs().zip(trees).collect(),
             local_copies: HashMap::new(),

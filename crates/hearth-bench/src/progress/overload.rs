@@ -174,6 +174,7 @@ impl Clients {
                     slot_count: 0,
                     capacity: Default::default(),
                     is_accepting_runs: false,
+                    closure_decoder_id: 0,
                     active_runs: Vec::new(),
                     finished_runs: Vec::new(),
                 };

@@ -230,6 +230,7 @@ impl World<'_> {
             slot_count: builder.slot_count,
             capacity: builder.capacity,
             is_accepting_runs: builder.ended_runs.len() < MAX_FINISHED_RUN_COUNT / 2,
+            closure_decoder_id: 0,
             active_runs: builder.runs.iter().map(describe_run).collect(),
             finished_runs: Vec::from_iter(builder.ended_runs.iter().map(|ended| ended.run.clone())),
         });

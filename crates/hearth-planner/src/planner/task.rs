@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use hearth_api::closures::HashedNode;
 use hearth_api::scheduler::{Build, LocalBuild, Task};
-use hearth_core::{ActionId, ClosureId, ClosureNode, Content, DerivationId, Job, Level, Resources};
+use hearth_core::{ActionId, ClosureId, Content, DerivationId, Job, Level, Resources};
 use hearth_state::{Action, DerivationUse, Event, State, Store, StoreError};
 
 use super::Result;
@@ -50,7 +51,7 @@ fn combine_resources(left: Resources, right: Resources, needs: Needs) -> Resourc
 /// Caches the parts that most tasks of a release share.
 #[derive(Debug, Default)]
 pub(super) struct TaskFactory {
-    closures: HashMap<ClosureId, Arc<ClosureNode>>,
+    closures: HashMap<ClosureId, Arc<HashedNode>>,
     /// Each has the index of the entry that scheduled its action.
     local_builds: HashMap<ActionId, (u64, LocalBuild)>,
     /// The closure nodes of the tasks that the current flush created.
@@ -159,14 +160,15 @@ impl TaskFactory {
         &mut self,
         state: &State<impl Store>,
         id: &ClosureId,
-    ) -> Result<Arc<ClosureNode>> {
+    ) -> Result<Arc<HashedNode>> {
         if let Some(node) = self.closures.get(id) {
             return Ok(node.clone());
         }
         let (node, _) = state
             .get_closure(id)?
             .ok_or_else(|| StoreError::Corrupt(format!("closure {id} is missing")))?;
-        Ok(self.closures.entry(*id).or_insert(Arc::new(node)).clone())
+        let node = Arc::new(HashedNode::new(node));
+        Ok(self.closures.entry(*id).or_insert(node).clone())
     }
 
     pub(super) fn create_task(

@@ -168,6 +168,7 @@ pub(crate) fn create_poll(sequence: u64) -> Poll {
             cpu_count: 4,
         },
         is_accepting_runs: true,
+        closure_decoder_id: 0,
         active_runs: Vec::new(),
         finished_runs: Vec::new(),
     }

@@ -6,11 +6,12 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Instant;
 
 use anyhow::{Context as _, anyhow};
+use hearth_api::closures::HashedNode;
 use hearth_api::scheduler::{Build, LocalBuild};
 use hearth_collection::Collection;
 use hearth_core::{
-    ActionId, ActionSpec, BlobRef, ChannelName, ClosureId, ClosureNode, Content, Job, Level,
-    OutputName, OutputRef, Outputs, SealParameters,
+    ActionId, ActionSpec, BlobRef, ChannelName, ClosureId, Content, Job, Level, OutputName,
+    OutputRef, Outputs, SealParameters,
 };
 use hearth_executor::{LocalStore, Plan, create_task};
 use hearth_io::{CancellationToken, WithHint};
@@ -70,7 +71,7 @@ pub(crate) struct GraphResults<T> {
 #[derive(Default)]
 struct Resolution {
     closure_ids: HashMap<OutputRef, ClosureId>,
-    closures: HashMap<ClosureId, Arc<ClosureNode>>,
+    closures: HashMap<ClosureId, Arc<HashedNode>>,
     builds: HashMap<ActionId, LocalBuild>,
 }
 
@@ -248,8 +249,9 @@ impl<'a> GraphBuild<'a> {
             for output in used_outputs {
                 let node =
                     spec.create_closure(recipe, &output.output, bound_outputs[&output.output]);
-                resolution.closure_ids.insert(output, node.compute_id());
-                resolution.closures.insert(node.compute_id(), node.into());
+                let node = HashedNode::new(node);
+                resolution.closure_ids.insert(output, node.get_id());
+                resolution.closures.insert(node.get_id(), node.into());
             }
             resolution.builds.insert(
                 spec.compute_id(recipe),
