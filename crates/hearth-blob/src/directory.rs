@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hearth_core::{BlobId, BlobRef};
+use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
 use crate::{
@@ -39,6 +40,8 @@ pub struct BlobDirectory {
     durability: Durability,
     /// Starts the names of the temporary files of this handle and its clones.
     temporary_prefix: Arc<str>,
+    /// Whether `blobs` may have an entry that is not synced. It is locked while one is made or synced.
+    has_unsynced_shard: Arc<Mutex<bool>>,
 }
 
 impl BlobDirectory {
@@ -75,6 +78,7 @@ impl BlobDirectory {
             durability: Durability::Unsynced,
             temporary_prefix: format!("{TEMPORARY_PREFIX}{:x}-", RandomState::new().hash_one(()))
                 .into(),
+            has_unsynced_shard: Arc::new(Mutex::new(true)),
         }
     }
 
@@ -213,6 +217,8 @@ impl BlobDirectory {
             .permissions(std::fs::Permissions::from_mode(0o644));
         match builder.tempfile_in(&shard) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let mut has_unsynced_shard = self.has_unsynced_shard.lock();
+                *has_unsynced_shard = true;
                 fs_err::create_dir_all(&shard)?;
                 builder.tempfile_in(&shard)
             }
@@ -232,13 +238,19 @@ impl BlobDirectory {
     /// Makes an existing file as durable as an inserted one.
     pub fn sync_blob(&self, id: BlobId) -> io::Result<()> {
         self.sync_path(&self.get_path(id))?;
+        // Another program may have created the shard.
+        *self.has_unsynced_shard.lock() = true;
         self.sync_entry(id)
     }
 
     fn sync_entry(&self, id: BlobId) -> io::Result<()> {
         self.sync_path(&self.get_path(id).with_file_name(""))?;
-        // Another thread may have created the shard and not yet synced its entry.
-        self.sync_path(&self.root.join(BLOBS_DIRECTORY))
+        let mut has_unsynced_shard = self.has_unsynced_shard.lock();
+        if *has_unsynced_shard {
+            self.sync_path(&self.root.join(BLOBS_DIRECTORY))?;
+            *has_unsynced_shard = false;
+        }
+        Ok(())
     }
 
     fn sync_path(&self, path: &Path) -> io::Result<()> {

@@ -11,16 +11,18 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{MethodRouter, put};
 use futures::StreamExt;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
-use hearth_blob::BlobDirectory;
+use hearth_blob::{BlobDirectory, FRAME_BYTES};
 use hearth_core::{BlobId, BlobRef, OperatorId};
 use hearth_io::{Borsh, CancellationToken, HttpError};
 use hearth_transfer::server::{
-    BlobPath, BlobReceiver, ChunkedUpload, check_stored_size, discard_body, receive_blob,
+    BlobPath, BlobReceiver, ChunkedUpload, check_stored_size, convert_upload_error, discard_body,
+    receive_blob,
 };
-use hearth_transfer::{ChunkRequest, ChunkResponse, UploadAuthorization};
+use hearth_transfer::{ChunkRequest, ChunkResponse, UploadAuthorization, run_disk_step};
 use parking_lot::Mutex;
 
 use crate::Mirror;
+use crate::store::Insertion;
 
 const MAX_UPLOADS_PER_OPERATOR: usize = 256;
 /// The NAR bytes that one token of the rate limit stands for.
@@ -29,6 +31,8 @@ const TOKEN_BYTES: u64 = 1_000;
 const TOKENS_PER_SECOND: NonZeroU32 = NonZeroU32::new(200_000).unwrap();
 /// One minute at that rate. A larger blob needs a full bucket.
 const MAX_TOKEN_COUNT: NonZeroU32 = NonZeroU32::new(60 * TOKENS_PER_SECOND.get()).unwrap();
+/// A body up to this size is read into memory first, so its upload needs no reservation.
+const MAX_BUFFERED_BODY_BYTES: u64 = 16 << 10;
 /// How often an unfinished upload checks whether the blob has arrived in another way.
 const REDUNDANCY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -96,8 +100,21 @@ async fn put_blob(
     State(mirror): State<Arc<Mirror>>,
     BlobPath(id): BlobPath,
     headers: HeaderMap,
-    body: Body,
+    mut body: Body,
 ) -> Result<(), HttpError> {
+    if (body.size_hint().exact()).is_some_and(|size| size <= MAX_BUFFERED_BODY_BYTES) {
+        let stored = axum::body::to_bytes(body, MAX_BUFFERED_BODY_BYTES as usize).await;
+        let stored = stored.map_err(HttpError::bad_request)?;
+        body = Body::from(stored.clone());
+        let (mirror, headers) = (mirror.clone(), headers.clone());
+        let store_upload = move || {
+            (mirror.store_small_upload(id, &headers, &stored))
+                .inspect_err(|_| _ = mirror.metrics.refused_upload_count.inc())
+        };
+        if run_disk_step(store_upload).await? {
+            return Ok(());
+        }
+    }
     run_to_completion(mirror, async move |mirror| {
         let Some((operator, blob)) = mirror.authorize_upload(id, &headers).await? else {
             discard_body(body).await;
@@ -185,6 +202,39 @@ impl Mirror {
         if error.status == StatusCode::INSUFFICIENT_STORAGE {
             self.report_disk_error(&std::io::ErrorKind::StorageFull.into());
         }
+    }
+
+    /// Handles a whole upload in one blocking step and one commit. Returns false, and does nothing,
+    /// if the NAR exceeds a frame or the signer is not a builder yet.
+    fn store_small_upload(
+        &self,
+        id: BlobId,
+        headers: &HeaderMap,
+        stored: &[u8],
+    ) -> Result<bool, HttpError> {
+        if self.store.is_stored(id) {
+            return Ok(true);
+        }
+        let authorization = UploadAuthorization::from_headers(headers, &self.network, id)?;
+        let (blob, stored_size) = (authorization.get_blob(), stored.len() as u64);
+        let operator = self.find_operator(&authorization.get_signer());
+        let Some(operator) = operator.filter(|_| blob.size <= FRAME_BYTES as u64) else {
+            return Ok(false);
+        };
+        check_stored_size(blob, stored_size)?;
+        self.uploads.admit_upload(operator, blob)?;
+        let result = self.store.insert_small_blob(blob, stored, Some(operator));
+        self.uploads.remove_upload(operator, id);
+        let result = result.map_err(convert_upload_error);
+        match result.inspect_err(|error| self.report_write_error(error))? {
+            Insertion::Stored => {
+                self.announce_insertion(id);
+                self.metrics.upload_count.inc();
+            }
+            Insertion::Redundant => {}
+            Insertion::Evicted => return Err(create_quota_error(stored_size)),
+        }
+        Ok(true)
     }
 
     /// Returns `None` if the blob is stored. Anyone may learn that, so it needs no signature.

@@ -268,6 +268,13 @@ impl Mirror {
         Ok(is_applied)
     }
 
+    /// Returns `None` if `key` is unknown or revoked. It blocks.
+    pub(crate) fn find_operator(&self, key: &PublicKey) -> Option<OperatorId> {
+        let found = (self.state).read(|state| Ok(state.get_registry().find_key(key).copied()));
+        let found = found.ok()?.filter(|found| !found.is_revoked())?;
+        Some(found.operator)
+    }
+
     pub(crate) async fn wait_for_operator(
         self: &Arc<Self>,
         key: PublicKey,

@@ -96,9 +96,13 @@ impl Mirror {
     /// Records that `blob` was just uploaded by `owner`, or copied. It blocks.
     pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<()> {
         self.store.record_insertion(blob, owner)?;
-        self.repairs.lock().record_arrival(Instant::now(), blob.id);
-        let _ = self.insertions.send(blob.id);
+        self.announce_insertion(blob.id);
         Ok(())
+    }
+
+    pub(crate) fn announce_insertion(&self, id: BlobId) {
+        self.repairs.lock().record_arrival(Instant::now(), id);
+        let _ = self.insertions.send(id);
     }
 
     /// Works through the repair queue forever.

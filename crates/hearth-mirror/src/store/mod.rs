@@ -29,6 +29,14 @@ const DATABASE_FILE: &str = "blobs.redb";
 /// required by an entry that has not been applied.
 const IS_COMPLETE: Table<(), ()> = Table::new(b'i');
 
+pub(crate) enum Insertion {
+    Stored,
+    /// The blob was stored before.
+    Redundant,
+    /// The blob exceeds its owner's quota.
+    Evicted,
+}
+
 pub(crate) struct BlobStore {
     pub(crate) directory: BlobDirectory,
     pub(crate) database: Database,
@@ -36,7 +44,7 @@ pub(crate) struct BlobStore {
     pub(crate) limits: Limits,
     /// Cancels each upload in progress if its reservation is evicted.
     reservations: Mutex<HashMap<Item, CancellationToken>>,
-    /// One for each shard, so that concurrent checks hash a file once.
+    /// One for each shard, so that concurrent calls hash a file, or write a small one, once.
     verification_locks: [Mutex<()>; 256],
 }
 
@@ -190,10 +198,32 @@ impl BlobStore {
     }
 
     /// Records a file that was just verified and inserted. If it is unbound, `owner` is charged.
-    pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<()> {
+    /// Returns false if that charge evicted it.
+    pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<bool> {
         self.update(|update| {
             let metadata = fs_err::metadata(self.directory.get_path(blob.id))?;
-            update.record_file(blob, Fingerprint::from(&metadata), vec![owner])
+            update.record_file(blob, Fingerprint::from(&metadata), vec![owner])?;
+            Ok(!update.evicted.contains(&Item::Blob(blob.id)))
+        })
+    }
+
+    /// Verifies, inserts and records a small blob. Concurrent calls write it once.
+    pub(crate) fn insert_small_blob(
+        &self,
+        blob: BlobRef,
+        stored: &[u8],
+        owner: Owner,
+    ) -> Result<Insertion, BlobError> {
+        let _lock = self.verification_locks[usize::from(blob.id.0[0])].lock();
+        if let Some(file) = self.read_fingerprint(blob.id)?
+            && self.find_row(blob.id)?.and_then(|row| row.file) == Some(file)
+        {
+            return Ok(Insertion::Redundant);
+        }
+        self.directory.insert_stored(blob, stored)?;
+        Ok(match self.record_insertion(blob, owner)? {
+            true => Insertion::Stored,
+            false => Insertion::Evicted,
         })
     }
 

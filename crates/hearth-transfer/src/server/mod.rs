@@ -32,7 +32,7 @@ use deltas::DeltaEncoder;
 use local_copy::{LocalCopy, Part, ReadMode};
 pub use receiver::{BlobReceiver, ChunkedUpload};
 pub use routes::{BlobPath, forbid_caching_by_default};
-pub use single_request::{check_stored_size, discard_body, receive_blob};
+pub use single_request::{check_stored_size, convert_upload_error, discard_body, receive_blob};
 
 /// The route of one blob. Merge a `PUT` handler with this path into [`BlobServer::create_router`].
 pub const BLOB_ROUTE: &str = "/blobs/{shard}/{id}";

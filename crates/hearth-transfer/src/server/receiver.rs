@@ -17,7 +17,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout};
 
 use super::assignment::{PartTable, StreamId};
-use super::single_request::{check_stored_size, convert_error};
+use super::single_request::{check_stored_size, convert_upload_error};
 use crate::chunk::{ChunkRequest, ChunkResponse, Encoding, MAX_CHUNK_BYTES};
 use crate::tasks::Workload;
 
@@ -233,7 +233,7 @@ impl BlobReceiver {
                 Workload::Disk
                     .run(store_part)
                     .await
-                    .map_err(convert_error)?;
+                    .map_err(convert_upload_error)?;
             }
         }
         Ok(())
@@ -264,7 +264,7 @@ impl ChunkedUpload {
         let commit = move || {
             let file = partial.file.lock().take().expect("a part was written");
             (directory.commit_file(partial.blob.id, file))
-                .map_err(|error| convert_error(error.into()))
+                .map_err(|error| convert_upload_error(error.into()))
         };
         let result = self.commit_result.insert(Workload::Disk.run(commit).await);
         result.clone().map(|()| true)

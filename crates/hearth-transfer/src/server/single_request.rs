@@ -46,7 +46,10 @@ pub async fn receive_blob(
                 Ok(Some(pending))
             }
         };
-        pending = Workload::Disk.run(write).await.map_err(convert_error)?;
+        pending = Workload::Disk
+            .run(write)
+            .await
+            .map_err(convert_upload_error)?;
         if is_complete {
             return Ok(());
         }
@@ -77,7 +80,8 @@ pub fn check_stored_size(blob: BlobRef, stored_size: u64) -> Result<(), HttpErro
     Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message))
 }
 
-pub(super) fn convert_error(error: BlobError) -> HttpError {
+/// Returns the response to an upload that failed with `error`.
+pub fn convert_upload_error(error: BlobError) -> HttpError {
     let BlobError::Io(error) = error else {
         return HttpError::bad_request(error);
     };
