@@ -122,6 +122,14 @@ impl DerivedCache {
         }
     }
 
+    /// Returns the outputs that the entry had when this process last verified it.
+    pub(crate) fn find_outputs(&self, key: DerivedKey) -> io::Result<Option<Outputs>> {
+        if let Some((outputs, _)) = self.verified_entries.lock().get(&self.get_entry_path(key)) {
+            return Ok(Some(outputs.clone()));
+        }
+        Ok(self.find_trees(key)?.map(|trees| trees.outputs))
+    }
+
     /// Returns the entry, after calling `build` if it is absent. Concurrent calls share one build.
     pub(crate) fn get_or_build<E>(
         &self,
@@ -223,6 +231,9 @@ impl DerivedCache {
 
     /// Removes unused entries, least recently used first, until the rest fit in the size limit.
     fn evict_entries(&self) -> io::Result<()> {
+        if self.max_bytes == u64::MAX {
+            return Ok(());
+        }
         let mut entries = Vec::new();
         for entry in fs_err::read_dir(&self.directory)? {
             let directory = entry?.path();

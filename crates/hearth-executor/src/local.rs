@@ -291,13 +291,19 @@ impl LocalStore {
         })
     }
 
-    /// Returns the blobs that `task` needs, whether or not they are in the store.
-    pub fn list_blobs(&self, task: &Task) -> anyhow::Result<Vec<BlobRef>> {
-        Ok(Plan::new(task, &self.derived)?.list_blobs())
+    /// Returns the blobs that `task` needs, whether or not they are in the store. It omits those
+    /// that only the local builds of `listed_actions` need.
+    pub fn list_blobs(
+        &self,
+        task: &Task,
+        listed_actions: &HashSet<ActionId>,
+    ) -> anyhow::Result<Vec<BlobRef>> {
+        Ok(Plan::without_copies(task, &self.derived, listed_actions)?.list_blobs())
     }
 
     /// Returns what [`Self::build_copy`] built. It may have failed to reproduce `siblings`. A copy
     /// that was built against other copies of its local inputs than the present ones is removed.
+    /// Call it for those inputs first, which removes the damaged ones.
     pub fn find_copy(
         &self,
         task: &Task,
@@ -307,8 +313,8 @@ impl LocalStore {
             action: task.build.compute_action_id(),
             outputs: siblings.clone(),
         };
-        let inputs = self.hash_local_inputs(task)?;
         while let Some(trees) = copy.find_trees(&self.derived)? {
+            let inputs = self.hash_local_inputs(task)?;
             if std::fs::read(trees.get_inputs_path()).is_ok_and(|recorded| recorded == inputs) {
                 return Ok(Some(trees));
             }
@@ -335,17 +341,13 @@ impl LocalStore {
 
     fn hash_local_inputs(&self, task: &Task) -> io::Result<[u8; 32]> {
         let mut inputs = BTreeMap::new();
-        for action in task
-            .local_builds
-            .iter()
-            .map(|local| local.build.compute_action_id())
-        {
-            inputs.insert(
-                action,
-                self.derived
-                    .find_trees(compute_shared_key(action))?
-                    .map(|trees| trees.outputs),
-            );
+        for node in &task.closure {
+            if let hearth_core::Content::Local(action) = node.content {
+                inputs.insert(
+                    action,
+                    self.derived.find_outputs(compute_shared_key(action))?,
+                );
+            }
         }
         Ok(hearth_core::hash_in_domain("local-inputs", &inputs))
     }

@@ -1,5 +1,6 @@
 //! What a task needs beyond the local inputs and composed roots that are cached.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
 
@@ -51,6 +52,15 @@ pub struct Plan {
 impl Plan {
     /// Fails with [`InvalidTask`] if `task` lacks or misstates an input. It blocks.
     pub fn new(task: &Task, cache: &DerivedCache) -> anyhow::Result<Self> {
+        Self::without_copies(task, cache, &HashSet::new())
+    }
+
+    /// As [`Self::new`], but omits the copies of `skipped_actions` and all that only they need.
+    pub(crate) fn without_copies(
+        task: &Task,
+        cache: &DerivedCache,
+        skipped_actions: &HashSet<ActionId>,
+    ) -> anyhow::Result<Self> {
         anyhow::ensure!(
             task.build.recipe.get_format() != Format::V1,
             "{} has a version 1 recipe, which only the 8aa4b1e binary builds",
@@ -61,9 +71,12 @@ impl Plan {
             .iter()
             .map(|node| (node.get_id(), node.clone()))
             .collect();
-        let local_builds: HashMap<_, _> = (task.local_builds.iter())
-            .map(|local| (local.build.compute_action_id(), &local.build))
-            .collect();
+        // They are hashed only if a copy is missing.
+        let local_builds = LazyCell::<HashMap<_, _>, _>::new(|| {
+            (task.local_builds.iter())
+                .map(|local| (local.build.compute_action_id(), &local.build))
+                .collect()
+        });
         let mut plan = Self {
             action: task.build.compute_action_id(),
             builds: HashMap::new(),
@@ -79,7 +92,7 @@ impl Plan {
         while let Some((copy, is_expanded)) = stack.pop() {
             if is_expanded {
                 plan.missing_copies.push(copy);
-            } else if !visited.insert(copy.clone()) {
+            } else if skipped_actions.contains(&copy.action) || !visited.insert(copy.clone()) {
                 continue;
             } else if let Some(trees) = copy.find_trees(cache)? {
                 plan.pins.push(trees);

@@ -6,7 +6,7 @@
 mod plan;
 mod run;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use anyhow::Context as _;
@@ -197,13 +197,15 @@ fn find_missing_work(
     builds: Vec<Arc<PlannedBuild>>,
 ) -> Result<MissingWork, BuildFailure> {
     let (mut missing_builds, mut blobs) = (Vec::new(), BTreeSet::new());
+    let mut listed_actions = HashSet::new();
     for build in builds {
         let list_missing_blobs = || match store.find_copy(&build.task, &build.installed_outputs)? {
             Some(_) => Ok(None),
-            None => store.list_blobs(&build.task).map(Some),
+            None => store.list_blobs(&build.task, &listed_actions).map(Some),
         };
         if let Some(missing_blobs) = list_missing_blobs().map_err(|error| (build.clone(), error))? {
             blobs.extend(missing_blobs);
+            listed_actions.insert(build.action);
             missing_builds.push(build);
         }
     }
