@@ -77,8 +77,10 @@ impl HostExecutor {
             let tree = input.get_tree().await;
             trees.insert(blob, tree.ok_or(RunError::InputUnavailable(blob.id))?);
         }
-        let machine = self.0.clone();
-        run_blocking(move || machine.inputs.evict_inputs()).await?;
+        if self.0.inputs.exceeds_limit() {
+            let machine = self.0.clone();
+            run_blocking(move || machine.inputs.evict_inputs()).await?;
+        }
         Ok(Arc::new(FetchedRun {
             _reservation: self.0.resources.reserve_resources(plan.get_needs()).await?,
             machine: self.0.clone(),

@@ -2,12 +2,12 @@
 //!
 //! The latest tree of each package output is the delta base of the next one.
 
-use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt};
 use hearth_core::{BlobRef, OutputRef};
 use hearth_executor::VerifiedTree;
@@ -24,6 +24,8 @@ use crate::{Run, RunError};
 
 /// The most trees that are verified or normalized at once.
 const TREE_CONCURRENCY: usize = 8;
+/// The most trees that one blocking step checks. Other runs wait for all of them.
+const MAX_STEP_LENGTH: usize = 64;
 /// By default the inputs get this share of the space that is free or theirs. With the derived trees
 /// that is half, and the other half is for builds.
 const DEFAULT_SPACE_SHARE: f64 = 0.4;
@@ -236,6 +238,8 @@ impl InputCache {
     ) -> Result<Vec<Arc<CachedInput>>, RunError> {
         let inputs = Vec::from_iter(blobs.iter().map(|(blob, _)| self.pin_input(*blob)));
         let mut remaining = Vec::from_iter(inputs.iter().zip(blobs.into_iter().map(|each| each.1)));
+        // A deduplicated cache verifies a tree only when it downloads it.
+        remaining.retain(|(input, _)| !(self.is_deduplicated && input.is_fetched.load(Relaxed)));
         let mut awaited_guard = None;
         loop {
             // It waits for a lock only while it holds none, so calls cannot deadlock.
@@ -250,8 +254,12 @@ impl InputCache {
                     None => remaining.push((input, name)),
                 }
             }
-            let checks =
-                Vec::from_iter(locked_inputs.into_iter().map(|each| self.check_tree(each)));
+            let step_length = (locked_inputs.len().div_ceil(TREE_CONCURRENCY)).min(MAX_STEP_LENGTH);
+            let mut checks = Vec::new();
+            while !locked_inputs.is_empty() {
+                let start = locked_inputs.len().saturating_sub(step_length);
+                checks.push(self.check_trees(locked_inputs.split_off(start)));
+            }
             let results = futures::stream::iter(checks).buffer_unordered(TREE_CONCURRENCY);
             let missing_inputs = results.collect::<Vec<_>>().await.into_iter().flatten();
             self.fill_trees(fetcher, missing_inputs.collect()).await?;
@@ -264,22 +272,29 @@ impl InputCache {
         Ok(inputs)
     }
 
-    /// Returns `locked` if its tree is missing or damaged.
-    async fn check_tree<'a>(&self, mut locked: LockedInput<'a>) -> Option<LockedInput<'a>> {
-        let is_present = if self.is_deduplicated {
-            locked.input.is_fetched.load(Relaxed)
-        } else {
-            let (path, blob) = (locked.input.path.clone(), locked.input.blob);
-            let previous = locked.verified.clone();
-            *locked.verified =
-                run_tree_step(move || VerifiedTree::verify(&path, blob, previous)).await;
-            locked.verified.is_some()
-        };
-        if !is_present {
-            return Some(locked);
+    /// Releases the inputs whose trees are intact, and returns the others. One blocking step checks
+    /// many trees, because most are small and unchanged.
+    async fn check_trees<'a>(&self, mut inputs: Vec<LockedInput<'a>>) -> Vec<LockedInput<'a>> {
+        if !self.is_deduplicated {
+            let previous = Vec::from_iter(
+                (inputs.iter()).map(|locked| (locked.input.clone(), locked.verified.clone())),
+            );
+            let verify_tree = |(input, previous): (Arc<CachedInput>, _)| {
+                VerifiedTree::verify(&input.path, input.blob, previous)
+            };
+            let trees =
+                run_tree_step(move || Vec::from_iter(previous.into_iter().map(verify_tree)));
+            let trees = trees.await;
+            for (locked, tree) in inputs.iter_mut().zip(trees) {
+                *locked.verified = tree;
+            }
         }
-        self.release_input(locked);
-        None
+        let is_present = |locked: &mut LockedInput| match self.is_deduplicated {
+            true => locked.input.is_fetched.load(Relaxed),
+            false => locked.verified.is_some(),
+        };
+        (inputs.extract_if(.., is_present)).for_each(|locked| self.release_input(locked));
+        inputs
     }
 
     fn release_input(&self, locked: LockedInput<'_>) {
@@ -368,12 +383,13 @@ impl InputCache {
         Ok(())
     }
 
+    pub fn exceeds_limit(&self) -> bool {
+        self.inputs.lock().get_total_size() > self.max_bytes
+    }
+
     /// Removes unused inputs until the rest fit in the size limit. It blocks.
     pub fn evict_inputs(&self) -> io::Result<()> {
         let mut inputs = self.inputs.lock();
-        if inputs.get_total_size() <= self.max_bytes {
-            return Ok(());
-        }
         let trash = tempfile::tempdir_in(&self.scratch_directory)?;
         let evicted = inputs.evict_entries(self.max_bytes, |input| Arc::strong_count(input) == 1);
         for (index, (_, input)) in evicted

@@ -1,7 +1,7 @@
 //! Borsh bodies and plain-text errors, for both ends of an HTTP request.
 
+use std::cell::RefCell;
 use std::fmt::Display;
-use std::io::Read;
 
 use axum::extract::{FromRequest, Request};
 use axum::http::{StatusCode, header};
@@ -11,6 +11,13 @@ use bytes::Bytes;
 
 const MAX_ERROR_BYTES: usize = 4096;
 const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
+
+thread_local! {
+    // Creating a context costs more than a message of a few kilobytes.
+    static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> =
+        RefCell::new(zstd::bulk::Compressor::new(1).expect("1 is a valid level"));
+    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
 
 /// Encodes `value` in memory.
 ///
@@ -22,7 +29,8 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 
 /// Like [`encode`], as one zstd frame.
 pub fn encode_compressed(value: &impl BorshSerialize) -> Vec<u8> {
-    zstd::bulk::compress(&encode(value), 1).expect("compression in memory succeeds")
+    (COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&encode(value))))
+        .expect("compression in memory succeeds")
 }
 
 /// A handler's error: a status code with a plain-text message.
@@ -196,9 +204,14 @@ pub async fn fetch_compressed<T: BorshDeserialize>(
     request: reqwest::RequestBuilder,
     max_bytes: usize,
 ) -> Result<T, RequestError> {
-    let (frame, mut body) = (fetch_bytes(request, max_bytes).await?, Vec::new());
-    zstd::Decoder::with_buffer(&frame[..])
-        .and_then(|decoder| decoder.take(max_bytes as u64).read_to_end(&mut body))
-        .and_then(|_| borsh::from_slice(&body))
+    let frame = fetch_bytes(request, max_bytes).await?;
+    // Decompression fails if the content exceeds `capacity`.
+    let declared_size = zstd::zstd_safe::get_frame_content_size(&frame)
+        .ok()
+        .flatten();
+    let capacity = declared_size.unwrap_or(0).min(max_bytes as u64) as usize;
+    DECOMPRESSOR
+        .with_borrow_mut(|decompressor| decompressor.decompress(&frame, capacity))
+        .and_then(|body| borsh::from_slice(&body))
         .map_err(RequestError::Malformed)
 }

@@ -1,13 +1,14 @@
 //! The scripted [`Executor`]: true durations, speeds, nondeterminism and misbehavior around the
 //! real builder. A build sleeps, to stand for another machine's CPU.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use foldhash::{HashMap, HashSet};
 use hearth_api::scheduler::Build;
 use hearth_builder::{BuildResult, CachedInput, Executor, InputCache, Run, RunError};
 use hearth_core::{ActionId, BlobRef, ClosureId, Content, OutputName};
@@ -44,10 +45,13 @@ pub(super) struct ScriptedExecutor {
     pub(super) local_copies: Mutex<HashMap<ActionId, Arc<OnceCell<SyntheticInput>>>>,
 }
 
-/// The inputs of one run and of its local builds.
+/// The direct inputs of one run and of its local builds.
+#[derive(Default)]
 struct RunInputs {
     contents: HashMap<ClosureId, Content>,
-    trees: HashMap<BlobRef, Arc<CachedInput>>,
+    trees: HashMap<BlobRef, PathBuf>,
+    /// Keeps the whole closure from eviction.
+    pins: Vec<Arc<CachedInput>>,
     local_copies: HashMap<ActionId, SyntheticInput>,
 }
 
@@ -69,7 +73,7 @@ impl RunInputs {
                 Content::Blob(blob) => SyntheticInput {
                     // The cache has verified this hash.
                     content: Some(blob.id),
-                    ..SyntheticInput::read(&self.trees[blob].path, false)?
+                    ..SyntheticInput::read(&self.trees[blob], false)?
                 },
             };
             input
@@ -113,16 +117,25 @@ impl ScriptedExecutor {
     /// Fetches the closure, and builds the local inputs of which this machine has no copy.
     async fn prepare_inputs(&self, run: &Run) -> Result<RunInputs, RunError> {
         let (task, trees) = (&run.assignment.task, self.cache.fetch_closure(run).await?);
-        let mut inputs = RunInputs {
-            contents: (task.closure.iter())
-                .map(|node| (node.get_id(), node.content))
-                .collect(),
-            trees: task.list_input_blobs().zip(trees).collect(),
-            local_copies: HashMap::new(),
-        };
+        let builds = (task.local_builds.iter().map(|local| &local.build)).chain([&task.build]);
+        let direct_ids = HashSet::from_iter(builds.flat_map(|build| &build.inputs));
+        let (mut inputs, mut pins) = (RunInputs::default(), trees.iter());
+        for node in &task.closure {
+            let tree = node
+                .content
+                .get_blob()
+                .and_then(|blob| Some((blob, pins.next()?)));
+            if direct_ids.contains(&node.get_id()) {
+                inputs.contents.insert(node.get_id(), node.content);
+                (inputs.trees).extend(tree.map(|(blob, tree)| (blob, tree.path.clone())));
+            }
+        }
+        inputs.pins = trees;
         run.run_fetch_phase(async move {
-            let cache = self.cache.clone();
-            run_blocking(move || cache.evict_inputs()).await?;
+            if self.cache.exceeds_limit() {
+                let cache = self.cache.clone();
+                run_blocking(move || cache.evict_inputs()).await?;
+            }
             for local in &task.local_builds {
                 let action = local.build.compute_action_id();
                 let cell = self.local_copies.lock().entry(action).or_default().clone();
