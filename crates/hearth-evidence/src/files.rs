@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Bytes, BytesMut};
 use fs_err::os::unix::fs::FileExt;
@@ -11,11 +10,13 @@ use futures::{StreamExt, TryStreamExt};
 use hearth_io::wire::check_status;
 use hearth_io::{CancellationToken, RequestError};
 use hearth_verify::MAX_BUNDLE_BYTES;
+use parking_lot::Mutex;
 use reqwest::{RequestBuilder, StatusCode, header};
 use tokio::sync::Semaphore;
 
 use crate::ReadError;
 use crate::layout::{FileName, MAX_HEAD_BYTES};
+use crate::rate::Sample;
 
 /// Ranges that are at most this far apart are read as one.
 const MAX_GAP_BYTES: u64 = 2048;
@@ -91,7 +92,7 @@ impl FileSource for DirectoryFiles {
 
 /// Counts the bytes that a source has sent, so that another task can tell whether it stalls.
 #[derive(Debug, Clone)]
-pub(crate) struct ByteCounter(Arc<AtomicU64>, BufferBudget);
+pub(crate) struct ByteCounter(Arc<Mutex<Sample>>, BufferBudget);
 
 /// The bytes beyond [`MAX_UNCHARGED_BYTES`] that concurrent responses may hold together.
 #[derive(Debug, Clone)]
@@ -110,8 +111,12 @@ impl BufferBudget {
 }
 
 impl ByteCounter {
-    pub(crate) fn get_count(&self) -> u64 {
-        self.0.load(Relaxed)
+    pub(crate) fn get_sample(&self) -> Sample {
+        *self.0.lock()
+    }
+
+    pub(crate) fn mark_responsive(&self) {
+        self.0.lock().is_responsive = true;
     }
 
     /// Reads the body of a successful response, up to and including the chunk that reaches
@@ -124,11 +129,13 @@ impl ByteCounter {
     ) -> Result<(StatusCode, Bytes), RequestError> {
         let mut response = check_status(request.send().await?).await?;
         let max_bytes = max_bytes(response.status());
+        let declared_size = response.content_length().unwrap_or(0).min(max_bytes as u64);
+        self.0.lock().declared_byte_count += declared_size;
         let (mut body, mut permits) = (Vec::new(), Vec::new());
         while body.len() < max_bytes
             && let Some(chunk) = response.chunk().await?
         {
-            self.0.fetch_add(chunk.len() as u64, Relaxed);
+            self.0.lock().byte_count += chunk.len() as u64;
             if body.len() > MAX_UNCHARGED_BYTES {
                 let permit = self.1.0.try_acquire_many(chunk.len() as u32);
                 permits.push(permit.map_err(|_| RequestError::TooLarge {
@@ -141,6 +148,7 @@ impl ByteCounter {
                 break;
             }
         }
+        self.0.lock().response_count += 1;
         Ok((response.status(), body.into()))
     }
 }

@@ -20,6 +20,7 @@ mod layout;
 mod leaf_reader;
 mod objects;
 mod race;
+mod rate;
 mod response_cache;
 mod search;
 mod service;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::ReadError;
 use crate::files::{BufferBudget, ByteCounter};
+use crate::rate::{BASE_TIMEOUT, RateMonitor};
 use crate::source::{Request, send_request};
 
 /// After each such interval without progress, the number of sources being asked doubles.
@@ -19,12 +20,8 @@ const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 /// The bytes in one hedge interval that count as progress: 256 KiB/s.
 const MIN_PROGRESS_BYTES: u64 = 64 << 10;
-/// A source is dropped once it is this far behind [`MIN_BYTES_PER_SECOND`]. Sending faster earns it
-/// no credit, so one that stalls in the middle of an answer is dropped as soon as one that sends nothing.
-const BASE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Replaces [`BASE_TIMEOUT`] once another source has given valid evidence.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
 /// A source that answers 503 is asked once more, if none has refused and the race is younger
 /// than this. With [`BASE_TIMEOUT`], a refusal still comes within 30 s.
 const RETRY_WINDOW: Duration = Duration::from_secs(13);
@@ -39,11 +36,9 @@ struct Attempt {
     source_index: usize,
     started_at: Instant,
     is_slow: bool,
-    /// The time up to which the source has sent at the minimum rate.
-    min_rate_met_until: Instant,
+    rate: RateMonitor,
     received_bytes: ByteCounter,
-    /// `received_bytes` at the last sample, and at the start of the hedge interval.
-    previous_byte_count: u64,
+    /// `received_bytes` at the start of the hedge interval.
     interval_start_byte_count: u64,
     abort: futures::future::AbortHandle,
 }
@@ -64,6 +59,8 @@ pub(crate) struct Race<'a, R: Request> {
     /// When `concurrency` doubles, unless a source makes progress before.
     hedge_time: Instant,
     base_timeout: Duration,
+    /// When the caller got the previous response.
+    returned_at: Instant,
     attempts: Vec<Attempt>,
     buffers: BufferBudget,
     responses: FuturesUnordered<BoxFuture<'a, AttemptResult<R>>>,
@@ -85,6 +82,7 @@ impl<'a, R: Request> Race<'a, R> {
             concurrency: 1,
             hedge_time: Instant::now(),
             base_timeout: BASE_TIMEOUT,
+            returned_at: Instant::now(),
             attempts: Vec::new(),
             buffers: BufferBudget::default(),
             responses: FuturesUnordered::new(),
@@ -97,9 +95,9 @@ impl<'a, R: Request> Race<'a, R> {
     ) -> Option<(&'a SourceLocation, Result<R::Response, ReadError>)> {
         self.start_hedge_interval();
         // No source was read while the caller verified the previous response.
-        self.attempts
-            .iter_mut()
-            .for_each(|attempt| attempt.min_rate_met_until = Instant::now());
+        for attempt in &mut self.attempts {
+            attempt.rate.exclude_time(self.returned_at.elapsed());
+        }
         loop {
             while self.attempts.len() < self.concurrency && self.started_count < self.sources.len()
             {
@@ -115,6 +113,7 @@ impl<'a, R: Request> Race<'a, R> {
                 }
             };
             self.finish_attempt(source_index, result.is_ok());
+            self.returned_at = Instant::now();
             let source = self.sources[source_index];
             match result {
                 Err(ReadError::Lookup(_)) => {
@@ -157,9 +156,8 @@ impl<'a, R: Request> Race<'a, R> {
             source_index,
             started_at: Instant::now(),
             is_slow: false,
-            min_rate_met_until: Instant::now(),
+            rate: RateMonitor::new(Instant::now()),
             received_bytes,
-            previous_byte_count: 0,
             interval_start_byte_count: 0,
             abort,
         });
@@ -185,15 +183,13 @@ impl<'a, R: Request> Race<'a, R> {
     fn check_progress(&mut self) {
         let mut has_progress = false;
         for attempt in &mut self.attempts {
-            let byte_count = attempt.received_bytes.get_count();
-            let new_byte_count =
-                byte_count - std::mem::replace(&mut attempt.previous_byte_count, byte_count);
-            has_progress |= byte_count - attempt.interval_start_byte_count >= MIN_PROGRESS_BYTES;
-            let credit = Duration::from_secs_f64(new_byte_count as f64 / MIN_BYTES_PER_SECOND);
-            attempt.min_rate_met_until = (attempt.min_rate_met_until + credit).min(Instant::now());
+            let sample = attempt.received_bytes.get_sample();
+            has_progress |=
+                sample.byte_count - attempt.interval_start_byte_count >= MIN_PROGRESS_BYTES;
             // Reads of a directory are not counted, and cannot be cancelled.
             let is_remote = matches!(self.sources[attempt.source_index], SourceLocation::Http(_));
-            if is_remote && attempt.min_rate_met_until.elapsed() > self.base_timeout {
+            if is_remote && (attempt.rate).check_timeout(sample, self.base_timeout, Instant::now())
+            {
                 attempt.abort.abort();
             }
         }
@@ -208,7 +204,7 @@ impl<'a, R: Request> Race<'a, R> {
     fn start_hedge_interval(&mut self) {
         self.hedge_time = Instant::now() + HEDGE_INTERVAL;
         for attempt in &mut self.attempts {
-            attempt.interval_start_byte_count = attempt.received_bytes.get_count();
+            attempt.interval_start_byte_count = attempt.received_bytes.get_sample().byte_count;
         }
     }
 
@@ -225,17 +221,35 @@ mod tests {
     use super::*;
     use crate::SearchRequest;
 
-    #[test]
-    fn only_a_source_that_is_overtaken_by_far_is_slow() {
-        let http = hearth_io::build_client(&Default::default()).unwrap();
-        let sources = ["stalled", "busy", "winner"].map(SourceLocation::parse);
-        let request = SearchRequest {
+    fn create_request() -> SearchRequest {
+        SearchRequest {
             channel: "stable".parse().unwrap(),
             release_sequence: None,
             platform: hearth_core::Platform::get_host(),
             text: String::new(),
-        };
-        let mut race = Race::new(&http, sources.iter().collect(), request);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failure_of_one_source_does_not_restart_the_timeouts_of_the_others() {
+        let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let sources = listeners.each_ref().map(|listener| {
+            SourceLocation::parse(&format!("http://{}", listener.local_addr().unwrap()))
+        });
+        let http = reqwest::Client::new();
+        let mut race = Race::new(&http, sources.iter().collect(), create_request());
+        let started_at = Instant::now();
+        while let Some((_, result)) = race.receive_response().await {
+            assert!(matches!(result, Err(ReadError::TimedOut)));
+        }
+        assert_eq!(started_at.elapsed().as_secs(), 8);
+    }
+
+    #[test]
+    fn only_a_source_that_is_overtaken_by_far_is_slow() {
+        let http = hearth_io::build_client(&Default::default()).unwrap();
+        let sources = ["stalled", "busy", "winner"].map(SourceLocation::parse);
+        let mut race = Race::new(&http, sources.iter().collect(), create_request());
         for (index, age_seconds) in [60, 30, 20].into_iter().enumerate() {
             race.start_attempt(index);
             race.attempts[index].started_at -= Duration::from_secs(age_seconds);

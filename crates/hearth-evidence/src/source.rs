@@ -3,6 +3,7 @@
 
 use std::io::Read;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{decode, encode};
@@ -11,10 +12,14 @@ use hearth_verify::{Bundle, BundleRequest, MAX_BUNDLE_BYTES};
 use reqwest::StatusCode;
 
 use crate::files::{ByteCounter, DirectoryFiles, FileSource, HttpFiles};
+use crate::layout::FileName;
 use crate::{
     BUNDLE_PATH, EVIDENCE_DIRECTORY, LookupError, PackageSummary, ReadError, SEARCH_PATH,
     SearchRequest, Snapshot,
 };
+
+/// A source that is silent for this long is probed.
+const PROBE_DELAY: Duration = Duration::from_secs(2);
 
 /// A request that a mirror and a [`Snapshot`] can both answer.
 pub(crate) trait Request: BorshSerialize + Send + Sync + 'static {
@@ -54,6 +59,16 @@ fn is_truncated<T: BorshDeserialize>(prefix: &[u8]) -> bool {
     reader.get_ref().1.is_empty()
 }
 
+/// Tells a source with a long queue from a stalled one, by a request that needs no assembly.
+async fn probe_source<T>(url: &str, http: &reqwest::Client, received_bytes: &ByteCounter) -> T {
+    tokio::time::sleep(PROBE_DELAY).await;
+    let probe = http.head(format!("{url}/{EVIDENCE_DIRECTORY}/{}", FileName::Head));
+    if received_bytes.get_sample().byte_count == 0 && probe.send().await.is_ok() {
+        received_bytes.mark_responsive();
+    }
+    std::future::pending().await
+}
+
 /// Has no timeout of its own. Dropping the future ends its requests.
 pub(crate) async fn send_request<R: Request>(
     source: &SourceLocation,
@@ -69,10 +84,11 @@ pub(crate) async fn send_request<R: Request>(
     };
     let post = http.post([url, R::PATH].concat()).body(encode(&*request));
     let needs_more = is_truncated::<Result<R::Response, LookupError>>;
-    let post_error: ReadError = match received_bytes
-        .read_response(post, |_| R::MAX_RESPONSE_BYTES, needs_more)
-        .await
-    {
+    let result = tokio::select! {
+        result = received_bytes.read_response(post, |_| R::MAX_RESPONSE_BYTES, needs_more) => result,
+        never = probe_source(url, http, &received_bytes) => never,
+    };
+    let post_error: ReadError = match result {
         Ok((_, body)) => match decode::<Result<R::Response, LookupError>>(&body) {
             Ok(response) => return Ok(response?),
             Err(error) => error.into(),
