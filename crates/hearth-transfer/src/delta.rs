@@ -4,18 +4,37 @@
 //! with status 226, and replaces each frame by a little-endian `u32` length and the frame's delta.
 //! Any other server ignores the header.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use hearth_blob::{FrameIndex, PartialNar, TreeReader, VerifiedFrame, hash_path};
+use bytes::Bytes;
+use hearth_blob::{
+    BlobError, FRAME_BYTES, FrameIndex, NarReader, PartialNar, TreeReader, VerifiedFrame, hash_path,
+};
 use hearth_core::{BlobId, BlobRef};
+use reqwest::RequestBuilder;
+use tokio::time::Instant;
 
 use crate::Failure;
 
-pub const BASE_HEADER: &str = "hearth-base";
+pub const BASE_HEADER: &str = "hearth-delta-base";
+/// Repeats the `Range` header, which caching proxies remove.
+pub(crate) const DELTA_RANGE_HEADER: &str = "hearth-delta-range";
+/// The header of RFC 7240, and its value that asks only for deltas that are already computed.
+pub(crate) const PREFER_HEADER: &str = "prefer";
+pub(crate) const NO_WAIT_PREFERENCE: &str = "wait=0";
 /// The delta of a smaller blob saves about as much as [`BASE_HEADER`] and the framing cost.
 pub const MIN_DELTA_BLOB_BYTES: u64 = 512;
+/// A smaller blob always waits for its deltas. Measuring the link takes one range of stored frames,
+/// which would be too much of it.
+const MIN_UNWAITED_BLOB_BYTES: u64 = 128 << 20;
+/// The NAR rate at which a server computes the deltas of one download.
+const ENCODER_BYTES_PER_SECOND: f64 = 100e6;
+/// Covers the setup of a connection.
+const ENCODER_STARTUP_TIME: Duration = Duration::from_millis(250);
 
 /// An unpacked tree that probably resembles a blob: an earlier output of the same package. A
 /// missing or damaged tree only causes a download of the whole blob.
@@ -25,23 +44,67 @@ pub struct DeltaBase {
     pub path: PathBuf,
 }
 
+/// What one request says about deltas.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct DeltaRequest {
+    base_id: BlobId,
+    /// Whether the server should wait for deltas that it has yet to compute.
+    allows_wait: bool,
+}
+
+impl DeltaRequest {
+    pub(crate) fn add_headers(
+        self,
+        mut request: RequestBuilder,
+        range: Option<&str>,
+    ) -> RequestBuilder {
+        if let Some(range) = range {
+            request = request.header(DELTA_RANGE_HEADER, range);
+        }
+        if !self.allows_wait {
+            request = request.header(PREFER_HEADER, NO_WAIT_PREFERENCE);
+        }
+        request.header(BASE_HEADER, self.base_id.to_string())
+    }
+}
+
 /// The base of one fetch.
 pub(crate) struct BaseState {
     blob: BlobRef,
     content: BaseContent,
     is_disabled: AtomicBool,
+    /// The start of the fetch, if it skips uncomputed deltas while it is faster than the encoder.
+    started_at: Option<Instant>,
 }
 
 enum BaseContent {
-    Tree {
-        path: PathBuf,
-        /// Opened for the first delta. `None` if the tree cannot be read.
-        reader: OnceLock<Option<TreeReader>>,
-        /// Computed for the first delta that fails.
-        is_intact: OnceLock<bool>,
-    },
+    Tree(BaseTree),
     /// The repeated frames of the blob that is being fetched.
     Frames(PartialNar),
+}
+
+struct BaseTree {
+    base: DeltaBase,
+    /// Opened for the first delta that has blocks. `None` if the tree cannot be read.
+    reader: OnceLock<Option<TreeReader>>,
+    /// Computed for the first delta that fails.
+    is_intact: OnceLock<bool>,
+}
+
+impl NarReader for BaseTree {
+    fn get_nar_size(&self) -> u64 {
+        self.base.blob.size
+    }
+
+    fn read_range(&self, range: Range<u64>, output: &mut Vec<u8>) -> Result<(), BlobError> {
+        match self
+            .reader
+            .get_or_init(|| TreeReader::open(&self.base.path).ok())
+        {
+            Some(reader) => reader.read_range(range, output),
+            None => Err(std::io::Error::other("cannot read the delta base").into()),
+        }
+    }
 }
 
 /// Why a request did not yield a frame.
@@ -59,15 +122,16 @@ impl From<Failure> for FrameError {
 }
 
 impl BaseState {
-    pub(crate) fn from_tree(base: DeltaBase) -> Self {
+    pub(crate) fn from_tree(base: DeltaBase, target: BlobRef) -> Self {
         Self {
             blob: base.blob,
-            content: BaseContent::Tree {
-                path: base.path,
+            content: BaseContent::Tree(BaseTree {
+                base,
                 reader: OnceLock::new(),
                 is_intact: OnceLock::new(),
-            },
+            }),
             is_disabled: AtomicBool::new(false),
+            started_at: (target.size >= MIN_UNWAITED_BLOB_BYTES).then(Instant::now),
         }
     }
 
@@ -76,12 +140,23 @@ impl BaseState {
             blob,
             content: BaseContent::Frames(frames),
             is_disabled: AtomicBool::new(false),
+            started_at: None,
         }
     }
 
-    /// Returns the id that a new request names, or `None` after [`Self::disable_deltas`].
-    pub(crate) fn get_enabled_id(&self) -> Option<BlobId> {
-        (!self.is_disabled.load(Relaxed)).then_some(self.blob.id)
+    /// Describes a request that starts at `frame_index`. Returns `None` after [`Self::disable_deltas`].
+    pub(crate) fn create_request(&self, frame_index: usize) -> Option<DeltaRequest> {
+        let encoder_seconds = frame_index as f64 * FRAME_BYTES as f64 / ENCODER_BYTES_PER_SECOND;
+        let encoder_time = ENCODER_STARTUP_TIME + Duration::from_secs_f64(encoder_seconds);
+        (!self.is_disabled.load(Relaxed)).then(|| DeltaRequest {
+            base_id: self.blob.id,
+            allows_wait: (self.started_at).is_none_or(|start| start.elapsed() > encoder_time),
+        })
+    }
+
+    /// Returns whether the time of the first range decides about the later requests.
+    pub(crate) fn measures_link(&self) -> bool {
+        self.started_at.is_some()
     }
 
     pub(crate) fn disable_deltas(&self) {
@@ -93,26 +168,52 @@ impl BaseState {
         &self,
         index: &FrameIndex,
         frame_index: usize,
-        delta: &[u8],
+        delta: &Bytes,
     ) -> Result<VerifiedFrame, FrameError> {
-        let (path, reader, is_intact) = match &self.content {
-            BaseContent::Tree {
-                path,
-                reader,
-                is_intact,
-            } => (path, reader, is_intact),
-            // Another source may have listed the wrong frames, so this one is not blamed.
-            BaseContent::Frames(frames) => {
-                return (index.verify_delta(frame_index, delta, frames))
-                    .map_err(|_| FrameError::Delta(None));
+        match &self.content {
+            BaseContent::Tree(tree) => {
+                index
+                    .verify_delta(frame_index, delta, tree)
+                    .map_err(|error| {
+                        let check_base =
+                            || hash_path(&tree.base.path).is_ok_and(|found| found == self.blob);
+                        let is_intact = *tree.is_intact.get_or_init(check_base);
+                        FrameError::Delta(is_intact.then(|| error.into()))
+                    })
             }
+            // Another source may have listed the wrong frames, so this one is not blamed.
+            BaseContent::Frames(frames) => (index.verify_delta(frame_index, delta, frames))
+                .map_err(|_| FrameError::Delta(None)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn large_blob_waits_for_deltas_only_while_it_is_slower_than_the_encoder() {
+        let create_state = |size| {
+            let blob = BlobRef {
+                id: BlobId([0; 32]),
+                size,
+            };
+            BaseState::from_tree(
+                DeltaBase {
+                    blob,
+                    path: PathBuf::new(),
+                },
+                blob,
+            )
         };
-        let reader = reader.get_or_init(|| TreeReader::open(path).ok());
-        let reader = reader.as_ref().ok_or(FrameError::Delta(None))?;
-        (index.verify_delta(frame_index, delta, reader)).map_err(|error| {
-            let check_base = || hash_path(path).is_ok_and(|found| found == self.blob);
-            let is_intact = *is_intact.get_or_init(check_base);
-            FrameError::Delta(is_intact.then(|| error.into()))
-        })
+        let allows_wait =
+            |state: &BaseState, index| state.create_request(index).unwrap().allows_wait;
+        assert!(allows_wait(&create_state(40 << 20), 0));
+        let state = create_state(1 << 30);
+        assert!(!allows_wait(&state, 0));
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert!(allows_wait(&state, 16));
+        assert!(!allows_wait(&state, 1000));
     }
 }

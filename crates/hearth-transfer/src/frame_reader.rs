@@ -49,7 +49,7 @@ impl BlobContext {
             has_ignored_range: AtomicBool::new(false),
             deferred_indexes,
             base: base.map_or_else(OnceLock::new, |base| {
-                Arc::new(BaseState::from_tree(base)).into()
+                Arc::new(BaseState::from_tree(base, blob)).into()
             }),
             repeated_frame_indexes: OnceLock::new(),
         })
@@ -58,6 +58,10 @@ impl BlobContext {
     /// Returns the frames that a source has listed as repeated, unless the fetch has a base.
     pub(crate) fn get_unused_repeats(&self) -> Option<&Vec<usize>> {
         (self.repeated_frame_indexes.get()).filter(|_| self.base.get().is_none())
+    }
+
+    pub(crate) fn measures_link(&self) -> bool {
+        self.base.get().is_some_and(|base| base.measures_link())
     }
 
     /// Has no effect if the fetch has a base.
@@ -101,20 +105,17 @@ impl FrameReader {
         frames: Range<usize>,
     ) -> Result<Self, Failure> {
         let blob = blob_context.blob;
-        let base_id = (blob_context.base.get()).and_then(|base| base.get_enabled_id());
+        let delta = (blob_context.base.get()).and_then(|base| base.create_request(frames.start));
+        // Without the base, a request for the header would make a caching proxy fetch the whole blob.
         let open_stream =
-            |range, base_id| ByteStream::open(context.clone(), &lease.state, blob, range, base_id);
+            |range| ByteStream::open(context.clone(), &lease.state, blob, range, delta);
         let known_index = blob_context.indexes.lock().get(&lease.index).cloned();
         let (index, whole_stream) = match known_index {
             Some(index) => (index, None),
             None => {
                 let header_size = get_header_size(blob.size);
                 let is_whole = frames.len() == blob_context.get_frame_count();
-                let mut stream = if is_whole {
-                    open_stream(None, base_id).await?
-                } else {
-                    open_stream(Some(0..header_size as u64), None).await?
-                };
+                let mut stream = open_stream((!is_whole).then_some(0..header_size as u64)).await?;
                 let header = stream.read_exact(header_size).await?;
                 let index = Arc::new(FrameIndex::parse(blob, &header)?);
                 if stream.is_partial {
@@ -132,7 +133,7 @@ impl FrameReader {
         let end = index.get_stored_range(frames.end - 1).end;
         let mut stream = match whole_stream {
             Some(stream) => stream,
-            None => open_stream(Some(start..end), base_id).await?,
+            None => open_stream(Some(start..end)).await?,
         };
         if let Some(text) = stream.get_header(REPEATS_HEADER)
             && let Some(indexes) = parse_repeats(text, blob_context.get_frame_count())

@@ -114,7 +114,9 @@ impl SegmentReader {
             let permit = (is_split && rate >= MIN_PARALLEL_BYTES_PER_SECOND)
                 .then(|| self.engine.segment_buffers.clone().try_acquire_owned().ok())
                 .flatten();
-            if permit.is_none() && !self.segments.is_empty() {
+            let is_measuring =
+                self.next_frame_index == SEGMENT_FRAME_COUNT && self.context.measures_link();
+            if (permit.is_none() || is_measuring) && !self.segments.is_empty() {
                 return;
             }
             let start = self.next_frame_index;

@@ -9,18 +9,19 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use hearth_blob::{FRAME_BYTES, FrameBuffer, get_blob_path, get_max_stored_size};
-use hearth_core::{BlobId, BlobRef};
+use hearth_core::BlobRef;
 use hearth_io::SourceLocation;
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, Response, StatusCode, header};
 use tokio::time::Instant;
 
 use crate::cache_order::PLACEMENT_HEADER;
+use crate::delta::DeltaRequest;
 use crate::fetcher::Engine;
 use crate::progress::ByteCounts;
 use crate::ranking::SourceState;
 use crate::server::SIZE_HEADER;
-use crate::{BASE_HEADER, Failure, run_blocking};
+use crate::{Failure, run_blocking};
 
 /// A request that stays below this rate uses up its stall timeout.
 pub(crate) const MIN_BYTES_PER_SECOND: f64 = 2048.0;
@@ -109,27 +110,29 @@ pub(crate) struct ByteStream {
 }
 
 impl ByteStream {
-    /// Requests `range` of a stored blob, or all of it, as deltas against `base_id` if possible.
+    /// Requests `range` of a stored blob, or all of it, as deltas if `delta` is set and the source has them.
     pub(crate) async fn open(
         context: RequestContext,
         source: &SourceState,
         blob: BlobRef,
         range: Option<Range<u64>>,
-        base_id: Option<BlobId>,
+        delta: Option<DeltaRequest>,
     ) -> Result<Self, Failure> {
         let max_size = get_max_stored_size(blob.size);
         match source.get_location() {
             SourceLocation::Http(url) => {
                 let url = format!("{url}/{}", get_blob_path(blob.id));
                 let mut request = context.engine.http.get(url).header(SIZE_HEADER, blob.size);
-                if let Some(Range { start, end }) = range {
-                    request = request.header(header::RANGE, format!("bytes={start}-{}", end - 1));
+                let range_text = (range.as_ref())
+                    .map(|range| format!("bytes={}-{}", range.start, range.end - 1));
+                if let Some(text) = &range_text {
+                    request = request.header(header::RANGE, text);
                 }
-                if let Some(base_id) = base_id {
-                    request = request.header(BASE_HEADER, base_id.to_string());
+                if let Some(delta) = delta {
+                    request = delta.add_headers(request, range_text.as_deref());
                 }
                 let response = context.send(source, request).await?;
-                let mut stream = if base_id.is_some() && response.status() == StatusCode::IM_USED {
+                let mut stream = if delta.is_some() && response.status() == StatusCode::IM_USED {
                     Self {
                         has_deltas: true,
                         ..Self::new(context, Body::Http(response), range.is_some())

@@ -25,6 +25,8 @@ use hearth_transfer::{
 enum Fault {
     None,
     IgnoresBase,
+    /// A caching proxy, which asks its upstream server for whole responses.
+    RemovesRange,
     /// A proxy that answers 502 in place of a delta.
     RejectsDeltas,
     UsesOtherBase(BlobId),
@@ -45,6 +47,7 @@ async fn apply_fault(
     let headers = request.headers_mut();
     match (fault, headers.get_mut(BASE_HEADER)) {
         (Fault::UsesOtherBase(id), Some(value)) => *value = id.to_string().parse().unwrap(),
+        (Fault::RemovesRange, _) => drop(headers.remove("range")),
         (Fault::IgnoresBase, _) => drop(headers.remove(BASE_HEADER)),
         _ => {}
     }
@@ -53,7 +56,10 @@ async fn apply_fault(
         return ([(REPEATS_HEADER, "50,51")], response).into_response();
     }
     if response.status() != StatusCode::IM_USED
-        || matches!(fault, Fault::None | Fault::ListsWrongRepeats)
+        || matches!(
+            fault,
+            Fault::None | Fault::RemovesRange | Fault::ListsWrongRepeats
+        )
     {
         return response;
     }
@@ -198,6 +204,16 @@ async fn moved_content_is_not_sent_for_one_frame_several_frames_or_ranges() {
 }
 
 #[tokio::test]
+async fn ranges_of_deltas_pass_a_proxy_that_removes_the_range_header() {
+    let fixture = Fixture::new(34 * FRAME_BYTES);
+    let url = fixture.start_server(Fault::RemovesRange);
+    fixture.fetch_target(&url).await;
+    let report = fixture.fetch_target(&url).await;
+    assert!(fixture.compute_percent(&report) < 3, "{report:?}");
+    assert_eq!(report.failure, None);
+}
+
+#[tokio::test]
 async fn invalid_delta_is_reported_and_the_same_source_sends_stored_frames() {
     let fixture = Fixture::new(3 * FRAME_BYTES);
     // The content of the base, at other offsets.
@@ -321,5 +337,7 @@ async fn deltas_are_not_cacheable_and_need_a_range_of_whole_frames() {
     let response = create_request().header("range", "bytes=0-999").send().await;
     assert_eq!(response.unwrap().status(), StatusCode::PARTIAL_CONTENT);
     let response = http.get(&url).header(BASE_HEADER, "invalid").send().await;
-    assert_eq!(response.unwrap().status(), StatusCode::OK);
+    let response = response.unwrap();
+    assert_eq!(response.status(), StatusCode::OK);
+    assert_eq!(response.headers()["vary"], BASE_HEADER);
 }

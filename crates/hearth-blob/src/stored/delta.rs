@@ -3,28 +3,24 @@
 //! ```text
 //! u8           the number of base blocks, at most `MAX_BLOCK_COUNT`
 //! per block:   u32 its index in the base's NAR, in increasing order
-//! the rest     a zstd frame whose prefix is the concatenation of those blocks
+//! the rest     a patch of the concatenation of those blocks, or the stored frame if there are none
 //! ```
 //!
 //! Nothing in a delta is trusted. Its result must match the frame's chaining value.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use zstd::zstd_safe::{self, CCtx, CParameter, DCtx};
 
 use super::index::MAX_FRAME_OVERHEAD_BYTES;
-use super::{FRAME_BYTES, FrameBuffer, FrameIndex, VerifiedFrame};
+use super::patch::{apply_patch, encode_patch};
+use super::{FRAME_BYTES, FrameIndex, VerifiedFrame};
 use crate::BlobError;
 
 const BLOCK_BYTES: u64 = 64 << 10;
 const MAX_BLOCK_COUNT: usize = 32;
-/// The zstd window covers the largest prefix and a frame.
-const WINDOW_LOG: u32 = 22;
-const COMPRESSION_LEVEL: i32 = 9;
 /// A base of up to this size is used whole, and needs no anchors.
 const MAX_UNSAMPLED_BYTES: u64 = FRAME_BYTES as u64;
 /// The mean distance between anchors, unless that would exceed [`MAX_ANCHOR_COUNT`].
@@ -89,17 +85,10 @@ impl BaseIndex {
         if block_indexes.is_empty() {
             return Ok(None);
         }
-        let prefix = read_blocks(base, &block_indexes)?;
-        let mut compressed = Vec::with_capacity(zstd_safe::compress_bound(nar.len()));
-        let mut compressor = CCtx::create();
-        (compressor.set_parameter(CParameter::CompressionLevel(COMPRESSION_LEVEL)))
-            .and_then(|_| compressor.set_parameter(CParameter::WindowLog(WINDOW_LOG)))
-            .and_then(|_| compressor.ref_prefix(&prefix))
-            .and_then(|_| compressor.compress2(&mut compressed, nar))
-            .map_err(|code| io::Error::other(zstd_safe::get_error_name(code)))?;
-        let mut header = vec![block_indexes.len() as u8];
-        header.extend(block_indexes.into_iter().flat_map(u32::to_le_bytes));
-        Ok(Some([header, compressed].concat()))
+        let mut delta = vec![block_indexes.len() as u8];
+        delta.extend(block_indexes.iter().flat_map(|index| index.to_le_bytes()));
+        encode_patch(&read_blocks(base, &block_indexes)?, nar, &mut delta)?;
+        Ok(Some(delta))
     }
 
     /// Returns the indexes of the blocks that have the most anchors in common with `nar`, sorted.
@@ -159,25 +148,25 @@ pub(super) fn read_frame(
 /// `block_indexes` are increasing, and each block starts within `base`.
 fn read_blocks(base: &impl NarReader, block_indexes: &[u32]) -> Result<Vec<u8>, BlobError> {
     let max_size = (block_indexes.len() as u64 * BLOCK_BYTES).min(base.get_nar_size());
-    let mut prefix = Vec::with_capacity(max_size as usize);
+    let mut blocks = Vec::with_capacity(max_size as usize);
     for run in block_indexes.chunk_by(|left, right| left + 1 == *right) {
         let start = u64::from(run[0]) * BLOCK_BYTES;
         let end = (start + run.len() as u64 * BLOCK_BYTES).min(base.get_nar_size());
-        base.read_range(start..end, &mut prefix)?;
+        base.read_range(start..end, &mut blocks)?;
     }
-    Ok(prefix)
+    Ok(blocks)
 }
 
-/// Splits `delta` into its block indexes and its zstd frame.
+/// Splits `delta` into its block indexes and its body.
 fn parse_delta(delta: &[u8], base_size: u64) -> Option<(Vec<u32>, &[u8])> {
     let (&block_count, rest) = delta.split_first()?;
-    let (entries, compressed) = rest.split_at_checked(4 * usize::from(block_count))?;
+    let (entries, body) = rest.split_at_checked(4 * usize::from(block_count))?;
     let entries = entries.as_chunks().0.iter().copied();
     let block_indexes: Vec<_> = entries.map(u32::from_le_bytes).collect();
     let is_valid = block_indexes.len() <= MAX_BLOCK_COUNT
         && block_indexes.is_sorted_by(|left, right| left < right)
         && (block_indexes.last()).is_none_or(|&index| u64::from(index) * BLOCK_BYTES < base_size);
-    is_valid.then_some((block_indexes, compressed))
+    is_valid.then_some((block_indexes, body))
 }
 
 impl FrameIndex {
@@ -186,24 +175,23 @@ impl FrameIndex {
         1 + self.get_nar_size(frame_index) + MAX_FRAME_OVERHEAD_BYTES
     }
 
-    /// Applies `delta` to `base`, and authenticates the result, which has no stored form.
+    /// Applies `delta` to `base`, and authenticates the result, which may have no stored form.
     pub fn verify_delta(
         &self,
         frame_index: usize,
-        delta: &[u8],
+        delta: &Bytes,
         base: &impl NarReader,
     ) -> Result<VerifiedFrame, BlobError> {
         let create_error =
             |reason| self.create_error(format!("the delta of frame {frame_index} {reason}"));
-        let (block_indexes, compressed) = parse_delta(delta, base.get_nar_size())
-            .ok_or_else(|| create_error("has an invalid block list".to_owned()))?;
-        let prefix = read_blocks(base, &block_indexes)?;
-        let mut nar = FrameBuffer::with_capacity(self.get_nar_size(frame_index));
-        let mut decompressor = DCtx::create();
-        (decompressor.ref_prefix(&prefix))
-            .and_then(|_| decompressor.decompress(&mut *nar, compressed))
-            .map_err(zstd_safe::get_error_name)
-            .map_err(|cause| create_error(format!("does not decompress: {cause}")))?;
+        let (block_indexes, body) = parse_delta(delta, base.get_nar_size())
+            .ok_or_else(|| create_error("has an invalid block list"))?;
+        if block_indexes.is_empty() {
+            return self.verify_frame(frame_index, delta.slice_ref(body));
+        }
+        let blocks = read_blocks(base, &block_indexes)?;
+        let nar = apply_patch(&blocks, body, self.get_nar_size(frame_index))
+            .ok_or_else(|| create_error("has an invalid patch"))?;
         Ok(VerifiedFrame {
             stored: Bytes::new(),
             checksum: self.get_checksum(frame_index),

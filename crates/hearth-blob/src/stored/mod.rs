@@ -18,6 +18,8 @@ mod decode;
 mod delta;
 mod encode;
 mod index;
+mod matcher;
+mod patch;
 mod repeats;
 
 pub use buffer::FrameBuffer;

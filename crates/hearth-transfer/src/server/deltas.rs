@@ -106,8 +106,14 @@ impl DeltaEncoder {
     }
 
     /// Returns `None` if the delta saves nothing, the queue is full, or the computation fails or
-    /// exceeds [`COMPUTE_TIMEOUT`]. Concurrent calls share one computation.
-    async fn find_entry(self: Arc<Self>, pair: Arc<BlobPair>, frame_index: usize) -> Option<Bytes> {
+    /// exceeds [`COMPUTE_TIMEOUT`]. Concurrent calls share one computation. Without `allows_wait`,
+    /// a computation serves only later calls.
+    async fn find_entry(
+        self: Arc<Self>,
+        pair: Arc<BlobPair>,
+        frame_index: usize,
+        allows_wait: bool,
+    ) -> Option<Bytes> {
         self.is_recently_used.store(true, Relaxed);
         let key = DeltaKey {
             target_id: pair.target.get_blob().id,
@@ -124,6 +130,9 @@ impl DeltaEncoder {
             (self.entries.get_or_insert_async(&key, compute).await)
                 .inspect_err(|error| tracing::debug!(%error, "cannot compute a delta"))
         });
+        if !allows_wait {
+            return None;
+        }
         let result = tokio::time::timeout(COMPUTE_TIMEOUT, join_task(task)).await;
         result.ok()?.ok()?
     }
@@ -202,6 +211,7 @@ impl BlobServer {
         encoder: Arc<DeltaEncoder>,
         pair: BlobPair,
         parts: Vec<Part>,
+        allows_wait: bool,
     ) -> Body {
         let pair = Arc::new(pair);
         let read_part = move |part: Part| {
@@ -212,11 +222,13 @@ impl BlobServer {
                 let read_stored = (server.clone()).read_part(target.get_blob().id, target, part);
                 let bytes = match frame_index {
                     None => read_stored.await?,
-                    Some(frame_index) => match encoder.find_entry(pair, frame_index).await {
-                        Some(entry) => entry,
-                        // A stored frame is a delta with zero blocks.
-                        None => encode_entry(&[0], &read_stored.await?),
-                    },
+                    Some(frame_index) => {
+                        match encoder.find_entry(pair, frame_index, allows_wait).await {
+                            Some(entry) => entry,
+                            // A stored frame is a delta with zero blocks.
+                            None => encode_entry(&[0], &read_stored.await?),
+                        }
+                    }
                 };
                 server.served_bytes.inc_by(bytes.len() as u64);
                 (server.delta_saved_bytes).inc_by(stored_size.saturating_sub(bytes.len()) as u64);
@@ -247,12 +259,20 @@ mod tests {
         let server = BlobServer::with_deltas(directory, 1 << 20, Arc::new(()));
         let encoder = server.deltas.clone().unwrap();
         let pair = Arc::new(server.open_pair(target.id, base.id).await.unwrap());
-        let find_entry = || encoder.clone().find_entry(pair.clone(), 0);
+        let find_entry = || encoder.clone().find_entry(pair.clone(), 0, true);
+        assert_eq!(
+            encoder.clone().find_entry(pair.clone(), 0, false).await,
+            None
+        );
         let entry = find_entry().await.unwrap();
         assert!(entry.len() < 200, "{}", entry.len());
 
         encoder.queue_slots.forget_permits(usize::MAX);
         server.clear_cache();
+        assert_eq!(
+            encoder.clone().find_entry(pair.clone(), 0, false).await,
+            Some(entry.clone())
+        );
         assert_eq!(find_entry().await, Some(entry));
         server.clear_cache();
         server.clear_cache();

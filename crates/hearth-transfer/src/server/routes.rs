@@ -18,6 +18,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::{BlobServer, MAX_CACHED_BLOB_BYTES, OpenBlob, SIZE_HEADER};
 use crate::batch::{BATCH_CONTENT_TYPE, MAX_BATCH_BYTES, MAX_BATCH_LENGTH, parse_batch_query};
 use crate::cache_order::PLACEMENT_HEADER;
+use crate::delta::{DELTA_RANGE_HEADER, NO_WAIT_PREFERENCE, PREFER_HEADER};
 use crate::segments::MAX_UNSPLIT_FRAME_COUNT;
 use crate::{BASE_HEADER, REPEATS_HEADER};
 
@@ -63,11 +64,14 @@ pub(super) async fn get_blob(
     if let Some(base_id) = get_text(BASE_HEADER).and_then(|text| text.parse().ok())
         && let Some(encoder) = server.deltas.clone()
         && let Some(pair) = server.open_pair(id, base_id).await
-        && let parts = pair.target.list_parts(range.clone())
+        && let delta_range = get_text(DELTA_RANGE_HEADER).and_then(|text| parse_range(text, size))
+        && let parts = pair.target.list_parts(delta_range.unwrap_or(range.clone()))
         && !parts.iter().any(|part| pair.target.is_partial_frame(part))
     {
         let headers = [(header::CONTENT_TYPE, DELTA_CONTENT_TYPE)];
-        let body = attach_permit(server.stream_deltas(encoder, pair, parts), memory_permit);
+        let allows_wait = get_text(PREFER_HEADER) != Some(NO_WAIT_PREFERENCE);
+        let body = server.stream_deltas(encoder, pair, parts, allows_wait);
+        let body = attach_permit(body, memory_permit);
         return Ok((StatusCode::IM_USED, headers, body).into_response());
     }
     server.served_bytes.inc_by(range.end - range.start);
@@ -206,6 +210,7 @@ fn create_response(size: u64, body: Body) -> Response {
         header::CACHE_CONTROL,
         HeaderValue::from_static("public, max-age=31536000, immutable"),
     );
+    headers.insert(header::VARY, HeaderValue::from_static(BASE_HEADER));
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     // An explicit type keeps browsers from rendering a builder's bytes as a page.
     headers.insert(
