@@ -36,8 +36,46 @@ The rejected options were estimated, not built.
 ## Results
 
 On 32 Debian security updates (221 MB of archives), deltas take 10.99 of 76.80 MB: 14.3%, with a median of 11.9%. That
-misses the goal of an eighth. Computing them costs 53 CPU-s/GB, once. On four of their executables, zstd level 12 saved
+missed the goal of an eighth, until [patches](#patches). Computing them costs 53 CPU-s/GB, once. On four of their executables, zstd level 12 saved
 another 4%, and its optimal parser 9% for 8 times the CPU time. A minimum match of 4 bytes was 3% worse. Level 9 stayed.
+
+## Patches
+
+The 14.3% above was nearly all in executables, where a fix shifts addresses and so ends zstd's exact matches every few dozen bytes.
+bsdiff's approximate copies handle that. Its cost is the suffix array, so we kept its scan and replaced the array by hash chains of
+8-byte seeds at every fourth offset. The same 32 updates, with the encoder alone, one run each at a load of about 100:
+
+| Encoding of a frame | Share of the whole bytes | CPU-s for 221 MB, with about 1.5 for the setup |
+|---|---|---|
+| zstd with the blocks as its prefix (before) | 14.29% | 9.1 |
+| Copies, with one difference for each copied byte, as in bsdiff | 10.95% | 9.6 |
+| Only nonzero differences, interleaved with their gaps | 10.15% | 8.6 |
+| Gaps and differences in separate sections | 9.91% | 9.6 |
+| The same with every offset as a seed; with zstd level 15 | 9.76%; 9.33% | 17.4; 11.2 |
+| **Separate sections, and the blocks as the prefix of the literals** | 9.57% | 12.4 |
+
+Without the prefix, `apt` was 16% larger than before. With it, none of the 32 is larger. The prefix is skipped when there are almost
+no literals, which is the usual frame of a large output.
+
+## Caching proxies
+
+nginx with `proxy_cache` disabled deltas in two ways. Stored blobs had no `Vary`, so the request for the header filled the cache
+and answered every later one. It also removes `Range` from the upstream request, and a 226 does not state its range. So the base is
+now in every request, and the range is repeated in a header of its own. An upgrade of 40 MB behind it went from all bytes to 23 kB.
+
+We rejected the base and the range in the URL, which would also pass a cache that ignores `Vary`: a server that lacks the base answers
+with the whole blob, and the proxy would fetch and store that once for each range.
+
+## Fast links
+
+The first upgrade of a 1 GB output on loopback took six times a cold install, because it waited for the encoder. These were
+considered, and only the last was built:
+
+- A faster encoder cannot win on every mirror. It must at least decompress both blobs, and a cold install takes about a second.
+- A server that never waits keeps any link full of stored frames, and a buffering proxy makes every link look fast.
+- A budget for waiting is spent in vain on a fast link, which doubles the time.
+- The receiver compares its own progress with a nominal rate of the encoder, and takes only cached deltas while it is ahead. On a
+  slow link that costs one range of 8 MiB, so it starts at 128 MiB. The mirror pays for a fast receiver's whole download.
 
 ## Identical files
 

@@ -97,3 +97,16 @@ part of each difference is the machine's load.
 
 Each stalled source that is listed first still costs one hedge interval of 250 ms. A shorter one would make more mirrors assemble
 the same bundle under overload, so it stays.
+
+## The refusal when every source is bad
+
+It took 31.6 s, although the timeout of a source was 15 s. After each response, the race restarted the timeouts of the other
+requests, to exclude the time of verification. So the failure of the silent source gave the trickling one another 16 s. The race now
+excludes exactly the time in which it was not polled.
+
+That leaves 16 s, and the target is 10. A shorter timeout for all would refuse a mirror whose queue takes its 10 s, and links between
+2 and 16 KiB/s. So only a source below 2 KiB/s, which could not deliver blobs either, is dropped after 8 s. Three signs of an honest source
+keep the 15 s: a complete response, as from a distant static host; a declared length that is nearly reached; and an answer to a probe
+while the request is silent. A bad source can imitate each, and then takes as long as before.
+
+The timeouts of blobs are unchanged. By their constants, sources that send valid evidence and then stall are refused after 12 to 15 s.

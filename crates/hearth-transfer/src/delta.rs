@@ -19,6 +19,7 @@ use reqwest::RequestBuilder;
 use tokio::time::Instant;
 
 use crate::Failure;
+use crate::segments::SEGMENT_FRAME_COUNT;
 
 pub const BASE_HEADER: &str = "hearth-delta-base";
 /// Repeats the `Range` header, which caching proxies remove.
@@ -144,13 +145,15 @@ impl BaseState {
         }
     }
 
-    /// Describes a request that starts at `frame_index`. Returns `None` after [`Self::disable_deltas`].
-    pub(crate) fn create_request(&self, frame_index: usize) -> Option<DeltaRequest> {
-        let encoder_seconds = frame_index as f64 * FRAME_BYTES as f64 / ENCODER_BYTES_PER_SECOND;
+    /// Describes a request for `frames`. Returns `None` after [`Self::disable_deltas`].
+    pub(crate) fn create_request(&self, frames: &Range<usize>) -> Option<DeltaRequest> {
+        let encoder_seconds = frames.start as f64 * FRAME_BYTES as f64 / ENCODER_BYTES_PER_SECOND;
         let encoder_time = ENCODER_STARTUP_TIME + Duration::from_secs_f64(encoder_seconds);
         (!self.is_disabled.load(Relaxed)).then(|| DeltaRequest {
             base_id: self.blob.id,
-            allows_wait: (self.started_at).is_none_or(|start| start.elapsed() > encoder_time),
+            // After a longer request there may be no other in which to correct the choice.
+            allows_wait: frames.len() > SEGMENT_FRAME_COUNT
+                || (self.started_at).is_none_or(|start| start.elapsed() > encoder_time),
         })
     }
 
@@ -207,11 +210,16 @@ mod tests {
                 blob,
             )
         };
-        let allows_wait =
-            |state: &BaseState, index| state.create_request(index).unwrap().allows_wait;
+        let allows_wait = |state: &BaseState, index| {
+            state
+                .create_request(&(index..index + 16))
+                .unwrap()
+                .allows_wait
+        };
         assert!(allows_wait(&create_state(40 << 20), 0));
         let state = create_state(1 << 30);
         assert!(!allows_wait(&state, 0));
+        assert!(state.create_request(&(0..2048)).unwrap().allows_wait);
         tokio::time::advance(Duration::from_secs(1)).await;
         assert!(allows_wait(&state, 16));
         assert!(!allows_wait(&state, 1000));

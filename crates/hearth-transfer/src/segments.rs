@@ -15,7 +15,7 @@ use crate::tasks::join_task;
 use crate::transfer::Transfer;
 
 /// The frames in one range request.
-const SEGMENT_FRAME_COUNT: usize = 16;
+pub(crate) const SEGMENT_FRAME_COUNT: usize = 16;
 /// A blob with more frames is split. Splitting costs a round trip for the header.
 pub(crate) const MAX_UNSPLIT_FRAME_COUNT: usize = 32;
 const MAX_SEGMENTS_PER_BLOB: usize = 4;
