@@ -1,6 +1,7 @@
 //! The developers' and maintainers' commands, run as the real binary against real nodes.
 
 mod build;
+mod caches;
 mod dashboard;
 mod environment;
 mod freshness;
