@@ -139,7 +139,7 @@ impl Builder {
         let mut list: CacheList =
             fetch_borsh(request.timeout(LIST_TIMEOUT), MAX_CACHE_LIST_BYTES).await?;
         // No scheduler is trusted to keep this builder out of its own host and its local network.
-        let scope = AddressScope::resolve_network_scope(&self.get_charter()).await;
+        let scope = resolve_cache_scope(&self.get_charter()).await;
         (list.entries).retain(|entry| scope.admits_address(entry.get_address()));
         let key = self.options.key.public_key();
         (self.volunteers).set_entries(&list.entries, &key, list.reader_operator);

@@ -6,14 +6,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hearth_api::caches::MIN_CACHE_PORT;
 use hearth_api::{UrlOverrides, read_trust_file};
 use hearth_core::{Platform, SandboxProfile};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
 use hearth_io::{
-    CancellationToken, ClientOptions, Listener, Registry, SourceLocation, TlsConfig, build_client,
-    create_monitoring_router,
+    CancellationToken, ClientOptions, Listener, MIN_PEER_PORT, Registry, SourceLocation, TlsConfig,
+    build_client, create_monitoring_router,
 };
 use hearth_mirror::cache::VolunteerLimits;
 use hearth_sandbox::Limits;
@@ -106,8 +105,8 @@ fn start_cache(
     shutdown: CancellationToken,
 ) -> anyhow::Result<JoinHandle<std::io::Result<()>>> {
     anyhow::ensure!(
-        !(1..MIN_CACHE_PORT).contains(&config.listen.port()),
-        "`serve_cache.listen` is {}, but builders dial no port below {MIN_CACHE_PORT}",
+        !(1..MIN_PEER_PORT).contains(&config.listen.port()),
+        "`serve_cache.listen` is {}, but builders dial no port below {MIN_PEER_PORT}",
         config.listen
     );
     let listener = Listener::bind(config.listen, None)?;

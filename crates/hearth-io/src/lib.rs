@@ -10,11 +10,13 @@ pub mod toml_file;
 pub mod tree;
 pub mod wire;
 
+mod address_scope;
 mod location;
 mod lru;
 mod timeouts;
 mod tls;
 
+pub use address_scope::{AddressScope, MIN_PEER_PORT, resolve_url};
 pub use client::{ClientOptions, build_client};
 pub use hint::{WithHint, format_error, get_hint};
 pub use key_file::{read_key_file, write_key_file};

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
 use hearth_api::mirror::MAX_QUERIED_BLOB_COUNT;
@@ -30,7 +29,7 @@ pub(crate) enum RequestClass {
 
 fn create_overload_error(reason: String) -> HttpError {
     let message = format!("the mirror is overloaded: {reason}");
-    HttpError::new(StatusCode::TOO_MANY_REQUESTS, message)
+    HttpError::overloaded(message)
 }
 
 /// Admits the queries about many blobs.

@@ -10,8 +10,8 @@ use axum::Router;
 use axum::extract::{ConnectInfo, State};
 use axum::http::StatusCode;
 use axum::routing::get;
-use hearth_io::{Borsh, HttpError};
-use hearth_transfer::peers::{ANNOUNCEMENT_LIFETIME, MAX_HINT_COUNT, MIN_PEER_PORT, PEERS_PATH};
+use hearth_io::{Borsh, HttpError, MIN_PEER_PORT};
+use hearth_transfer::peers::{ANNOUNCEMENT_LIFETIME, MAX_HINT_COUNT, PEERS_PATH};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

@@ -11,7 +11,7 @@ use axum::routing::post;
 use hearth_api::caches::*;
 use hearth_core::{OperatorId, PublicKey, Signable, Signed, hash_in_domain};
 use hearth_io::wire::fetch_bytes;
-use hearth_io::{Borsh, HttpError};
+use hearth_io::{Borsh, HttpError, MIN_PEER_PORT};
 use tokio::time::Instant;
 
 use crate::node::Node;
@@ -171,10 +171,10 @@ async fn handle_announcement(
     }
     let (address, charter) = (entry.get_address(), node.charter.borrow().clone());
     let charter = charter.as_deref().unwrap_or(&node.genesis);
-    let scope = AddressScope::resolve_network_scope(charter).await;
+    let scope = resolve_cache_scope(charter).await;
     if !scope.admits_address(address) {
         return Err(HttpError::forbidden(format!(
-            "builders may not dial {address}: a cache needs a port of at least {MIN_CACHE_PORT}, and an address of the mirrors' scope ({scope:?})"
+            "builders may not dial {address}: a cache needs a port of at least {MIN_PEER_PORT}, and an address of the mirrors' scope ({scope:?})"
         )));
     }
     let expected = create_probe_body(&entry.key);

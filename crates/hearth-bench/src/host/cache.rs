@@ -11,12 +11,12 @@ use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
-use hearth_api::caches::{AddressScope, CACHE_PROBE_PATH};
+use hearth_api::caches::{CACHE_PROBE_PATH, resolve_cache_scope};
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_builder::Builder;
 use hearth_core::BlobId;
 use hearth_io::fs::ignore_not_found;
-use hearth_io::{CancellationToken, HttpError, Listener};
+use hearth_io::{AddressScope, CancellationToken, HttpError, Listener};
 use hearth_mirror::cache::{DEFAULT_MAX_BYTES, VolunteerCache, VolunteerLimits};
 use tokio::sync::watch;
 
@@ -79,7 +79,7 @@ impl ScriptedCache {
             max_monthly_bytes: u64::MAX,
         };
         let cache = builder.open_cache(&directory, limits)?;
-        let address: IpAddr = match AddressScope::resolve_network_scope(&host.genesis).await {
+        let address: IpAddr = match resolve_cache_scope(&host.genesis).await {
             AddressScope::Loopback => Ipv4Addr::LOCALHOST.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };

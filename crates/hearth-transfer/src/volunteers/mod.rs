@@ -35,7 +35,7 @@ const MAX_CONCURRENCY: usize = 16;
 const MAX_MISSING_COUNT: usize = 2;
 /// A cache gets this long to fetch a blob, and one second more for each [`MIN_FILL_BYTES_PER_SECOND`].
 const MIN_FILL_TIMEOUT: Duration = Duration::from_secs(1);
-const MIN_FILL_BYTES_PER_SECOND: f64 = 1e6;
+const MIN_FILL_BYTES_PER_SECOND: f64 = 4e6;
 
 #[derive(Debug, Clone)]
 pub struct PlacedJob {
