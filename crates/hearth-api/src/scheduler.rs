@@ -41,6 +41,7 @@ pub struct Poll {
     pub platform: Platform,
     /// The profiles in which this builder can run commands. Every builder runs the other jobs.
     pub profiles: Vec<SandboxProfile>,
+    /// It includes one for each active run that has freed its slot during a long download.
     pub slot_count: u32,
     /// The most that one run may use. It follows the configuration, not the current load.
     pub capacity: Resources,

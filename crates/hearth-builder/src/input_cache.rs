@@ -197,8 +197,14 @@ impl InputCache {
                 output: node.output.clone(),
             })
         };
-        let inputs = blobs.into_iter().map(|blob| (blob, find_name(blob)));
-        self.fetch_trees(run.get_fetcher(), inputs.collect()).await
+        let inputs = blobs.iter().map(|&blob| (blob, find_name(blob)));
+        let count_missing_bytes = || {
+            let is_missing = |blob: &&BlobRef| !self.pin_input(**blob).is_fetched.load(Relaxed);
+            let sizes = blobs.iter().filter(is_missing).map(|blob| blob.size);
+            sizes.fold(0, u64::saturating_add)
+        };
+        let download = self.fetch_trees(run.get_fetcher(), inputs.collect());
+        run.run_download(download, count_missing_bytes).await
     }
 
     fn pin_base(&self, name: &OutputRef) -> Option<Arc<CachedInput>> {

@@ -156,7 +156,7 @@ impl<E: Executor> Poller<E> {
             sequence: self.sequence,
             platform: options.platform.clone(),
             profiles: options.profiles.clone(),
-            slot_count: options.slot_count,
+            slot_count: self.builder.count_offered_slots(),
             capacity: options.capacity,
             is_accepting_runs: backlog <= MAX_UPLOAD_BACKLOG
                 && self.ended_runs.len() < MAX_FINISHED_RUN_COUNT / 2,
@@ -289,7 +289,7 @@ impl<E: Executor> Poller<E> {
         let (executor, slots) = (self.executor.clone(), self.slots.clone());
         self.runs.spawn(async move {
             let publisher = run.publisher.watch_lifetime();
-            let result = run.complete(&*executor, &slots).await;
+            let result = run.complete(&*executor, slots).await;
             let run = FinishedRun {
                 lease,
                 action,

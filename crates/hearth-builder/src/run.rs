@@ -1,6 +1,8 @@
 //! One assignment, from the check of its inputs to its result.
 
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -9,10 +11,16 @@ use hearth_core::{ActionId, BlobId};
 use hearth_io::CancellationToken;
 use hearth_sandbox::HostError;
 use hearth_transfer::{FetchError, VolunteerFetcher};
-use tokio::sync::{Semaphore, watch};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
 
 use crate::{BuildResult, Builder, Publisher};
+
+/// A download is long if it has taken this long and still lacks that many bytes. A smaller one is slow
+/// because of its sources, whose load another run would only raise.
+const LONG_DOWNLOAD_DURATION: Duration = Duration::from_secs(10);
+const LONG_DOWNLOAD_BYTES: u64 = 64 << 20;
 
 /// Turns an assignment into a build result. The builder drops the future to cancel it.
 pub trait Executor: Send + Sync + 'static {
@@ -101,6 +109,7 @@ pub struct Run {
     pub cancel: CancellationToken,
     pub(crate) builder: Builder,
     pub(crate) clock: BuildClock,
+    slot: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 impl Drop for Run {
@@ -118,6 +127,7 @@ impl Run {
             cancel: CancellationToken::new(),
             builder,
             clock: BuildClock::default(),
+            slot: Mutex::default(),
         }
     }
 
@@ -129,12 +139,53 @@ impl Run {
         result
     }
 
+    /// Runs `download` within the fetch phase. If it is long, the run frees its slot, and waits for
+    /// one again afterwards.
+    pub(crate) async fn run_download<T>(
+        &self,
+        download: impl Future<Output = Result<T, RunError>>,
+        count_missing_bytes: impl Fn() -> u64,
+    ) -> Result<T, RunError> {
+        let mut download = pin!(download);
+        let wait_until_long = async {
+            loop {
+                tokio::time::sleep(LONG_DOWNLOAD_DURATION).await;
+                if count_missing_bytes() >= LONG_DOWNLOAD_BYTES
+                    && let Ok(permit) = self.builder.long_downloads.try_acquire()
+                {
+                    return permit;
+                }
+            }
+        };
+        let permit = tokio::select! {
+            biased;
+            result = &mut download => return result,
+            permit = wait_until_long => permit,
+        };
+        let slots = self.slot.lock().take().map(|slot| slot.semaphore().clone());
+        let result = download.await?;
+        drop(permit);
+        if let Some(slots) = slots {
+            self.acquire_slot(slots).await;
+        }
+        Ok(result)
+    }
+
+    async fn acquire_slot(&self, slots: Arc<Semaphore>) {
+        let slot = slots.acquire_owned().await.ok();
+        *self.slot.lock() = slot;
+    }
+
     pub fn get_fetcher(&self) -> &VolunteerFetcher {
         &self.builder.fetcher
     }
 
     /// Waits for a slot, executes the run, and starts to publish its build result.
-    pub(crate) async fn complete(self, executor: &impl Executor, slots: &Semaphore) -> RunResult {
+    pub(crate) async fn complete(
+        self,
+        executor: &impl Executor,
+        slots: Arc<Semaphore>,
+    ) -> RunResult {
         let (action, Build { recipe, level, .. }) = (self.action, &self.assignment.task.build);
         let execute = async {
             let platform = &self.builder.options.platform;
@@ -145,7 +196,7 @@ impl Run {
                 )
                 .into());
             }
-            let _slot = self.run_fetch_phase(slots.acquire()).await;
+            self.run_fetch_phase(self.acquire_slot(slots)).await;
             // A recipe that exposes a bug must not stop every builder that is drawn for it.
             let result = AssertUnwindSafe(executor.execute(&self))
                 .catch_unwind()
@@ -160,6 +211,7 @@ impl Run {
                 Err(RunError::LimitExceeded(format!("the build exceeded its timeout of {timeout:?}")))
             }
         };
+        drop(self.slot.lock().take());
         let result = result.or_else(|error| match error {
             RunError::InvalidInput(..) => Ok(BuildResult::from_failure_log(
                 format!("hearth: {error}\n").into(),
@@ -213,8 +265,53 @@ mod tests {
     async fn complete_run(executor: MockExecutor) -> (RunResult, u64) {
         let run = Run::new(create_builder("", None), create_assignment(0));
         let clock = run.clock.clone();
-        let result = run.complete(&executor, &Semaphore::new(1)).await;
+        let result = run.complete(&executor, Arc::new(Semaphore::new(1))).await;
         (result, clock.read_progress().1)
+    }
+
+    /// Downloads for `download_seconds` while it lacks `missing_bytes`, and builds for 30 s.
+    struct DownloadingExecutor {
+        download_seconds: u64,
+        missing_bytes: u64,
+    }
+
+    impl Executor for DownloadingExecutor {
+        async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
+            let download = tokio::time::sleep(Duration::from_secs(self.download_seconds)).map(Ok);
+            (run.run_fetch_phase(run.run_download(download, || self.missing_bytes))).await?;
+            tokio::time::sleep(Duration::from_secs(30)).await;
+            Err(RunError::LimitExceeded(String::new()))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_download_holds_no_slot_and_builds_never_exceed_the_slots() {
+        for (downloads, missing_bytes, expected) in [
+            ([100, 0, 0], LONG_DOWNLOAD_BYTES, ([130, 40, 70], 2)),
+            ([25, 0, 0], LONG_DOWNLOAD_BYTES, ([100, 40, 70], 2)),
+            ([103, 95, 0], LONG_DOWNLOAD_BYTES, ([195, 135, 165], 2)),
+            ([100, 0, 0], LONG_DOWNLOAD_BYTES - 1, ([130, 160, 190], 1)),
+        ] {
+            let (builder, slots) = (create_builder("", None), Arc::new(Semaphore::new(1)));
+            let start = Instant::now();
+            let time_run = async |download_seconds| {
+                let executor = DownloadingExecutor {
+                    download_seconds,
+                    missing_bytes,
+                };
+                let run = Run::new(builder.clone(), create_assignment(0));
+                run.complete(&executor, slots.clone()).await;
+                start.elapsed().as_secs()
+            };
+            let count_slots =
+                tokio::time::sleep(Duration::from_secs(24)).map(|()| builder.count_offered_slots());
+            let (end_times, slot_count) = tokio::join!(
+                futures::future::join_all(downloads.map(time_run)),
+                count_slots
+            );
+            assert_eq!((&end_times[..], slot_count), (&expected.0[..], expected.1));
+            assert_eq!(builder.count_offered_slots(), 1);
+        }
     }
 
     #[tokio::test]

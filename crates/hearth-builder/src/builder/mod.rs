@@ -13,7 +13,7 @@ use hearth_transfer::{
     VolunteerList,
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::caches::ListOffer;
 use crate::metrics::Metrics;
@@ -74,6 +74,8 @@ pub struct Shared {
     /// Fills the cache that this machine serves.
     pub(crate) fill_fetcher: Fetcher,
     pub(crate) list_offer: watch::Sender<Option<ListOffer>>,
+    /// One permit for each run that has freed its slot during a download, and as many as slots.
+    pub(crate) long_downloads: Semaphore,
     pub(crate) outbox: Option<Outbox>,
     pub(crate) outputs: OutputStore,
     pub(crate) metrics: Metrics,
@@ -121,6 +123,7 @@ impl Builder {
             volunteers,
             fill_fetcher: Fetcher::new(http.clone(), Source::list_nodes(genesis, resolve_url)),
             list_offer: watch::Sender::default(),
+            long_downloads: Semaphore::new(options.slot_count as usize),
             outbox: get_directory("outbox")
                 .as_deref()
                 .map(Outbox::open)
@@ -139,6 +142,13 @@ impl Builder {
             http,
             options,
         })))
+    }
+
+    /// A scheduler counts every active run against these, so each long download adds one.
+    pub(crate) fn count_offered_slots(&self) -> u32 {
+        let download_count =
+            self.options.slot_count - self.long_downloads.available_permits() as u32;
+        self.options.slot_count.saturating_add(download_count)
     }
 
     pub(crate) fn get_publisher(&self) -> Publisher {
