@@ -65,6 +65,7 @@ pub(super) fn generate_activity(
     let horizon_ms = (HORIZON_BOUND_RATIO * bound_ms).max(MIN_HORIZON_MS);
     let peak_ms = (bound_ms / 3.0).max(2_000.0);
     let mut events = generate_churn(&workload.fleet, horizon_ms, rng);
+    add_cache_losses(options, &workload.fleet, peak_ms, &mut events);
     events.extend(generate_background_jobs(options, horizon_ms, rng));
     for (fault, index) in options.node_fault.iter().zip(0_u32..) {
         let at_ms = peak_ms + f64::from(index) * 2.0 * FAULT_DURATION_MS;
@@ -147,6 +148,30 @@ fn generate_churn(fleet: &Fleet, horizon_ms: f64, rng: &mut impl Rng) -> Vec<Eve
         }
     }
     events
+}
+
+/// Replaces the churn of each lost cache from `at_ms` on. The losses are evenly spaced in the fleet.
+fn add_cache_losses(options: &GenerateOptions, fleet: &Fleet, at_ms: f64, events: &mut Vec<Event>) {
+    let count_losses = |count: usize| (count as f64 * options.lost_cache_share).round();
+    let caches = fleet
+        .list_machines()
+        .filter(|(_, machine)| machine.serves_cache);
+    for (index, (_, cache)) in caches.enumerate() {
+        if count_losses(index + 1) > count_losses(index) {
+            events.retain(|event| match &event.kind {
+                EventKind::MachineOffline { machine } | EventKind::MachineOnline { machine } => {
+                    *machine != cache.name || event.at_ms < at_ms.round()
+                }
+                _ => true,
+            });
+            let machine = cache.name.clone();
+            events.push(create_event(
+                Phase::Rebuild,
+                at_ms,
+                EventKind::MachineOffline { machine },
+            ));
+        }
+    }
 }
 
 fn generate_background_jobs(

@@ -100,6 +100,9 @@ pub struct GenerateOptions {
     /// Inject this fault at peak load. May be repeated.
     #[arg(long)]
     pub node_fault: Vec<NodeFault>,
+    /// The share of the caches whose machines go offline at peak load, for the rest of the rebuild.
+    #[arg(long, default_value_t = 0.0)]
+    pub lost_cache_share: f64,
 }
 
 #[derive(Debug, clap::Args)]
@@ -154,11 +157,15 @@ impl GenerateOptions {
                 "{name} must be a positive number, got {value}"
             );
         }
-        ensure!(
-            (0.0..=1.0).contains(&self.cache_share),
-            "--cache-share must be between 0 and 1, got {}",
-            self.cache_share
-        );
+        for (name, share) in [
+            ("--cache-share", self.cache_share),
+            ("--lost-cache-share", self.lost_cache_share),
+        ] {
+            ensure!(
+                (0.0..=1.0).contains(&share),
+                "{name} must be between 0 and 1, got {share}"
+            );
+        }
         ensure!(
             self.operator_count.is_none_or(|count| count >= 3),
             "--operator-count must be at least 3, the least that any policy accepts"
