@@ -1,0 +1,50 @@
+# Volunteers' caches
+
+## Problem
+
+In a rebuild of 40,000 actions each input byte is downloaded about 400 times, from three mirrors. A simulator experiment at f65d1ca gave a p99
+of 1,410 s with real links and 411 s with unlimited ones. These options were simulated there, one run each, with a fifth of the servers faulty:
+
+| Option | p99, s | Mirror egress, TB |
+|---|---|---|
+| Any delta base that the machine holds | 1,368 | 10.2 |
+| One cache for each operator | 562 | 4.1 |
+| The output's vouchers serve it | 660 | 4.8 |
+| A tracker, a tenth of the gigabit machines | 423 | 1.0 |
+| Prefetching hot outputs | 1,466 | 11.0 |
+| Rendezvous caches, each filled by mirrors | 425 | 0.14 |
+| Rendezvous caches, filled by the first (chosen) | 423 | 0.03 |
+
+## Choices in the implementation
+
+These were argued, and not measured against each other.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where a cache announces itself | In its polls; or to every scheduler | Every scheduler. A poll reaches only the operator's node, so the nodes would have to exchange lists, and trust each other's addresses. |
+| How the list travels | In a poll's response; or on request | The response has a hash, and builders ask when it changes. Equal lists of two schedulers have one hash, so a failover sends nothing. |
+| Caches as sources of the fetcher | One race over all sources; or a layer above it | A layer. The race ranks every source for each request, and hedges, which would make every cache fetch every blob. The cost is that a failed attempt's frames are downloaded again. |
+| A silent cache | Skip it for 10 minutes; or until a background request succeeds | The request. With a 1 s timeout, one pause of the reader would otherwise send it to the mirrors for 10 minutes. |
+| A cache that answers 202 or 404 | Demote it; or only if the next source is quick | The latter. Honest caches answer 202 while the mirrors are congested, and skipping them then adds load there. |
+| Which requests count toward 429 | All; or responses that are being sent | Responses. Requests that wait for a slow mirror would make every cache busy. |
+| A blob that no mirror has | Six attempts; or two | Two. Each cache asks those before it, so the requests to mirrors double with each attempt. |
+| A large blob | Ranges; or one request | One request. A 429 on a late range would discard the earlier ones. |
+| Which addresses are dialed | By the scheduler's scope; or the mirrors' | The mirrors'. A scheduler controls what its own name resolves to. |
+| When a download frees its slot | After 10 s; or only with 64 MiB left too | With 64 MiB left. The experiment gave 443 s against 465 s with 3.8 times the bytes. Under congested mirrors every download is slow, and more runs would add requests. The benchmark's scaled outputs almost never reach that size, so this is unmeasured. |
+
+## Real processes
+
+`deep --scale 0.04 --seed 21 --cache-share 0.3`: 100 machines and 10 caches, of which one corrupts and one answers 202. One run each, on a machine
+with a load average near 200, so the times say little. The mirrors' links are no limit at this size. No run had a violation.
+
+| Caches | From mirrors, MB | From caches, MB | p99, s |
+|---|---|---|---|
+| None | 275 | 0 | 194 |
+| Restored with the setup | 20.5 | 342 | 182 |
+| All offline from the start of the peak | 289 | 0.2 | 203 |
+
+The mirrors' bytes include their answers to uploads and periodic requests. The caches' include their fills from each other. All traffic grew by a third.
+The shares of the fills and of lost deltas in that were not measured: a cache sends a delta only if it holds the base.
+
+Batches gain little for a reader without its operator's cache. With 200 missing blobs and 83 caches, a model of the greedy choice gives
+58 requests. A reader with its own cache needs one for each 96 blobs.
