@@ -147,6 +147,8 @@ fn links_are_scaled_and_omitting_them_changes_nothing_else() {
     let links: Vec<_> = (workload.fleet.operators.iter_mut())
         .flat_map(|operator| &mut operator.machines)
         .map(|machine| {
+            // Only a machine with a limited link serves a cache.
+            (machine.serves_cache, machine.cache_behaviour) = Default::default();
             machine
                 .download_mbit_s
                 .take()
