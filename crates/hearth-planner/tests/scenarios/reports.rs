@@ -164,3 +164,30 @@ fn a_session_timeout_keeps_the_queues() {
     network.advance(3_000);
     assert_eq!(list_queues(&mut network), tickets);
 }
+
+#[test]
+fn machines_that_leave_together_are_an_outage_and_steady_churn_is_not() {
+    // Only churn teaches the planner that runs are lost, so only then does a build start with hedged runs.
+    let [outage_run_count, churn_run_count] = [0, 1_000].map(|interval_ms| {
+        let mut network = Network::new(60, |_, _| Script::with_build_ms(100_000));
+        let names = publish_programs(&mut network, 20);
+        network.advance(50_000);
+        for index in 0..30 {
+            network.builders[index].is_online = false;
+            network.builders[index].drop_runs();
+            network.advance(interval_ms);
+        }
+        for name in names {
+            network.wait_for_status("stable", &name, Installable, 1_000_000);
+        }
+        (network.builders.iter_mut()).for_each(|builder| builder.is_online = true);
+        network.advance(5_000);
+        network.publish("stable", [create_package("next", &[])]);
+        network.advance(1_000);
+        network.count_started("next")
+    });
+    assert!(
+        outage_run_count + 2 <= churn_run_count,
+        "{outage_run_count} and {churn_run_count} runs"
+    );
+}
