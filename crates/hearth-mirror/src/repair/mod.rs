@@ -273,7 +273,10 @@ impl Mirror {
         let mut ids = Vec::new();
         for MissingBlob { blob, retention } in blobs {
             let is_holder = self.placement.read().is_holder(blob.id);
-            if !is_holder || self.store.is_stored(blob.id) {
+            // A check that read the row before an eviction takes the deleted file for damage.
+            let is_evicted =
+                retention.is_bound() && matches!(self.store.find_row(blob.id), Ok(None));
+            if !is_holder || is_evicted || self.store.is_stored(blob.id) {
                 self.repairs.lock().remove_blob(blob.id);
             } else if retention == Retention::Source {
                 self.repairs.lock().schedule_copy(blob.id);
