@@ -48,3 +48,9 @@ The shares of the fills and of lost deltas in that were not measured: a cache se
 
 Batches gain little for a reader without its operator's cache. With 200 missing blobs and 83 caches, a model of the greedy choice gives
 58 requests. A reader with its own cache needs one for each 96 blobs.
+
+## Connections
+
+The first full-scale run kept every connection for 20 s, as for mirrors. A host of 35 builders had 8,000 to 20,000 descriptors, and each cache several
+thousand connections. The benchmark's proxy triples a builder's. Both sides now bound their idle connections, which costs a handshake for more requests.
+That cost and the new counts were not measured at full scale.

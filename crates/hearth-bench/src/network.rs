@@ -15,7 +15,6 @@ use hearth_core::{
 };
 use hearth_devnet::{Devnet, DevnetOperator, DevnetOptions};
 use hearth_io::wire::fetch_bytes;
-use hearth_io::{ClientOptions, build_client};
 use serde::de::DeserializeOwned;
 
 use crate::process::get_hearth_program;
@@ -58,7 +57,7 @@ pub(crate) fn create_builder(
     key: SecretKey,
     slot_count: u32,
     url_overrides: UrlOverrides,
-    proxy: Option<reqwest::Proxy>,
+    cache_proxy: Option<reqwest::Proxy>,
     max_output_bytes: u64,
 ) -> Result<Builder> {
     let options = BuilderOptions {
@@ -73,13 +72,7 @@ pub(crate) fn create_builder(
         data_directory: None,
         max_output_bytes,
     };
-    Ok(Builder::new(
-        options,
-        build_client(&ClientOptions {
-            proxy,
-            ..ClientOptions::default()
-        })?,
-    )?)
+    Builder::new(options, cache_proxy)
 }
 
 /// Returns the record that `action` gave `output`.

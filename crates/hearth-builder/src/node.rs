@@ -11,10 +11,10 @@ use hearth_core::{Platform, SandboxProfile};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
 use hearth_io::{
-    CancellationToken, ClientOptions, Listener, MIN_PEER_PORT, Registry, SourceLocation, TlsConfig,
-    build_client, create_monitoring_router,
+    CancellationToken, Listener, MIN_PEER_PORT, Registry, SourceLocation, TlsConfig,
+    create_monitoring_router,
 };
-use hearth_mirror::cache::VolunteerLimits;
+use hearth_mirror::cache::{VolunteerCache, VolunteerLimits};
 use hearth_sandbox::Limits;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
@@ -109,7 +109,7 @@ fn start_cache(
         "`serve_cache.listen` is {}, but builders dial no port below {MIN_PEER_PORT}",
         config.listen
     );
-    let listener = Listener::bind(config.listen, None)?;
+    let listener = VolunteerCache::bind_listener(config.listen)?;
     let limits = VolunteerLimits {
         max_bytes: config.max_bytes,
         memory_cache_bytes: CACHE_MEMORY_BYTES,
@@ -154,7 +154,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         data_directory: Some(directory),
         max_output_bytes: config.max_output_bytes,
     };
-    let builder = Builder::new(options, build_client(&ClientOptions::default())?)?;
+    let builder = Builder::new(options, None)?;
     let mut registry = builder.metrics.create_registry();
     let cache_task = (config.serve_cache.as_ref())
         .map(|cache| {

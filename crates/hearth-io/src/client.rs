@@ -22,6 +22,9 @@ pub struct ClientOptions {
     pub read_timeout: Duration,
     /// Zero by default: an untrusted node must not steer requests to other hosts.
     pub max_redirects: usize,
+    /// How long an unused connection is kept, and how many for each server.
+    pub idle_timeout: Duration,
+    pub max_idle_connections: usize,
     /// Takes precedence over the environment's proxies.
     pub proxy: Option<Proxy>,
 }
@@ -35,6 +38,8 @@ impl Default for ClientOptions {
             connect_timeout: Duration::from_secs(5),
             read_timeout: Duration::from_secs(90),
             max_redirects: 0,
+            idle_timeout: POOL_IDLE_TIMEOUT,
+            max_idle_connections: usize::MAX,
             proxy: None,
         }
     }
@@ -60,7 +65,8 @@ pub fn build_client(options: &ClientOptions) -> anyhow::Result<reqwest::Client> 
         .user_agent(concat!("hearth/", env!("CARGO_PKG_VERSION")))
         .connect_timeout(options.connect_timeout)
         .read_timeout(options.read_timeout)
-        .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+        .pool_idle_timeout(options.idle_timeout)
+        .pool_max_idle_per_host(options.max_idle_connections)
         .tcp_nodelay(true)
         .redirect(redirect_policy)
         .no_proxy();

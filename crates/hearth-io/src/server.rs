@@ -32,6 +32,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct ServerLimits {
     /// Further connections wait in the backlog. At most 7/8 of `RLIMIT_NOFILE` is used.
     pub max_connections: usize,
+    /// A connection that is accepted while this many are open closes after its first response.
+    pub max_persistent_connections: usize,
     /// For buffering extractors; a route overrides it with `DefaultBodyLimit`. A handler that
     /// streams the body enforces its own limit.
     pub max_body_bytes: usize,
@@ -47,6 +49,7 @@ impl Default for ServerLimits {
     fn default() -> Self {
         Self {
             max_connections: 65_536,
+            max_persistent_connections: usize::MAX,
             max_body_bytes: 16 << 20,
             header_timeout: Duration::from_secs(30),
             stall_timeout: Duration::from_secs(30),
@@ -135,6 +138,7 @@ impl Listener {
                         router: router.clone(),
                         peer,
                         limits,
+                        is_persistent: connections.len() < limits.max_persistent_connections,
                         shutdown: shutdown.child_token(),
                     };
                     connections.spawn(connection.serve_socket(stream, acceptor.clone()));
@@ -156,6 +160,7 @@ struct Connection {
     router: Router,
     peer: SocketAddr,
     limits: ServerLimits,
+    is_persistent: bool,
     shutdown: CancellationToken,
 }
 
@@ -184,6 +189,7 @@ impl Connection {
             router,
             peer,
             limits,
+            is_persistent,
             shutdown,
         } = self;
         let router = TowerToHyperService::new(router);
@@ -194,6 +200,7 @@ impl Connection {
         let mut builder = hyper::server::conn::http1::Builder::new();
         builder
             .timer(TokioTimer::new())
+            .keep_alive(is_persistent)
             .header_read_timeout(limits.header_timeout)
             .max_buf_size(MAX_BUFFER_BYTES);
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));

@@ -16,7 +16,7 @@ use hearth_blob::{BlobDirectory, Durability};
 use hearth_builder::Builder;
 use hearth_core::BlobId;
 use hearth_io::fs::ignore_not_found;
-use hearth_io::{AddressScope, CancellationToken, HttpError, Listener};
+use hearth_io::{AddressScope, CancellationToken, HttpError};
 use hearth_mirror::cache::{DEFAULT_MAX_BYTES, VolunteerCache, VolunteerLimits};
 use tokio::sync::watch;
 
@@ -83,7 +83,7 @@ impl ScriptedCache {
             AddressScope::Loopback => Ipv4Addr::LOCALHOST.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
-        let listener = Listener::bind((address, 0).into(), None)?;
+        let listener = VolunteerCache::bind_listener((address, 0).into())?;
         let port = listener.get_address().port();
         let script = Arc::new(CacheScript {
             machine_index: machine.index,

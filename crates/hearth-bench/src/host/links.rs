@@ -17,7 +17,6 @@ use hearth_api::UrlOverrides;
 use hearth_core::Charter;
 use hearth_io::wire::{encode, fetch_borsh};
 use parking_lot::Mutex;
-use reqwest::Url;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -171,22 +170,12 @@ impl TrafficShaper {
             (charter.services.mirror_urls.iter()).zip((0..).map(|index| Peer::Mirror { index }));
         let other_nodes = (charter.replicas.iter().map(|replica| &replica.url))
             .chain(charter.services.schedulers.iter().map(|each| &each.url));
-        let (mut overrides, mut node_urls) = (UrlOverrides::default(), Vec::new());
+        let other_nodes = other_nodes.filter(|_| self.is_machine_limited);
+        let mut overrides = UrlOverrides::default();
         for (url, peer) in mirrors.chain(other_nodes.map(|url| (url, Peer::Control))) {
-            if peer != Peer::Control || self.is_machine_limited {
-                overrides
-                    .0
-                    .insert(url.clone(), start_proxy(Some(url), peer)?);
-            }
-            node_urls.push(Url::parse(&overrides.resolve_url(url))?);
+            (overrides.0).insert(url.clone(), start_proxy(Some(url), peer)?);
         }
-        let proxy_url = Url::parse(&start_proxy(None, Peer::Cache)?)?;
-        let cache_proxy = reqwest::Proxy::custom(move |url| {
-            let is_node = node_urls
-                .iter()
-                .any(|node| node.authority() == url.authority());
-            (!is_node).then(|| proxy_url.clone())
-        });
+        let cache_proxy = reqwest::Proxy::all(start_proxy(None, Peer::Cache)?)?;
         Ok((overrides, cache_proxy))
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_core::{Charter, NetworkId, Platform, Resources, SandboxProfile, SecretKey};
-use hearth_io::CancellationToken;
+use hearth_io::{CancellationToken, ClientOptions, build_client};
 use hearth_transfer::{
     FetchOptions, Fetcher, ReaderRole, Source, SourceRole, Uploader, VolunteerFetcher,
     VolunteerList,
@@ -25,6 +25,8 @@ use crate::{Executor, Publisher};
 const CHARTER_REFRESH_INTERVAL: Duration = Duration::from_secs(600);
 /// How long a run waits for an input that a mirror or a cache is still receiving.
 const INPUT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+/// A run may ask every cache, and a home router has a small table of connections.
+const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most blobs or batches that one run downloads from the mirrors at once.
 const MAX_MIRROR_CONCURRENCY: usize = 8;
 
@@ -94,7 +96,18 @@ impl Deref for Builder {
 }
 
 impl Builder {
-    pub fn new(options: BuilderOptions, http: reqwest::Client) -> std::io::Result<Self> {
+    /// `cache_proxy` replaces the environment's proxies for volunteers' caches.
+    pub fn new(
+        options: BuilderOptions,
+        cache_proxy: Option<reqwest::Proxy>,
+    ) -> anyhow::Result<Self> {
+        let http = build_client(&ClientOptions::default())?;
+        let cache_http = build_client(&ClientOptions {
+            idle_timeout: CACHE_IDLE_TIMEOUT,
+            max_idle_connections: 1,
+            proxy: cache_proxy,
+            ..ClientOptions::default()
+        })?;
         let genesis = &options.genesis;
         let resolve_url = |url: &str| options.url_overrides.resolve_url(url);
         let get_directory = |name| options.data_directory.as_ref().map(|path| path.join(name));
@@ -103,7 +116,7 @@ impl Builder {
             pending_window: INPUT_UPLOAD_TIMEOUT,
             ..FetchOptions::default()
         };
-        let volunteers = VolunteerList::default();
+        let volunteers = VolunteerList::new(cache_http.clone());
         Ok(Self(Arc::new(Shared {
             network: genesis.compute_network_id(),
             log: LogClient::new(http.clone(), genesis, options.url_overrides.clone()),
@@ -111,7 +124,7 @@ impl Builder {
                 // An operator's own cache nodes replace the volunteers' caches.
                 list: match options.cache_urls.is_empty() {
                     true => volunteers.clone(),
-                    false => VolunteerList::default(),
+                    false => VolunteerList::new(cache_http),
                 },
                 role: ReaderRole::Builder,
                 fallback: Fetcher::with_options(

@@ -60,11 +60,7 @@ pub(crate) fn create_builder(url: &str, data_directory: Option<&Path>) -> Builde
         data_directory: data_directory.map(Path::to_owned),
         max_output_bytes: 1 << 20,
     };
-    Builder::new(
-        options,
-        hearth_io::build_client(&Default::default()).unwrap(),
-    )
-    .unwrap()
+    Builder::new(options, None).unwrap()
 }
 
 pub(crate) fn create_assignment(lease_id: u64) -> Assignment {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -21,7 +22,7 @@ use hearth_blob::{BlobDirectory, Durability};
 use hearth_core::PublicKey;
 use hearth_io::fs::{ignore_not_found, write_durable};
 use hearth_io::wire::encode;
-use hearth_io::{HttpError, Registry};
+use hearth_io::{HttpError, Listener, Registry, ServerLimits};
 use hearth_transfer::server::BlobServer;
 use hearth_transfer::{CACHE_HOLD_DURATION, MAX_CACHE_REQUEST_COUNT, VolunteerFetcher};
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::store::{CacheHooks, CacheStore};
 
 const USAGE_FILE_NAME: &str = "served-bytes";
+/// Keeps a large fleet's idle connections out of a home router's table.
+const MAX_PERSISTENT_CONNECTION_COUNT: usize = 512;
 /// The limit applies to any this many consecutive days, and so to a month that starts on any day.
 const LIMITED_DAY_COUNT: u64 = 32;
 
@@ -104,6 +107,13 @@ impl VolunteerCache {
                 is_saved: true,
             }),
             usage_path,
+        }))
+    }
+
+    pub fn bind_listener(address: SocketAddr) -> anyhow::Result<Listener> {
+        Ok(Listener::bind(address, None)?.with_limits(ServerLimits {
+            max_persistent_connections: MAX_PERSISTENT_CONNECTION_COUNT,
+            ..ServerLimits::default()
         }))
     }
 
@@ -193,6 +203,24 @@ async fn limit_response(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn connections_beyond_the_limit_are_served_and_closed() {
+        let listener = VolunteerCache::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, url) = (listener.get_address(), listener.get_url());
+        hearth_io::fs::raise_open_file_limit();
+        tokio::spawn(listener.serve(Router::new().fallback(async || ()), Default::default()));
+        let mut streams = Vec::new();
+        for _ in 1..MAX_PERSISTENT_CONNECTION_COUNT {
+            streams.push(tokio::net::TcpStream::connect(address).await.unwrap());
+        }
+        let clients = [(); 2].map(|()| hearth_io::build_client(&Default::default()).unwrap());
+        for (client, expected) in clients.iter().zip([false, true]) {
+            let response = client.get(&url).send().await.unwrap();
+            assert_eq!(response.status(), StatusCode::OK);
+            assert_eq!(response.headers().contains_key("connection"), expected);
+        }
+    }
 
     #[test]
     fn usage_expires_after_a_month() {

@@ -152,7 +152,7 @@ impl Fleet {
 
     fn create_fetcher(&self, role: ReaderRole) -> VolunteerFetcher {
         VolunteerFetcher {
-            list: VolunteerList::default(),
+            list: VolunteerList::new(self.http.clone()),
             role,
             fallback: Fetcher::new(self.http.clone(), vec![Source::parse(&self.mirror_url)]),
         }

@@ -6,7 +6,6 @@ mod health;
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -63,13 +62,25 @@ struct CacheSet {
 }
 
 /// One machine's list of caches, and what it has measured about them. Clones share both.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone)]
 pub struct VolunteerList {
     caches: Arc<RwLock<Option<Arc<CacheSet>>>>,
-    request_count: Arc<AtomicU32>,
+    client: CacheClient,
 }
 
 impl VolunteerList {
+    /// Returns an empty list, whose caches will be asked with `http`.
+    pub fn new(http: reqwest::Client) -> Self {
+        let request_count = Arc::default();
+        Self {
+            caches: Arc::default(),
+            client: CacheClient {
+                http,
+                request_count,
+            },
+        }
+    }
+
     /// Replaces the list of the machine `own_key` of `operator`. Unchanged entries keep their history.
     pub fn set_entries(&self, entries: &[CacheEntry], own_key: &PublicKey, operator: OperatorId) {
         let mut caches = self.caches.write();
@@ -112,7 +123,7 @@ impl VolunteerFetcher {
     /// Returns a fetcher that asks no volunteer.
     pub fn from_fallback(fallback: Fetcher) -> Self {
         Self {
-            list: VolunteerList::default(),
+            list: VolunteerList::new(fallback.engine.http.clone()),
             role: ReaderRole::Builder,
             fallback,
         }
@@ -129,10 +140,7 @@ impl VolunteerFetcher {
             return self.fetch_from_fallback(jobs, on_complete).await;
         };
         let mut session = Session {
-            client: CacheClient {
-                http: self.fallback.engine.http.clone(),
-                request_count: self.list.request_count.clone(),
-            },
+            client: self.list.client.clone(),
             role: self.role,
             caches: &caches,
             requests: VecDeque::new(),
