@@ -60,60 +60,68 @@ impl<'a> SignedMessage<'a> {
 /// Returns whether the signature or the VRF proofs of each operation are valid, for the least CPU
 /// time.
 pub fn verify_operations(network: &NetworkId, operations: &[Operation]) -> Vec<bool> {
-    verify_batches(network, operations, MAX_BATCH_LENGTH)
+    verify_batches(operations, MAX_BATCH_LENGTH, |batch| {
+        let mut validity = verify_signatures(network, batch);
+        for (operation, is_valid) in batch.iter().zip(&mut validity) {
+            if let Operation::Seed(proposal) = operation {
+                *is_valid = proposal.is_valid();
+            }
+        }
+        validity
+    })
 }
 
-/// [`verify_operations`] for the least latency: a group that fits one batch is also spread over the cores.
-pub(crate) fn verify_operations_urgently(
+/// [`verify_operations`] without the VRF proofs, and for the least latency: a group that fits one
+/// batch is also spread over the cores.
+pub(crate) fn verify_signatures_urgently(
     network: &NetworkId,
     operations: &[Operation],
 ) -> Vec<bool> {
     if operations.len() < MIN_PARALLEL_LENGTH {
-        return verify_batch(network, operations);
+        return verify_signatures(network, operations);
     }
     let batch_length = operations.len() / rayon::current_num_threads();
     verify_batches(
-        network,
         operations,
         batch_length.clamp(MIN_BATCH_LENGTH, MAX_BATCH_LENGTH),
+        |batch| verify_signatures(network, batch),
     )
 }
 
-fn verify_batches(network: &NetworkId, operations: &[Operation], max_length: usize) -> Vec<bool> {
+fn verify_batches(
+    operations: &[Operation],
+    max_length: usize,
+    verify_batch: impl Fn(&[Operation]) -> Vec<bool> + Sync,
+) -> Vec<bool> {
     if operations.len() <= max_length {
-        return verify_batch(network, operations);
+        return verify_batch(operations);
     }
     let batch_count = operations.len().div_ceil(max_length);
     let batches = operations.par_chunks(operations.len().div_ceil(batch_count));
-    batches
-        .flat_map_iter(|batch| verify_batch(network, batch))
-        .collect()
+    batches.flat_map_iter(&verify_batch).collect()
 }
 
-fn verify_batch(network: &NetworkId, operations: &[Operation]) -> Vec<bool> {
+fn verify_signatures(network: &NetworkId, operations: &[Operation]) -> Vec<bool> {
     let messages: Vec<_> = operations
         .iter()
         .map(|operation| SignedMessage::extract(network, operation))
         .collect();
-    let is_batch_valid = messages.len() > 1 && {
+    let is_batch_valid = messages.iter().flatten().count() > 1 && {
         let mut batch = SignatureBatch::default();
         for signed in messages.iter().flatten() {
             batch.push(signed.signer, &signed.message, signed.signature);
         }
         batch.is_valid()
     };
-    let check = |(operation, message): (&Operation, Option<SignedMessage<'_>>)| match (
-        operation, message,
-    ) {
-        (Operation::Seed(proposal), _) => proposal.is_valid(),
-        (_, Some(signed)) => {
-            is_batch_valid
-                || signed
-                    .signer
-                    .verify(&signed.message, signed.signature)
-                    .is_ok()
-        }
-        (_, None) => true,
+    let check = |signed: &SignedMessage<'_>| {
+        is_batch_valid
+            || signed
+                .signer
+                .verify(&signed.message, signed.signature)
+                .is_ok()
     };
-    operations.iter().zip(messages).map(check).collect()
+    messages
+        .iter()
+        .map(|message| message.as_ref().is_none_or(check))
+        .collect()
 }

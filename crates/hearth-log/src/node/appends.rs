@@ -12,10 +12,12 @@ use hearth_api::log::{AppendResult, MAX_APPEND_LENGTH, UNREACHABLE_HEADER};
 use hearth_consensus::{PeerError, Role};
 use hearth_io::{Borsh, HttpError, RequestError};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::oneshot::error::RecvError;
 
 use super::peer::PeerRequest;
 use super::round::Request;
 use super::{Node, NodeError};
+use crate::Operation;
 
 /// The client's own timeout normally ends a forwarded request first.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -79,6 +81,16 @@ impl Node {
         .map_err(|_| create_overload_error())
     }
 
+    /// Commits `seeds`, whose shares this replica has verified, with the next group of appends.
+    pub(super) async fn queue_seeds(
+        &self,
+        seeds: impl IntoIterator<Item = Operation>,
+    ) -> Result<Vec<AppendResult>, NodeError> {
+        let (request, reply) = Request::new(seeds, self.reserve_queue_bytes(&[])?, None);
+        let _ = self.seed_queue.send(request);
+        reply.await.map_err(create_stopping_error)?
+    }
+
     async fn queue_append(
         &self,
         body: Vec<u8>,
@@ -101,22 +113,28 @@ impl Node {
             _ => {}
         }
         let queued_bytes = self.reserve_queue_bytes(&body)?;
-        let submissions = borsh::from_slice(&body)
+        let submissions: Vec<_> = borsh::from_slice(&body)
             .map_err(|error| HttpError::bad_request(format!("malformed submissions: {error}")))?;
         drop(body);
-        let (request, reply) = Request::new(submissions, queued_bytes, address_permit);
+        let (request, reply) = Request::new(
+            submissions.into_iter().map(Operation::Submit),
+            queued_bytes,
+            address_permit,
+        );
         self.append_queue
             .try_send(request)
             .map_err(|_| create_overload_error())?;
-        let results = reply
-            .await
-            .map_err(|_| NodeError::unavailable("the replica is stopping"))??;
+        let results = reply.await.map_err(create_stopping_error)??;
         self.metrics.count_results(&results);
         self.metrics
             .append_seconds
             .observe(start_time.elapsed().as_secs_f64());
         Ok(results)
     }
+}
+
+fn create_stopping_error(_: RecvError) -> NodeError {
+    NodeError::unavailable("the replica is stopping")
 }
 
 pub(super) fn create_overload_error() -> NodeError {

@@ -112,6 +112,8 @@ impl Node {
             .flush(applied_index)
             .map_err(|error| self.report_failure(error))?;
         self.applied_index.store(applied_index, Relaxed);
+        self.open_action_count
+            .store(machine.get_state().list_open_actions().len(), Relaxed);
         let charter = machine.get_registry().get_charter();
         self.charter.send_if_modified(|current| {
             !Arc::ptr_eq(&std::mem::replace(current, charter.clone()), charter)

@@ -20,8 +20,11 @@ use super::peer::PeerRequest;
 use super::{Node, NodeError, cosigners};
 use crate::StoreError;
 
-/// The shortest time between two checkpoints, each of which costs a replica about 1 ms of CPU.
+/// The shortest time between two checkpoints, each of which costs a replica about 1 ms of CPU, and
+/// every mirror a round of requests and writes.
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
+/// Checkpoints are also at least this many command intervals apart.
+const COMMANDS_PER_CHECKPOINT: u32 = 5;
 /// How long a checkpoint that has a majority waits for the other replicas. Later signatures are
 /// still added until the next checkpoint replaces it.
 const MINORITY_WAIT: Duration = Duration::from_millis(3);
@@ -174,7 +177,8 @@ async fn publish_proposals(
         )
         .await;
         let mut next_is_due = std::pin::pin!(async {
-            sleep_until(start_time + MIN_CHECKPOINT_INTERVAL).await;
+            let interval = node.get_command_interval() * COMMANDS_PER_CHECKPOINT;
+            sleep_until(start_time + interval.max(MIN_CHECKPOINT_INTERVAL)).await;
             let has_grown = size.wait_for(|size| *size > proposed_size);
             let has_grown = timeout(COSIGN_INTERVAL, has_grown).await.is_ok();
             match has_grown {

@@ -4,12 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use hearth_api::log::MAX_APPEND_LENGTH;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::coop::unconstrained;
 
 use super::Node;
 use super::appends::create_overload_error;
-use super::pacer::{COMMAND_INTERVAL, Pacer};
+use super::pacer::Pacer;
 use super::round::{GroupPermits, MAX_GROUP_BYTES, Request, commit_round, prepare_round};
 
 /// Requests that wait for a group. Beyond it the leader answers 429.
@@ -20,27 +22,52 @@ pub(super) const MAX_QUEUED_BYTES: usize = 256 << 20;
 pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// Submissions between screening and their result: 128,000 a second if a commit takes 256 ms.
 const MAX_CONCURRENT_SUBMISSION_COUNT: usize = 32_768;
-/// Groups between screening and their result: one for each [`COMMAND_INTERVAL`] of a commit that
+/// Groups between screening and their result: one for each [`CONGESTED_INTERVAL`] of a commit that
 /// takes 256 ms.
 const MAX_CONCURRENT_GROUP_COUNT: usize = 64;
-/// With this many groups in progress, each further one collects requests for [`COMMAND_INTERVAL`].
+/// With this many groups in progress, each further one collects requests for [`CONGESTED_INTERVAL`].
 /// So groups grow under load, and are spread over the round trip to distant replicas.
 const UNPACED_GROUP_COUNT: usize = 8;
+const CONGESTED_INTERVAL: Duration = Duration::from_millis(4);
 /// A group of this many submissions is worth a commit, and waits for no more.
 const UNPACED_GROUP_LENGTH: usize = 64;
 
-pub(super) async fn run_ingress(node: Arc<Node>, mut queue: mpsc::Receiver<Request>) {
+/// The requests that wait for a group. Seeds come first, so that no flood delays a draw.
+pub(super) struct RequestQueues {
+    pub seeds: mpsc::UnboundedReceiver<Request>,
+    pub appends: mpsc::Receiver<Request>,
+}
+
+impl RequestQueues {
+    /// Cancelling the call loses no request.
+    async fn receive_request(&mut self) -> Option<Request> {
+        loop {
+            let request = tokio::select! {
+                biased;
+                seeds = self.seeds.recv() => return seeds,
+                request = self.appends.recv() => request?,
+            };
+            // A `Schedule` is never shed: it is small, and every later record depends on one.
+            if request.received_at.elapsed() < MAX_QUEUE_DELAY || request.is_schedule() {
+                return Some(request);
+            }
+            let _ = request.reply.send(Err(create_overload_error()));
+        }
+    }
+}
+
+pub(super) async fn run_ingress(node: Arc<Node>, mut queues: RequestQueues) {
     let group_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_GROUP_COUNT));
     let submission_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_SUBMISSION_COUNT));
     let mut pacer = Pacer::new(tokio::time::Instant::now());
     while let Ok(permit) = group_permits.clone().acquire_owned().await {
-        let Some(first) = receive_request(&mut queue).await else {
+        let Some(first) = queues.receive_request().await else {
             return;
         };
         let is_congested =
             MAX_CONCURRENT_GROUP_COUNT - group_permits.available_permits() > UNPACED_GROUP_COUNT;
         let (delay, sufficient_length) = match is_congested {
-            true => (COMMAND_INTERVAL, MAX_APPEND_LENGTH),
+            true => (CONGESTED_INTERVAL, MAX_APPEND_LENGTH),
             false => (
                 pacer.get_delay(tokio::time::Instant::now()),
                 UNPACED_GROUP_LENGTH,
@@ -50,14 +77,14 @@ pub(super) async fn run_ingress(node: Arc<Node>, mut queue: mpsc::Receiver<Reque
         let (mut length, mut bytes) = (first.get_length(), first.get_bytes());
         let mut requests = vec![first];
         while length < MAX_APPEND_LENGTH && bytes < MAX_GROUP_BYTES {
-            let request = match queue.try_recv() {
-                Ok(request) => match shed_late_request(request) {
-                    Some(request) => request,
-                    None => continue,
-                },
-                Err(_) if delay.is_zero() || length >= sufficient_length => break,
-                Err(_) => tokio::select! {
-                    Some(request) = queue.recv() => request,
+            let request = match unconstrained(queues.receive_request())
+                .now_or_never()
+                .flatten()
+            {
+                Some(request) => request,
+                None if delay.is_zero() || length >= sufficient_length => break,
+                None => tokio::select! {
+                    Some(request) = queues.receive_request() => request,
                     () = &mut deadline => break,
                 },
             };
@@ -65,7 +92,7 @@ pub(super) async fn run_ingress(node: Arc<Node>, mut queue: mpsc::Receiver<Reque
             bytes += request.get_bytes();
             requests.push(request);
         }
-        pacer.count_command(tokio::time::Instant::now());
+        pacer.count_command(tokio::time::Instant::now(), node.get_command_interval());
         requests.retain(|request| !request.reply.is_closed());
         let Ok(submissions) = submission_permits
             .clone()
@@ -76,23 +103,6 @@ pub(super) async fn run_ingress(node: Arc<Node>, mut queue: mpsc::Receiver<Reque
         };
         node.spawn(process_group(node.clone(), requests, [permit, submissions]));
     }
-}
-
-async fn receive_request(queue: &mut mpsc::Receiver<Request>) -> Option<Request> {
-    loop {
-        if let Some(request) = shed_late_request(queue.recv().await?) {
-            return Some(request);
-        }
-    }
-}
-
-/// A `Schedule` is never shed: it is small, and every later record depends on one.
-fn shed_late_request(request: Request) -> Option<Request> {
-    if request.received_at.elapsed() < MAX_QUEUE_DELAY || request.is_schedule() {
-        return Some(request);
-    }
-    let _ = request.reply.send(Err(create_overload_error()));
-    None
 }
 
 async fn process_group(node: Arc<Node>, mut requests: Vec<Request>, permit: GroupPermits) {

@@ -56,8 +56,10 @@ async fn run_once(
     key: &SecretKey,
     stop: CancellationToken,
 ) -> anyhow::Result<()> {
-    let (append_queue, requests) = mpsc::channel(ingress::MAX_QUEUED_REQUEST_COUNT);
-    let opening = open_node(config, genesis, key, append_queue, stop.clone());
+    let (append_queue, appends) = mpsc::channel(ingress::MAX_QUEUED_REQUEST_COUNT);
+    let (seed_queue, seeds) = mpsc::unbounded_channel();
+    let queues = ingress::RequestQueues { seeds, appends };
+    let opening = open_node(config, genesis, key, append_queue, seed_queue, stop.clone());
     let Some(node) = stop.run_until_cancelled(opening).await.transpose()? else {
         return Ok(());
     };
@@ -73,7 +75,7 @@ async fn run_once(
         let Some(recovered) = stop.run_until_cancelled(recover(&node)).await.transpose()? else {
             return Ok(());
         };
-        node.spawn(ingress::run_ingress(node.clone(), requests));
+        node.spawn(ingress::run_ingress(node.clone(), queues));
         node.spawn(run_leader_tasks(node.clone()));
         node.spawn(blobs::run_repair(node.clone()));
         node.spawn(blobs::run_scrub(node.clone()));
@@ -110,6 +112,7 @@ async fn open_node(
     genesis: &Charter,
     key: &SecretKey,
     append_queue: mpsc::Sender<round::Request>,
+    seed_queue: mpsc::UnboundedSender<round::Request>,
     stop: CancellationToken,
 ) -> anyhow::Result<Arc<Node>> {
     let (layout, http) = (
@@ -159,6 +162,8 @@ async fn open_node(
         checkpoint: watch::Sender::new(None),
         verified_commands: Mutex::default(),
         append_queue,
+        seed_queue,
+        open_action_count: Default::default(),
         queued_bytes: Arc::new(Semaphore::new(ingress::MAX_QUEUED_BYTES)),
         address_limits: Default::default(),
         reads: super::reads::ReadQueues::new(),

@@ -22,7 +22,7 @@ mod seeds;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 pub(crate) use applier::{apply_command, verify_commands};
@@ -72,6 +72,10 @@ struct Node {
     /// The hashes of this replica's proposals in flight, whose signatures it has checked.
     verified_commands: Mutex<HashSet<blake3::Hash>>,
     append_queue: mpsc::Sender<round::Request>,
+    /// The seeder limits its own batches.
+    seed_queue: mpsc::UnboundedSender<round::Request>,
+    /// The actions in `machine` that need votes.
+    open_action_count: AtomicUsize,
     queued_bytes: Arc<Semaphore>,
     address_limits: fairness::AddressLimits,
     reads: reads::ReadQueues,
@@ -89,6 +93,10 @@ struct Node {
 impl Node {
     fn get_charter(&self) -> Arc<Charter> {
         self.charter.borrow().clone()
+    }
+
+    fn get_command_interval(&self) -> Duration {
+        pacer::compute_command_interval(self.open_action_count.load(Relaxed))
     }
 
     /// Spawns a task that ends with the replica.

@@ -8,10 +8,20 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The sustained time between commands.
-pub(super) const COMMAND_INTERVAL: Duration = Duration::from_millis(4);
-/// Commands that may follow each other at once after a pause: a chain of 40 dependency levels.
-const BURST_COMMAND_COUNT: u32 = 256;
+/// The bounds of the sustained time between commands.
+const MIN_COMMAND_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_COMMAND_INTERVAL: Duration = Duration::from_millis(16);
+const INTERVAL_PER_OPEN_ACTION: Duration = Duration::from_micros(250);
+/// After a pause, commands follow each other at once until their intervals add up to this.
+const BURST_DURATION: Duration = Duration::from_millis(1_024);
+
+/// Returns the sustained time between commands. With few open actions the builders wait for each
+/// commit, and with many they have other work meanwhile.
+pub(super) fn compute_command_interval(open_action_count: usize) -> Duration {
+    INTERVAL_PER_OPEN_ACTION
+        .saturating_mul(open_action_count.try_into().unwrap_or(u32::MAX))
+        .clamp(MIN_COMMAND_INTERVAL, MAX_COMMAND_INTERVAL)
+}
 
 /// The generic cell rate algorithm.
 pub(super) struct Pacer {
@@ -27,15 +37,12 @@ impl Pacer {
     /// Returns how long the next command waits for more submissions.
     pub(super) fn get_delay(&self, now: Instant) -> Duration {
         self.paced_time
-            .saturating_duration_since(now + COMMAND_INTERVAL * BURST_COMMAND_COUNT)
+            .saturating_duration_since(now + BURST_DURATION)
     }
 
     /// Counts a command. One that did not wait out its delay adds no debt beyond one interval.
-    pub(super) fn count_command(&mut self, now: Instant) {
-        self.paced_time = self
-            .paced_time
-            .clamp(now, now + COMMAND_INTERVAL * BURST_COMMAND_COUNT)
-            + COMMAND_INTERVAL;
+    pub(super) fn count_command(&mut self, now: Instant, interval: Duration) {
+        self.paced_time = self.paced_time.clamp(now, now + BURST_DURATION) + interval;
     }
 }
 
@@ -45,17 +52,15 @@ mod tests {
 
     #[test]
     fn a_burst_is_free_and_a_delay_never_exceeds_one_interval() {
-        let now = Instant::now();
-        let mut pacer = Pacer::new(now);
-        for index in 0..1_000 {
-            let expected = if index <= BURST_COMMAND_COUNT {
-                Duration::ZERO
-            } else {
-                COMMAND_INTERVAL
-            };
-            assert_eq!(pacer.get_delay(now), expected);
-            pacer.count_command(now);
+        for (open_action_count, interval_ms, burst_count) in [(1, 2, 512), (40_000, 16, 64)] {
+            let (now, interval) = (Instant::now(), compute_command_interval(open_action_count));
+            let mut pacer = Pacer::new(now);
+            for index in 0..1_000 {
+                let expected_ms = if index <= burst_count { 0 } else { interval_ms };
+                assert_eq!(pacer.get_delay(now), Duration::from_millis(expected_ms));
+                pacer.count_command(now, interval);
+            }
+            assert_eq!(pacer.get_delay(now + interval), Duration::ZERO);
         }
-        assert_eq!(pacer.get_delay(now + COMMAND_INTERVAL), Duration::ZERO);
     }
 }

@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::quota::find_charge;
 use super::{Node, NodeError};
-use crate::operation::verify_operations_urgently;
+use crate::operation::verify_signatures_urgently;
 use crate::{Operation, StoreError};
 
 /// A group closes at this size, and a command takes no submission past it.
@@ -45,14 +45,11 @@ enum Slot {
 
 impl Request {
     pub(super) fn new(
-        submissions: Vec<Submission>,
+        operations: impl IntoIterator<Item = Operation>,
         queued_bytes: OwnedSemaphorePermit,
         address_permit: Option<OwnedSemaphorePermit>,
     ) -> (Self, oneshot::Receiver<Reply>) {
-        let slots = submissions
-            .into_iter()
-            .map(|each| Slot::Waiting(Operation::Submit(each)))
-            .collect();
+        let slots = operations.into_iter().map(Slot::Waiting).collect();
         let (reply, receiver) = oneshot::channel();
         (
             Self {
@@ -210,16 +207,17 @@ pub(super) fn prepare_round(
     for (request_index, request) in requests.iter_mut().enumerate() {
         round.screen_request(node, request_index, request, is_current, &mut duplicates)?;
     }
-    let validity = verify_operations_urgently(&node.network, &round.operations);
+    // A seed comes only from this replica, which has verified its shares.
+    let validity = verify_signatures_urgently(&node.network, &round.operations);
     let (machine, mut buckets, now) = (node.machine.read(), node.buckets.lock(), Instant::now());
     round.finish_operations(requests, |index, operation| {
         if !validity[index] {
             return Some(Err(Rejection::InvalidSignature));
         }
-        let Operation::Submit(submission) = operation else {
-            return None;
-        };
         duplicates[index].take().or_else(|| {
+            let Operation::Submit(submission) = operation else {
+                return None;
+            };
             let (account, cost) = find_charge(machine.get_state(), &node.options, submission)?;
             (!buckets.try_charge(&node.options, account, cost, now))
                 .then_some(Err(Rejection::RateLimited))

@@ -90,8 +90,8 @@ async fn append_seeds(node: &Arc<Node>, batch: &[(u64, SeedInput)]) -> Result<()
             .collect();
         Operation::Seed(SeedProposal::combine(*schedule_index, *input, shares))
     };
-    let operations: Vec<_> = batch.iter().enumerate().map(combine).collect();
-    let results = node.propose_operations(&operations).await?;
+    let operations = Vec::from_iter(batch.iter().enumerate().map(combine));
+    let results = node.queue_seeds(operations).await?;
     results
         .into_iter()
         .try_for_each(|result| result.map(drop).map_err(NodeError::unavailable))
