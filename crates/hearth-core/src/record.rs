@@ -99,10 +99,8 @@ enum RecordBody {
 
 impl BorshSerialize for Record {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let output = self
-            .outcome
-            .get_outputs()
-            .filter(|outputs| outputs.len() == 1);
+        let output = (self.outcome.get_outputs())
+            .filter(|outputs| self.format == Format::V1 && outputs.len() == 1);
         let output = output.and_then(Outputs::get_default);
         let body = match (self.format, self.level, &self.outcome, output) {
             (Format::V1, Level::Base, _, Some(output)) => RecordBody::SuccessV1(output),

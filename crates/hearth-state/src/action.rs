@@ -1,5 +1,6 @@
 //! What the log says about one action.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use hearth_core::{
 use hearth_store::{Key, Store, StoreError};
 use hearth_verify::{DrawRule, Judge, Vote};
 
-use crate::tables::{ActionKey, ClosureKey, ProducerKey, SpecKey};
+use crate::tables::{ClosureKey, ProducerKey, SpecKey};
 use crate::{BuilderKey, State};
 
 /// Only `Bound` is final.
@@ -171,7 +172,7 @@ impl Draw {
 impl<S: Store> State<S> {
     /// Returns `None` for an action that is not scheduled.
     pub fn get_action(&self, id: &ActionId) -> Result<Option<Action>, StoreError> {
-        ActionKey(*id).read_row(&self.store)
+        Ok(self.borrow_action(id)?.map(Cow::into_owned))
     }
 
     /// Returns the preimage of a scheduled action's id, unless it has version 1.

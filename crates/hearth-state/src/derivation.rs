@@ -220,7 +220,7 @@ impl<S: Store> State<S> {
             return Ok(());
         };
         derivation.action = Some(id);
-        let action = self.get_action(&id)?;
+        let action = self.borrow_action(&id)?;
         if let Some(action) = &action {
             let provisional = (action.provisional)
                 .map(|(_, blob)| (OutputName::get_default(), Content::Blob(blob)));

@@ -1,12 +1,13 @@
 //! The one function from log entries to the registry, actions, releases and their status.
 //!
 //! Replicas, schedulers, mirrors and dashboards each apply the log to a [`State`]. Its rows are in a
-//! [`Store`]; memory holds only the registry and the unfinished work. This crate uses no runtime,
-//! clock, socket or file, and checks no signature, so it never decides an install.
+//! [`Store`]; memory holds only the registry, the unfinished work and caches. This crate uses no
+//! runtime, clock, socket or file, and checks no signature, so it never decides an install.
 
 pub mod fixture;
 
 mod action;
+mod action_cache;
 mod build_counts;
 mod derivation;
 mod edges;

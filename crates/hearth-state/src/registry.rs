@@ -1,9 +1,10 @@
 //! Charters, rosters, keys and subscriptions. They stay in memory, and grow with the number of
 //! parties and not with the number of records or releases.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashMapExt};
 use hearth_core::{
     Amendment, Charter, Entry, Format, KeyIndex, MultiSigned, OperatorId, Platform, PublicKey,
     Roster, RosterUpdate, Signed, Subscription, TrustDomains,

@@ -79,10 +79,11 @@ impl<S: Store> State<S> {
         let Some(id) = derivation.get_current_action() else {
             return Ok(None);
         };
-        let content = self.get_action(&id)?.and_then(|action| {
+        let content = self.borrow_action(&id)?.and_then(|action| {
             action.bound_outputs.get(output).copied().or_else(|| {
                 let outputs = action
                     .speculative_outputs
+                    .clone()
                     .or_else(|| get_declaration(&id))?;
                 Some(outputs.get_content(output))
             })
@@ -92,7 +93,7 @@ impl<S: Store> State<S> {
         };
         let (package, spec) = (
             self.get_package(&derivation.package)?,
-            SpecKey(id).require_row(&self.store)?,
+            self.require_spec(&id)?,
         );
         Ok(Some(
             spec.create_closure(&package.recipe, output, content)
@@ -179,7 +180,9 @@ impl<S: Store> State<S> {
         status: ActionStatus,
     ) -> Result<(), StoreError> {
         self.events.push(Event::StatusChanged(id, status));
-        self.update_action(id, Action { status, ..action })
+        let action = Action { status, ..action };
+        self.index_open_action(id, &action);
+        self.update_action(id, action)
     }
 
     fn request_seed(&mut self, actions: &Vec<ActionId>) {
@@ -226,6 +229,7 @@ impl<S: Store> State<S> {
         };
         SpecKey(candidate.action).write_row(&mut self.store, &candidate.spec);
         self.events.push(Event::Scheduled(candidate.action));
+        self.index_open_action(candidate.action, &action);
         self.update_action(candidate.action, action)
     }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_core::{ActionId, ChannelName, Charter, Entry, NetworkId};
 use hearth_store::{Key, Store, StoreError};
 
+use crate::action_cache::ActionCache;
 use crate::objects::{PackageCache, create_package_cache};
 use crate::tables::{
     ChannelKey, HeaderKey, ObjectKey, OpenActionKey, RegistryEntryKey, TABLES_VERSION,
@@ -21,6 +22,7 @@ pub struct State<S> {
     pub(crate) channels: BTreeMap<ChannelName, Channel>,
     pub(crate) tracker: Tracker,
     pub(crate) open_actions: BTreeSet<ActionId>,
+    pub(crate) actions: ActionCache,
     pub(crate) packages: PackageCache,
     /// Those of the entry that is being applied.
     pub(crate) events: Vec<Event>,
@@ -58,6 +60,7 @@ impl<S: Store> State<S> {
             channels,
             tracker: Tracker::load(&store)?,
             open_actions: open_actions.into_iter().map(|key| key.0).collect(),
+            actions: ActionCache::default(),
             packages: create_package_cache(),
             events: Vec::new(),
             store,

@@ -1,10 +1,11 @@
 //! The tracked derivations: those that a live release holds and that are not final. Their rows stay
 //! in memory, and each change of an action is propagated through them.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::{HashMap, HashSet};
 use hearth_core::{ActionId, ChannelName, DerivationId, Format, ObjectId};
 use hearth_store::{Key, Store, StoreError};
 
@@ -231,7 +232,7 @@ impl<S: Store> State<S> {
     /// Propagates a change of the status or the outputs of `action`.
     pub(crate) fn update_derivations(&mut self, action: &ActionId) -> Result<(), StoreError> {
         let roots = self.list_action_derivations(action);
-        let (mut queue, mut queued) = (VecDeque::from(roots.clone()), HashSet::new());
+        let (mut queue, mut queued) = (VecDeque::from(roots.clone()), HashSet::default());
         while let Some(id) = queue.pop_front() {
             queued.remove(&id);
             let Some(previous) = self.tracker.get_derivation(&id) else {

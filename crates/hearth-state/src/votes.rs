@@ -8,9 +8,7 @@ use hearth_core::{
 use hearth_store::{Key, Store, StoreError};
 use hearth_verify::{ActionVotes, Decision, Passage, Verdict};
 
-use crate::tables::{
-    ActionKey, ClosureKey, OpenActionKey, Producer, ProducerKey, SpecKey, UnseededKey,
-};
+use crate::tables::{ClosureKey, OpenActionKey, Producer, ProducerKey, UnseededKey};
 use crate::{Action, ActionStatus, Draw, Event, RecordSummary, State};
 
 impl Draw {
@@ -79,7 +77,7 @@ impl<S: Store> State<S> {
         &self,
         id: &ActionId,
     ) -> Result<Option<(Binding, Vec<RecordSummary>)>, StoreError> {
-        let action = ActionKey(*id).require_row(&self.store)?;
+        let action = self.require_action(id)?;
         let draw = self
             .get_draw(id, &action)
             .filter(|_| action.status != ActionStatus::Bound);
@@ -96,7 +94,7 @@ impl<S: Store> State<S> {
     pub(crate) fn apply_seed(&mut self, entry: &SeedEntry) -> Result<(), StoreError> {
         let key = UnseededKey(entry.schedule_index);
         for id in key.require_row(&self.store)? {
-            let mut action = ActionKey(id).require_row(&self.store)?;
+            let mut action = self.take_action(id)?;
             action.seed = Some((self.get_size(), entry.seed));
             self.events.push(Event::Drawn(id));
             self.update_action(id, action)?;
@@ -107,7 +105,7 @@ impl<S: Store> State<S> {
 
     pub(crate) fn apply_record(&mut self, logged: &LoggedRecord) -> Result<(), StoreError> {
         let record = &logged.record;
-        let mut action = ActionKey(record.action).require_row(&self.store)?;
+        let mut action = self.take_action(record.action)?;
         let outcome_index = (action
             .outcomes
             .iter()
@@ -124,13 +122,15 @@ impl<S: Store> State<S> {
             vote_status: logged.vote_status,
             outcome_index: outcome_index as u32,
         });
+        self.actions
+            .add_signature(record.action, self.get_size(), logged.signature);
         self.events.push(Event::Record(logged.clone()));
         self.update_action(record.action, action)
     }
 
     pub(crate) fn apply_binding(&mut self, binding: &Binding) -> Result<(), StoreError> {
         let id = binding.action;
-        let mut action = ActionKey(id).require_row(&self.store)?;
+        let mut action = self.take_action(id)?;
         let mut outputs = binding.outputs.clone();
         outputs.retain(|name, _| !action.bound_outputs.contains_key(name));
         self.index_outputs(id, &action, binding.level, &outputs, true)?;
@@ -148,7 +148,7 @@ impl<S: Store> State<S> {
         &mut self,
         provisional: &v1::Provisional,
     ) -> Result<(), StoreError> {
-        let mut action = ActionKey(provisional.action).require_row(&self.store)?;
+        let mut action = self.take_action(provisional.action)?;
         action.provisional = Some((self.get_size(), provisional.output));
         self.write_action(provisional.action, action);
         self.update_derivations(&provisional.action)
@@ -167,10 +167,7 @@ impl<S: Store> State<S> {
         let Some(origin) = action.origin else {
             return Ok(());
         };
-        let (package, spec) = (
-            self.get_package(&origin.package)?,
-            SpecKey(id).require_row(&self.store)?,
-        );
+        let (package, spec) = (self.get_package(&origin.package)?, self.require_spec(&id)?);
         for (name, content) in outputs {
             let node = spec.create_closure(&package.recipe, name, *content);
             let key = ClosureKey(node.compute_id());
@@ -181,7 +178,7 @@ impl<S: Store> State<S> {
                 && match self.find_producer(&blob.id)? {
                     None => true,
                     Some((other, _)) => {
-                        let row = ActionKey(other).require_row(&self.store)?;
+                        let row = self.require_action(&other)?;
                         is_bound && !row.bound_outputs.values().any(|each| each == content)
                     }
                 }
@@ -202,11 +199,11 @@ impl<S: Store> State<S> {
     /// inputs were final before it, so no producer needs its own output. A refuted action can have
     /// the same outputs, but nothing rebuilds its inputs.
     pub(crate) fn index_final_action(&mut self, id: ActionId) -> Result<(), StoreError> {
-        let action = ActionKey(id).require_row(&self.store)?;
+        let action = self.require_action(&id)?;
         let Some(level) = action.get_bound_level() else {
             return Ok(());
         };
-        for blob in action.bound_outputs.values().filter_map(Content::get_blob) {
+        for blob in Vec::from_iter(action.bound_outputs.values().filter_map(Content::get_blob)) {
             let Some(previous) = ProducerKey(blob.id).read_row(&self.store)? else {
                 continue;
             };
@@ -234,7 +231,7 @@ impl<S: Store> State<S> {
     }
 
     fn find_domain(&self, id: ActionId) -> Result<Option<TrustDomain>, StoreError> {
-        let origin = ActionKey(id).require_row(&self.store)?.origin;
+        let origin = self.require_action(&id)?.origin;
         let package = origin.map(|origin| self.get_package(&origin.package));
         Ok(package
             .transpose()?
@@ -265,18 +262,23 @@ impl<S: Store> State<S> {
     fn write_action(&mut self, id: ActionId, mut action: Action) -> bool {
         let status = self.judge_action(id, &action);
         let is_changed = std::mem::replace(&mut action.status, status) != status;
-        ActionKey(id).write_row(&mut self.store, &action);
-        if action.get_format() != Format::V1 && matches!(status, ActionStatus::Building(_)) {
+        if is_changed {
+            self.index_open_action(id, &action);
+            self.events.push(Event::StatusChanged(id, status));
+        }
+        self.store_action(id, action);
+        is_changed
+    }
+
+    /// Must follow the creation of `action`, and every change of its status.
+    pub(crate) fn index_open_action(&mut self, id: ActionId, action: &Action) {
+        if action.get_format() != Format::V1 && matches!(action.status, ActionStatus::Building(_)) {
             if self.open_actions.insert(id) {
                 OpenActionKey(id).write_row(&mut self.store, &());
             }
         } else if self.open_actions.remove(&id) {
             OpenActionKey(id).delete_row(&mut self.store);
         }
-        if is_changed {
-            self.events.push(Event::StatusChanged(id, status));
-        }
-        is_changed
     }
 
     /// An action keeps its status between a proof and the binding that the replicas derive from it.

@@ -41,7 +41,7 @@ impl DiskStore {
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         let file = Arc::new(RowFile::open(path)?);
         Ok(Self {
-            dirty_rows: RowMap::new(),
+            dirty_rows: RowMap::default(),
             dirty_bytes: 0,
             snapshot: None,
             recent_rows: Arc::default(),

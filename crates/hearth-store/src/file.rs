@@ -1,6 +1,5 @@
 //! Rows in a redb file. redb checks no page on a read, so each value carries its own checksum.
 
-use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
@@ -17,7 +16,7 @@ const CACHE_BYTES: usize = 16 << 20;
 const MAX_CHECKED_FILE_BYTES: u64 = 1 << 30;
 
 /// `None` is a deleted row.
-pub(crate) type RowMap = HashMap<RowKey, Option<Vec<u8>>>;
+pub(crate) type RowMap = foldhash::HashMap<RowKey, Option<Vec<u8>>>;
 
 /// Runs a redb operation. redb can panic on a corrupt page.
 fn run_redb_operation<T>(
@@ -67,7 +66,7 @@ impl RowFile {
             )));
         }
         let file = Self(database);
-        file.commit(&RowMap::new())?;
+        file.commit(&RowMap::default())?;
         Ok(file)
     }
 

@@ -80,6 +80,9 @@ impl StateMachine for Applier {
             node.verified_commands.lock().contains(&hash)
         };
         let verified = verify_commands(&node.network, commands, is_own)?;
+        let operations = verified.iter().flatten().map(|(operation, _)| operation);
+        (node.machine.write().prefetch_records(operations))
+            .map_err(|error| node.report_failure(error))?;
         let outputs = commands.iter().zip(&verified).map(|(command, operations)| {
             let results = node.apply_verified(command.index, operations)?;
             Ok(hearth_io::wire::encode(&results).into())

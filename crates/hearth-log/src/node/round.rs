@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use super::quota::find_charge;
 use super::{Node, NodeError};
 use crate::operation::verify_signatures_urgently;
-use crate::{Operation, StoreError};
+use crate::{LogMachine, LogStore, Operation, StoreError};
 
 /// A group closes at this size, and a command takes no submission past it.
 pub(super) const MAX_GROUP_BYTES: usize = 2 << 20;
@@ -116,7 +116,7 @@ impl Round {
     /// the request continues in the next round.
     fn screen_request(
         &mut self,
-        node: &Node,
+        machine: &LogMachine<impl LogStore>,
         request_index: usize,
         request: &mut Request,
         mut is_current: bool,
@@ -128,7 +128,7 @@ impl Round {
             && let Slot::Waiting(operation) = slot
         {
             let slot_index = request.next_index;
-            let screened = node.machine.read().screen_operation(operation)?;
+            let screened = machine.screen_operation(operation)?;
             let (duplicate, dependency) = match screened {
                 // Waiting for the earlier batch would cost one commit for each batch of a trie.
                 // The publisher's quota pays if the submission has a further defect.
@@ -204,9 +204,18 @@ pub(super) fn prepare_round(
     is_current: bool,
 ) -> Result<Round, StoreError> {
     let (mut round, mut duplicates) = (Round::default(), Vec::new());
+    // A busy applier lets readers in only between two commands, so one guard covers the round.
+    let machine = node.machine.read();
     for (request_index, request) in requests.iter_mut().enumerate() {
-        round.screen_request(node, request_index, request, is_current, &mut duplicates)?;
+        round.screen_request(
+            &machine,
+            request_index,
+            request,
+            is_current,
+            &mut duplicates,
+        )?;
     }
+    drop(machine);
     // A seed comes only from this replica, which has verified its shares.
     let validity = verify_signatures_urgently(&node.network, &round.operations);
     let (machine, mut buckets, now) = (node.machine.read(), node.buckets.lock(), Instant::now());

@@ -14,7 +14,7 @@ mod v1;
 use std::collections::BTreeMap;
 
 use hearth_api::log::{AppendResult, LogState, Receipt, Rejection};
-use hearth_core::{Charter, Entry, ObjectId, decode, encode};
+use hearth_core::{Charter, Entry, ObjectId, Submission, decode, encode};
 use hearth_state::{Event, Registry, State};
 use hearth_store::{Key, StoreError};
 
@@ -134,6 +134,21 @@ impl<S: LogStore> LogMachine<S> {
             .err()
             .map(NoAppend::into_result)
             .transpose()
+    }
+
+    /// Loads, on all cores, what applying the records among `operations` will read.
+    pub fn prefetch_records<'a>(
+        &mut self,
+        operations: impl Iterator<Item = &'a Operation>,
+    ) -> Result<(), StoreError>
+    where
+        S: Sync,
+    {
+        let ids = operations.filter_map(|operation| match operation {
+            Operation::Submit(Submission::Record(record)) => Some(record.body.action),
+            _ => None,
+        });
+        self.state.prefetch_actions(ids.collect())
     }
 
     /// Applies an operation whose signature is valid. It appends its leaf, followed by any

@@ -29,7 +29,7 @@ impl<S: LogStore> LogMachine<S> {
         let key = (self.get_registry().find_key(signer)).ok_or_else(|| {
             Rejection::Unauthorized(format!("{signer} is not a delegated builder key"))
         })?;
-        let action = (self.state.get_action(&record.action)?).ok_or(Rejection::NotScheduled)?;
+        let action = (self.state.borrow_action(&record.action)?).ok_or(Rejection::NotScheduled)?;
         let expected_format = action.get_format().to_result_format();
         require(record.format == expected_format, || {
             let [found, expected] = [record.format, expected_format].map(|format| format as u8);
@@ -76,16 +76,16 @@ impl<S: LogStore> LogMachine<S> {
 
     pub(super) fn read_witnesses(
         &self,
+        action: &ActionId,
         votes: &[RecordSummary],
     ) -> Result<Vec<Witness>, StoreError> {
-        let read_witness = |vote| {
-            let LoggedRecord {
-                key_index,
-                signature,
-                ..
-            } = self.read_record(vote)?;
+        let read_witness = |vote: &RecordSummary| {
+            let signature = match self.state.find_cached_signature(action, vote) {
+                Some(signature) => signature,
+                None => self.read_record(vote)?.signature,
+            };
             Ok(Witness {
-                key_index,
+                key_index: vote.key_index,
                 signature,
             })
         };
@@ -97,7 +97,7 @@ impl<S: LogStore> LogMachine<S> {
         let Some((mut binding, votes)) = self.state.derive_binding(action)? else {
             return Ok(());
         };
-        binding.witnesses = self.read_witnesses(&votes)?;
+        binding.witnesses = self.read_witnesses(action, &votes)?;
         // The leaf also holds the encoding's version and the entry's number.
         if borsh::object_length(&binding)? + 2 > MAX_ENTRY_BYTES {
             binding.witnesses.clear();

@@ -576,6 +576,40 @@ fn a_reopened_disk_store_continues_from_its_snapshot() {
     assert_eq!(log.machine.get_store().compute_root(), tree.compute_root());
 }
 
+#[test]
+fn restarts_and_prefetching_change_no_leaf() {
+    let list_leaves = |restart_interval: usize, prefetches: bool| {
+        let mut log = Log::new(4);
+        log.append_seed();
+        // Action 10 is not scheduled, and each record is repeated.
+        let operations = Vec::from_iter((0..176).map(|index| {
+            let (builder, action) = (index / 11 % 4, index % 11);
+            Operation::Submit(
+                log.network
+                    .create_record(builder, action, create_success(action)),
+            )
+        }));
+        for (index, operation) in operations.iter().enumerate() {
+            if index % restart_interval == 0 {
+                let store = log.machine.save().clone();
+                log.machine = LogMachine::open(&log.network.genesis, store).unwrap();
+            }
+            if prefetches {
+                log.machine.prefetch_records(operations.iter()).unwrap();
+            }
+            let _ = log.apply(operation.clone());
+        }
+        let bindings = log.list_bindings();
+        assert_eq!(bindings.len(), 10);
+        assert!(bindings.iter().all(|binding| !binding.witnesses.is_empty()));
+        log.list_leaves()
+    };
+    let expected = list_leaves(1, false);
+    for (restart_interval, prefetches) in [(usize::MAX, false), (usize::MAX, true), (17, true)] {
+        assert_eq!(list_leaves(restart_interval, prefetches), expected);
+    }
+}
+
 fn audit_leaves(genesis: &Charter, leaves: &[Vec<u8>]) -> Result<LogAudit, AuditError> {
     let mut auditor = Auditor::new(genesis, MemoryLogStore::default())?;
     auditor.replay_leaves(leaves)?;
