@@ -98,8 +98,7 @@ impl Trial<'_> {
     }
 
     /// Counts each unfinished piece with the local builds that it may need, and one restoration of
-    /// each package below any of them. No scheduler can tell a hung build from the longest of those
-    /// pieces, so each hung action counts like that one.
+    /// each package below any of them.
     fn compute_remaining_work_ms(&self) -> Result<f64> {
         let workload = self.world.workload;
         let packages = Vec::from_iter(
@@ -118,14 +117,7 @@ impl Trial<'_> {
             let (graph, can_be_local) = (workload.compute_build_graph(&[package]), &can_be_local);
             (graph.into_iter()).filter(move |index| *index == package || can_be_local[*index])
         });
-        let mut hung_count = 0.0;
-        for action in self.world.log.state.list_open_actions() {
-            hung_count += f64::from(self.sum_cpu_ms([self.find_package(action)?]) >= HUNG_MS);
-        }
-        let longest_ms =
-            (packages.iter()).fold(0.0, |max_ms, index| self.sum_cpu_ms([*index]).max(max_ms));
-        let work_ms = self.sum_cpu_ms(builds.chain(workload.compute_build_graph(&packages)));
-        Ok(work_ms + hung_count * longest_ms)
+        Ok(self.sum_cpu_ms(builds.chain(workload.compute_build_graph(&packages))))
     }
 
     fn list_wait_reasons(&self) -> BTreeSet<String> {
