@@ -98,9 +98,9 @@ impl Selector<'_> {
         let pool = self.fleet.get_pool(job.platform, operator)?;
         let mut timing = pool.estimate_timing(&self.fleet.machines, &request)?;
         let (machines, release) = (&self.fleet.machines, job.release);
-        if class != Class::Idle
+        if job.can_unblock(class, self.estimates)
             && let Some((preempt_at, _)) =
-                pool.find_blocking_run(machines, request.requirements, release, queued_at)
+                pool.find_blocking_run(machines, request.requirements, (class, release), queued_at)
         {
             let gain_ms = (timing.wait_ms - preempt_at.saturating_sub(now) as f32).max(0.0);
             (timing.wait_ms, timing.finish_ms) =

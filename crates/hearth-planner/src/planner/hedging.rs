@@ -109,6 +109,21 @@ impl Job {
         estimates.get_known_work(self.prior).is_some() || self.measure_work().is_some()
     }
 
+    /// Takes the build time of a package whose first version finished after this job was opened. The
+    /// runs so far were judged without one, so they are judged again.
+    pub(super) fn adopt_history(&mut self, estimates: &Estimates) {
+        if !self.is_stalled() || self.has_known_duration(estimates) {
+            return;
+        }
+        self.prior = estimates.get_prior(&self.recipe.name, &self.recipe.compute_id());
+        if self.has_known_duration(estimates) {
+            (self.hedging.hedged_run_count, self.task) = (0, None);
+            for run in &mut self.runs {
+                (run.is_overdue, run.is_demoted) = (false, false);
+            }
+        }
+    }
+
     /// Whether runs are overdue and none has succeeded, as with a recipe that hangs.
     pub(super) fn is_stalled(&self) -> bool {
         self.hedging.answer_count == 0

@@ -7,7 +7,8 @@ use hearth_core::{Content, Level, OperatorId, Outcome};
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
 use super::constants::{
-    DRAW_WINDOW_FACTOR, GRACE_MS, MAX_BACKOFF_MS, MAX_REPEAT_COUNT, REVIEW_INTERVAL_MS,
+    DRAW_WINDOW_FACTOR, GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, MAX_REPEAT_COUNT,
+    REVIEW_INTERVAL_MS,
 };
 use super::estimates::Agreement;
 use super::job::{Job, Stage};
@@ -118,6 +119,7 @@ impl Planner {
         }
         let owner = (self.graph.find_owner(job)).filter(|_| !self.is_speculation_disabled);
         job.update_speculation(owner, &self.fleet.platforms[job.platform]);
+        job.adopt_history(&self.estimates);
         job.update_work(now, &self.estimates);
         let needs_repeats = draw.needs_repeats(action);
         if std::mem::replace(&mut job.is_repeating, needs_repeats) && !needs_repeats {
@@ -188,7 +190,7 @@ impl Planner {
             (job.stage, job.task) = (Stage::Starved, None);
         }
         if job.is_voting && action.status == ActionStatus::Building(Level::Serial) {
-            self.advance_escalation(now, state, job, draw)?;
+            self.advance_escalation(now, state, job, draw, &quorum)?;
         }
         Ok(true)
     }
@@ -270,12 +272,17 @@ impl Planner {
         state: &State<impl Store>,
         job: &mut Job,
         draw: &Draw,
+        quorum: &Quorum,
     ) -> Result {
-        if !job.is_short_of_operators {
-            job.abandon_at = None;
-        } else if job.id.level == Level::Base {
+        // The serial level needs no further base vote, so it waits for no operator that keeps failing.
+        let needs_failing_operator = job.has_run(|run| {
+            run.failure_count >= HEDGES_PER_DOUBLING && quorum.contains(run.operator)
+        });
+        if job.id.level == Level::Base && (job.is_short_of_operators || needs_failing_operator) {
             self.open_job(state, JobId::new(job.id.action, Level::Serial))?;
             job.reselect_at = now;
+        } else if !job.is_short_of_operators {
+            job.abandon_at = None;
         } else {
             // An outage is waited out. Only a lack of capable machines ends the level.
             let operator_count = draw.latest_rule.table().operator_count();

@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use hearth_core::OperatorId;
 
 use super::constants::{GRACE_MS, MAX_BACKOFF_MS, MAX_VICTIM_AGE_FACTOR};
+use super::estimates::Estimates;
 use super::fleet::Fleet;
 use super::graph::ReleaseIndex;
 use super::job::Job;
@@ -44,16 +45,21 @@ impl Request<'_> {
 }
 
 impl Pool {
-    /// If every capable slot has an overdue or idle-class run, returns the one that a run of `release`,
-    /// queued at `queued_at`, may preempt first, and when. An overdue run of the same release may be a
-    /// long build that the release waits for, so only a reserved run, which passes `None`, preempts it.
+    /// If every capable slot has an overdue run, or an idle-class run while `own_class` is another,
+    /// returns the one that a run of `release`, queued at `queued_at`, may preempt first, and when. An
+    /// overdue run of the same release may be a long build that the release waits for, so only a
+    /// reserved run, which passes `None`, preempts it.
     pub(super) fn find_blocking_run(
         &self,
         machines: &[Option<Machine>],
         requirements: &Requirements,
-        release: Option<ReleaseIndex>,
+        (own_class, release): (Class, Option<ReleaseIndex>),
         queued_at: Millis,
     ) -> Option<(Millis, JobId)> {
+        let wait_ms = match own_class {
+            Class::Idle => MAX_BACKOFF_MS,
+            _ => GRACE_MS,
+        };
         let mut first = None;
         for machine in self.list_capable_machines(machines, requirements) {
             if machine.count_idle_slots() > 0 {
@@ -68,10 +74,14 @@ impl Pool {
             } in &machine.occupants
             {
                 let is_same_release = release.is_some() && tenure.release == release;
-                if class != Class::Idle && (!tenure.is_overdue || is_same_release) {
+                let is_victim = match class {
+                    Class::Idle => tenure.is_overdue || own_class != Class::Idle,
+                    _ => tenure.is_overdue && !is_same_release,
+                };
+                if !is_victim {
                     return None;
                 }
-                let preempt_at = tenure.protected_until.max(queued_at + GRACE_MS);
+                let preempt_at = tenure.protected_until.max(queued_at + wait_ms);
                 let victim = (preempt_at, Reverse(times.leased_at), job);
                 first = Some(first.map_or(victim, |other| victim.min(other)));
             }
@@ -108,6 +118,12 @@ impl Job {
     /// Whether a new attempt of `run` is protected without a reservation.
     pub(super) fn is_protected(&self, run: &Run) -> bool {
         self.is_needed() && !run.is_demoted && !self.is_demoted()
+    }
+
+    /// Whether a queued run of `class` takes the slot of a blocking run. In the idle class, the job
+    /// must be expected to finish, or hung builds would preempt each other.
+    pub(super) fn can_unblock(&self, class: Class, estimates: &Estimates) -> bool {
+        class != Class::Idle || (!self.is_demoted() && self.has_known_duration(estimates))
     }
 
     /// Whether the job may hang and no release needs it. It then runs only in its reservations.

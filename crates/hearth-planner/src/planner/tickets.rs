@@ -127,10 +127,14 @@ impl TicketIssuer<'_> {
             previous.map_or(queued_at, |entry| entry.queued_at),
         );
         let release = job.release.filter(|_| !run.is_reserved);
-        let blocker =
-            pool.find_blocking_run(&self.fleet.machines, &requirements, release, queued_at);
+        let blocker = pool.find_blocking_run(
+            &self.fleet.machines,
+            &requirements,
+            (class, release),
+            queued_at,
+        );
         let mut victim = None;
-        match blocker.filter(|_| class != Class::Idle) {
+        match blocker.filter(|_| job.can_unblock(class, self.estimates)) {
             Some((preempt_at, id)) if preempt_at <= now => {
                 (class, victim) = (Class::Reserved, Some(id))
             }

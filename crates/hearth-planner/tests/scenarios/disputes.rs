@@ -51,6 +51,19 @@ fn an_action_that_always_differs_becomes_local_whenever_the_scheduler_restarts()
 }
 
 #[test]
+fn an_escalation_does_not_wait_for_operators_with_permanent_host_errors() {
+    let mut network = Network::new(8, |index, task| {
+        Script::with_ending(match (index, task.build.level) {
+            (0 | 1, _) => Ending::HostError,
+            (_, Level::Base) => Ending::Output(index as u64),
+            (_, Level::Serial) => Ending::Output(0),
+        })
+    });
+    network.publish("stable", [create_package("library", &[])]);
+    network.wait_for_status("stable", "library", Installable, 30_000);
+}
+
+#[test]
 fn the_reference_operator_builds_both_levels_of_a_dispute() {
     for operator in 0..8 {
         let mut network = create_network(60, &[Level::Base, Level::Serial]);

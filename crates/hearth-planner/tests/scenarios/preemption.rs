@@ -1,6 +1,8 @@
 //! Every class of work gets a minimum share, and no build restarts without bound.
 
-use hearth_core::Package;
+use std::sync::Arc;
+
+use hearth_core::{ActionId, Package};
 use hearth_state::PackageStatus::Installable;
 
 use crate::network::{Ending, Network, Script, create_package, get_name};
@@ -134,8 +136,54 @@ fn a_superseded_long_build_with_an_input_finishes_beside_hung_builds() {
     network.advance(60_000);
     let action = network.get_action("stable", "program");
     network.publish("stable", create_packages("hung", 2));
+    let timeout_ms = 8_000_000 - network.now;
+    wait_for_verdict(&mut network, action, timeout_ms);
+}
+
+fn create_version(name: &str, version: u32) -> Package {
+    let mut package = create_package(name, &[]);
+    Arc::make_mut(&mut package.recipe).version = version.to_string();
+    package
+}
+
+fn create_long_build_network(operator_count: u32) -> Network {
+    Network::new(operator_count, |_, task| match get_name(task) {
+        "program" => Script::with_build_ms(150_000),
+        _ => Script::with_ending(Ending::Hang),
+    })
+}
+
+fn wait_for_verdict(network: &mut Network, action: ActionId, timeout_ms: u64) {
+    let deadline = network.now + timeout_ms;
     while (network.log.state.list_open_actions()).any(|open| *open == action) {
-        assert!(network.now < 8_000_000);
-        network.advance(10_000);
+        assert!(network.now < deadline, "no verdict after {timeout_ms} ms");
+        network.advance(1_000);
     }
+}
+
+#[test]
+fn a_superseded_long_build_resumes_once_its_successor_shows_the_build_time() {
+    let mut network = create_long_build_network(9);
+    network.publish("stable", [create_version("program", 1)]);
+    network.advance(20_000);
+    let action = network.get_action("stable", "program");
+    network.publish("stable", [create_version("program", 2)]);
+    network.wait_for_status("stable", "program", Installable, 200_000);
+    // Its three runs would take 900 s of reservations.
+    wait_for_verdict(&mut network, action, 200_000);
+}
+
+#[test]
+fn a_superseded_build_of_known_duration_takes_the_slots_of_hung_builds() {
+    let mut network = create_long_build_network(3);
+    network.publish("stable", [create_version("program", 1)]);
+    network.wait_for_status("stable", "program", Installable, 200_000);
+    network.publish("staging", create_packages("hung", 1));
+    network.advance(700_000);
+    network.publish("stable", [create_version("program", 2)]);
+    network.advance(1_000);
+    let action = network.get_action("stable", "program");
+    network.publish("stable", []);
+    // Its three runs would take 900 s of reservations.
+    wait_for_verdict(&mut network, action, 200_000);
 }
