@@ -18,15 +18,7 @@ fn simulate_with(workload: &Workload, options: &SimulateOptions) -> SimulationRe
 }
 
 fn simulate(workload: &Workload) -> SimulationReport {
-    simulate_with(workload, &create_exact_options())
-}
-
-/// Without noise, a test can attribute a delay to the fault that it injects.
-fn create_exact_options() -> SimulateOptions {
-    SimulateOptions {
-        exact_durations: true,
-        ..Default::default()
-    }
+    simulate_with(workload, &SimulateOptions::default())
 }
 
 fn get_duration_ms(report: &SimulationReport) -> f64 {
@@ -140,7 +132,7 @@ fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
             &workload,
             &SimulateOptions {
                 subscriber_count: 1,
-                ..create_exact_options()
+                ..SimulateOptions::default()
             },
         );
         assert_eq!(report.rollout.disputed_count, 1);
@@ -183,23 +175,19 @@ fn nondeterminism_of_either_kind_settles_and_disputes_no_other_package() {
                     package.nondeterminism_kind,
                     package.nondeterminism_probability,
                 ) = (kind, probability);
-                let report = simulate_workload(&workload, &create_exact_options()).unwrap();
+                let report = simulate_workload(&workload, &SimulateOptions::default()).unwrap();
                 let case = format!("{operator_count} operators, package {index}, {kind:?}");
                 // Three or four operators can split so that neither value passes. The workload
-                // still scores the dependents, which are then built but blocked.
+                // still scores the dependents, which then need a local build.
                 let can_split = operator_count <= 4 && kind == NondeterminismKind::TwoValued;
-                let blocked_count = if can_split {
-                    report.rollout.unfinished_scored_count
-                } else {
-                    0
-                };
                 let violations = &report.rollout.violations;
-                assert_eq!(violations.violation_count, blocked_count, "{case}");
+                assert!(can_split || violations.violation_count == 0, "{case}");
+                assert_eq!(report.rollout.unfinished_scored_count, 0, "{case}");
                 assert!(
                     violations
                         .violations
                         .iter()
-                        .all(|text| text.ends_with("is Blocked")),
+                        .all(|text| text.ends_with("is NeedsLocalBuild")),
                     "{case}"
                 );
                 assert!(report.details.settled_ms.is_some(), "{case}");
@@ -254,7 +242,7 @@ fn a_long_build_finishes_once_although_forgers_answer_at_once() {
         &workload,
         &SimulateOptions {
             setup_time_factor: 0.001,
-            ..create_exact_options()
+            ..SimulateOptions::default()
         },
     );
     assert!(
@@ -290,7 +278,7 @@ fn count_poisoned_runs(workload: &Workload, seed: u64) -> u64 {
         seed,
         slow_forgers: true,
         setup_time_factor: 1.0,
-        ..create_exact_options()
+        ..SimulateOptions::default()
     };
     let report = simulate_with(workload, &options);
     // Poisoned actions are still built to a verdict, on idle capacity, so they must cost no time.
@@ -451,7 +439,7 @@ fn outputs_that_every_mirror_lost_are_rebuilt() {
         &workload,
         &SimulateOptions {
             lost_output_share: 1.0,
-            ..create_exact_options()
+            ..SimulateOptions::default()
         },
     );
     assert!(report.details.settled_ms.unwrap() as f64 > get_duration_ms(&report) + 10_000.0);
@@ -493,7 +481,7 @@ fn idle_operators_soon_replace_stalled_runs_of_an_action_without_an_answer() {
     for seed in 1..=8 {
         let options = SimulateOptions {
             seed,
-            ..create_exact_options()
+            ..SimulateOptions::default()
         };
         let rollout = simulate_with(&workload, &options).rollout;
         let accept_ms = rollout.background_accept_p99_ms.unwrap();
@@ -507,14 +495,22 @@ fn the_outage_of_a_site_costs_little_more_than_its_capacity() {
     for package in &mut workload.packages {
         package.cpu_ms = 10_000.0;
     }
-    let undisturbed_ms = get_duration_ms(&simulate(&workload));
-    let options = SimulateOptions {
-        site_outage_at_ms: Some(45_000),
-        ..create_exact_options()
-    };
-    let delay_ms = get_duration_ms(&simulate_with(&workload, &options)) - undisturbed_ms;
-    // A third of the fleet for 45 s is 15 s of the whole.
-    assert!((5_000.0..30_000.0).contains(&delay_ms), "{delay_ms}");
+    for seed in 1..=4 {
+        let [undisturbed_ms, disturbed_ms] = [None, Some(45_000)].map(|site_outage_at_ms| {
+            let options = SimulateOptions {
+                seed,
+                site_outage_at_ms,
+                ..SimulateOptions::default()
+            };
+            get_duration_ms(&simulate_with(&workload, &options))
+        });
+        let delay_ms = disturbed_ms - undisturbed_ms;
+        // A third of the fleet for 45 s is 15 s of the whole.
+        assert!(
+            (5_000.0..30_000.0).contains(&delay_ms),
+            "seed {seed}: {delay_ms}"
+        );
+    }
 }
 
 #[test]
@@ -542,7 +538,14 @@ fn a_machine_downloads_each_blob_of_a_closure_once() {
         .packages
         .iter_mut()
         .for_each(|package| package.output_bytes = 1);
-    let egress_bytes = simulate(&workload).rollout.mirror_egress_bytes;
+    // With noise, the planner would prefer the machines that seem fastest.
+    let options = SimulateOptions {
+        exact_durations: true,
+        ..SimulateOptions::default()
+    };
+    let egress_bytes = simulate_with(&workload, &options)
+        .rollout
+        .mirror_egress_bytes;
     // Each of the 40 machines needs nearly all 300 outputs, and builds few of them itself.
     assert!((8_000..12_000).contains(&egress_bytes), "{egress_bytes}");
 }
