@@ -44,6 +44,11 @@ pub(super) const CONGESTION_SMOOTHING: f32 = 0.8;
 /// The cost, in builds, of doubling a release's duration, for the square root of its size. A larger
 /// release is worth more, but each of its actions is less likely to be the last.
 pub(super) const LATENESS_COST: f32 = 40.0;
+/// For this long after an outage, an action with slack may count on the absent operators. Most
+/// outages are a restart or a lost route, and a saturated fleet has other work meanwhile.
+pub(super) const OUTAGE_WAIT_MS: Millis = 2 * MAX_BACKOFF_MS;
+/// The cost, in builds, of such an operator's run. It is as if the run had to be replaced.
+pub(super) const ABSENT_RUN_COST: f32 = 2.0;
 /// A queued run counts with this share of its cost, so that small changes move no run.
 pub(super) const QUEUED_COST_FACTOR: f32 = 0.65;
 /// Selection reads this multiple of a quorum's size beyond the shortest passing prefix of the draw.

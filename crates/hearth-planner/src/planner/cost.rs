@@ -6,8 +6,8 @@ use hearth_core::OperatorId;
 use hearth_state::Draw;
 
 use super::constants::{
-    CONGESTION_COST, CONGESTION_SMOOTHING, HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUED_COST_FACTOR,
-    QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
+    ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, HEDGES_PER_DOUBLING, OVERDUE_FACTOR,
+    QUEUED_COST_FACTOR, QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
 };
 use super::estimates::Estimates;
 use super::fleet::Fleet;
@@ -129,6 +129,11 @@ impl Selector<'_> {
         let typical_wait_ms = fleet.backlog.sum_through(queue_class).1 / fleet.slot_count.max(1.0)
             + mean_work_ms / QUEUED_RUNS_PER_SLOT;
         let congestion_cost = CONGESTION_COST * (job.work_ms / mean_work_ms).sqrt();
+        // Skipping an absent operator takes further builds, which a saturated fleet cannot spare.
+        let can_wait = class == Class::Bulk
+            && !priority.is_small
+            && !priority.is_urgent
+            && fleet.get_queue_fill(class) > 0.5;
         let evaluate_operator = |operator| {
             let run = job.find_run(operator);
             match tally.and_then(|tally| tally.classify_vote(operator)) {
@@ -137,6 +142,12 @@ impl Selector<'_> {
                     run.is_pending() || run.get_state() == RunState::Unassigned
                 }) => {}
                 _ => return None,
+            }
+            if can_wait && let Some(wait_ms) = self.fleet.get_outage_wait_ms(now, operator) {
+                return Some(Candidate::Available {
+                    cost: ABSENT_RUN_COST,
+                    finish_ms: wait_ms as f32 + job.work_ms,
+                });
             }
             let timing = self.estimate_run(now, job, operator, class)?;
             let (mut wait_ms, finish_ms) = (timing.wait_ms, timing.finish_ms);

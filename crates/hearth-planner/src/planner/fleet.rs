@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_api::scheduler::LeaseId;
 use hearth_core::{KeyIndex, OperatorId, Platform};
 
-use super::constants::{MAX_POOL_FACTOR, QUEUED_RUNS_PER_SLOT, SAMPLE_WINDOW};
+use super::constants::{MAX_POOL_FACTOR, OUTAGE_WAIT_MS, QUEUED_RUNS_PER_SLOT, SAMPLE_WINDOW};
 use super::estimates::select_median;
 use super::pool::{Backlog, Machine, Occupant, Pool};
 use crate::Millis;
@@ -76,6 +76,10 @@ pub(super) struct Fleet {
     /// How often an operator has gained a machine since the count was last cleared.
     pub arrival_count: usize,
     pub last_arrival_at: Millis,
+    /// When this planner took over. The operators that it has not seen may have left with its predecessor.
+    pub created_at: Millis,
+    /// The latest time at which a machine of each operator left together with others.
+    pub outage_times: BTreeMap<OperatorId, Millis>,
     pub orders: Vec<(NodeIndex, Order)>,
 }
 
@@ -105,6 +109,16 @@ impl Fleet {
 
     pub(super) fn is_online(&self, operator: OperatorId) -> bool {
         self.list_machines(operator).next().is_some()
+    }
+
+    /// Returns how much longer an operator that left in an outage is waited for.
+    pub(super) fn get_outage_wait_ms(&self, now: Millis, operator: OperatorId) -> Option<Millis> {
+        let left_at = match self.operator_machines.get(&operator) {
+            None => self.created_at,
+            Some(keys) if keys.is_empty() => *self.outage_times.get(&operator)?,
+            Some(_) => return None,
+        };
+        (left_at + OUTAGE_WAIT_MS).checked_sub(now)
     }
 
     pub(super) fn list_machines(&self, operator: OperatorId) -> impl Iterator<Item = &Machine> {

@@ -122,6 +122,7 @@ impl Planner {
             next_sweep_at: now + MAX_BACKOFF_MS,
             ..Self::default()
         };
+        planner.fleet.created_at = now;
         planner.update_thresholds(state.get_registry());
         for id in state.list_open_derivations() {
             planner.open_derivation(now, state, id)?;
@@ -329,7 +330,8 @@ impl Planner {
             let is_recovery = arrival_count.pow(2) > self.fleet.list_operators().count();
             if arrival_count > 0 {
                 self.jobs.reselect_jobs(|job| {
-                    job.is_short_of_operators || (is_recovery && job.stage == Stage::Admitted)
+                    job.is_short_of_operators
+                        || (is_recovery && matches!(job.stage, Stage::Admitted | Stage::Starved))
                 });
             }
         }

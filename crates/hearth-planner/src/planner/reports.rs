@@ -193,7 +193,9 @@ impl Reconciler<'_> {
 
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) {
         let is_outage = self.reports.count_departure(now);
-        self.fleet.remove_machine(key);
+        if let Some(machine) = self.fleet.remove_machine(key).filter(|_| is_outage) {
+            self.fleet.outage_times.insert(machine.operator, now);
+        }
         for id in self.reports.machines.remove(&key).unwrap_or_default().jobs {
             match self.jobs.edit_started_run(id, key) {
                 Some(run) if run.is_running() => {
