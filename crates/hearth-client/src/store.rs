@@ -88,7 +88,7 @@ impl Store {
     /// Takes the lock that serializes all changes to the data directory. Calls `on_wait` first if
     /// another process holds it.
     pub(crate) fn lock(&self, on_wait: impl FnOnce()) -> io::Result<StoreWriter> {
-        let lock = match DirectoryLock::acquire(&self.data_directory) {
+        let lock = match DirectoryLock::try_acquire(&self.data_directory) {
             Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
                 on_wait();
                 DirectoryLock::acquire_blocking(&self.data_directory)

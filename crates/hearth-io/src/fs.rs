@@ -7,11 +7,14 @@ use std::fs::{Permissions, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use tempfile::NamedTempFile;
 
 /// Name prefix of the temporary files that a crash can leave beside a destination.
 pub const TEMPORARY_PREFIX: &str = ".tmp-";
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const PUBLIC_MODE: u32 = 0o644;
 const SECRET_MODE: u32 = 0o600;
 
@@ -205,8 +208,24 @@ pub fn remove_temporary_files(directory: &Path) -> io::Result<()> {
 pub struct DirectoryLock(std::fs::File);
 
 impl DirectoryLock {
-    /// Creates `directory` if needed. Fails with `ResourceBusy` if another process holds the lock.
+    /// Like [`Self::try_acquire`], but blocks for up to 5 s. A killed process holds its lock until
+    /// the kernel has released its memory, which can be after its successor has started.
     pub fn acquire(directory: &Path) -> io::Result<Self> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match Self::try_acquire(directory) {
+                Err(error)
+                    if error.kind() == io::ErrorKind::ResourceBusy && Instant::now() < deadline =>
+                {
+                    std::thread::sleep(LOCK_RETRY_INTERVAL);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Creates `directory` if needed. Fails with `ResourceBusy` if another process holds the lock.
+    pub fn try_acquire(directory: &Path) -> io::Result<Self> {
         let file = open_directory(directory)?;
         match file.try_lock() {
             Ok(()) => Ok(Self(file)),

@@ -94,6 +94,17 @@ fn directory_lock_is_exclusive_until_dropped() {
 }
 
 #[test]
+fn directory_lock_waits_for_a_holder_that_is_exiting() {
+    let directory = tempfile::tempdir().unwrap();
+    let lock = fs::DirectoryLock::acquire(directory.path()).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        drop(lock);
+    });
+    fs::DirectoryLock::acquire(directory.path()).unwrap();
+}
+
+#[test]
 fn removal_ignores_modes_and_follows_no_symlink() {
     let directory = tempfile::tempdir().unwrap();
     let [root, outside] = ["root", "outside"].map(|name| directory.path().join(name));

@@ -191,7 +191,7 @@ impl Group {
         let result = task.await.unwrap();
         let directory = self.get_directory(id);
         wait_until("the directory is unlocked", async || {
-            hearth_io::fs::DirectoryLock::acquire(&directory).is_ok()
+            hearth_io::fs::DirectoryLock::try_acquire(&directory).is_ok()
         })
         .await;
         result
