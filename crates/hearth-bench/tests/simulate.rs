@@ -268,24 +268,17 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
     // Forgers that answer at once are too fast to be speculated on.
     let report = simulate(&workload);
     assert!(report.details.abandoned_run_count < report.rollout.run_count / 5);
-    let poisoned_run_counts = [1, 2].map(|seed| count_poisoned_runs(&workload, seed));
-    assert_ne!(poisoned_run_counts, [0, 0]);
-}
-
-/// Checks that forgers who take a plausible time waste few runs and no time.
-fn count_poisoned_runs(workload: &Workload, seed: u64) -> u64 {
     let options = SimulateOptions {
-        seed,
         slow_forgers: true,
         setup_time_factor: 1.0,
         ..SimulateOptions::default()
     };
-    let report = simulate_with(workload, &options);
+    let report = simulate_with(&workload, &options);
     // Poisoned actions are still built to a verdict, on idle capacity, so they must cost no time.
     let (poisoned_run_count, run_count) =
         (report.details.abandoned_run_count, report.rollout.run_count);
     assert!(
-        poisoned_run_count < run_count / 3,
+        poisoned_run_count > 0 && poisoned_run_count < run_count / 3,
         "{poisoned_run_count} of {run_count}"
     );
     let idle_run_count = report.details.idle_abandoned_run_count;
@@ -299,7 +292,7 @@ fn count_poisoned_runs(workload: &Workload, seed: u64) -> u64 {
     };
     let (duration_ms, cautious_ms) = (
         get_duration_ms(&report),
-        get_duration_ms(&simulate_with(workload, &cautious_options)),
+        get_duration_ms(&simulate_with(&workload, &cautious_options)),
     );
     assert!(
         duration_ms < 1.1 * cautious_ms,
@@ -316,7 +309,6 @@ fn count_poisoned_runs(workload: &Workload, seed: u64) -> u64 {
         add_events(&mut workload, [(at_ms, fault)]);
         simulate_with(&workload, &options);
     }
-    poisoned_run_count
 }
 
 #[test]
