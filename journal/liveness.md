@@ -59,8 +59,17 @@ would fill a fifth of the fleet now needs twice the votes. Eight seeds then wast
 
 On seeds 1 to 1,000 at 5be081f, 101 fail. In 99, an output of a package is inconclusive or stays unbound. In seed 426, a
 serial level waits for operators with permanent host errors. In seed 401, a superseded build of 129 s shares the
-reservations with more than ten hung ones. It advances, but missed a bound that ignored them. The bound now counts each
-hung action like the longest real one.
+reservations with more than ten hung ones. It advanced, but missed the bound. bde3530 then counted each hung action in the
+bound. That was a mistake, and is reverted: of 10,000 seeds, 23 failed the original bound, and each showed a fault.
+
+| Fault | Seeds | Fix |
+|---|---|---|
+| A disputed base level counted on two operators with permanent host errors, which could still have agreed with its leader | 6 | It ends once its quorum needs an operator that has failed three times. |
+| A long first build was superseded before any version had finished, so it seemed to hang, and kept that status after its successor had shown the build time | 17, with the next row | A stalled job without a build time adopts the package's history. |
+| A background run that was expected to finish waited for a reservation, at a tenth of a slot, behind overdue runs | | It preempts one of them after 30 s. |
+
+The three were measured only together: seeds 1 to 10,002 pass, at a median of 0.017 of the bound and at most 0.79. Letting
+suspended jobs use idle slots was rejected, because a superseded hung build would then occupy volunteers for 48 hours.
 
 Simulated p99 in seconds, of `deep --scale 0.25 --unlimited-links`, from one run each. The second row also has the odds rule
 and the corrected simulator, so it does not show this change by itself.
@@ -70,11 +79,44 @@ and the corrected simulator, so it does not show this change by itself.
 | f65d1ca | 311 | 277 | 249 | 348 | 362 | 309 | 270 | 348 | 309 |
 | 5be081f | 287 | 267 | 381 | 404 | 310 | 285 | 227 | 287 | 306 |
 
+## A site outage
+
+A third of 90 one-slot operators leave for 45 s, with the planner. That is 15 s of the fleet, and the test allows 30 s. With
+exact durations, 8 of 18 seeds took 31 s. The fleet was busy throughout, and the rest were runs that replaced or skipped the
+absent operators. Selection may now count on such an operator for a while, at a price, if the action has slack.
+
+These are simulated, with noise, on 12 or 16 seeds.
+
+| Who may wait | Price in builds | For | Delay in s | Further runs |
+|---|---|---|---|---|
+| Nobody | | | 18 to 31 | 86 to 135 |
+| Actions that had started | 1 | 60 s | 16 to 25 | 44 to 85 |
+| Actions that had started | 2 | 60 s | 13 to 25 | 33 to 87 |
+| Any | 1 | 60 s | 15 to 23 | 52 to 83 |
+| Any | 2 | 30 s | 14 to 26 | 45 to 101 |
+| **Any** | **2** | **60 s** | **9 to 21** | **-8 to 54** |
+| Any | 2 | 120 s | 10 to 23 | 5 to 64 |
+| Any | 3 | 60 s | 12 to 23 | 32 to 73 |
+
+The price is that some actions finish later. On three seeds, the median rose from 147 to 159 s and the demand-weighted p90
+from 178 to 184 s, while p99 fell from 225 to 215 s. An outage of more than 60 s was not measured.
+
+## Too few operators after a restart
+
+A script that killed every builder and restarted it 0.2 s later failed now and then under load. The planner was right: the
+killed processes still held their directories, so their successors exited. A lock is now waited for, for 5 s.
+
+## Exceptions to P4
+
+`docs/scheduler.md` lists them: a build that never ends, too few online or capable operators, an input that is lost and does not
+reproduce, and an unneeded action whose refuted speculative input is gone. In each, no quorum can finish the build.
+
 ## Not solved
 
-- The test of a site outage allows 30 s more. Its builds take 10 s each, and 18 seeds gave 21 to 31 s, with 8 above the
-  limit. The fleet is busy throughout: 17 s are its lost capacity, and 13 s are about 120 runs that replace or skip the
-  absent operators. Deferring the actions that drew them would save at most half of those, and was not tried.
-- An always-differing action takes 29 or 30 runs on 100 or 400 operators, over both levels. On 400, its two dispute proofs
-  alone need 22. The test's limit of 20 counts the whole action up to 8 operators, and each level beyond.
+- With noise, an always-differing action takes 30 to 34 runs on 100 or 400 operators: 19 at one level, and 11 to 15 at the
+  other. On 400, its two dispute proofs alone need 22. On 100, the base level would have to end after about 9 runs, and then
+  one in 2,000 actions whose runs agree 70% of the time would be escalated, instead of one in ten million. The test's limit
+  of 20 counts the whole action up to 8 operators, and each level beyond.
+- Slow forgers on the fastest machines still poison some speculation. On 2 of 12 seeds of the test's workload, they wasted 23%
+  of the runs outside idle capacity, where the test allows a fifth on its seed. No seed took longer than without speculation.
 - Build times are learned by package name across channels, so one channel can distort another's timeouts. That only delays.
