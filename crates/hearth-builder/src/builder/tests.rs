@@ -7,6 +7,7 @@ use axum::Router;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::routing::{get, post, put};
+use hearth_api::closures::{ClosureEncoder, EncodedClosures, HashedNode, SentNodes};
 use hearth_api::log::{APPEND_PATH, AppendResult, Receipt};
 use hearth_api::mirror::{MISSING_BLOBS_PATH, MissingBlobsPage};
 use hearth_api::scheduler::{Assignment, Build, LeaseId, POLL_PATH, Poll, PollResponse, Task};
@@ -91,6 +92,7 @@ struct MockNode {
     accepts_chunks: AtomicBool,
     last_poll: Mutex<Option<Poll>>,
     assignments: Mutex<Vec<Assignment>>,
+    closures: Mutex<EncodedClosures>,
     /// Appends wait while a test holds it.
     append_lock: tokio::sync::Mutex<()>,
 }
@@ -103,6 +105,7 @@ impl MockNode {
             tokio::time::sleep(Duration::from_millis(20)).await;
             hearth_io::wire::encode_compressed(&PollResponse {
                 assignments: std::mem::take(&mut *node.assignments.lock()),
+                closures: std::mem::take(&mut *node.closures.lock()),
                 ..PollResponse::default()
             })
         };
@@ -287,4 +290,35 @@ async fn polls_list_a_finished_run_until_the_log_has_its_record() {
     drop(append_guard);
     wait_until(|| count_listed_runs() == Some(0)).await;
     assert!(!node.records.lock().is_empty());
+}
+
+#[tokio::test]
+async fn an_assignment_with_a_lost_closure_node_is_not_run_and_resets_the_decoder() {
+    let (node, url) = MockNode::start();
+    start_builder(&url, None);
+    wait_until(|| node.last_poll.lock().is_some()).await;
+    let get_poll = || node.last_poll.lock().clone().unwrap();
+    let first_decoder_id = get_poll().closure_decoder_id;
+    let mut encoder = ClosureEncoder::default();
+    let mut encode_assignment = |sent_nodes: &mut SentNodes| {
+        let mut assignment = create_assignment(1);
+        let closure_node = hearth_core::ClosureNode {
+            format: hearth_core::Format::V2,
+            name: "zlib".parse().unwrap(),
+            output: "out".parse().unwrap(),
+            content: hearth_core::Content::Empty,
+            runtime_dependencies: Vec::new(),
+        };
+        Arc::make_mut(&mut assignment.task).closure = vec![HashedNode::new(closure_node).into()];
+        let closures = encoder.encode_closures(sent_nodes, [&mut assignment.task].into_iter());
+        (vec![assignment], closures)
+    };
+    let sent_nodes = &mut SentNodes::default();
+    let _lost_response = encode_assignment(sent_nodes);
+    (*node.assignments.lock(), *node.closures.lock()) = encode_assignment(sent_nodes);
+    wait_until(|| get_poll().closure_decoder_id != first_decoder_id).await;
+    assert!(get_poll().active_runs.is_empty());
+    (*node.assignments.lock(), *node.closures.lock()) =
+        encode_assignment(&mut SentNodes::default());
+    wait_until(|| get_poll().active_runs.len() == 1).await;
 }
