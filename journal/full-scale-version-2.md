@@ -12,7 +12,7 @@ Each timeout clears the queues, and refilling them repeats the work that caused 
 that feedback.
 
 A table for each builder would save more than compression does. It was not built, because it needs about 100 kB for each
-machine on its scheduler, by estimate, and a protocol that survives lost responses.
+machine on its scheduler, by estimate, and a protocol that survives lost responses. [It was built later](run-cost.md).
 
 On eight machines, three mirrors served 20,000 inputs a second each and saturated their tunnels. So the measured run has
 eight mirrors and 28 machines.
