@@ -55,7 +55,8 @@ bsdiff's approximate copies handle that. Its cost is the suffix array, so we kep
 | **Separate sections, and the blocks as the prefix of the literals** | 9.57% | 12.4 |
 
 Without the prefix, `apt` was 16% larger than before. With it, none of the 32 is larger. The prefix is skipped when there are almost
-no literals, which is the usual frame of a large output.
+no literals, which is the usual frame of a large output. `hearth-bench upgrade` then gave 7.38 of 76.80 MB (9.6%) against 10.99 MB. The
+first downloads took 12.1 CPU-s against 9.6, and the cached ones 0.45 in both versions.
 
 ## Caching proxies
 
@@ -76,6 +77,16 @@ considered, and only the last was built:
 - A budget for waiting is spent in vain on a fast link, which doubles the time.
 - The receiver compares its own progress with a nominal rate of the encoder, and takes only cached deltas while it is ahead. On a
   slow link that costs one range of 8 MiB, so it starts at 128 MiB. The mirror pays for a fast receiver's whole download.
+
+`hearth-bench upgrade` on a 1 GB file with an insertion every 5 MB, at a load of 40 to 150:
+
+| | Whole, ms | First upgrade, ms | Its bytes |
+|---|---|---|---|
+| Before, one run | 990 | 12,382 | 5.7 MB |
+| After, three runs | 1,618; 1,277; 1,340 | 1,442; 1,499; 1,409 | all 381 MB |
+
+The second upgrade, which followed at once, also got no deltas, presumably because the base's index is built on one thread and was not
+ready. The queue holds at most 256 frames, so fast receivers fill the cache only over several downloads.
 
 ## Identical files
 

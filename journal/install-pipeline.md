@@ -62,3 +62,33 @@ client is 1.9 to 2.0 times as fast as Nix, at the edge of the target.
 | Every source bad | refused after 16.6 s |
 | One 1.5 GB file | 4754, 1181, 1424 ms, in 82 to 90 MB |
 | A 5,000-action graph | 5.0 MB of evidence, 0.7 CPU-s, 300 to 341 ms |
+
+## Where the CPU time goes
+
+A profile of one cold install (63,483 files, 7,600 directories) onto ext4 took 8.8 CPU-s on a heavily loaded machine.
+
+| Part | Share |
+|---|---|
+| Creating files and directories. A third of it is ext4 skipping recently deleted inodes | 27% |
+| `write` | 18% |
+| zstd | about 19% |
+| BLAKE3 | 3.5% |
+| `recv`; futexes; page faults; `syncfs`; setting times; `close` | 1.4 to 2.8% each |
+| Listing the trees again to make their directories read-only | under 2% |
+
+Each file takes four system calls: `openat`, `write`, `utimensat` and `close`. So about 70% is work that any installer of this store
+format does, and no single item of the rest is over 3%. The second read of the client's state, for yanks, is 144 kB and is not
+among the top entries. **Nothing was changed, and the target of 2.5 times Nix is still missed.**
+
+The largest blobs finish last, so we tried writing all of a blob's arrived frames in one step, to give them more than an equal share of
+the threads. Four alternating runs on tmpfs, with 16 cores, at a load of over 100:
+
+| Frames in a step, at most | Wall time, s | CPU-s | Voluntary context switches |
+|---|---|---|---|
+| 1 (kept) | 2.26 to 3.08 | 7.2 to 7.9 | 13,100 to 14,500 |
+| 4 | 1.99 to 3.10 | 7.2 to 8.0 | 12,800 to 13,300 |
+| 16 | 2.21 to 2.65 | 6.8 to 7.4 | 11,900 to 13,300 |
+
+That is within the noise. Two ideas aim at the disk, which is the limit, and need an idle machine to judge: starting the next `syncfs`
+at once if the previous one took over 50 ms, and `sync_file_range` after each large write, which would spread writeback over the
+unpacking threads.

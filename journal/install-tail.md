@@ -109,4 +109,6 @@ That leaves 16 s, and the target is 10. A shorter timeout for all would refuse a
 keep the 15 s: a complete response, as from a distant static host; a declared length that is nearly reached; and an answer to a probe
 while the request is silent. A bad source can imitate each, and then takes as long as before.
 
+`hearth-bench install --scenario all-bad`, with 20 operators and one mirror, then gave 8,295, 8,303 and 8,367 ms.
+
 The timeouts of blobs are unchanged. By their constants, sources that send valid evidence and then stall are refused after 12 to 15 s.
