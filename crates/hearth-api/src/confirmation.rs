@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
-use hearth_state::{State, Store, StoreError};
+use hearth_core::VoteStatus;
+use hearth_state::{ActionStatus, State, Store, StoreError};
 use hearth_verify::{ActionSummary, Confirmation, ConfirmationRequest};
 
 /// The state is locked for one action at a time, so that a long request delays no append.
@@ -22,7 +23,8 @@ pub fn create_confirmation<S: Store, G: Deref<Target = State<S>>>(
     let size = (request.checkpoint.filter(|_| request.is_as_of_checkpoint))
         .map_or(u64::MAX, |(size, _)| size);
     let summarize_action = |id| {
-        let summary = lock_state().get_action(id)?.map(|action| {
+        let state = lock_state();
+        let summary = state.get_action(id)?.map(|action| {
             let binding_count = action
                 .bindings
                 .iter()
@@ -31,12 +33,24 @@ pub fn create_confirmation<S: Store, G: Deref<Target = State<S>>>(
             let votes = (action.records.iter())
                 .filter(|record| record.leaf_index < size && record.vote_status.is_counted())
                 .map(|record| action.to_vote(record));
+            let counts_repeats = (state.get_draw_at(id, &action, size))
+                .is_some_and(|draw| draw.rule.counts_repeated_runs());
+            let repeats = (action.records.iter()).filter(|record| {
+                counts_repeats
+                    && record.leaf_index < size
+                    && record.vote_status == VoteStatus::Repeated
+            });
             ActionSummary {
+                allows_repeats: counts_repeats
+                    && matches!(
+                        action.status,
+                        ActionStatus::Building(_) | ActionStatus::Bound
+                    ),
                 has_draw: action.seed.as_ref().is_some_and(|(index, _)| *index < size),
                 binding_count: binding_count as u32,
                 has_fixed_output: binding_count > 0
                     || action.provisional.is_some_and(|(index, _)| index < size),
-                ..ActionSummary::from_votes(votes)
+                ..ActionSummary::from_votes(votes, repeats.map(|record| record.operator))
             }
         });
         Ok((*id, summary.unwrap_or_default()))

@@ -86,7 +86,7 @@ impl Signable for Confirmation {
     const DOMAIN: &'static str = "confirmation";
 }
 
-/// Which of the entries that decide an action's status exist. Each field only grows with the log.
+/// Which of the entries that decide an action's status exist. Each field but the last only grows with the log.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ActionSummary {
     pub has_draw: bool,
@@ -95,10 +95,21 @@ pub struct ActionSummary {
     pub has_fixed_output: bool,
     /// The operator and the level of each vote, and whether its build succeeded.
     pub votes: BTreeSet<(OperatorId, Level, bool)>,
+    /// The number of each operator's repeated records. A replica lists them only if they count toward a dispute proof.
+    pub repeat_counts: BTreeMap<OperatorId, u32>,
+    /// Whether the scheduler repeats runs that differ without a dispute proof, and has not given up.
+    pub allows_repeats: bool,
 }
 
 impl ActionSummary {
-    pub fn from_votes(votes: impl IntoIterator<Item = Vote>) -> Self {
+    pub fn from_votes(
+        votes: impl IntoIterator<Item = Vote>,
+        repeating_operators: impl IntoIterator<Item = OperatorId>,
+    ) -> Self {
+        let mut repeat_counts = BTreeMap::new();
+        for operator in repeating_operators {
+            *repeat_counts.entry(operator).or_default() += 1;
+        }
         let summarize = |vote: Vote| {
             (
                 vote.operator,
@@ -108,6 +119,7 @@ impl ActionSummary {
         };
         Self {
             votes: votes.into_iter().map(summarize).collect(),
+            repeat_counts,
             ..Self::default()
         }
     }
@@ -117,6 +129,8 @@ impl ActionSummary {
             && self.binding_count >= other.binding_count
             && self.has_fixed_output >= other.has_fixed_output
             && self.votes.is_superset(&other.votes)
+            && (other.repeat_counts.iter())
+                .all(|(operator, count)| self.repeat_counts.get(operator) >= Some(count))
     }
 }
 
@@ -197,6 +211,15 @@ impl Confirmations {
             (package.action)
                 .and_then(|action| response.actions.get(&action))
                 .is_some_and(|logged| summary.covers(logged))
+        })
+    }
+
+    /// Whether repeated runs may still settle the action of `package`. No bundle shows when they end.
+    pub(crate) fn allows_repeats(&self, package: &PackageReport) -> bool {
+        !self.has_majority(|response| {
+            (package.action)
+                .and_then(|action| response.actions.get(&action))
+                .is_some_and(|logged| !logged.allows_repeats)
         })
     }
 

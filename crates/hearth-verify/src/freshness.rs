@@ -78,7 +78,13 @@ impl VerifiedGraph {
                     dependency: name.clone(),
                 },
                 None if are_inputs_known && (!package.is_unproved(status) || *is_confirmed) => {
-                    status.clone()
+                    let is_repeating = *status == Status::Inconclusive
+                        && confirmations.is_some_and(|each| each.allows_repeats(package));
+                    if is_repeating {
+                        Status::Pending
+                    } else {
+                        status.clone()
+                    }
                 }
                 None => Status::NotKnown {
                     evidence: Box::new(status.clone()),

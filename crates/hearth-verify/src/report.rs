@@ -139,11 +139,12 @@ impl PackageReport {
 
     pub(crate) fn summarize_action(&self) -> ActionSummary {
         let votes = self.records.iter().filter_map(RecordReport::to_vote);
+        let repeats = self.records.iter().filter_map(RecordReport::to_repeat);
         ActionSummary {
             has_draw: self.draw.is_some(),
             binding_count: self.binding_count,
             has_fixed_output: self.has_fixed_output,
-            ..ActionSummary::from_votes(votes)
+            ..ActionSummary::from_votes(votes, repeats.map(|repeat| repeat.operator))
         }
     }
 }

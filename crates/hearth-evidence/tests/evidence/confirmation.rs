@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use hearth_api::log::CONFIRM_PATH;
-use hearth_core::{Charter, Entry, OperatorId, Signed, decode, encode};
+use hearth_core::{Charter, Entry, KeyIndex, OperatorId, Signed, VoteStatus, decode, encode};
 use hearth_evidence::fixture::derive_key;
 use hearth_evidence::{BUNDLE_PATH, FetchError, GraphFetcher, LookupError, Recency};
 use hearth_io::{Borsh, SourceLocation};
@@ -154,6 +154,32 @@ async fn serve_source(log: &TestLog) -> SourceLocation {
 
 fn get_unix_seconds() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+#[tokio::test]
+async fn a_split_of_three_operators_is_pending_and_no_source_can_hide_a_repeated_run() {
+    let (mut log, [lib, _]) = publish_pair(3, DrawPolicy::DEFAULT);
+    log.cosigned_at = Some(get_unix_seconds());
+    let action = log.schedule_recipe(&lib);
+    for (key, variant) in [(0, 0), (1, 0), (2, 1)] {
+        log.add_record(KeyIndex(key), action, Some(variant));
+    }
+    let (network, sources) = (Network::start(&log).await, [serve_source(&log).await]);
+    assert_eq!(network.fetch_status(&sources, "lib").await, Status::Pending);
+
+    log.add_record(KeyIndex(0), action, Some(1));
+    let network = Network::start(&log).await;
+    let is_repeat = |entry: &Entry| matches!(entry, Entry::Record(logged) if logged.vote_status == VoteStatus::Repeated);
+    let sources = [
+        serve_withholding(&log, is_repeat).await,
+        serve_source(&log).await,
+    ];
+    let status = network.fetch_status(&sources[..1], "lib").await;
+    assert!(!status.is_known(), "{status}");
+    assert_eq!(
+        network.fetch_status(&sources, "lib").await,
+        Status::Disputed
+    );
 }
 
 #[tokio::test]
