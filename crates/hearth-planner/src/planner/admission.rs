@@ -25,8 +25,7 @@ pub(super) enum Flow {
     Channel(ChannelName),
     /// Rebuilds of outputs that no mirror holds.
     Repair,
-    /// Actions that no release needs, and the parts of a large release that need local builds. It
-    /// gets the idle slots and its reservations.
+    /// Actions that no release needs. It gets the idle slots and its reservations.
     #[default]
     Background,
 }

@@ -1,7 +1,7 @@
 //! Keeps the graph in step with the log, and asks for the draw of each action whose inputs are stored.
 
 use hearth_core::{DerivationId, Level};
-use hearth_state::{ActionStatus, DerivationUse, PackageStatus, State, Store, StoreError};
+use hearth_state::{ActionStatus, DerivationUse, State, Store, StoreError};
 
 use super::graph::{OpenRelease, ReleaseIndex, Vertex};
 use super::storage::{Replication, Waiter};
@@ -9,10 +9,6 @@ use super::task::list_latest_uses;
 use super::{LEVELS, Planner, Result};
 use crate::Millis;
 use crate::protocol::JobId;
-
-fn needs_local_build(state: &State<impl Store>, id: &DerivationId) -> Result<bool> {
-    Ok(state.get_derivation(id)?.status == PackageStatus::NeedsLocalBuild)
-}
 
 impl Planner {
     /// Adds the derivation after its open dependencies, or updates its release and its metadata.
@@ -37,13 +33,9 @@ impl Planner {
                 stack.extend([id, *dependency]);
                 continue;
             }
-            let (mut dependencies, mut has_local_input) = (Vec::new(), false);
-            for dependency in &derivation.dependencies {
-                match self.graph.get_index(dependency) {
-                    Some(index) => dependencies.push(index),
-                    None => has_local_input |= needs_local_build(state, dependency)?,
-                }
-            }
+            let dependencies = (derivation.dependencies.iter())
+                .filter_map(|dependency| self.graph.get_index(dependency))
+                .collect();
             let package = state.get_package(&derivation.package)?;
             let vertex = Vertex {
                 id,
@@ -58,7 +50,6 @@ impl Planner {
                 action: None,
                 requested_action: None,
                 has_output: false,
-                has_local_input,
                 forecast: Default::default(),
             };
             self.graph.add_vertex(vertex);
@@ -87,7 +78,7 @@ impl Planner {
                 reference_operator: logged.release.reference_operator,
                 opened_at: now,
                 package_count: 0,
-                due_times: [now; 2],
+                due_at: now,
                 slowdown: Default::default(),
             });
         release.package_count += 1;
@@ -119,27 +110,14 @@ impl Planner {
         Ok(())
     }
 
-    pub(super) fn close_derivation(
-        &mut self,
-        state: &State<impl Store>,
-        id: &DerivationId,
-    ) -> Result {
+    pub(super) fn close_derivation(&mut self, id: &DerivationId) {
         let Some(vertex) = self.graph.remove_vertex(id) else {
-            return Ok(());
+            return;
         };
         if let Some(action) = vertex.action {
             self.jobs.reselect_action(action);
         }
-        let mut dependents = self.graph.list_ids(&vertex.dependents);
-        dependents.retain(|id| state.get_open_derivation(id).is_some());
-        let is_local = !dependents.is_empty() && needs_local_build(state, id)?;
-        for id in dependents {
-            self.dirty_derivations.insert(id);
-            if let Some(dependent) = self.graph.get_vertex_mut(&id) {
-                dependent.has_local_input |= is_local;
-            }
-        }
-        Ok(())
+        (self.dirty_derivations).extend(self.graph.list_ids(&vertex.dependents));
     }
 
     pub(super) fn update_derivation(

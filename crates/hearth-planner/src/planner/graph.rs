@@ -23,8 +23,8 @@ pub(super) struct OpenRelease {
     pub opened_at: Millis,
     /// The number of derivations that it opened, including those that have finished since.
     pub package_count: usize,
-    /// When the forecast expects its main part and its deferred part to finish.
-    pub due_times: [Millis; 2],
+    /// When its actions are due, unless their own chains take longer.
+    pub due_at: Millis,
     pub slowdown: Slowdown,
 }
 
@@ -51,7 +51,6 @@ pub(super) struct Vertex {
     pub requested_action: Option<ActionId>,
     /// Whether `action` has a bound or a speculative output.
     pub has_output: bool,
-    pub has_local_input: bool,
     pub forecast: VertexForecast,
 }
 

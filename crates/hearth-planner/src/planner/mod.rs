@@ -200,7 +200,7 @@ impl Planner {
             } => self.subscriptions.apply_release(channel, added, removed),
             Event::DerivationOpened(id) => self.open_derivation(now, state, id)?,
             Event::DerivationChanged(id) => drop(self.dirty_derivations.insert(id)),
-            Event::DerivationClosed(id) => self.close_derivation(state, &id)?,
+            Event::DerivationClosed(id) => self.close_derivation(&id),
             Event::Scheduled(action) | Event::Drawn(action) => {
                 self.open_job(state, JobId::new(action, Level::Base))?;
             }

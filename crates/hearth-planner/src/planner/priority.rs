@@ -1,10 +1,10 @@
 //! Priority by demand and critical path.
 //!
-//! A forecast says when each release can finish: after its longest chain, or after its work at a
-//! fair share of the fleet. From that follow each action's latest start, and the demand that waits
-//! for it. Admission orders jobs by both, and selection pays for meeting the due time.
+//! A forecast says when each action is due: after its own chain of inputs, or after its release's
+//! work at a fair share of the fleet. From that follow each action's latest start, and the demand that
+//! waits for it. Admission orders jobs by both, and selection pays for meeting the due time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::admission::Flow;
 use super::constants::{
@@ -24,12 +24,12 @@ pub(super) struct VertexForecast {
     /// The remaining duration of its own build, and of the longest chain that waits for it.
     duration_ms: f32,
     chain_ms: f32,
-    /// The due time of the release that the chain belongs to.
+    /// The due time of the last action of that chain.
     pub due_at: Millis,
+    /// The time until it can finish, after the builds of its inputs.
+    finish_ms: f32,
     /// Its own demand, and an equal part of each dependent's.
     demand: f32,
-    /// Whether it is expected to need a local build, of itself or of an input.
-    is_deferred: bool,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -49,7 +49,7 @@ pub(super) struct Priority {
     pub lateness_cost: f32,
 }
 
-/// What remains of the main or the deferred part of a release.
+/// What remains of an action or of a release.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Remainder {
     pub path_ms: f32,
@@ -111,53 +111,42 @@ impl Forecaster {
                 vertex.prior.apply_slowdown(graph.releases[index].slowdown);
             }
         }
-        let mut remainders = BTreeMap::<(ReleaseIndex, bool), Remainder>::new();
+        let mut remainders = BTreeMap::<ReleaseIndex, Remainder>::new();
         let mut forecasts = vec![VertexForecast::default(); graph.vertices.len()];
         // The time until each vertex's dependents can start.
         let mut output_times = vec![0.0f32; forecasts.len()];
         for (index, vertex) in graph.vertices.iter().enumerate() {
             let Some(vertex) = vertex else { continue };
-            let dependencies = vertex.dependencies.iter().map(|&each| each as usize);
-            let is_deferred = (vertex.has_local_input
-                || vertex.prior.agreement == Agreement::Unreproducible
-                || dependencies.clone().any(|each| forecasts[each].is_deferred))
-                && !graph
-                    .list_releases(&vertex.releases)
-                    .any(OpenRelease::is_small);
             let own = Remainder::estimate(now, vertex, jobs, fleet, estimates);
-            let input_times = dependencies.map(|each| output_times[each]);
+            let input_times = (vertex.dependencies.iter()).map(|&each| output_times[each as usize]);
             let finish_ms = input_times.fold(0.0, f32::max) + own.path_ms;
             output_times[index] = if vertex.has_output { 0.0 } else { finish_ms };
             for &release in &vertex.releases {
-                let remainder = remainders.entry((release, is_deferred)).or_default();
+                let remainder = remainders.entry(release).or_default();
                 remainder.path_ms = remainder.path_ms.max(finish_ms);
                 remainder.load_ms += own.load_ms / vertex.releases.len() as f32;
             }
             forecasts[index] = VertexForecast {
                 duration_ms: own.path_ms,
                 chain_ms: 0.0,
+                finish_ms,
                 due_at: Millis::MAX,
                 demand: vertex.demand,
-                is_deferred,
             };
         }
-        let open_releases = BTreeSet::from_iter(remainders.keys().map(|key| key.0));
-        (graph.releases).retain(|index, _| open_releases.contains(index));
-        // With equal shares, each part finishes when every smaller one has. Deferred parts are last.
-        let mut parts: Vec<_> = remainders.into_iter().collect();
-        parts.sort_by(|left, right| {
-            (left.0.1.cmp(&right.0.1)).then(left.1.load_ms.total_cmp(&right.1.load_ms))
-        });
+        (graph.releases).retain(|index, _| remainders.contains_key(index));
+        // With equal shares, each release finishes when every smaller one has.
+        let mut remainders = Vec::from_iter(remainders);
+        remainders.sort_by(|left, right| left.1.load_ms.total_cmp(&right.1.load_ms));
         let mut finished_load_ms = 0.0;
-        for parts in parts.chunk_by(|left, right| left.0.1 == right.0.1) {
-            for (position, ((index, is_deferred), part)) in parts.iter().enumerate() {
-                let load_ms = finished_load_ms + (parts.len() - position) as f32 * part.load_ms;
-                finished_load_ms += part.load_ms;
-                (graph.releases.entry(*index)).and_modify(|release| {
-                    release.due_times[usize::from(*is_deferred)] =
-                        now.saturating_add(load_ms.max(part.path_ms) as Millis)
-                });
-            }
+        for (position, (index, own)) in remainders.iter().enumerate() {
+            let load_ms = finished_load_ms + (remainders.len() - position) as f32 * own.load_ms;
+            finished_load_ms += own.load_ms;
+            (graph.releases.entry(*index)).and_modify(|release| {
+                // In a large release, one long chain must not let every shorter one be late too.
+                let path_ms = f32::from(release.is_small()) * own.path_ms;
+                release.due_at = now.saturating_add(load_ms.max(path_ms) as Millis)
+            });
         }
         let get_start = |due_at: Millis, chain_ms: f32| due_at.saturating_sub(chain_ms as Millis);
         for index in (0..forecasts.len()).rev() {
@@ -166,8 +155,8 @@ impl Forecaster {
             };
             let own = &mut forecasts[index];
             let releases = graph.list_releases(&vertex.releases);
-            let due_times = releases.map(|release| release.due_times[usize::from(own.is_deferred)]);
-            let own_due_at = due_times.min().unwrap_or(now);
+            let release_due_at = releases.map(|each| each.due_at).min().unwrap_or(now);
+            let own_due_at = release_due_at.max(now.saturating_add(own.finish_ms as Millis));
             if own_due_at < get_start(own.due_at, own.chain_ms) {
                 (own.due_at, own.chain_ms) = (own_due_at, 0.0);
             }
@@ -205,7 +194,7 @@ impl Priority {
         };
         let build_ms = work_ms / fleet.quorum_speed;
         let releases = graph.list_releases(&job.releases);
-        let owner = (graph.find_owner(job)).zip(releases.clone().min_by_key(|each| each.due_times));
+        let owner = (graph.find_owner(job)).zip(releases.clone().min_by_key(|each| each.due_at));
         let Some((vertex, release)) = owner.filter(|_| job.stage != Stage::Decided) else {
             // Mirrors list the outputs that readers wait for first.
             return Priority {
@@ -221,11 +210,7 @@ impl Priority {
         let height_ms = build_ms + forecast.chain_ms;
         let available_ms = forecast.due_at.saturating_sub(now) as f32;
         // While machines are idle, any delay wastes capacity, so nothing has slack.
-        let fill = fleet.get_queue_fill(if forecast.is_deferred {
-            Class::Idle
-        } else {
-            Class::Bulk
-        });
+        let fill = fleet.get_queue_fill(Class::Bulk);
         let due_ms = build_ms + fill * (available_ms - build_ms).max(0.0);
         // Each build of a chain gets a part of the chain's slack, in proportion to its length.
         let output_due_ms =
@@ -242,10 +227,7 @@ impl Priority {
             .clone()
             .map(|each| Flow::Channel(each.channel.clone()));
         Priority {
-            flows: match forecast.is_deferred {
-                true => vec![Flow::Background],
-                false => channels.collect(),
-            },
+            flows: channels.collect(),
             is_small: releases.clone().any(OpenRelease::is_small),
             is_urgent: latest_start_at <= now,
             latest_start_at,

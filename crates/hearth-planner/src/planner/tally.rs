@@ -49,8 +49,9 @@ pub(super) struct Tally {
     /// The leader, which has the most support, is first.
     groups: Vec<Group>,
     total_support: usize,
-    /// Whether the runs pursue a dispute proof, and not the leader's statement.
-    seeks_dispute: bool,
+    /// If the runs pursue a dispute proof and not the leader's statement, the index of the group
+    /// without which the other votes must pass.
+    excluded_index: Option<usize>,
 }
 
 impl Tally {
@@ -97,9 +98,29 @@ impl Tally {
             .groups
             .sort_by_key(|group| std::cmp::Reverse(group.support));
         // The score of a statement with at most a third of the votes does not rise.
-        tally.seeks_dispute =
-            !is_disputed && (1..=tally.total_support / 3).contains(&tally.get_leader_support());
+        if !is_disputed && (1..=tally.total_support / 3).contains(&tally.get_leader_support()) {
+            tally.excluded_index = Some(tally.find_indispensable_group(draw).unwrap_or(0));
+        }
         tally
+    }
+
+    /// A dispute proof must pass without any one group. Returns the index of the most valuable group
+    /// that it still depends on. Under the odds rule, that need not be the largest.
+    fn find_indispensable_group(&self, draw: &Draw) -> Option<usize> {
+        let (walk, judge) = (draw.rule.start_walk(), draw.create_judge());
+        let successes = (self.groups.iter().enumerate())
+            .filter(|(_, group)| group.statement != Statement::Failure);
+        let mut values = Vec::from_iter(successes.clone().map(|(index, group)| {
+            let members = (group.operators.iter()).filter(|id| draw.rule.table().contains(**id));
+            let value: f32 = members.map(|id| walk.estimate_vote_value(*id)).sum();
+            (index, value)
+        }));
+        values.sort_by(|left, right| right.1.total_cmp(&left.1));
+        values.into_iter().map(|(index, _)| index).find(|index| {
+            let others = successes.clone().filter(|each| each.0 != *index);
+            let operators = others.flat_map(|(_, group)| group.operators.iter().copied());
+            judge.check_vouchers(operators).is_none()
+        })
     }
 
     pub(super) fn get_leader_support(&self) -> usize {
@@ -125,9 +146,11 @@ impl Tally {
             .groups
             .iter()
             .position(|group| group.operators.contains(&operator))?;
-        Some(match self.seeks_dispute {
-            true => index > 0 && self.groups[index].statement != Statement::Failure,
-            false => index == 0 && self.total_support > 0,
+        Some(match self.excluded_index {
+            Some(excluded_index) => {
+                index != excluded_index && self.groups[index].statement != Statement::Failure
+            }
+            None => index == 0 && self.total_support > 0,
         })
     }
 }

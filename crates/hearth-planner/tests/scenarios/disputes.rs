@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hearth_core::{CommandJob, DependencyKind, Job, Level, OperatorId, hash_in_domain};
+use hearth_core::{CommandJob, DependencyKind, DrawPolicy, Job, Level, OperatorId, hash_in_domain};
 use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
 
 use crate::network::{Ending, Network, Script, create_package, get_name};
@@ -61,6 +61,47 @@ fn an_escalation_does_not_wait_for_operators_with_permanent_host_errors() {
     });
     network.publish("stable", [create_package("library", &[])]);
     network.wait_for_status("stable", "library", Installable, 30_000);
+}
+
+#[test]
+fn dependents_of_a_local_build_do_not_wait_for_packages_with_less_demand() {
+    let mut network = create_network(6, &[Level::Base, Level::Serial]);
+    let popular_packages = [
+        create_package("library", &[]),
+        create_package("program", &["library"]),
+    ]
+    .map(|mut package| {
+        package.metadata.demand = 1_000;
+        package
+    });
+    let others = (0..400).map(|index| create_package(&format!("other-{index}"), &[]));
+    network.publish("stable", others.chain(popular_packages));
+    network.wait_for_status("stable", "program", NeedsLocalBuild, 30_000);
+    let run_count = network.started_runs.len();
+    assert!(
+        run_count < 100,
+        "{run_count} runs started before the verdict"
+    );
+}
+
+#[test]
+fn a_dispute_among_unequal_operators_takes_few_consecutive_builds() {
+    const BUILD_MS: u64 = 1_500;
+    let operators = Vec::from_iter(0..400);
+    let weights = Vec::from_iter(operators.iter().map(|index| 1 << (index % 7)));
+    let mut network =
+        Network::with_roster(&operators, &weights, DrawPolicy::DEFAULT, |index, _| {
+            Script {
+                build_ms: BUILD_MS,
+                ..Script::with_ending(Ending::Output(index as u64))
+            }
+        });
+    for index in 0..10 {
+        let name = format!("library-{index}");
+        network.publish("stable", [create_package(&name, &[])]);
+        // Each level takes a quorum and the rest of its proof, and the base level its tolerated votes.
+        network.wait_for_status("stable", &name, NeedsLocalBuild, 6 * BUILD_MS);
+    }
 }
 
 #[test]

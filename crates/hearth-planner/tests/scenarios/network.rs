@@ -189,12 +189,18 @@ impl Network {
         choose_script: impl FnMut(usize, &Task) -> Script + 'static,
     ) -> Self {
         let weights = vec![1; *operators.last().unwrap() as usize + 1];
-        let log = UnsignedLog::new(
-            &weights,
-            operators.iter().copied().map(OperatorId),
-            DrawPolicy::THREE,
-        )
-        .unwrap();
+        Self::with_roster(operators, &weights, DrawPolicy::THREE, choose_script)
+    }
+
+    /// `weights` has each operator's weight in the draw.
+    pub(crate) fn with_roster(
+        operators: &[u32],
+        weights: &[u32],
+        policy: DrawPolicy,
+        choose_script: impl FnMut(usize, &Task) -> Script + 'static,
+    ) -> Self {
+        let log =
+            UnsignedLog::new(weights, operators.iter().copied().map(OperatorId), policy).unwrap();
         let create_builder = |_| Builder {
             is_online: true,
             reaches_log: true,
