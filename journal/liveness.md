@@ -98,6 +98,10 @@ These are simulated, with noise, on 12 or 16 seeds.
 | Any | 2 | 120 s | 10 to 23 | 5 to 64 |
 | Any | 3 | 60 s | 12 to 23 | 32 to 73 |
 
+The table is of a prototype that waited for any offline operator after a failover. The first real version waited only for
+those that it had never seen or that had left in one tick, and took 11 to 29 s on 100 seeds. With the prototype's rule, 48 seeds
+take 8 to 23 s.
+
 The price is that some actions finish later. On three seeds, the median rose from 147 to 159 s and the demand-weighted p90
 from 178 to 184 s, while p99 fell from 225 to 215 s. An outage of more than 60 s was not measured.
 

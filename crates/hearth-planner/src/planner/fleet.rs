@@ -76,7 +76,7 @@ pub(super) struct Fleet {
     /// How often an operator has gained a machine since the count was last cleared.
     pub arrival_count: usize,
     pub last_arrival_at: Millis,
-    /// When this planner took over. The operators that it has not seen may have left with its predecessor.
+    /// When this planner took over. Any offline operator may have left with its predecessor.
     pub created_at: Millis,
     /// The latest time at which a machine of each operator left together with others.
     pub outage_times: BTreeMap<OperatorId, Millis>,
@@ -113,12 +113,8 @@ impl Fleet {
 
     /// Returns how much longer an operator that left in an outage is waited for.
     pub(super) fn get_outage_wait_ms(&self, now: Millis, operator: OperatorId) -> Option<Millis> {
-        let left_at = match self.operator_machines.get(&operator) {
-            None => self.created_at,
-            Some(keys) if keys.is_empty() => *self.outage_times.get(&operator)?,
-            Some(_) => return None,
-        };
-        (left_at + OUTAGE_WAIT_MS).checked_sub(now)
+        let left_at = self.outage_times.get(&operator).unwrap_or(&self.created_at);
+        ((left_at + OUTAGE_WAIT_MS).checked_sub(now)).filter(|_| !self.is_online(operator))
     }
 
     pub(super) fn list_machines(&self, operator: OperatorId) -> impl Iterator<Item = &Machine> {
