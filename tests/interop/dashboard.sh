@@ -2,26 +2,15 @@
 # Loads every dashboard page in Chromium, with markup in a description, a release message and a log.
 # With $SCREENSHOT_DIRECTORY set, also saves a picture of each page there.
 set -euo pipefail
-# shellcheck source=tests/interop/lib/common.sh
-source "$(dirname "$0")/lib/common.sh"
+# shellcheck source=tests/interop/lib/client.sh
+source "$(dirname "$0")/lib/client.sh"
 require_program chromium chromium fonts-dejavu-core
 require_program chromedriver chromium-driver
 require_program busybox busybox-static
+enter_namespaces
 
-directory=$(mktemp -d)
-cd "$directory"
-dashboard_pid=
-driver_pid=
-session_url=
-clean_up() {
-  [ -z "$session_url" ] || curl -s -X DELETE "$session_url" >/dev/null
-  [ -z "$driver_pid" ] || kill "$driver_pid"
-  [ -z "$dashboard_pid" ] || kill "$dashboard_pid"
-  "$HEARTH" devnet down --directory network
-  rm -rf "$directory"
-}
-trap clean_up EXIT
-export HEARTH_HOME=$directory/home HEARTH_TRUST_FILE=network/trust.toml
+directory=$PWD
+export TMPDIR=$directory HEARTH_HOME=$directory/home HEARTH_TRUST_FILE=network/trust.toml
 export HEARTH_PUBLISHER_KEY_FILE=network/keys/publisher.key
 
 start_dashboard() {
@@ -37,11 +26,10 @@ browser_options=(--headless --disable-gpu --disable-quic --no-first-run --disabl
 
 # Starts a WebDriver session with a screen of 390 px, whose page stays open between the checks.
 start_browser() {
-  chromedriver --port=0 >driver.log &
-  driver_pid=$!
+  # With --port=0 it takes a free IPv6 port, and fails if an IPv4 connection uses the same one.
+  chromedriver --port=9515 >driver.log &
   wait_until grep 'started successfully' driver.log
-  local driver_url
-  driver_url=http://127.0.0.1:$(sed -n 's/.*started successfully on port \([0-9]*\).*/\1/p' driver.log)
+  local driver_url=http://127.0.0.1:9515
   session_url=$driver_url/session/$(
     jq -n '{capabilities: {alwaysMatch: {"goog:chromeOptions": {args: $ARGS.positional,
       mobileEmulation: {deviceMetrics: {width: 390, height: 844}}}}}}' --args -- "${browser_options[@]}" |
