@@ -43,6 +43,9 @@ On seed 13 it took 23 before.
 
 For seeds 11 and above, "before" is a build of a slightly later commit, without the environment variables.
 
+With links and without volunteers' caches, seeds 12 and 13 went from 1,915 and 1,952 s to 1,787 and 1,924 s at the p99 of all, and from
+1,039 and 1,113 s to 1,751 and 1,904 s at the scored p99. The experimental build did not simulate caches.
+
 ## The prototype's four changes
 
 Each by itself, on seeds 11 to 15, after the first change above and without the other two.
