@@ -222,7 +222,12 @@ impl Mirror {
             Ok(row)
         })?;
         if let Some(row) = row {
-            self.queue_blob(id, row, Cause::Restoration);
+            // A table that is being rebuilt lacks the rows of lost outputs too.
+            let cause = match self.store.is_complete()? {
+                true => Cause::Restoration,
+                false => Cause::Damage,
+            };
+            self.queue_blob(id, row, cause);
         }
         Ok(())
     }
