@@ -21,3 +21,19 @@ the product. The input cache gains two methods that only the benchmark calls.
 Forking the simulator after setup is simpler, but serves only one binary. A file with the log, the estimates and the caches
 also serves a changed planner. Restoring it acts like a restart of the schedulers and reseeds the noise, so its figures differ
 from those of an uninterrupted run as another seed's would. They are the same for every restoration.
+
+## The reference's figures
+
+`simulate` of `deep` at scale 1, in seconds, for seeds 41, 42 and 43. The default cache of 20 GiB is too small for the closures
+once outputs count unpacked, which is the collapse on home links.
+
+| Links | Cache | p99 | `all_p99` | Mirror egress |
+|---|---|---|---|---|
+| Unlimited | 20 GiB | 450, 429, 417 | 762, 733, 743 | |
+| Unlimited | 60 GiB | 534, 435, 423 | 782, 734, 740 | |
+| Real | 20 GiB | 5,895, 3,781, 4,291 | 10,296, 7,131, 7,759 | 805, 558, 612 GB |
+| Real | 60 GiB | 1,105, 1,163, 1,060 | 1,907, 1,873, 1,813 | 153, 143, 139 GB |
+
+With volunteers' caches, at 22aaabf, `all_p99` on real links was 679, 654 and 654 s at 20 GiB, and 623, 623 and 624 s at 60 GiB.
+
+A first real run with 72 hosts exceeded the limit of 20,000 file descriptors. With 288 hosts it did not.
