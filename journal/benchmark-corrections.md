@@ -37,3 +37,6 @@ once outputs count unpacked, which is the collapse on home links.
 With volunteers' caches, at 22aaabf, `all_p99` on real links was 679, 654 and 654 s at 20 GiB, and 623, 623 and 624 s at 60 GiB.
 
 A first real run with 72 hosts exceeded the limit of 20,000 file descriptors. With 288 hosts it did not.
+
+The second reached its checker. For its seed the simulator had predicted an `all_p99` of 623 s, and it measured 651 s. Its `rebuild` phase
+ended after 1,274 s, although `all_p100` was 1,871 s, so its egress leaves out the last few actions. Why the phase ended was not examined.
