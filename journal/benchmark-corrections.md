@@ -40,3 +40,7 @@ A first real run with 72 hosts exceeded the limit of 20,000 file descriptors. Wi
 
 The second reached its checker. For its seed the simulator had predicted an `all_p99` of 623 s, and it measured 651 s. Its `rebuild` phase
 ended after 1,274 s, although `all_p100` was 1,871 s, so its egress leaves out the last few actions. Why the phase ended was not examined.
+
+A third run had the planner of a01d295, with [the changes to the tail](tail.md). Against the second, `all_p99` fell from 651 to 535 s and
+`all_p100` from 1,871 to 1,397 s. The scored p99 rose from 412 to 501 s, and 90% of the demand from 252 to 326 s. The simulator had predicted
+510, 1,373, 478 and 303 s.
