@@ -52,7 +52,7 @@ load_page() {
   local options=("${browser_options[@]}" "--user-data-dir=$directory/chromium" "--window-size=1200,860")
   [ -z "${SCREENSHOT_DIRECTORY:-}" ] || options+=("--screenshot=$SCREENSHOT_DIRECTORY/$1.png")
   timeout 60 chromium "${options[@]}" --dump-dom "$url$2" >"$1.html" 2>/dev/null
-  if grep -qE '<(script>|img)' "$1.html"; then
+  if grep -qE '<(script|img)' <(sed 's|<script src="/refresh.js" defer="">||' "$1.html"); then
     report_failure "page $2 contains an injected element"
   fi
 }
@@ -120,6 +120,8 @@ load_page history /channels/stable/releases
 expect_text history "$escaped"
 load_page comparison "$(find_link history /releases/)"
 expect_text comparison 'core</a></td><td data-label="Change">recipe</td>'
+[[ $(sed 's/<tr/\n/g' comparison.html | grep -F '>core</a>') == *'"Before"'*'>1.0<'*'"After"'*'>2.0<'* ]] ||
+  report_failure "the comparison does not show core going from version 1.0 to 2.0"
 load_page missing /channels/stable/packages/absent
 expect_text missing '<h1>Not Found</h1>'
 load_page packages '/channels/stable?name=BRO&status=failed'

@@ -11,7 +11,8 @@ require_program xz xz-utils
 enter_namespaces
 export HEARTH_TRUST_FILE=network/trust.toml HEARTH_PUBLISHER_KEY_FILE=network/keys/publisher.key
 
-# Checks what every fixture holds, and leaves the network of format version "$1" running.
+# Checks what every fixture holds, and leaves the network of format version "$1" running. Its stable
+# release has "$2" yanked packages.
 open_fixture() {
   tar -xf "$tests_directory/fixtures/v$1.tar.xz"
   "$HEARTH" --home client fsck
@@ -28,7 +29,8 @@ open_fixture() {
   start_nodes scheduler mirror builder
   "$HEARTH" --home client --json status --channel stable --wait --timeout 60 >status.json || true
   # The released binaries counted a yanked package as installable.
-  jq -e --slurpfile old progress.json '.progress | .installable_count += .yanked_count | contains($old[0])' status.json ||
+  jq -e --slurpfile old progress.json --argjson yanked_count "$2" \
+    '.progress | contains($old[0] | .installable_count -= $yanked_count | .yanked_count = $yanked_count)' status.json ||
     report_failure "the release's status changed: $(cat status.json)"
   "$HEARTH" --home new init --trust-file network/trust.toml --channel stable
   "$HEARTH" --home new install hello
@@ -80,10 +82,11 @@ publish_again() {
   done
 }
 
+yanked_counts=([1]=0 [2]=1)
 for version in 1 2; do
   mkdir "$HEARTH_TEST_DIRECTORY/v$version"
   cd "$HEARTH_TEST_DIRECTORY/v$version"
-  open_fixture "$version"
+  open_fixture "$version" "${yanked_counts[version]}"
   "check_version_$version"
   publish_again
 done
