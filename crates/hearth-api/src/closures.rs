@@ -133,6 +133,7 @@ impl ClosureEncoder {
                 indexes.push(index);
             }
             indexes.sort_unstable();
+            indexes.dedup();
             let mut previous_index = 0;
             for index in &mut indexes {
                 *index -= std::mem::replace(&mut previous_index, *index);
@@ -149,8 +150,12 @@ impl ClosureEncoder {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("closure node {0} has not been received")]
-pub struct MissingNode(u32);
+pub enum ClosureError {
+    #[error("closure node {0} has not been received")]
+    MissingNode(u32),
+    #[error("the indexes of a closure do not increase after {0}")]
+    UnorderedIndexes(u32),
+}
 
 /// The nodes that one encoder has sent.
 #[derive(Debug, Default)]
@@ -166,7 +171,7 @@ impl ClosureDecoder {
         &mut self,
         encoded: EncodedClosures,
         tasks: impl Iterator<Item = &'a mut Arc<Task>>,
-    ) -> Result<(), MissingNode> {
+    ) -> Result<(), ClosureError> {
         if self.table_id != encoded.table_id || self.byte_count > MAX_DECODER_BYTES {
             *self = Self::default();
             self.table_id = encoded.table_id;
@@ -176,10 +181,14 @@ impl ClosureDecoder {
             self.nodes.insert(index, node);
         }
         for (task, gaps) in tasks.zip(encoded.index_gaps) {
-            let (mut closure, mut index) = (Vec::with_capacity(gaps.len()), 0u32);
+            let (mut closure, mut index) =
+                (Vec::with_capacity(gaps.len().min(self.nodes.len())), 0u32);
             for gap in gaps {
-                index = index.wrapping_add(gap);
-                closure.push(self.nodes.get(&index).ok_or(MissingNode(index))?.clone());
+                index = (index.checked_add(gap))
+                    .filter(|_| gap > 0 || closure.is_empty())
+                    .ok_or(ClosureError::UnorderedIndexes(index))?;
+                let node = self.nodes.get(&index);
+                closure.push(node.ok_or(ClosureError::MissingNode(index))?.clone());
             }
             Arc::make_mut(task).closure = closure;
         }
@@ -232,7 +241,7 @@ mod tests {
             &mut self,
             encoder: &mut ClosureEncoder,
             ranges: &[Range<u32>],
-        ) -> Result<usize, MissingNode> {
+        ) -> Result<usize, ClosureError> {
             let list_ids =
                 |task: &Arc<Task>| BTreeSet::from_iter(task.closure.iter().map(|node| node.id));
             let mut tasks = Vec::from_iter(ranges.iter().cloned().map(create_task));
@@ -257,6 +266,25 @@ mod tests {
     }
 
     #[test]
+    fn a_repeated_index_is_an_error() {
+        for (index_gaps, expected) in [
+            (vec![vec![0, 1]], Ok(())),
+            (vec![vec![0, 0]], Err(ClosureError::UnorderedIndexes(0))),
+            (
+                vec![vec![1, u32::MAX]],
+                Err(ClosureError::UnorderedIndexes(1)),
+            ),
+        ] {
+            let mut tasks = [create_task(0..2)];
+            let mut encoded = ClosureEncoder::default()
+                .encode_closures(&mut SentNodes::default(), tasks.iter_mut());
+            encoded.index_gaps = index_gaps;
+            let result = ClosureDecoder::default().decode_closures(encoded, tasks.iter_mut());
+            assert_eq!(result, expected);
+        }
+    }
+
+    #[test]
     fn a_lost_message_is_an_error_and_never_gives_the_node_of_another_table() {
         let (mut encoder, mut receiver) = (ClosureEncoder::default(), Receiver::default());
         assert_eq!(receiver.send_tasks(&mut encoder, &[0..5, 0..5]), Ok(5));
@@ -268,7 +296,7 @@ mod tests {
         let ranges = [5..10, 5..6];
         assert_eq!(
             receiver.send_tasks(&mut encoder, &ranges),
-            Err(MissingNode(0))
+            Err(ClosureError::MissingNode(0))
         );
         assert_eq!(Receiver::default().send_tasks(&mut encoder, &ranges), Ok(5));
     }

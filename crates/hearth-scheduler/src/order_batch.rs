@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_api::closures::{
-    ClosureDecoder, ClosureEncoder, EncodedClosures, MissingNode, SentNodes,
+    ClosureDecoder, ClosureEncoder, ClosureError, EncodedClosures, SentNodes,
 };
 use hearth_api::scheduler::Task;
 use hearth_planner::protocol::Order;
@@ -40,7 +40,7 @@ impl OrderBatch {
     pub(crate) fn decode_orders(
         mut self,
         decoder: &mut ClosureDecoder,
-    ) -> Result<Vec<Order>, MissingNode> {
+    ) -> Result<Vec<Order>, ClosureError> {
         decoder.decode_closures(self.closures, list_tasks(&mut self.orders))?;
         Ok(self.orders)
     }
