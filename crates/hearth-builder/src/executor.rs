@@ -114,8 +114,8 @@ impl FetchedRun {
     }
 }
 
-/// Runs the job, and runs it again if a signal from outside may have caused its failure. Only the
-/// supervisor of a sealed build sees signals.
+/// Runs the job, and runs it again if a signal from outside may have caused its failure. The
+/// sandbox sees no signal to a process that an isolated build itself traces.
 async fn confirm_outcome<F: Future<Output = anyhow::Result<JobOutcome>>>(
     run: &Run,
     run_job: impl Fn() -> F,

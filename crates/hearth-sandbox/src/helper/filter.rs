@@ -147,6 +147,31 @@ pub(super) fn compile_filter(is_sealed: bool) -> Vec<sock_filter> {
     filter.0
 }
 
+/// Returns the second filter of an isolated build. It notifies of each call that can cause a `SIGKILL`
+/// or start a trace.
+pub(super) fn compile_notification_filter(mmap_rule: Vec<sock_filter>) -> Vec<sock_filter> {
+    let mut filter = Filter(vec![load_word(NUMBER)]);
+    filter.add_rule(&[libc::SYS_mmap], mmap_rule);
+    let attach_requests = [
+        libc::PTRACE_TRACEME as _,
+        libc::PTRACE_ATTACH as _,
+        libc::PTRACE_SEIZE as _,
+    ];
+    let mut add_rule = |call, index, values: &[u32]| {
+        let notify = libc::SECCOMP_RET_USER_NOTIF;
+        filter.add_conditional(call, index, BPF_JEQ, values, notify, ALLOW)
+    };
+    add_rule(libc::SYS_ptrace, 0, &attach_requests);
+    add_rule(libc::SYS_prctl, 0, &[libc::PR_SET_PDEATHSIG as u32]);
+    add_rule(libc::SYS_setrlimit, 0, &[libc::RLIMIT_CPU as _]);
+    add_rule(libc::SYS_prlimit64, 1, &[libc::RLIMIT_CPU as _]);
+    for (call, index) in SIGNAL_CALLS {
+        add_rule(call, index as u32, &[libc::SIGKILL as u32]);
+    }
+    filter.0.push(return_action(ALLOW));
+    filter.0
+}
+
 pub(super) fn install_filter(filter: &[sock_filter], flags: libc::c_ulong) -> io::Result<i64> {
     let program = libc::sock_fprog {
         len: filter.len() as u16,

@@ -2,17 +2,19 @@
 
 use std::convert::Infallible;
 use std::ffi::CString;
-use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::io::{self, PipeWriter, Read, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
 
 use hearth_core::SandboxProfile;
 use rustix::fs::Mode;
 use rustix::net::{AddressFamily, SocketType};
-use rustix::process::{self, Pid, Signal, WaitOptions};
+use rustix::process::{self, Signal};
 use rustix::thread::{CapabilitiesSecureBits, CapabilitySet};
 
 use super::bytecode::update_bytecode_times;
 use super::monitor::fork_process;
+use super::seal::signal_watch::{SignalWatch, install_listener, open_child_signals};
 use super::usage::UsageMeter;
 use super::{binary_formats, exit_process, filter, mounts, namespaces, resources, seal};
 use crate::error::{Context, check_errno};
@@ -59,6 +61,7 @@ fn run_shell(
         ))));
     }
     namespaces::hide_mount_table()?;
+    let total_memory_bytes = host_memory.total_bytes;
     let meter = UsageMeter::new(request, host_memory, &supervisor_mounts.procfs)?;
     rustix::system::sethostname(HOST_NAME.as_bytes()).context("sethostname")?;
     rustix::system::setdomainname(DOMAIN_NAME.as_bytes()).context("setdomainname")?;
@@ -66,13 +69,15 @@ fn run_shell(
     // This fails if the monitor died before the parent death signal was set.
     send_message(reports, &Report::Ready)?;
 
-    let (start_reader, mut start_writer) = io::pipe()?;
+    let (init_socket, mut shell_socket) = UnixStream::pair()?;
     let Some(shell_pid) = fork_process()? else {
-        drop(start_writer);
-        let Err(error) = execute_shell(request, start_reader);
+        drop(shell_socket);
+        let Err(error) = execute_shell(request, init_socket, total_memory_bytes);
         let _ = send_message(reports, &Report::Failed(error.to_string()));
         exit_process(1);
     };
+    drop(init_socket);
+    let child_signals = open_child_signals().context("signalfd")?;
     // The thread starts after the fork, which needs a process with one thread.
     let (report_sender, report_receiver) = std::sync::mpsc::channel();
     let meter_reports = reports.try_clone()?;
@@ -83,10 +88,16 @@ fn run_shell(
             seal::Supervisor::attach(shell_pid, parameters, request, supervisor_mounts)
         })
         .transpose()?;
-    start_writer.write_all(&[0])?;
     let report = match &mut supervisor {
-        Some(supervisor) => supervisor.run()?,
-        None => reap_until_exit(shell_pid)?,
+        Some(supervisor) => {
+            shell_socket.write_all(&[0])?;
+            supervisor.run()?
+        }
+        None => {
+            let mut watch = SignalWatch::attach(shell_pid, &shell_socket, child_signals)?;
+            shell_socket.write_all(&[0])?;
+            watch.run()?
+        }
     };
     if matches!(report, Report::Exited(0)) {
         update_bytecode_times(request, |status| match &supervisor {
@@ -100,16 +111,6 @@ fn run_shell(
         .join()
         .map_err(|_| io::Error::other("the usage meter panicked"))?;
     result.map(|()| None)
-}
-
-fn reap_until_exit(shell_pid: Pid) -> io::Result<Report> {
-    loop {
-        if let Some((pid, status)) = process::wait(WaitOptions::empty()).context("wait")?
-            && pid == shell_pid
-        {
-            return Ok(create_exit_report(status.as_raw()));
-        }
-    }
 }
 
 pub(super) fn create_exit_report(wait_status: i32) -> Report {
@@ -154,7 +155,11 @@ fn keep_permission_override() -> io::Result<()> {
 }
 
 /// Replaces all inherited process state. The other capabilities go at `execve`.
-fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<Infallible> {
+fn execute_shell(
+    request: &Request,
+    mut init_socket: UnixStream,
+    total_memory_bytes: u64,
+) -> io::Result<Infallible> {
     let is_sealed = request.profile.get_seal_parameters().is_some();
     let convert_strings = |strings: &[String]| -> io::Result<Vec<_>> {
         let pointers = strings
@@ -190,7 +195,10 @@ fn execute_shell(request: &Request, mut start_signal: PipeReader) -> io::Result<
         keep_permission_override()?;
     }
     rustix::thread::set_no_new_privs(true)?;
-    start_signal.read_exact(&mut [0])?;
+    if !is_sealed {
+        install_listener(&init_socket, total_memory_bytes)?;
+    }
+    init_socket.read_exact(&mut [0])?;
     if matches!(request.profile, SandboxProfile::Serial(_)) {
         seal::pin_processor()?;
     }

@@ -45,7 +45,10 @@ fn supervise_build(control: &File) -> io::Result<Report> {
     if let Err(error) = enter_namespaces(&request) {
         return Ok(Report::NamespacesRestricted(error.to_string()));
     }
-    let large_allocations = resources::watch_large_allocations(host_memory.total_bytes)?;
+    // A process has one seccomp listener, and init holds that of an isolated build.
+    let large_allocations = (request.profile.get_seal_parameters())
+        .map(|_| resources::watch_large_allocations(host_memory.total_bytes))
+        .transpose()?;
 
     let (report_reader, report_writer) = io::pipe()?;
     let Some(init_pid) = fork_process()? else {
@@ -54,7 +57,7 @@ fn supervise_build(control: &File) -> io::Result<Report> {
         exit_process(0);
     };
     drop(report_writer);
-    let report = wait_for_report(control, &report_reader, &large_allocations);
+    let report = wait_for_report(control, &report_reader, large_allocations.as_ref());
     kill_process(init_pid, Signal::KILL).context("kill init")?;
     // The kernel reports init's exit only after every other process of its namespace is gone.
     waitpid(Some(init_pid), WaitOptions::empty()).context("wait for init")?;
@@ -97,10 +100,11 @@ pub(super) fn fork_process() -> io::Result<Option<Pid>> {
 fn wait_for_report(
     control: &File,
     reports: &PipeReader,
-    large_allocations: &OwnedFd,
+    large_allocations: Option<&OwnedFd>,
 ) -> io::Result<Report> {
     loop {
-        let mut descriptors = [control.as_fd(), large_allocations.as_fd(), reports.as_fd()]
+        let large_allocations = large_allocations.map_or(control.as_fd(), AsFd::as_fd);
+        let mut descriptors = [control.as_fd(), large_allocations, reports.as_fd()]
             .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         rustix::io::retry_on_intr(|| poll(&mut descriptors, None)).context("poll")?;
         match descriptors.map(|descriptor| !descriptor.revents().is_empty()) {

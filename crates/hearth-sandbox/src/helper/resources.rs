@@ -105,6 +105,19 @@ pub(super) fn confine_process(request: &Request) -> io::Result<()> {
 /// Returns a descriptor that becomes readable when a descendant asks for one allocation of more than
 /// `total_bytes`. The kernel would refuse it here and grant it on a larger machine.
 pub(super) fn watch_large_allocations(total_bytes: u64) -> io::Result<OwnedFd> {
+    let mut filter = vec![
+        load_word(NUMBER),
+        jump_if(BPF_JEQ, libc::SYS_mmap as u32, 1, 0),
+        return_action(ALLOW),
+    ];
+    filter.extend(compile_allocation_rule(total_bytes));
+    let listener = install_filter(&filter, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER)?;
+    // SAFETY: with this flag, the call returns a new descriptor.
+    Ok(unsafe { OwnedFd::from_raw_fd(listener as i32) })
+}
+
+/// Returns the filter's rule for `mmap`, which allocators try after a refused `brk` or `mremap`.
+pub(super) fn compile_allocation_rule(total_bytes: u64) -> Vec<sock_filter> {
     let mut mmap_rule = vec![
         load_word(ARGUMENTS + 2 * 8),
         jump_if(BPF_JSET, libc::PROT_WRITE as u32, 0, 3),
@@ -119,16 +132,7 @@ pub(super) fn watch_large_allocations(total_bytes: u64) -> io::Result<OwnedFd> {
         return_action(ALLOW),
     ];
     mmap_rule.extend(test_length(total_bytes));
-    // After a refused `brk` or `mremap`, allocators try `mmap`.
-    let mut filter = vec![
-        load_word(NUMBER),
-        jump_if(BPF_JEQ, libc::SYS_mmap as u32, 1, 0),
-        return_action(ALLOW),
-    ];
-    filter.extend(mmap_rule);
-    let listener = install_filter(&filter, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER)?;
-    // SAFETY: with this flag, the call returns a new descriptor.
-    Ok(unsafe { OwnedFd::from_raw_fd(listener as i32) })
+    mmap_rule
 }
 
 /// Compares the 64-bit length, which is the second argument, one half at a time.

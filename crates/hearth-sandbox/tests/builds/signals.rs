@@ -4,7 +4,7 @@ use hearth_core::SandboxProfile;
 use hearth_sandbox::{Console, HostError};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::Fixture;
+use crate::{Fixture, list_profiles};
 
 /// Returns the last of the chain of processes that the calling thread has started.
 fn find_innermost_process() -> Pid {
@@ -19,17 +19,20 @@ fn find_innermost_process() -> Pid {
 
 #[test]
 fn outside_signal_voids_the_run_even_if_the_script_survives_it() {
-    for signal in [Signal::TERM, Signal::KILL] {
+    let cases =
+        [Signal::TERM, Signal::KILL].map(|signal| list_profiles().map(|profile| (signal, profile)));
+    for (signal, profile) in cases.into_iter().flatten() {
         for script in [
             "echo ready; exec sleep 20",
             "sleep 20 & kill -9 $!; wait $! 2>&- || :; sh -c 'echo ready; exec sleep 20' || :",
+            "sh -c 'trap \"exit 0\" TERM; echo ready; while :; do :; done' || :",
         ] {
             let send_signal = |log: &[u8]| {
                 if log.starts_with(b"ready") {
                     kill_process(find_innermost_process(), signal).unwrap();
                 }
             };
-            let result = Fixture::new(SandboxProfile::default())
+            let result = Fixture::new(profile.clone())
                 .run_with_console(script, Console::Stream(&send_signal));
             assert!(
                 matches!(result, Err(HostError::Signalled(number)) if number == signal.as_raw()),
@@ -49,7 +52,57 @@ fn signals_that_the_build_causes_are_part_of_its_result() {
         "yes | false",
     ] {
         let script = format!("{{ {script}; }} || echo ended");
-        let log = Fixture::new(SandboxProfile::default()).read_log(&script);
-        assert!(log.ends_with("ended\n"), "{script}: {log}");
+        for profile in list_profiles() {
+            let log = Fixture::new(profile).read_log(&script);
+            assert!(log.ends_with("ended\n"), "{script}: {log}");
+        }
     }
+}
+
+/// Traces one child on its own request and attaches to another. Each kills itself. Then it sends
+/// `SIGKILL` under a flood of signals whose handler does not restart calls.
+const TRACER_CODE: &str = r#"
+#include <assert.h>
+#include <signal.h>
+#include <sys/ptrace.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <unistd.h>
+static void ignore_signal(int number) {}
+int main(void) {
+    int status, child;
+    for (int is_attached = 0; is_attached < 2; is_attached++) {
+        if (!(child = fork())) {
+            if (!is_attached) assert(!ptrace(PTRACE_TRACEME, 0, 0, 0));
+            raise(SIGSTOP);
+            kill(getpid(), SIGKILL);
+            return 1;
+        }
+        assert(waitpid(child, &status, WUNTRACED) == child && WIFSTOPPED(status));
+        if (is_attached) {
+            assert(!ptrace(PTRACE_ATTACH, child, 0, 0));
+            assert(waitpid(child, &status, 0) == child && WIFSTOPPED(status));
+        }
+        while (WIFSTOPPED(status)) {
+            assert(!ptrace(PTRACE_CONT, child, 0, 0));
+            assert(waitpid(child, &status, 0) == child);
+        }
+        assert(WTERMSIG(status) == SIGKILL);
+    }
+    if (!(child = fork())) pause();
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore_signal}, 0);
+    setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, 0);
+    for (int count = 0; count < 1000; count++) assert(!kill(child, SIGKILL));
+}
+"#;
+
+#[test]
+fn isolated_build_can_use_ptrace_and_stays_watched() {
+    let mut fixture = Fixture::new(SandboxProfile::ISOLATED);
+    fixture.add_c_program("tracer", TRACER_CODE, &[]);
+    assert_eq!(fixture.read_log("/src/tracer; echo ended"), "ended\n");
+    let send_signal = |_: &[u8]| kill_process(find_innermost_process(), Signal::TERM).unwrap();
+    let script = "/src/tracer; sh -c 'echo ready; exec sleep 20' || :";
+    let result = fixture.run_with_console(script, Console::Stream(&send_signal));
+    assert!(matches!(result, Err(HostError::Signalled(_))), "{result:?}");
 }

@@ -17,6 +17,7 @@ mod programs;
 mod random;
 mod random_device;
 mod scheduling;
+pub(super) mod signal_watch;
 mod signals;
 mod stub;
 mod substitute;
@@ -99,9 +100,7 @@ impl<'a> Supervisor<'a> {
         mounts: SupervisorMounts,
     ) -> io::Result<Self> {
         let shell = Tracee(shell_pid.as_raw_pid());
-        shell
-            .seize()
-            .context("ptrace (the sealed profile needs kernel.yama.ptrace_scope below 3)")?;
+        shell.seize(libc::PTRACE_O_TRACESECCOMP)?;
         let is_serial = matches!(request.profile, SandboxProfile::Serial(_));
         if is_serial {
             processor::restrict_to_one_cpu(shell_pid)?;
@@ -140,7 +139,10 @@ impl<'a> Supervisor<'a> {
                 Some(event) => event,
                 None => tracee::wait_for_task()?,
             };
-            if let Some(signal) = self.find_outside_signal(tracee, status) {
+            let is_process =
+                (self.tasks.get(&tracee)).is_some_and(|task| task.process.borrow().id == tracee.0);
+            let own_kills = &mut self.shared.own_kills;
+            if let Some(signal) = own_kills.find_outside_signal(tracee, status, is_process) {
                 return Ok(Report::Signalled(signal));
             }
             if !libc::WIFSTOPPED(status) {
@@ -163,19 +165,6 @@ impl<'a> Supervisor<'a> {
                 return Ok(Report::LimitExceeded(Resource::Processes));
             }
         }
-    }
-
-    /// Returns the signal of the wait status `status`, if a program outside the sandbox sent it.
-    fn find_outside_signal(&mut self, tracee: Tracee, status: i32) -> Option<i32> {
-        if libc::WIFSTOPPED(status) {
-            let signal = libc::WSTOPSIG(status);
-            let is_delivery = status >> 16 == 0 && signal != tracee::SYSCALL_STOP_SIGNAL;
-            return (is_delivery && tracee.has_outside_signal()).then_some(signal);
-        }
-        let is_process = self.tasks.get(&tracee)?.process.borrow().id == tracee.0;
-        let is_killed = libc::WIFSIGNALED(status) && libc::WTERMSIG(status) == libc::SIGKILL;
-        (is_process && !self.shared.own_kills.take_kill(tracee.0) && is_killed)
-            .then_some(libc::SIGKILL)
     }
 
     /// Returns the modification time that the build sees for a file of its own.

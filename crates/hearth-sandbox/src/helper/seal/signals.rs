@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use libc::c_long;
 
+use super::tracee::{SYSCALL_STOP_SIGNAL, Tracee};
+
 /// The calls that send a signal, each with the index of that argument.
 pub(in crate::helper) const SIGNAL_CALLS: [(c_long, usize); 6] = [
     (libc::SYS_kill, 1),
@@ -52,8 +54,25 @@ impl OwnKills {
         true
     }
 
+    /// Returns the signal of the wait status `status`, if a program outside the sandbox sent it.
+    /// `is_process` says that `tracee` is the main thread of a process.
+    pub(super) fn find_outside_signal(
+        &mut self,
+        tracee: Tracee,
+        status: i32,
+        is_process: bool,
+    ) -> Option<i32> {
+        if libc::WIFSTOPPED(status) {
+            let signal = libc::WSTOPSIG(status);
+            let is_delivery = status >> 16 == 0 && signal != SYSCALL_STOP_SIGNAL;
+            return (is_delivery && tracee.has_outside_signal()).then_some(signal);
+        }
+        let is_killed = libc::WIFSIGNALED(status) && libc::WTERMSIG(status) == libc::SIGKILL;
+        (is_process && !self.take_kill(tracee.0) && is_killed).then_some(libc::SIGKILL)
+    }
+
     /// Returns whether the build can have killed `process_id`, which has just exited.
-    pub(super) fn take_kill(&mut self, process_id: i32) -> bool {
+    fn take_kill(&mut self, process_id: i32) -> bool {
         self.process_ids.remove(&process_id)
             || self.is_kernel_kill_requested
             || (self.group_killed_at).is_some_and(|time| time.elapsed() < GROUP_KILL_DURATION)

@@ -27,9 +27,18 @@ pub(super) struct Tracee(pub i32);
 
 /// Returns the next wait status of any task.
 pub(super) fn wait_for_task() -> io::Result<(Tracee, i32)> {
+    wait_with_flags(0)
+}
+
+/// Returns `None` if no task has a wait status.
+pub(super) fn poll_task() -> io::Result<Option<(Tracee, i32)>> {
+    Ok(Some(wait_with_flags(libc::WNOHANG)?).filter(|(tracee, _)| tracee.0 != 0))
+}
+
+fn wait_with_flags(flags: i32) -> io::Result<(Tracee, i32)> {
     let mut status = 0;
     // SAFETY: `status` is a valid destination.
-    let id = unsafe { libc::waitpid(-1, &raw mut status, libc::__WALL) };
+    let id = unsafe { libc::waitpid(-1, &raw mut status, libc::__WALL | flags) };
     check_errno(id).context("waitpid")?;
     Ok((Tracee(id), status))
 }
@@ -44,15 +53,32 @@ pub(super) fn list_adopted_processes() -> Vec<Tracee> {
 }
 
 impl Tracee {
-    pub(super) fn seize(self) -> io::Result<()> {
-        let options = libc::PTRACE_O_TRACESECCOMP
+    pub(super) fn seize(self, extra_options: i32) -> io::Result<()> {
+        let options = extra_options
             | libc::PTRACE_O_TRACEEXEC
             | libc::PTRACE_O_TRACEFORK
             | libc::PTRACE_O_TRACEVFORK
             | libc::PTRACE_O_TRACECLONE
             | libc::PTRACE_O_TRACESYSGOOD
             | libc::PTRACE_O_EXITKILL;
-        self.send_request(libc::PTRACE_SEIZE as _, options)
+        (self.send_request(libc::PTRACE_SEIZE as _, options))
+            .context("ptrace (builds need kernel.yama.ptrace_scope below 3)")
+    }
+
+    /// Makes the thread stop. It fails if this thread is not its tracer.
+    pub(super) fn interrupt(self) -> io::Result<()> {
+        self.send_request(libc::PTRACE_INTERRUPT as _, 0)
+    }
+
+    /// Stops tracing the thread, and delivers `signal` unless it is 0.
+    pub(super) fn detach(self, signal: i32) -> io::Result<()> {
+        self.send_request(libc::PTRACE_DETACH as _, signal)
+    }
+
+    /// Returns whether the thread is the main thread of its process.
+    pub(super) fn is_process(self) -> bool {
+        // SAFETY: `tgkill` takes no pointer, and signal 0 is not sent.
+        unsafe { libc::syscall(libc::SYS_tgkill, self.0, self.0, 0) == 0 }
     }
 
     /// Continues the thread, and delivers `signal` unless it is 0.
