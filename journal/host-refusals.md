@@ -50,7 +50,19 @@ Each tree was hashed once for each process. Deleting one cached file on three bu
 | fs-verity | It covers a failing disk too, but needs a file system option and does not cover deletions. Not built. |
 | Hash the metadata of every entry before and after the run | Chosen. A user cannot set a change time, so a reverted change shows too. |
 
-A failing disk changes no metadata, so a tree is also hashed again after an hour. Normalizing used to set every file's times, which
+A failing disk changes no metadata. Hashing each tree again after an hour left that hour open. These options followed:
+
+| Option | Verdict |
+|---|---|
+| Hash only when the result dissents or fails | The first witness of an action cannot know that it dissents. Not built. |
+| Hash only if the build read from the disk | Another program can have read the corrupt page into the page cache. Not built. |
+| Access times | A read-only mount does not update them. |
+| Hash the files that inotify reports as closed, and the whole tree if it lost events or has no watches left | Chosen. Watches exist only during a run. |
+
+With one inotify instance for each run, the hashing of one run would count as reads of every concurrent one, without end. So the
+process has one set of unverified files, and hashing a file removes it.
+
+Normalizing used to set every file's times, which
 would have voided the runs of another process on the same store. It now leaves a correct time alone.
 
 ## Outside signals
@@ -61,8 +73,11 @@ The supervisor of a sealed build sees each delivery, and a sender outside the pi
 filter traps the calls that can cause one, and any other death by `SIGKILL` voids the run. A build that sets a CPU time limit, or
 `SIGKILL` as its parent death signal, explains every later one.
 
-`isolated` exists for builds that use `ptrace`, so it cannot have a tracer. A pidfd for each process gives the exit status only from Linux 6.15,
-and misses short processes. Repeating a failure was chosen: it doubles the cost of failing isolated builds, and misses a signal that the script survives.
+`isolated` exists for builds that use `ptrace`, and a thread has one tracer. A pidfd for each process gives the exit status only from Linux 6.15,
+and misses short processes and handled signals. The `signal_generate` tracepoint needs privileges. Repeating a failure came first, and missed a
+signal that the script survives. Now init traces an isolated build too, and detaches from a thread when the build asks to trace it.
+`SECCOMP_RET_TRACE` would fail with `ENOSYS` in such a thread, so this filter uses notification, and the tracer restarts a call that a signal
+interrupts there. The detached threads stay unobserved, so a failure is still repeated.
 
 ## Errors that are the recipe's
 

@@ -383,7 +383,8 @@ impl InputCache {
             }
         }
         if !self.is_deduplicated {
-            *locked.verified = Some(run_tree_step(move || VerifiedTree::new(path)).await?);
+            let blob = locked.input.blob;
+            *locked.verified = Some(run_tree_step(move || VerifiedTree::new(path, blob)).await?);
         }
         self.release_input(locked);
         Ok(())

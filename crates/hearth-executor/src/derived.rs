@@ -176,11 +176,11 @@ impl DerivedCache {
         // A crash can leave an entry without a manifest.
         self.remove_entry(&directory)?;
         fs_err::rename(&*staging, &directory)?;
-        let create_tree = |name: &OutputName| {
-            let tree = VerifiedTree::new(directory.join("trees").join(name.as_str()))?;
+        let create_tree = |(name, blob): (&OutputName, &_)| {
+            let tree = VerifiedTree::new(directory.join("trees").join(name.as_str()), *blob)?;
             Ok((name.clone(), tree))
         };
-        let trees = outputs.keys().map(create_tree).collect::<io::Result<_>>()?;
+        let trees = outputs.iter().map(create_tree).collect::<io::Result<_>>()?;
         self.evict_entries()?;
         Ok(self.record_entry(directory, outputs, trees, manifest))
     }

@@ -1,6 +1,6 @@
 //! Carries out a plan whose blobs are present. Every function here blocks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Context as _, anyhow};
@@ -11,6 +11,7 @@ use hearth_sandbox::{Build, Console, HostError, Input, Limits, Mount, Outcome, T
 
 use crate::outputs::split_tree;
 use crate::plan::LocalCopy;
+use crate::read_watch::{IS_OVERLAY_OBSERVABLE, ReadWatch};
 use crate::resolve::{Mounts, ResolvedBuild};
 use crate::root::{ComposedRoot, reduce_to_layer};
 use crate::{
@@ -64,9 +65,36 @@ struct MountedInputs {
 }
 
 impl MountedInputs {
-    /// Voids a run that may have read other bytes than its action names. Call it after the run.
-    fn check_unchanged(&self) -> Result<(), HostError> {
-        (self.trees.iter()).try_for_each(VerifiedTree::check_unchanged)
+    /// Calls `run`, and voids its result if it may have read other bytes than its action names.
+    fn run_verified<T>(&self, run: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let unobservable_paths =
+            self.list_paths(|input| input.is_layered && !*IS_OVERLAY_OBSERVABLE);
+        let start_watch = |tree: &VerifiedTree| {
+            let path = Some(tree.get_path()).filter(|path| !unobservable_paths.contains(path));
+            ReadWatch::start(path?)
+        };
+        let watches = Vec::from_iter(self.trees.iter().map(start_watch));
+        let result = run()?;
+        for (tree, watch) in self.trees.iter().zip(&watches) {
+            tree.check_content(watch.as_ref())?;
+            tree.check_unchanged()?;
+        }
+        Ok(result)
+    }
+
+    /// Voids a synthetic run, which reads only its direct inputs, if one of them has changed.
+    fn check_direct_inputs(&self) -> Result<(), HostError> {
+        let paths = self.list_paths(|input| input.distance == 0);
+        let mut trees = (self.trees.iter()).filter(|tree| paths.contains(tree.get_path()));
+        trees.try_for_each(|tree| {
+            tree.check_content(None)
+                .and_then(|()| tree.check_unchanged())
+        })
+    }
+
+    fn list_paths(&self, is_selected: impl Fn(&Input) -> bool) -> HashSet<&Path> {
+        let inputs = self.inputs.iter().filter(|input| is_selected(input));
+        (inputs.flat_map(|input| &input.trees).map(AsRef::as_ref)).collect()
     }
 
     /// Replaces the recipe's root unless `root` has no layers.
@@ -181,6 +209,7 @@ impl Execution<'_> {
         for (name, blob) in source.outputs.iter() {
             let tree = TemporaryTree::new(&self.cache.scratch_directory);
             copy_tree(&source.get_path(name).unwrap_or_default(), &tree)?;
+            source.trees[name].check_content(None)?;
             source.trees[name].check_unchanged()?;
             trees.push((name.clone(), *blob, tree));
         }
@@ -273,8 +302,9 @@ impl Execution<'_> {
                     cancel: self.options.cancel,
                     console: self.get_background_console(),
                 };
-                let result = self.run_command(&build, |tree| reduce_to_layer(tree, &root))?;
-                mounted.check_unchanged()?;
+                let result = mounted.run_verified(|| {
+                    self.run_command(&build, |tree| reduce_to_layer(tree, &root))
+                })?;
                 Ok(result.map(|(trees, _)| trees))
             };
             let key = root.compute_next_key(layer);
@@ -296,8 +326,12 @@ impl Execution<'_> {
             Ok(mounted) => mounted,
             Err(log) => return Ok(JobOutcome::Failure { log: log.clone() }),
         };
-        let outcome = self.run_recipe(build, &mounted.inputs, console)?;
-        mounted.check_unchanged()?;
+        let run_recipe = || self.run_recipe(build, &mounted.inputs, console);
+        if matches!(build.recipe.job, Job::Command(_)) {
+            return mounted.run_verified(run_recipe);
+        }
+        let outcome = run_recipe()?;
+        mounted.check_direct_inputs()?;
         Ok(outcome)
     }
 

@@ -10,6 +10,7 @@ mod execution;
 mod local;
 mod outputs;
 mod plan;
+mod read_watch;
 mod resolve;
 mod root;
 pub mod synthetic;

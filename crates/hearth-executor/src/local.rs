@@ -140,7 +140,7 @@ impl LocalStore {
         if !self.verify_tree(blob)? {
             match fs_err::rename(path, self.get_tree_path(blob)) {
                 Ok(()) => {
-                    let tree = VerifiedTree::new(self.get_tree_path(blob))?;
+                    let tree = VerifiedTree::new(self.get_tree_path(blob), blob)?;
                     self.verified_trees.lock().insert(blob, tree);
                 }
                 // Another process inserted the same tree between the check and the rename.

@@ -1,51 +1,142 @@
 //! Cached trees that are known to hold their blobs.
 
+use std::collections::HashMap;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use hearth_blob::hash_path;
 use hearth_core::BlobRef;
 use hearth_sandbox::{HostError, TreeSnapshot, normalize_tree};
+use parking_lot::Mutex;
 
-/// A tree is hashed again after this long, because a failing disk changes no metadata.
-const MAX_VERIFICATION_AGE: Duration = Duration::from_secs(3600);
+use crate::read_watch::{ReadFile, ReadWatch};
+
+/// The hash of each regular file, by inode number.
+type FileHashes = HashMap<u64, blake3::Hash>;
 
 /// A tree that held its blob when its snapshot was taken. Every method blocks.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct VerifiedTree {
+#[derive(Debug, Clone)]
+pub struct VerifiedTree(Arc<TreeState>);
+
+#[derive(Debug)]
+struct TreeState {
     snapshot: TreeSnapshot,
-    verified_at: Instant,
+    blob: BlobRef,
+    /// Computed when a build first reads one of the files.
+    file_hashes: Mutex<Option<Arc<FileHashes>>>,
+    is_corrupt: AtomicBool,
+}
+
+impl PartialEq for VerifiedTree {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
 }
 
 impl VerifiedTree {
-    /// The caller has just verified and normalized the tree at `path`.
-    pub fn new(path: PathBuf) -> io::Result<Self> {
-        Ok(Self {
+    /// The caller has just verified that the tree at `path` is `blob`, and normalized it.
+    pub fn new(path: PathBuf, blob: BlobRef) -> io::Result<Self> {
+        Ok(Self(Arc::new(TreeState {
             snapshot: TreeSnapshot::new(path)?,
-            verified_at: Instant::now(),
-        })
+            blob,
+            file_hashes: Mutex::default(),
+            is_corrupt: AtomicBool::new(false),
+        })))
     }
 
     /// Returns `None` if the tree at `path` is absent or is not `blob`. It reads no file if the tree
     /// is unchanged since the `previous` verification.
     pub fn verify(path: &Path, blob: BlobRef, previous: Option<Self>) -> Option<Self> {
-        let is_current = |tree: &Self| {
-            tree.verified_at.elapsed() < MAX_VERIFICATION_AGE && tree.check_unchanged().is_ok()
-        };
+        let is_current = |tree: &Self| tree.check_unchanged().is_ok();
         previous.filter(is_current).or_else(|| {
             normalize_tree(path).ok()?;
             // The snapshot comes first, so that it also covers a change during the hashing.
-            let tree = Self::new(path.to_owned()).ok()?;
-            (hash_path(path).ok()? == blob).then_some(tree)
+            let tree = Self::new(path.to_owned(), blob).ok()?;
+            tree.is_intact().then_some(tree)
         })
     }
 
     pub fn get_path(&self) -> &Path {
-        self.snapshot.get_path()
+        self.0.snapshot.get_path()
     }
 
+    /// Reads only metadata, which a failing disk does not change.
     pub fn check_unchanged(&self) -> Result<(), HostError> {
-        self.snapshot.check_unchanged()
+        match self.0.is_corrupt.load(Relaxed) {
+            true => Err(HostError::InputChanged(self.get_path().to_owned())),
+            false => self.0.snapshot.check_unchanged(),
+        }
+    }
+
+    /// Hashes the files that `watch` has seen read, and without one the whole tree.
+    pub(crate) fn check_content(&self, watch: Option<&ReadWatch>) -> Result<(), HostError> {
+        let is_intact = match watch.and_then(ReadWatch::list_unverified_files) {
+            Some(files) => files.is_empty() || self.verify_files(&files).is_some(),
+            None => self.is_intact(),
+        };
+        if is_intact {
+            return Ok(());
+        }
+        self.0.is_corrupt.store(true, Relaxed);
+        Err(HostError::InputChanged(self.get_path().to_owned()))
+    }
+
+    fn is_intact(&self) -> bool {
+        hash_path(self.get_path()).is_ok_and(|blob| blob == self.0.blob)
+    }
+
+    /// Returns `None` if one of `files` is corrupt.
+    fn verify_files(&self, files: &[ReadFile<'_>]) -> Option<()> {
+        let mut guard = self.0.file_hashes.lock();
+        let Some(expected) = guard.clone() else {
+            let mut hashes = FileHashes::new();
+            for entry in walkdir::WalkDir::new(self.get_path()).follow_root_links(false) {
+                let entry = entry.ok()?;
+                if entry.file_type().is_file() {
+                    hashes.extend([hash_file(entry.path()).ok()?]);
+                }
+            }
+            // The archive is hashed last, so that it also covers a corruption of `hashes`' files.
+            return self.is_intact().then(|| *guard = Some(Arc::new(hashes)));
+        };
+        drop(guard);
+        files.iter().try_for_each(|file| {
+            let (inode, hash) = hash_file(&file.get_path()).ok()?;
+            (expected.get(&inode) == Some(&hash)).then(|| file.mark_verified())
+        })
+    }
+}
+
+/// Returns the inode number and the hash of the file at `path`.
+fn hash_file(path: &Path) -> io::Result<(u64, blake3::Hash)> {
+    let file = std::fs::File::open(path)?;
+    let hash = blake3::Hasher::new().update_reader(&file)?.finalize();
+    Ok((file.metadata()?.ino(), hash))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_files_that_were_read_are_hashed_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["first", "second"].map(|name| directory.path().join(name));
+        (paths.iter()).for_each(|path| std::fs::write(path, "right").unwrap());
+        let blob = hash_path(directory.path()).unwrap();
+        let tree = VerifiedTree::new(directory.path().into(), blob).unwrap();
+        let read_and_check = |path| {
+            let watch = ReadWatch::start(tree.get_path()).unwrap();
+            std::fs::read(path).unwrap();
+            tree.check_content(Some(&watch)).is_ok()
+        };
+        assert!(read_and_check(&paths[0]));
+        std::fs::write(&paths[1], "wrong").unwrap();
+        assert!(read_and_check(&paths[0]));
+        assert!(!read_and_check(&paths[1]));
+        assert!(tree.check_content(None).is_err());
     }
 }

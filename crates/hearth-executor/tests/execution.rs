@@ -1,6 +1,7 @@
 //! Tasks from recipes to outputs, through a local store.
 
 use std::collections::{BTreeMap, HashMap};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -611,4 +612,28 @@ fn tree_that_changes_during_a_run_voids_it_even_if_it_is_restored() {
         assert!(error.contains("changed on this machine's disk"), "{error}");
     }
     fixture.run_paused(&recipe, || ()).unwrap();
+}
+
+#[test]
+fn corruption_that_changes_no_metadata_voids_the_run_that_reads_it() {
+    let (fixture, recipe, names) = create_cached_inputs();
+    let expected = fixture.run_paused(&recipe, || ()).unwrap();
+    for name in names {
+        // Only the first write through a mapping updates the file's times.
+        let path = fixture.find_path(name);
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
+        let file = std::fs::File::options().read(true).write(true).open(path);
+        // SAFETY: no other code truncates or writes the file.
+        let mapping = Mutex::new(unsafe { memmap2::MmapMut::map_mut(&file.unwrap()) }.unwrap());
+        let flip_bits = |mask| mapping.lock()[0] ^= mask;
+        flip_bits(std::hint::black_box(0));
+        assert_eq!(fixture.run_paused(&recipe, || ()).unwrap(), expected);
+
+        let error = fixture.run_paused(&recipe, || flip_bits(1)).unwrap_err();
+        assert!(error.to_string().contains("changed on this"), "{error}");
+        match fixture.run_paused(&recipe, || ()) {
+            Ok(outputs) => assert_eq!(outputs, expected),
+            Err(error) => assert!(error.to_string().contains("was damaged"), "{error}"),
+        }
+    }
 }

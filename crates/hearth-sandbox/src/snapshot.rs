@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use hearth_io::tree::visit_tree;
+use rustix::fs::{FileType, readlinkat};
 
 use crate::HostError;
 
@@ -35,7 +36,10 @@ impl TreeSnapshot {
 
 fn hash_metadata(path: &Path) -> io::Result<blake3::Hash> {
     let mut hasher = blake3::Hasher::new();
-    visit_tree(path, |_, name, status| {
+    visit_tree(path, |parent, name, status| {
+        if FileType::from_raw_mode(status.st_mode) == FileType::Symlink {
+            hasher.update(readlinkat(parent, name, Vec::new())?.as_bytes_with_nul());
+        }
         let times = (
             (status.st_mtime, status.st_mtime_nsec),
             (status.st_ctime, status.st_ctime_nsec),
