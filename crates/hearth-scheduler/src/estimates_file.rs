@@ -13,7 +13,7 @@ use crate::link::{MAX_LINK_BODY_BYTES, fetch_estimates};
 use crate::node::Node;
 
 /// The file is a 32-byte checksum and [`hearth_core::encode`] of the estimates.
-const FILE_NAME: &str = "estimates.v1";
+const FILE_NAME: &str = "estimates.v2";
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
 fn encode_estimates(estimates: &Estimates) -> Vec<u8> {

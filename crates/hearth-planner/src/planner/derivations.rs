@@ -43,7 +43,7 @@ impl Planner {
                 platform: self.fleet.add_platform(&package.recipe.platform),
                 prior: self
                     .estimates
-                    .get_prior(&package.recipe.name, &derivation.recipe),
+                    .get_prior(&package.recipe, &derivation.recipe),
                 demand: 0.0,
                 dependencies,
                 dependents: Vec::new(),
@@ -83,7 +83,8 @@ impl Planner {
             });
         release.package_count += 1;
         if !release.is_small() {
-            self.estimates.reset_scale_weight();
+            self.estimates
+                .reset_scale_weight(logged.release.domain.unwrap_or_default());
         }
         Ok(logged.leaf_index)
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{KeyIndex, ObjectId, OperatorId, PackageName};
+use hearth_core::{KeyIndex, ObjectId, OperatorId, PackageName, Recipe, TrustDomain};
 
 use super::constants::{GRACE_MS, OVERDUE_FACTOR, RUN_OVERHEAD_MS, SAMPLE_WINDOW};
 use crate::Millis;
@@ -53,6 +53,7 @@ struct History {
 /// What is expected of a recipe.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Prior {
+    domain: TrustDomain,
     unscaled_work: Option<f32>,
     pub agreement: Agreement,
     /// It is `Some` if the history is of another recipe of the package.
@@ -86,13 +87,27 @@ struct Reputation {
     failure_rate: MovingMean,
 }
 
-/// A cache: without it the planner is slower and still correct.
+/// The build times of one trust domain. They set its timeouts, so no other domain's recipe affects them.
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Estimates {
+struct BuildTimes {
     histories: BTreeMap<PackageName, History>,
     mean_unscaled_work: MovingMean,
     /// The logarithm of a factor on every build time, as when a new compiler slows all builds.
     log_scale: MovingMean,
+}
+
+impl BuildTimes {
+    fn get_mean_work(&self) -> Option<f32> {
+        let mean = self.mean_unscaled_work;
+        (mean.weight > 0.0).then(|| (mean.value * self.log_scale.value.exp()).max(1.0))
+    }
+}
+
+/// A cache: without it the planner is slower and still correct.
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Estimates {
+    /// Indexed by trust domain.
+    build_times: Vec<BuildTimes>,
     /// The number of runs that are lost with their machine, for each millisecond that runs take.
     loss_rate: MovingMean,
     /// The time from the end of a run until its record is in the log.
@@ -121,17 +136,15 @@ impl Estimates {
     /// Whether every value is in the range that learning can give. Check decoded estimates with it.
     pub fn is_valid(&self) -> bool {
         let is_bounded = |value: f32| (0.0..u64::MAX as f32).contains(&value);
-        let mut logarithms = self.log_speeds.iter().chain([&self.log_scale]);
-        let mut means = (self.reputations.iter().map(|each| &each.failure_rate)).chain([
-            &self.mean_unscaled_work,
-            &self.loss_rate,
-            &self.record_latency_ms,
-        ]);
+        let mut logarithms =
+            (self.log_speeds.iter()).chain(self.build_times.iter().map(|each| &each.log_scale));
+        let mut means = (self.reputations.iter().map(|each| &each.failure_rate))
+            .chain(self.build_times.iter().map(|each| &each.mean_unscaled_work))
+            .chain([&self.loss_rate, &self.record_latency_ms]);
         logarithms.all(|mean| is_bounded(mean.value.abs().exp()) && is_bounded(mean.weight))
             && means.all(|mean| is_bounded(mean.value) && is_bounded(mean.weight))
-            && self
-                .histories
-                .values()
+            && (self.build_times.iter())
+                .flat_map(|each| each.histories.values())
                 .all(|each| is_bounded(each.unscaled_work))
             && self
                 .reputations
@@ -139,25 +152,34 @@ impl Estimates {
                 .all(|each| is_bounded(each.suspicion))
     }
 
-    /// Lets the next measurements set the scale, at the start of a large rebuild.
-    pub(super) fn reset_scale_weight(&mut self) {
-        self.log_scale.weight = self.log_scale.weight.min(1.0 / SAMPLE_WINDOW);
+    fn get_build_times(&self, domain: TrustDomain) -> Option<&BuildTimes> {
+        self.build_times.get(domain.0 as usize)
     }
 
-    /// Before any measurement, a build is assumed to take [`GRACE_MS`].
+    fn find_history(&self, recipe: &Recipe) -> Option<&History> {
+        let build_times = self.get_build_times(recipe.get_domain().unwrap_or_default())?;
+        build_times.histories.get(&recipe.name)
+    }
+
+    /// Lets the next measurements set the scale of `domain`, at the start of a large rebuild.
+    pub(super) fn reset_scale_weight(&mut self, domain: TrustDomain) {
+        let log_scale = &mut get_or_extend(&mut self.build_times, domain.0).log_scale;
+        log_scale.weight = log_scale.weight.min(1.0 / SAMPLE_WINDOW);
+    }
+
+    /// Returns the mean of the domain with the most builds. Before any, it is [`GRACE_MS`].
     pub(super) fn get_mean_work(&self) -> f32 {
-        let mean = self.mean_unscaled_work;
-        let unscaled_work = (mean.weight > 0.0).then_some(mean.value);
-        self.get_known_work(Prior {
-            unscaled_work,
-            ..Prior::default()
-        })
-        .unwrap_or(GRACE_MS as f32)
+        (self.build_times.iter())
+            .max_by_key(|each| each.mean_unscaled_work.weight as u32)
+            .and_then(BuildTimes::get_mean_work)
+            .unwrap_or(GRACE_MS as f32)
     }
 
     pub(super) fn get_known_work(&self, prior: Prior) -> Option<f32> {
-        let log_scale = self.log_scale.value + prior.log_slowdown.unwrap_or(0.0);
-        Some((prior.unscaled_work? * log_scale.exp()).max(1.0))
+        let log_scale = self.get_build_times(prior.domain)?.log_scale.value;
+        Some(
+            (prior.unscaled_work? * (log_scale + prior.log_slowdown.unwrap_or(0.0)).exp()).max(1.0),
+        )
     }
 
     /// Returns a sample for [`Slowdown`], if `prior` is of a changed recipe.
@@ -167,28 +189,31 @@ impl Estimates {
     }
 
     pub(super) fn get_expected_work(&self, prior: Prior) -> f32 {
-        self.get_known_work(prior)
-            .unwrap_or_else(|| self.get_mean_work())
+        (self.get_known_work(prior))
+            .or_else(|| self.get_build_times(prior.domain)?.get_mean_work())
+            .unwrap_or(GRACE_MS as f32)
     }
 
-    pub(super) fn get_package_work(&self, name: &PackageName) -> f32 {
-        let unscaled_work = self
-            .histories
-            .get(name)
-            .map(|history| history.unscaled_work);
+    pub(super) fn get_package_work(&self, recipe: &Recipe) -> f32 {
         self.get_expected_work(Prior {
-            unscaled_work,
+            domain: recipe.get_domain().unwrap_or_default(),
+            unscaled_work: (self.find_history(recipe)).map(|history| history.unscaled_work),
             ..Prior::default()
         })
     }
 
     /// A changed recipe keeps its build time, and is expected to be reproducible again.
-    pub(super) fn get_prior(&self, name: &PackageName, recipe: &ObjectId) -> Prior {
-        let Some(history) = self.histories.get(name) else {
-            return Prior::default();
+    pub(super) fn get_prior(&self, recipe: &Recipe, recipe_id: &ObjectId) -> Prior {
+        let domain = recipe.get_domain().unwrap_or_default();
+        let Some(history) = self.find_history(recipe) else {
+            return Prior {
+                domain,
+                ..Prior::default()
+            };
         };
-        let is_changed = history.recipe_prefix != truncate_id(recipe);
+        let is_changed = history.recipe_prefix != truncate_id(recipe_id);
         Prior {
+            domain,
             unscaled_work: Some(history.unscaled_work),
             agreement: if is_changed {
                 Agreement::Unanimous
@@ -234,28 +259,35 @@ impl Estimates {
     /// Without `work_ms`, it updates only the agreement of a known package.
     pub(super) fn add_history(
         &mut self,
-        name: &PackageName,
-        recipe: &ObjectId,
+        recipe: &Recipe,
         work_ms: Option<f32>,
         agreement: Agreement,
     ) {
-        let (recipe_prefix, previous) = (truncate_id(recipe), self.histories.get(name));
+        let domain = recipe.get_domain().unwrap_or_default();
+        let times = get_or_extend(&mut self.build_times, domain.0);
+        let (recipe_prefix, previous) = (
+            truncate_id(&recipe.compute_id()),
+            times.histories.get(&recipe.name),
+        );
         let mut unscaled_work = previous.map(|history| history.unscaled_work);
         if let Some(work_ms) = work_ms {
             if let Some(history) = previous.filter(|history| history.recipe_prefix == recipe_prefix)
             {
-                let weight = (history.unscaled_work / self.mean_unscaled_work.value).min(1.0);
+                let weight = (history.unscaled_work / times.mean_unscaled_work.value).min(1.0);
                 let limit = LONG_WINDOW.ln();
                 let sample = (work_ms / history.unscaled_work).ln().clamp(-limit, limit);
-                self.log_scale
+                times
+                    .log_scale
                     .add_sample(sample, weight * weight, SAMPLE_WINDOW);
             }
-            let sample = *unscaled_work.insert(work_ms / self.log_scale.value.exp());
-            self.mean_unscaled_work.add_sample(sample, 1.0, LONG_WINDOW);
+            let sample = *unscaled_work.insert(work_ms / times.log_scale.value.exp());
+            times
+                .mean_unscaled_work
+                .add_sample(sample, 1.0, LONG_WINDOW);
         }
         if let Some(unscaled_work) = unscaled_work {
-            self.histories.insert(
-                name.clone(),
+            times.histories.insert(
+                recipe.name.clone(),
                 History {
                     recipe_prefix,
                     unscaled_work,

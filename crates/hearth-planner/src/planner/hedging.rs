@@ -64,7 +64,7 @@ impl Hedging {
             .chain(sources)
             .fold(0, |sum, blob| blob.size.saturating_add(sum));
         let local_work_ms: f32 = recipes()
-            .map(|recipe| estimates.get_package_work(&recipe.name))
+            .map(|recipe| estimates.get_package_work(recipe))
             .sum();
         self.fetch_allowance_ms = (GRACE_MS + byte_count / MIN_LINK_BYTES_PER_MS)
             .saturating_add((OVERDUE_FACTOR * local_work_ms) as Millis);
@@ -115,7 +115,7 @@ impl Job {
         if !self.is_stalled() || self.has_known_duration(estimates) {
             return;
         }
-        self.prior = estimates.get_prior(&self.recipe.name, &self.recipe.compute_id());
+        self.prior = estimates.get_prior(&self.recipe, &self.recipe.compute_id());
         if self.has_known_duration(estimates) {
             (self.hedging.hedged_run_count, self.task) = (0, None);
             for run in &mut self.runs {

@@ -149,12 +149,7 @@ impl Job {
         {
             release.slowdown.add_sample(sample);
         }
-        estimates.add_history(
-            &self.recipe.name,
-            &self.recipe.compute_id(),
-            work_ms,
-            agreement,
-        );
+        estimates.add_history(&self.recipe, work_ms, agreement);
         for (machine, _) in durations {
             fleet.set_speed(machine, estimates.get_speed(machine));
         }

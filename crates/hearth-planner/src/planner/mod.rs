@@ -169,7 +169,7 @@ impl Planner {
         {
             let recipe = state.get_package(&origin.package)?.recipe.clone();
             let platform = self.fleet.add_platform(&recipe.platform);
-            let prior = self.estimates.get_prior(&recipe.name, &recipe.compute_id());
+            let prior = self.estimates.get_prior(&recipe, &recipe.compute_id());
             let mut job = Job::new(id, origin.derivation, recipe);
             (job.platform, job.prior) = (platform, prior);
             job.is_inherited = self.warm_up_deadline.is_some();

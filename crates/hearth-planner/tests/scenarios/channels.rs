@@ -1,6 +1,8 @@
-//! Nothing that one channel publishes stops the actions of another in the same trust domain.
+//! Nothing that one channel publishes stops the actions of another.
 
-use hearth_core::Package;
+use std::sync::Arc;
+
+use hearth_core::{Package, RecipeFormat, TrustDomain};
 use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
 
 use crate::network::{Ending, GIB, Network, Script, create_package, get_name};
@@ -81,5 +83,29 @@ fn a_shared_action_does_not_wait_in_the_backlog_of_another_channel() {
             network.get_status("stable", &format!("shared-{index}")),
             Installable
         );
+    }
+}
+
+#[test]
+fn the_build_times_of_another_trust_domain_set_no_timeout() {
+    // `community` builds `library` for an hour. `stable` then builds that package and an unknown one.
+    for name in ["library", "tool"] {
+        let mut network = Network::new(8, |_, _| Script::with_build_ms(3_600_000));
+        let mut library = create_package("library", &[]);
+        Arc::make_mut(&mut library.recipe).format = RecipeFormat::V3 {
+            domain: TrustDomain(1),
+        };
+        network.publish("community", [library]);
+        network.wait_for_status("community", "library", Installable, 3_610_000);
+        let mut run_count = 0;
+        network.choose_script = Box::new(move |_, _| {
+            run_count += 1;
+            match run_count {
+                ..=3 => Script::with_ending(Ending::Hang),
+                _ => Script::QUICK,
+            }
+        });
+        network.publish("stable", [create_package(name, &[])]);
+        network.wait_for_status("stable", name, Installable, 30_000);
     }
 }
