@@ -15,7 +15,7 @@ pub struct Schedule {
     /// from a repeated submission.
     pub log_size: u64,
     /// Declares the outputs that dependents may be scheduled on before they are bound. Only a
-    /// scheduled action's first declaration counts.
+    /// scheduled action's first declaration counts, and a record of the action must name its outputs.
     pub speculative_outputs: Vec<(ActionId, Outputs)>,
     /// Asks for a draw for each action. An action gets one draw, ever. The derivation must be open
     /// and must resolve to the action, and only one of its actions may have an input that is not
@@ -23,7 +23,7 @@ pub struct Schedule {
     pub actions: Vec<(DerivationId, ActionId)>,
     /// Escalated actions that no machine can finish at [`crate::Level::Serial`]. Their disputed
     /// outputs are bound as [`crate::Content::Local`]. An action that waits for repeated runs
-    /// becomes inconclusive instead. Any other is abandoned, unless a live release needs it, until `actions` lists it again.
+    /// becomes inconclusive instead.
     pub abandoned_escalations: Vec<ActionId>,
 }
 

@@ -256,6 +256,7 @@ impl Driver {
                 online_machine_count: counts.machine_count,
                 online_slot_count: counts.slot_count,
                 open_action_count: counts.open_action_count,
+                unrunnable_action_count: counts.unrunnable_action_count,
                 queued_run_count: counts.queued_run_count,
                 running_run_count: counts.running_run_count,
             };

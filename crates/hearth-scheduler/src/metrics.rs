@@ -23,7 +23,7 @@ pub(crate) struct Metrics {
 
 type GaugeDefinition = (&'static str, &'static str, fn(&NodeStatus) -> u64);
 
-const GAUGES: [GaugeDefinition; 8] = [
+const GAUGES: [GaugeDefinition; 9] = [
     ("log_size", "Log entries applied", |status| status.log_size),
     (
         "is_planner",
@@ -45,6 +45,11 @@ const GAUGES: [GaugeDefinition; 8] = [
         "open_actions",
         "Actions that need a draw or a run",
         |status| status.open_action_count,
+    ),
+    (
+        "unrunnable_actions",
+        "Actions that lack an input or a capable operator",
+        |status| status.unrunnable_action_count,
     ),
     ("queued_runs", "Runs in the dispatchers' queues", |status| {
         status.queued_run_count

@@ -27,9 +27,6 @@ pub enum ActionStatus {
     Disputed,
     Failed,
     Inconclusive,
-    /// No live release needs the action, and the scheduler found that an input of it cannot be had.
-    /// Scheduling it again resumes it, on the same draw.
-    Abandoned,
 }
 
 /// What an action was first scheduled for. Other derivations may resolve to it too.

@@ -182,8 +182,7 @@ impl<S: Store> State<S> {
         }
         if let Speculation::Viable(speculative_action) = derivation.speculation {
             let action = match derivation.action {
-                None => (self.resolve_candidate(&derivation, &|_| None)?)
-                    .map(|candidate| candidate.action),
+                None => (self.resolve_candidate(&derivation)?).map(|candidate| candidate.action),
                 action => action,
             };
             if action != Some(speculative_action) {
@@ -242,9 +241,7 @@ impl<S: Store> State<S> {
             Some(ActionStatus::Failed) => (PackageStatus::Failed, Phase::Stalled),
             Some(ActionStatus::Inconclusive) => (PackageStatus::Inconclusive, Phase::Stalled),
             _ if is_waiting => return Ok(()),
-            None | Some(ActionStatus::Building(_) | ActionStatus::Abandoned) => {
-                (PackageStatus::Building, Phase::Open)
-            }
+            None | Some(ActionStatus::Building(_)) => (PackageStatus::Building, Phase::Open),
             Some(ActionStatus::Bound) => (PackageStatus::Installable, Phase::Final),
         };
         let out = OutputName::get_default();

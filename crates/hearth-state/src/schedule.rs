@@ -21,12 +21,7 @@ pub struct Candidate {
 
 impl<S: Store> State<S> {
     /// Returns the action that the replicas would schedule for `id` now, if the derivation is open.
-    /// `get_declaration` gives the speculative outputs that the same entry declares.
-    pub fn find_candidate(
-        &self,
-        id: &DerivationId,
-        get_declaration: impl Fn(&ActionId) -> Option<Outputs>,
-    ) -> Result<Option<Candidate>, StoreError> {
+    pub fn find_candidate(&self, id: &DerivationId) -> Result<Option<Candidate>, StoreError> {
         let derivation = self.get_unfinished_derivation(id).filter(|derivation| {
             derivation.format == Format::LATEST || !self.has_retired_old_formats()
         });
@@ -34,7 +29,7 @@ impl<S: Store> State<S> {
             Some(derivation)
                 if derivation.action.is_some() || derivation.speculation == Speculation::Unused =>
             {
-                self.resolve_candidate(derivation, &get_declaration)
+                self.resolve_candidate(derivation)
             }
             _ => Ok(None),
         }
@@ -43,7 +38,6 @@ impl<S: Store> State<S> {
     pub(crate) fn resolve_candidate(
         &self,
         derivation: &Derivation,
-        get_declaration: &dyn Fn(&ActionId) -> Option<Outputs>,
     ) -> Result<Option<Candidate>, StoreError> {
         let recipe = &self.get_package(&derivation.package)?.recipe;
         let (mut inputs, mut is_final) = (Vec::new(), true);
@@ -53,7 +47,7 @@ impl<S: Store> State<S> {
                 Some(output) => Some(output.closure),
                 None => {
                     is_final = false;
-                    self.find_speculative_closure(&dependency, &input.output, get_declaration)?
+                    self.find_speculative_closure(&dependency, &input.output)?
                 }
             };
             let Some(closure) = closure else {
@@ -74,19 +68,16 @@ impl<S: Store> State<S> {
         &self,
         derivation: &Derivation,
         output: &OutputName,
-        get_declaration: &dyn Fn(&ActionId) -> Option<Outputs>,
     ) -> Result<Option<ClosureId>, StoreError> {
         let Some(id) = derivation.get_current_action() else {
             return Ok(None);
         };
         let content = self.borrow_action(&id)?.and_then(|action| {
-            action.bound_outputs.get(output).copied().or_else(|| {
-                let outputs = action
-                    .speculative_outputs
-                    .clone()
-                    .or_else(|| get_declaration(&id))?;
-                Some(outputs.get_content(output))
-            })
+            action
+                .bound_outputs
+                .get(output)
+                .copied()
+                .or_else(|| Some(action.speculative_outputs.as_ref()?.get_content(output)))
         });
         let Some(content) = content else {
             return Ok(None);
@@ -115,20 +106,13 @@ impl<S: Store> State<S> {
         }
         let mut new_actions = Vec::new();
         for (derivation, action) in &schedule.actions {
-            let candidate = self.find_candidate(derivation, |_| None)?;
+            let candidate = self.find_candidate(derivation)?;
             let Some(candidate) = candidate.filter(|candidate| candidate.action == *action) else {
                 continue;
             };
-            match self.get_action(action)? {
-                None => {
-                    self.schedule_candidate(*derivation, &candidate)?;
-                    new_actions.push(*action);
-                }
-                Some(row) if row.status == ActionStatus::Abandoned => {
-                    let status = ActionStatus::Building(Level::Base);
-                    self.write_status(*action, row, status)?;
-                }
-                Some(_) => {}
+            if self.get_action(action)?.is_none() {
+                self.schedule_candidate(*derivation, &candidate)?;
+                new_actions.push(*action);
             }
             if !candidate.is_final {
                 self.set_speculative_action(derivation, *action)?;
@@ -141,18 +125,12 @@ impl<S: Store> State<S> {
             else {
                 continue;
             };
-            let derivations = self.list_action_derivations(id);
             if action.status == ActionStatus::Building(Level::Serial) {
                 action.skips_serial = true;
                 self.update_action(*id, action)?;
             } else if (self.get_draw(id, &action)).is_some_and(|draw| draw.needs_repeats(&action)) {
                 action.skips_repeats = true;
                 self.update_action(*id, action)?;
-            } else if self.has_retired_old_formats()
-                && (derivations.iter()).all(|id| self.get_open_derivation(id).is_none())
-            {
-                // A version 2 log ignored such an item, and its replay must too.
-                self.write_status(*id, action, ActionStatus::Abandoned)?;
             }
         }
         self.request_seed(&new_actions);
@@ -172,19 +150,6 @@ impl<S: Store> State<S> {
         Ok(())
     }
 
-    /// Sets a status that no vote causes. The votes can still override it.
-    fn write_status(
-        &mut self,
-        id: ActionId,
-        action: Action,
-        status: ActionStatus,
-    ) -> Result<(), StoreError> {
-        self.events.push(Event::StatusChanged(id, status));
-        let action = Action { status, ..action };
-        self.index_open_action(id, &action);
-        self.update_action(id, action)
-    }
-
     fn request_seed(&mut self, actions: &Vec<ActionId>) {
         if !actions.is_empty() {
             UnseededKey(self.get_size()).write_row(&mut self.store, actions);
@@ -194,7 +159,13 @@ impl<S: Store> State<S> {
     fn declare_outputs(&mut self, id: ActionId, outputs: &Outputs) -> Result<(), StoreError> {
         let action = self.get_action(&id)?;
         let Some(mut action) = action.filter(|action| {
-            self.open_actions.contains(&id) && action.speculative_outputs.is_none()
+            // No builder holds outputs that no record names, so their dependents could never run.
+            // A version 2 log allowed them, and its replay must too.
+            let is_recorded =
+                (action.outcomes.iter()).any(|each| each.get_outputs() == Some(outputs));
+            self.open_actions.contains(&id)
+                && action.speculative_outputs.is_none()
+                && (is_recorded || !self.has_retired_old_formats())
         }) else {
             return Ok(());
         };

@@ -296,7 +296,7 @@ impl<S: Store> State<S> {
                 .judge_output(&votes, Level::Base, output)
             {
                 Verdict::Accepted { .. } => action.status,
-                Verdict::Pending | Verdict::Abandoned => ActionStatus::Building(Level::Base),
+                Verdict::Pending => ActionStatus::Building(Level::Base),
                 Verdict::Disputed => ActionStatus::Disputed,
                 Verdict::Failed => ActionStatus::Failed,
                 Verdict::Inconclusive => ActionStatus::Inconclusive,
@@ -307,7 +307,6 @@ impl<S: Store> State<S> {
                 self.events.push(Event::Bindable(id));
                 action.status
             }
-            Decision::Build(_) if action.status == ActionStatus::Abandoned => action.status,
             Decision::Build(level) => ActionStatus::Building(level),
             Decision::Failed => ActionStatus::Failed,
             Decision::Inconclusive => ActionStatus::Inconclusive,

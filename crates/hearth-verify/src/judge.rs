@@ -31,8 +31,6 @@ pub enum Verdict {
     /// Every operator has answered and no rule passes.
     Inconclusive,
     Pending,
-    /// As `Pending`, but the action is no longer built. Only the log says so, and the judge never does.
-    Abandoned,
 }
 
 /// The draw rule for one action. Get one from [`DrawRule::create_judge`].

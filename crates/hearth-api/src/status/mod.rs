@@ -221,6 +221,9 @@ pub struct NodeStatus {
     pub online_slot_count: u64,
     /// Actions that still need a draw or a run, at any priority.
     pub open_action_count: u64,
+    /// Those of them that lack an input or a capable operator, whether or not a release needs them.
+    #[serde(default)]
+    pub unrunnable_action_count: u64,
     pub queued_run_count: u64,
     pub running_run_count: u64,
 }

@@ -69,9 +69,9 @@ pub(super) async fn show_action(
         None => None,
     };
     dashboard.read_state(|state| {
-        let (action, users) = (find_action(state, &id)?, state.list_action_derivations(&id));
+        let action = find_action(state, &id)?;
         let status = get_verdict(&action).refine(Conditions {
-            is_abandoned: users.iter().all(|id| state.get_open_derivation(id).is_none()),
+            is_abandoned: action.get_format() == hearth_core::Format::V1,
             is_unbuildable: planned.is_some_and(|planned| planned.package.as_ref().is_some_and(|each| each.is_unbuildable)),
             ..Conditions::default()
         });
@@ -93,7 +93,6 @@ fn get_verdict(action: &Action) -> PackageStatus {
         (_, ActionStatus::Disputed) => PackageStatus::Disputed,
         (_, ActionStatus::Failed) => PackageStatus::Failed,
         (_, ActionStatus::Inconclusive) => PackageStatus::Inconclusive,
-        (_, ActionStatus::Abandoned) => PackageStatus::Abandoned,
         (_, ActionStatus::Building(_)) => PackageStatus::Building,
     }
 }

@@ -2,7 +2,6 @@
 
 use hearth_api::log::ActionHistory;
 use hearth_core::{ActionId, Content, Level, LoggedRecord, OutputName, VoteStatus};
-use hearth_state::ActionStatus;
 use hearth_verify::{Verdict, Vote};
 
 use super::{LogMachine, LogStore, StoreError};
@@ -105,10 +104,6 @@ impl<S: LogStore> LogMachine<S> {
                         .filter(|verdict| !matches!(verdict, Verdict::Accepted { .. })),
                 }
             });
-        let verdict = match verdict.unwrap_or(Verdict::Pending) {
-            Verdict::Pending if action.status == ActionStatus::Abandoned => Verdict::Abandoned,
-            verdict => verdict,
-        };
-        Ok((history, Some(verdict)))
+        Ok((history, Some(verdict.unwrap_or(Verdict::Pending))))
     }
 }

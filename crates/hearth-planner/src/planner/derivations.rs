@@ -1,10 +1,11 @@
 //! Keeps the graph in step with the log, and asks for the draw of each action whose inputs are stored.
 
-use hearth_core::{DerivationId, Level};
+use foldhash::HashSet;
+use hearth_core::{Content, DerivationId, Level};
 use hearth_state::{ActionStatus, DerivationUse, State, Store, StoreError};
 
 use super::graph::{OpenRelease, ReleaseIndex, Vertex};
-use super::storage::{Replication, Waiter};
+use super::storage::Waiter;
 use super::task::list_latest_uses;
 use super::{LEVELS, Planner, Result};
 use crate::Millis;
@@ -82,6 +83,7 @@ impl Planner {
                 slowdown: Default::default(),
             });
         release.package_count += 1;
+        self.storage.latest_release = self.storage.latest_release.max(logged.leaf_index);
         if !release.is_small() {
             self.estimates
                 .reset_scale_weight(logged.release.domain.unwrap_or_default());
@@ -148,7 +150,7 @@ impl Planner {
                 self.jobs.reselect_action(action);
             }
         }
-        match current.zip(row.filter(|row| row.status != ActionStatus::Abandoned)) {
+        match current.zip(row) {
             None => self.request_draw(state, id),
             Some((action, row)) => {
                 let has_job = self
@@ -172,19 +174,32 @@ impl Planner {
         }) else {
             return Ok(());
         };
-        let candidate = state.find_candidate(&id, |_| None)?;
+        let candidate = state.find_candidate(&id)?;
         let Some(candidate) =
             candidate.filter(|candidate| vertex.requested_action != Some(candidate.action))
         else {
             return Ok(());
         };
-        let mut blobs = Vec::new();
-        for input in &candidate.spec.inputs {
-            blobs.extend(self.tasks.get_closure(state, input)?.content.get_blob());
+        // A mirror may have evicted what it confirmed before a release needed it.
+        let min_release = vertex.releases.iter().copied().min().unwrap_or(0);
+        let (mut stack, mut visited_ids, mut nodes) =
+            (candidate.spec.inputs, HashSet::default(), Vec::new());
+        while let Some(input) = stack.pop() {
+            if !self.storage.has_closure(&input, min_release) && visited_ids.insert(input) {
+                let node = self.tasks.get_closure(state, &input)?;
+                stack.extend(&node.runtime_dependencies);
+                if let Content::Local(action) = node.content {
+                    stack.extend(
+                        state
+                            .get_spec(&action)?
+                            .into_iter()
+                            .flat_map(|spec| spec.inputs),
+                    );
+                }
+                nodes.push((input, node.content));
+            }
         }
-        if self
-            .storage
-            .require_blobs(blobs, Replication::Available, Waiter::Derivation(id))
+        if (self.storage).require_closures(&nodes, min_release, Waiter::Derivation(id))
             && let Some(vertex) = self.graph.get_vertex_mut(&id)
         {
             vertex.requested_action = Some(candidate.action);

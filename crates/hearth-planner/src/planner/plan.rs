@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use hearth_core::{Content, Level, OperatorId, Outcome};
+use hearth_core::{Level, OperatorId};
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
 use super::constants::{
@@ -158,7 +158,7 @@ impl Planner {
             if now >= *job.missing_input_since.get_or_insert(now) + GRACE_MS {
                 self.reservations.assign_grant(now, job, &[]);
             }
-            self.abandon_unneeded_job(now, state, job)?;
+            job.reselect_at = now + MAX_BACKOFF_MS;
             return Ok(true);
         }
         job.missing_input_since = None;
@@ -193,42 +193,6 @@ impl Planner {
             self.advance_escalation(now, state, job, draw, &quorum)?;
         }
         Ok(true)
-    }
-
-    /// Abandons a job that no release needs if it reads a refuted speculative output that no record
-    /// names or that is lost. Any other input is waited for, because it may return.
-    fn abandon_unneeded_job(
-        &mut self,
-        now: Millis,
-        state: &State<impl Store>,
-        job: &mut Job,
-    ) -> Result {
-        let missing_since = job.missing_input_since.unwrap_or(now);
-        job.reselect_at = now + MAX_BACKOFF_MS;
-        if !job.releases.is_empty() || !job.is_voting || now < missing_since + MAX_BACKOFF_MS {
-            return Ok(());
-        }
-        for blob in self.storage.list_missing_blobs(Waiter::Job(job.id)) {
-            let producer = state
-                .find_producer(blob)?
-                .map(|(action, _)| state.get_action(&action));
-            let Some(producer) = producer.transpose()?.flatten() else {
-                continue;
-            };
-            let is_refuted = !matches!(producer.status, ActionStatus::Building(_))
-                && (producer
-                    .bound_outputs
-                    .values()
-                    .filter_map(Content::get_blob))
-                .all(|output| output.id != *blob);
-            let is_recorded = (producer.outcomes.iter().flat_map(Outcome::list_blobs))
-                .any(|output| output.id == *blob);
-            if is_refuted && (!is_recorded || self.restoration.get_cause(blob).is_some()) {
-                self.schedule.abandoned_escalations.push(job.id.action);
-                break;
-            }
-        }
-        Ok(())
     }
 
     /// States only the smallest declared needs from now on, if the largest exclude one of `operators`.

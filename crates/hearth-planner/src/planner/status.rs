@@ -25,6 +25,8 @@ pub struct PlannerCounts {
     pub slot_count: u64,
     /// Actions that need a draw or a run, at any priority.
     pub open_action_count: u64,
+    /// Those of them that lack an input or a capable operator.
+    pub unrunnable_action_count: u64,
     pub queued_run_count: u64,
     pub running_run_count: u64,
 }
@@ -128,6 +130,8 @@ impl Planner {
         }
         for job in self.jobs.list_jobs() {
             counts.open_action_count += 1;
+            counts.unrunnable_action_count +=
+                u64::from(matches!(job.stage, Stage::MissingInput | Stage::Starved));
             counts.queued_run_count += job.count_runs(Run::is_queued) as u64;
         }
         // An open graph without a job has an action that waits for an input or for the log.

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use hearth_core::{BlobId, BlobRef, DerivationId};
+use hearth_core::{BlobId, BlobRef, ClosureId, Content, DerivationId};
 
+use super::graph::ReleaseIndex;
 use crate::protocol::JobId;
 
 /// How safely a blob is stored.
@@ -24,7 +25,12 @@ pub(super) enum Waiter {
 
 #[derive(Debug, Default)]
 pub(super) struct Storage {
-    confirmed_blobs: HashMap<BlobId, Replication>,
+    /// The latest release that has opened a derivation.
+    pub latest_release: ReleaseIndex,
+    /// Each has the value of `latest_release` at its last confirmation.
+    confirmed_blobs: HashMap<BlobId, (Replication, ReleaseIndex)>,
+    /// The closures whose blobs were all confirmed after that release.
+    confirmed_closures: HashMap<ClosureId, ReleaseIndex>,
     awaited_blobs: BTreeMap<(BlobRef, Replication), BTreeSet<Waiter>>,
     /// The awaited blobs that the mirrors have not been asked about.
     pub new_queries: Vec<(BlobRef, Replication)>,
@@ -43,7 +49,7 @@ impl Storage {
     ) -> bool {
         let (mut last_missing, mut missing_ids) = (None, Vec::new());
         for key in blobs.into_iter().map(|blob| (blob, replication)) {
-            if self.confirmed_blobs.get(&key.0.id) < Some(&replication) {
+            if self.confirmed_blobs.get(&key.0.id).map(|each| each.0) < Some(replication) {
                 self.awaited_blobs.entry(key).or_insert_with(|| {
                     self.new_queries.push(key);
                     BTreeSet::new()
@@ -61,6 +67,32 @@ impl Storage {
             .is_none()
     }
 
+    /// Whether every blob of the closure `id` was confirmed after the release `min_release`.
+    pub(super) fn has_closure(&self, id: &ClosureId, min_release: ReleaseIndex) -> bool {
+        self.confirmed_closures.get(id) >= Some(&min_release)
+    }
+
+    /// [`Self::require_blobs`] for `nodes`, by confirmations after the release `min_release`. Each
+    /// closure below them must be among them or pass [`Self::has_closure`].
+    pub(super) fn require_closures(
+        &mut self,
+        nodes: &[(ClosureId, Content)],
+        min_release: ReleaseIndex,
+        waiter: Waiter,
+    ) -> bool {
+        let blobs = nodes.iter().filter_map(|(_, content)| content.get_blob());
+        for blob in blobs.clone() {
+            if (self.confirmed_blobs.get(&blob.id)).is_some_and(|each| each.1 < min_release) {
+                self.confirmed_blobs.remove(&blob.id);
+            }
+        }
+        let is_stored = self.require_blobs(blobs, Replication::Available, waiter);
+        if is_stored {
+            (self.confirmed_closures).extend(nodes.iter().map(|(id, _)| (*id, min_release)));
+        }
+        is_stored
+    }
+
     pub(super) fn list_missing_blobs(&self, waiter: Waiter) -> impl Iterator<Item = &BlobId> {
         let ids = self.missing_blobs.get(&waiter).into_iter().flatten();
         ids.filter(|id| !self.confirmed_blobs.contains_key(id))
@@ -68,8 +100,11 @@ impl Storage {
 
     /// Returns the waiters to wake.
     pub(super) fn confirm_blob(&mut self, blob: BlobRef, replication: Replication) -> Vec<Waiter> {
-        let confirmed = self.confirmed_blobs.entry(blob.id).or_insert(replication);
-        *confirmed = replication.max(*confirmed);
+        let confirmed = self
+            .confirmed_blobs
+            .entry(blob.id)
+            .or_insert((replication, 0));
+        *confirmed = (replication.max(confirmed.0), self.latest_release);
         (self.awaited_blobs.extract_if(
             (blob, Replication::Available)..=(blob, replication),
             |_, _| true,
@@ -79,7 +114,9 @@ impl Storage {
     }
 
     pub(super) fn forget_blob(&mut self, id: &BlobId) {
-        self.confirmed_blobs.remove(id);
+        if self.confirmed_blobs.remove(id).is_some() {
+            self.confirmed_closures.clear();
+        }
     }
 
     pub(super) fn repeat_queries(&mut self) {
@@ -92,8 +129,13 @@ impl Storage {
             .retain(|_, waiters| waiters.iter().any(&is_alive));
         self.missing_blobs.retain(|waiter, _| is_alive(waiter));
         self.missing_blobs.shrink_to_fit();
-        if self.confirmed_blobs.len() > max_count {
-            self.confirmed_blobs = HashMap::default();
+        if self
+            .confirmed_blobs
+            .len()
+            .max(self.confirmed_closures.len())
+            > max_count
+        {
+            (self.confirmed_blobs, self.confirmed_closures) = Default::default();
         }
     }
 }

@@ -99,12 +99,7 @@ impl Network {
     }
 
     pub(crate) fn schedule_derivation(&mut self, id: DerivationId) -> Option<ActionId> {
-        let action = self
-            .log
-            .state
-            .find_candidate(&id, |_| None)
-            .unwrap()?
-            .action;
+        let action = self.log.state.find_candidate(&id).unwrap()?.action;
         self.append_schedule(Schedule {
             actions: vec![(id, action)],
             ..Schedule::default()
@@ -116,7 +111,16 @@ impl Network {
         self.schedule_derivation(self.find_id(name))
     }
 
+    /// The last operator signs `outputs` first.
     pub(crate) fn declare_outputs(&mut self, action: ActionId, outputs: Outputs) {
+        let key = KeyIndex(self.log.state.get_registry().get_keys().len() as u32 - 1);
+        let outcome = Outcome::Success {
+            outputs: outputs.clone(),
+        };
+        (self
+            .log
+            .append_record(key, Record::new(action, Level::Base, outcome)))
+        .unwrap();
         self.append_schedule(Schedule {
             speculative_outputs: vec![(action, outputs)],
             ..Schedule::default()

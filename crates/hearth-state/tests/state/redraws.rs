@@ -91,7 +91,7 @@ fn a_refuted_action_does_not_replace_the_producer_of_a_release_output() {
 }
 
 #[test]
-fn a_version_2_log_that_abandons_a_base_level_replays_its_later_draws() {
+fn a_version_2_log_replays_its_draws_on_an_output_that_no_record_names() {
     let mut network = Network::new(10);
     let packages = [create_package("a", 1, &[]), create_package("b", 1, &["a"])].map(|package| {
         Package::from(Recipe {
@@ -102,9 +102,8 @@ fn a_version_2_log_that_abandons_a_base_level_replays_its_later_draws() {
     network.publish(&packages);
     let action = network.schedule_package("a").unwrap();
     network.append_schedule(Schedule {
-        abandoned_escalations: vec![action],
+        speculative_outputs: vec![(action, create_outputs(1, 0))],
         ..Schedule::default()
     });
-    network.declare_outputs(action, create_outputs(1, 0));
     assert!(network.schedule_package("b").is_some());
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use hearth_core::{ActionId, Entry};
+use hearth_core::ActionId;
 use hearth_planner::Millis;
 use hearth_planner::election::Duty;
-use hearth_state::{ActionStatus, Phase};
+use hearth_state::Phase;
 
 use super::Trial;
 use super::scenario::HUNG_MS;
@@ -29,25 +29,12 @@ impl Trial<'_> {
         (self.world.workload).find_package(state.get_package(&origin.package)?.recipe.name.as_str())
     }
 
-    /// Returns the package and a description of each piece of work that can finish and has not. No
-    /// fault loses an input for good, so that includes each abandoned action.
+    /// Returns the package and a description of each piece of work that can finish and has not.
     fn list_unfinished_work(&self) -> Result<Vec<(usize, String)>> {
         let (state, workload) = (&self.world.log.state, self.world.workload);
-        let mut ids = BTreeSet::from_iter(state.list_open_actions());
-        for entry in &self.world.log.entries {
-            if let Entry::Schedule { schedule, .. } = entry {
-                ids.extend(&schedule.body.abandoned_escalations);
-            }
-        }
         let mut work = Vec::new();
-        for id in ids {
+        for id in state.list_open_actions() {
             let action = state.get_action(id)?.context("an open action has no row")?;
-            if !matches!(
-                action.status,
-                ActionStatus::Building(_) | ActionStatus::Abandoned
-            ) {
-                continue;
-            }
             let description = format!(
                 "action {id:.8} is {:?} with {} records, for {} derivations",
                 action.status,
