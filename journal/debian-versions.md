@@ -46,3 +46,15 @@ cost is one download when a machine first moves from the archive's file to an id
 The method serves several `HOME` directories, and can drop its privileges only once, so it starts one worker for each. Giving
 `HOME/data` to `_apt` would let that user change root's installed programs, so the worker has its own state. The first worker was
 started by `argv[0]`, which apt sets to `/usr/lib/apt/methods/hearth` even if the method is configured elsewhere.
+
+## Other architectures
+
+With `lib:i386` and `game:i386` installed and `lib 1+~r1` offered, apt 2.6.1's `upgrade` kept `lib` back, and `dist-upgrade` removed
+both i386 packages. dpkg has no way to accept unequal versions. Revising the archive's i386 file too would claim a build that
+nobody made, so the method reads dpkg's status and withholds such a binary, from the index and again at each download.
+
+## A changelog version above the security update
+
+Showing a patched `1.2-3+local1` as `1.2-3+~rN` would let every security update win. It was rejected by argument: `apt upgrade` would then
+silently remove a patch whose author chose a version to prevent that, `Breaks: sibling (<< 1.2-3+local1)` would make the siblings
+uninstallable, and a machine that has `+local1` from f65d1ca would never get its correction. Without an entry, the update wins.

@@ -255,6 +255,18 @@ signal_builders CONT
 "$HEARTH" status --channel staging --wait --timeout 300
 wait_until has_candidate sl "$patched_version"
 wait_until has_candidate app '1:1+~r2'
+
+# With another architecture's instance installed, apt would remove that to upgrade `app`.
+cp root/var/lib/dpkg/status native-status
+printf 'Package: app\nStatus: install ok installed\nVersion: 1:1+~r1\nArchitecture: i386\nMulti-Arch: same\n\n' >>root/var/lib/dpkg/status
+expect_status 100 run_apt download app
+expect_stderr 'app_source:app would remove app:i386'
+expect_status 0 run_apt update
+expect_stderr 'not offered: app_source:app would remove app:i386'
+expect_equal "the candidate beside another architecture" "$(get_candidate_version app)" '1:1+~r1'
+mv native-status root/var/lib/dpkg/status
+run_apt update
+
 expect_equal "the upgrades of release 2" "$(list_upgrades)" "app sl"
 run_apt upgrade
 grep -q 'first fix' root/usr/games/sl || report_failure "sl lacks its patch"

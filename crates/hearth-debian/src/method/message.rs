@@ -1,6 +1,9 @@
 //! The messages between apt and a method: a status line, fields and an empty line.
 
+use std::ffi::OsString;
 use std::io::{self, BufRead, Write};
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
 
 use anyhow::Context;
 use hearth_io::hint::escape_control_characters;
@@ -71,5 +74,16 @@ impl Message {
             .iter()
             .filter_map(|line| line.strip_prefix("Config-Item: ")?.split_once('=')))
         .find_map(|(key, value)| key.eq_ignore_ascii_case(name).then_some(value))
+    }
+
+    /// Joins the options `names`, of which each is absolute or relative to the one before it.
+    pub(super) fn get_path_option(&self, names: &[&str]) -> PathBuf {
+        let values = names.iter().filter_map(|name| self.find_option(name));
+        let decode_value = |value| percent_encoding::percent_decode_str(value).collect();
+        let components = values.map(|value| OsString::from_vec(decode_value(value)));
+        [OsString::from("/")]
+            .into_iter()
+            .chain(components)
+            .collect()
     }
 }

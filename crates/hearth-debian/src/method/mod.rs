@@ -3,6 +3,7 @@
 //! apt starts one process as root for all such sources. That one only routes messages to a worker
 //! process for each `HOME`, which drops its privileges before it reads from the network.
 
+mod foreign;
 mod message;
 mod privileges;
 mod setup;

@@ -20,6 +20,7 @@ use hearth_verify::{Freshness, Query};
 use sha2::{Digest, Sha256};
 
 use super::Uri;
+use super::foreign::ForeignInstances;
 use super::message::Message;
 use super::privileges::{drop_privileges, open_client};
 use crate::ARCHITECTURE;
@@ -41,6 +42,7 @@ struct Worker<W> {
     indexes: HashMap<ChannelName, Result<String, String>>,
     /// It remembers which sources are corrupt or slow.
     fetcher: Option<Fetcher>,
+    foreign_instances: ForeignInstances,
     /// They are sent with the next answer.
     warnings: Vec<String>,
 }
@@ -61,9 +63,11 @@ pub async fn serve_apt_worker(
         output,
         indexes: HashMap::new(),
         fetcher: None,
+        foreign_instances: ForeignInstances::default(),
         warnings: Vec::new(),
     };
     let client = open_client(home).and_then(|client| {
+        worker.foreign_instances = ForeignInstances::read(&configuration)?;
         // apt clears the option if that user cannot write the destination.
         if let Some(user) = configuration
             .find_option("APT::Sandbox::User")
@@ -188,7 +192,7 @@ impl<W: Write> Worker<W> {
         let old_bytes = ignore_not_found(fs_err::read(&path))?.unwrap_or_default();
         // A missing or damaged history is recomputed from the channel's releases.
         let mut history: ChannelHistory = serde_json::from_slice(&old_bytes).unwrap_or_default();
-        let index = ChannelIndex::fetch_with_history(
+        let mut index = ChannelIndex::fetch_with_history(
             client,
             channel.clone(),
             None,
@@ -199,6 +203,11 @@ impl<W: Write> Worker<W> {
         let bytes = serde_json::to_vec(&history)?;
         if bytes != old_bytes {
             write_durable(&path, &bytes)?;
+        }
+        for binary in &mut index.binaries {
+            if let Err(error) = self.foreign_instances.check_installable(&binary.output) {
+                (binary.refusal, binary.build) = (Some(error.to_string()), None);
+            }
         }
         self.warnings.extend(list_warnings(&index));
         index
@@ -224,6 +233,8 @@ impl<W: Write> Worker<W> {
             .and_then(|(sequence, rest)| Some((sequence.parse().ok()?, rest.rsplit_once('_')?)))
             .with_context(|| format!("expected SEQUENCE_SOURCE_BINARY.deb, got {stem}.deb"))?;
         let output: OutputRef = format!("{source}:{binary}").parse()?;
+        // The other instance may be newer than apt's lists.
+        self.foreign_instances.check_installable(&output)?;
         let query = Query {
             roots: [output.clone()].into(),
             release_sequence: Some(sequence),
