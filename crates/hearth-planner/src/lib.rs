@@ -25,6 +25,9 @@ pub const TICK_INTERVAL_MS: Millis = 100;
 pub struct Limits {
     /// The most operators that build a disputed action before it is escalated.
     pub dispute_budget: u32,
+    /// The number of a release's actions with a local input that may become local in a day, unless a
+    /// tenth of its changed packages is more.
+    pub min_propagation_budget: u32,
     /// The shortest time after which an overdue run is restarted. It doubles with each attempt.
     pub min_lease_ms: Millis,
     /// The longest time that a build may take.
@@ -35,6 +38,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             dispute_budget: 400,
+            min_propagation_budget: 1_000,
             min_lease_ms: 10_000,
             max_lease_ms: 48 * 3_600_000,
         }

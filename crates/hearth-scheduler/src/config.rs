@@ -54,7 +54,7 @@ impl Policy {
         for key in self.other_keys.keys() {
             ensure!(
                 OBSOLETE_KEYS.contains(&key.as_str()),
-                "unknown key {key:?} in [policy]; expected `dispute_budget`, `min_lease_ms` or `max_lease_ms`"
+                "unknown key {key:?} in [policy]; expected `dispute_budget`, `min_propagation_budget`, `min_lease_ms` or `max_lease_ms`"
             );
             tracing::warn!("`policy.{key}` has no effect; remove it from the configuration");
         }

@@ -96,6 +96,16 @@ pub(super) const SPECULATION_VOTE_SHARE: f32 = 0.22;
 /// dependent and sets no timeout.
 pub(super) const MIN_PLAUSIBLE_SHARE: f32 = 0.2;
 
+// The budget of the third stage
+
+/// A difference may propagate to one in this many of a release's packages in a period. That is over
+/// five times as many as it reaches if 5% of the packages always differ and 5% of the edges embed.
+pub(super) const PACKAGES_PER_PROPAGATION: usize = 10;
+/// Maintainers have this long to fix the cause before the fleet spends the budget again.
+pub(super) const BUDGET_PERIOD_MS: Millis = 24 * 3_600_000;
+/// An open action counts with this multiple of the share of the finished ones that became local.
+pub(super) const PROPAGATION_MARGIN: f32 = 2.0;
+
 // Restoration
 
 /// An output counts as lost after this many rebuilds with other bytes. That happens to one in 4,000

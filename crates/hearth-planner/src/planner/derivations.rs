@@ -113,18 +113,27 @@ impl Planner {
         Ok(())
     }
 
-    pub(super) fn close_derivation(&mut self, id: &DerivationId) {
+    pub(super) fn close_derivation(
+        &mut self,
+        state: &State<impl Store>,
+        id: &DerivationId,
+    ) -> Result {
         let Some(vertex) = self.graph.remove_vertex(id) else {
-            return;
+            return Ok(());
         };
+        let is_local = self.budget.is_charged(id)
+            && (state.get_derivation(id)?.outputs.values()).any(|output| output.content.is_local());
+        self.budget.close_derivation(id, is_local);
         if let Some(action) = vertex.action {
             self.jobs.reselect_action(action);
         }
         (self.dirty_derivations).extend(self.graph.list_ids(&vertex.dependents));
+        Ok(())
     }
 
     pub(super) fn update_derivation(
         &mut self,
+        now: Millis,
         state: &State<impl Store>,
         id: DerivationId,
     ) -> Result {
@@ -151,7 +160,7 @@ impl Planner {
             }
         }
         match current.zip(row) {
-            None => self.request_draw(state, id),
+            None => self.request_draw(now, state, id),
             Some((action, row)) => {
                 let has_job = self
                     .graph
@@ -165,7 +174,7 @@ impl Planner {
         }
     }
 
-    fn request_draw(&mut self, state: &State<impl Store>, id: DerivationId) -> Result {
+    fn request_draw(&mut self, now: Millis, state: &State<impl Store>, id: DerivationId) -> Result {
         let vertex = self.graph.get_vertex(&id);
         let Some(vertex) = vertex.filter(|vertex| {
             self.graph
@@ -180,6 +189,13 @@ impl Planner {
         else {
             return Ok(());
         };
+        let mut has_local_input = false;
+        for input in &candidate.spec.inputs {
+            has_local_input |= self.tasks.get_closure(state, input)?.content.is_local();
+        }
+        if has_local_input && !self.budget.request_admission(now, &self.graph, vertex) {
+            return Ok(());
+        }
         // A mirror may have evicted what it confirmed before a release needed it.
         let min_release = vertex.releases.iter().copied().min().unwrap_or(0);
         let (mut stack, mut visited_ids, mut nodes) =

@@ -6,6 +6,7 @@
 //! its own state, and none sees the [`Planner`]. [`reports`] drives the state machine of each [`run`].
 
 mod admission;
+mod budget;
 mod constants;
 mod cost;
 mod derivations;
@@ -39,6 +40,7 @@ use hearth_core::{BlobId, BlobRef, DerivationId, Level, Schedule};
 use hearth_state::{ActionStatus, Event, Registry, State, Store, StoreError};
 
 use self::admission::Admission;
+use self::budget::PropagationBudget;
 use self::constants::{
     GRACE_MS, MAX_BACKOFF_MS, MAX_BATCH_LENGTH, MAX_BATCH_NODE_COUNT, MAX_CACHED_INPUT_COUNT,
     REVIEW_INTERVAL_MS,
@@ -92,6 +94,7 @@ pub struct Planner {
     jobs: JobTable,
     forecaster: Forecaster,
     admission: Admission,
+    budget: PropagationBudget,
     reservations: Reservations,
     restoration: Restoration,
     fleet: Fleet,
@@ -118,6 +121,7 @@ impl Planner {
         let mut planner = Self {
             limits,
             estimates,
+            budget: PropagationBudget::new(limits.min_propagation_budget),
             warm_up_deadline: Some(now + GRACE_MS),
             next_sweep_at: now + MAX_BACKOFF_MS,
             ..Self::default()
@@ -200,7 +204,7 @@ impl Planner {
             } => self.subscriptions.apply_release(channel, added, removed),
             Event::DerivationOpened(id) => self.open_derivation(now, state, id)?,
             Event::DerivationChanged(id) => drop(self.dirty_derivations.insert(id)),
-            Event::DerivationClosed(id) => self.close_derivation(&id),
+            Event::DerivationClosed(id) => self.close_derivation(state, &id)?,
             Event::Scheduled(action) | Event::Drawn(action) => {
                 self.open_job(state, JobId::new(action, Level::Base))?;
             }
@@ -323,6 +327,7 @@ impl Planner {
                 self.get_reconciler().remove_machine(now, key);
             }
             (self.reservations).grant_requests(now, &self.fleet, &mut self.jobs);
+            (self.dirty_derivations).extend(self.budget.admit_deferred(now, &self.graph));
             self.storage.repeat_queries();
             self.fleet.sample_queues();
             let arrival_count = std::mem::take(&mut self.fleet.arrival_count);
@@ -375,7 +380,7 @@ impl Planner {
         while step_count < MAX_BATCH_LENGTH
             && let Some(id) = self.dirty_derivations.pop_first()
         {
-            self.update_derivation(state, id)?;
+            self.update_derivation(now, state, id)?;
             step_count += 1;
         }
         if self.forecaster.is_due(now, &self.graph) {

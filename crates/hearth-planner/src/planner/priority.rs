@@ -29,7 +29,7 @@ pub(super) struct VertexForecast {
     /// The time until it can finish, after the builds of its inputs.
     finish_ms: f32,
     /// Its own demand, and an equal part of each dependent's.
-    demand: f32,
+    pub demand: f32,
 }
 
 #[derive(Debug, Clone, Default)]

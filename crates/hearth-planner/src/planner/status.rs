@@ -17,13 +17,14 @@ use crate::protocol::{JobId, Requirements};
 /// The most characters of a builder's error that are shown.
 const MAX_ERROR_LENGTH: usize = 300;
 const LOSS_ADVICE: &str = "Change that package's recipe to build a new output, or start a builder or a mirror that still has this one";
+const BUDGET_ADVICE: &str = "deferred for up to a day, because it has a local input and too many such packages of its release do not reproduce either. Fix the first packages that `hearth disputes` lists";
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct PlannerCounts {
     pub operator_count: u64,
     pub machine_count: u64,
     pub slot_count: u64,
-    /// Actions that need a draw or a run, at any priority.
+    /// Actions that need a draw or a run, at any priority, except those over their budget.
     pub open_action_count: u64,
     /// Those of them that lack an input or a capable operator.
     pub unrunnable_action_count: u64,
@@ -47,6 +48,8 @@ pub enum WaitKind {
     HostErrors,
     /// No mirror has an input, and its rebuilds do not reproduce it.
     LostInput,
+    /// It has a local input, and its release has spent the budget of the third stage.
+    OverBudget,
     TooFewOperators,
 }
 
@@ -55,7 +58,11 @@ impl WaitKind {
     pub fn is_unbuildable(self) -> bool {
         matches!(
             self,
-            Self::NoCapableMachine | Self::OverLimit | Self::HostErrors | Self::LostInput
+            Self::NoCapableMachine
+                | Self::OverLimit
+                | Self::HostErrors
+                | Self::LostInput
+                | Self::OverBudget
         )
     }
 }
@@ -135,9 +142,13 @@ impl Planner {
             counts.queued_run_count += job.count_runs(Run::is_queued) as u64;
         }
         // An open graph without a job has an action that waits for an input or for the log.
-        counts.open_action_count = counts
-            .open_action_count
-            .max((self.graph.count_vertices() > 0).into());
+        let is_waiting = |vertex: &Vertex| {
+            (self.graph.list_vertices(&vertex.dependencies).next()).is_none()
+                && !self.budget.is_exhausted(&self.graph, vertex)
+        };
+        if counts.open_action_count == 0 {
+            counts.open_action_count = self.graph.vertices.iter().flatten().any(is_waiting).into();
+        }
         counts
     }
 
@@ -158,6 +169,7 @@ impl Planner {
             (WaitKind::MissingInput, _) => "waiting until a mirror stores its inputs".into(),
             (WaitKind::Draw, _) => "waiting for the log to draw its operators".into(),
             (WaitKind::Capacity, _) => "waiting for free slots".into(),
+            (WaitKind::OverBudget, _) => BUDGET_ADVICE.into(),
             (_, None) => "waiting for its dependencies".into(),
             (_, Some(job)) => describe_job(kind, job),
         };
@@ -190,6 +202,8 @@ impl Planner {
     fn classify_vertex(&self, vertex: &Vertex) -> (WaitKind, Option<&Job>) {
         match (self.jobs.find_job(vertex), vertex.action) {
             (Some(job), _) => (self.classify_job(job), Some(job)),
+            _ if self.budget.is_exhausted(&self.graph, vertex) => (WaitKind::OverBudget, None),
+            _ if self.budget.is_deferred(vertex) => (WaitKind::Capacity, None),
             (None, None) => (WaitKind::Dependencies, None),
             (None, action) if action == vertex.requested_action => (WaitKind::Draw, None),
             (None, Some(_)) => (WaitKind::MissingInput, None),

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use hearth_core::{CommandJob, DependencyKind, DrawPolicy, Job, Level, OperatorId, hash_in_domain};
+use hearth_core::{
+    CommandJob, DependencyKind, DrawPolicy, Job, Level, OperatorId, Package, hash_in_domain,
+};
+use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
 
 use crate::network::{Ending, Network, Script, create_package, get_name};
@@ -174,4 +177,73 @@ fn a_task_has_the_build_dependencies_of_its_local_inputs() {
             .iter()
             .any(|node| node.name.as_str() == "compiler")
     );
+}
+
+/// The budget is 4. Every run of `library` and of a package named `static-*` gives new bytes.
+fn create_network_with_budget() -> Network {
+    let mut network = Network::new(6, |index, task| {
+        let differs = get_name(task) == "library" || get_name(task).starts_with("static");
+        Script::with_ending(Ending::Output(if differs { index as u64 + 1 } else { 0 }))
+    });
+    network.limits.min_propagation_budget = 4;
+    network.restart_scheduler();
+    network
+}
+
+fn create_dependents(prefix: &str, count: usize) -> Vec<Package> {
+    let dependents =
+        (0..count).map(|index| create_package(&format!("{prefix}-{index}"), &["library"]));
+    Vec::from_iter(
+        [create_package("library", &[])]
+            .into_iter()
+            .chain(dependents),
+    )
+}
+
+#[test]
+fn a_release_spends_its_propagation_budget_once_a_day_and_defers_no_other_channel() {
+    let mut network = create_network_with_budget();
+    let list_deferred = |network: &Network| {
+        let names = (0..12).map(|index| format!("static-{index}"));
+        Vec::from_iter(names.filter(|name| network.get_status("stable", name) != NeedsLocalBuild))
+    };
+    network.publish("stable", create_dependents("static", 12));
+    network.wait_until_idle(120_000);
+    network.advance(60_000);
+    let deferred = list_deferred(&network);
+    assert_eq!(deferred.len(), 8);
+    for name in &deferred {
+        assert_eq!(network.count_started(name), 0);
+        assert_eq!(
+            network.get_reason("stable", name).kind,
+            WaitKind::OverBudget
+        );
+    }
+
+    let packages = [
+        create_package("library", &[]),
+        create_package(&deferred[0], &["library"]),
+    ];
+    network.publish("testing", packages);
+    network.wait_for_status("testing", &deferred[0], NeedsLocalBuild, 30_000);
+
+    for expected_count in [3, 0] {
+        network.now += 24 * 3_600_000;
+        network.advance(1_000);
+        network.wait_until_idle(120_000);
+        assert_eq!(list_deferred(&network).len(), expected_count);
+    }
+}
+
+#[test]
+fn dependents_that_reproduce_spend_no_propagation_budget() {
+    let mut network = create_network_with_budget();
+    network.publish("stable", create_dependents("dynamic", 30));
+    network.wait_until_idle(120_000);
+    for index in 0..30 {
+        assert_eq!(
+            network.get_status("stable", &format!("dynamic-{index}")),
+            NeedsLocalBuild
+        );
+    }
 }

@@ -1,0 +1,135 @@
+//! The budget of the third stage.
+//!
+//! A difference *propagates* when an action with a direct local input becomes local too. Such an
+//! action takes over three times the runs, and every machine that runs a dependent builds it again.
+//! So each release has a budget of them for each period, and past it no such action is scheduled.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use hearth_core::DerivationId;
+
+use super::constants::{BUDGET_PERIOD_MS, PACKAGES_PER_PROPAGATION, PROPAGATION_MARGIN};
+use super::graph::{Graph, ReleaseIndex, Vertex};
+use crate::Millis;
+
+/// One release's actions with a direct local input, in the current period.
+#[derive(Debug, Default)]
+struct Account {
+    started_at: Millis,
+    open_count: usize,
+    finished_count: usize,
+    /// The finished actions that became local.
+    propagated_count: usize,
+}
+
+impl Account {
+    /// Includes the open actions that are expected to become local.
+    fn predict_propagated_count(&self) -> f32 {
+        let share = (self.propagated_count + 1) as f32 / (self.finished_count + 1) as f32;
+        self.propagated_count as f32
+            + (PROPAGATION_MARGIN * share).min(1.0) * self.open_count as f32
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct PropagationBudget {
+    min_budget: usize,
+    accounts: BTreeMap<ReleaseIndex, Account>,
+    /// The releases that each admitted derivation counts toward.
+    charges: HashMap<DerivationId, Vec<ReleaseIndex>>,
+    deferred_ids: BTreeSet<DerivationId>,
+}
+
+impl PropagationBudget {
+    pub(super) fn new(min_budget: u32) -> Self {
+        Self {
+            min_budget: min_budget as usize,
+            ..Self::default()
+        }
+    }
+
+    /// Whether `get_count` is below the budget for one of `releases`. One is enough, so that no
+    /// channel delays another's action.
+    fn is_below_budget(
+        &self,
+        graph: &Graph,
+        releases: &[ReleaseIndex],
+        get_count: impl Fn(&Account) -> f32,
+    ) -> bool {
+        releases.iter().any(|index| {
+            let package_count = (graph.releases.get(index)).map_or(0, |each| each.package_count);
+            let budget = (package_count / PACKAGES_PER_PROPAGATION).max(self.min_budget);
+            (self.accounts.get(index)).is_none_or(|account| get_count(account) < budget as f32)
+        })
+    }
+
+    /// Returns whether `vertex`, which has a direct local input, may be scheduled. If not, it waits
+    /// for [`Self::admit_deferred`].
+    pub(super) fn request_admission(
+        &mut self,
+        now: Millis,
+        graph: &Graph,
+        vertex: &Vertex,
+    ) -> bool {
+        if self.is_charged(&vertex.id) {
+            return true;
+        }
+        if !self.is_below_budget(graph, &vertex.releases, Account::predict_propagated_count) {
+            self.deferred_ids.insert(vertex.id);
+            return false;
+        }
+        for &index in &vertex.releases {
+            let account = self.accounts.entry(index).or_insert(Account {
+                started_at: now,
+                ..Account::default()
+            });
+            account.open_count += 1;
+        }
+        self.deferred_ids.remove(&vertex.id);
+        self.charges.insert(vertex.id, vertex.releases.clone());
+        true
+    }
+
+    pub(super) fn close_derivation(&mut self, id: &DerivationId, is_local: bool) {
+        self.deferred_ids.remove(id);
+        for index in self.charges.remove(id).unwrap_or_default() {
+            if let Some(account) = self.accounts.get_mut(&index) {
+                // It may have been admitted in an earlier period.
+                account.open_count = account.open_count.saturating_sub(1);
+                account.finished_count += 1;
+                account.propagated_count += usize::from(is_local);
+            }
+        }
+    }
+
+    /// Ends the periods that are over. Returns the deferred derivations that the budgets now admit,
+    /// preferring those with the most demand.
+    pub(super) fn admit_deferred(&mut self, now: Millis, graph: &Graph) -> Vec<DerivationId> {
+        self.accounts.retain(|index, account| {
+            graph.releases.contains_key(index) && now < account.started_at + BUDGET_PERIOD_MS
+        });
+        let mut vertices = Vec::from_iter(
+            (self.deferred_ids.iter())
+                .filter_map(|id| graph.get_vertex(id))
+                .filter(|vertex| !self.is_exhausted(graph, vertex)),
+        );
+        vertices.sort_by(|left, right| right.forecast.demand.total_cmp(&left.forecast.demand));
+        vertices.retain(|vertex| self.request_admission(now, graph, vertex));
+        Vec::from_iter(vertices.into_iter().map(|vertex| vertex.id))
+    }
+
+    pub(super) fn is_charged(&self, id: &DerivationId) -> bool {
+        self.charges.contains_key(id)
+    }
+
+    pub(super) fn is_deferred(&self, vertex: &Vertex) -> bool {
+        self.deferred_ids.contains(&vertex.id)
+    }
+
+    /// Whether `vertex` waits for the next period, whatever the open actions' verdicts are.
+    pub(super) fn is_exhausted(&self, graph: &Graph, vertex: &Vertex) -> bool {
+        let get_count = |account: &Account| account.propagated_count as f32;
+        self.is_deferred(vertex) && !self.is_below_budget(graph, &vertex.releases, get_count)
+    }
+}
