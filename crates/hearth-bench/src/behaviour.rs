@@ -77,6 +77,13 @@ pub(crate) fn is_forgery_target<'a>(
                     .is_some_and(|package| !package.is_deterministic()))
 }
 
+/// Whether the forgers of a target build it, and replace only its differing `doc`. They then vouch
+/// for the honest `out`, and are the largest group that agrees on both outputs.
+pub(crate) fn forges_only_documentation(package: &Package, action_id: &[u8; 32]) -> bool {
+    package.nondeterminism_cause == NondeterminismCause::Documentation
+        && hash_to_fraction("forged documentation", action_id) < 0.5
+}
+
 pub(crate) fn choose_run_script(
     behaviour: &Behaviour,
     package: &Package,
@@ -86,7 +93,10 @@ pub(crate) fn choose_run_script(
     rng: &mut impl Rng,
 ) -> RunScript {
     if is_forgery_target(behaviour, package, action_id, has_collusion_started) {
-        return RunScript::Forge;
+        return match forges_only_documentation(package, action_id) {
+            true => RunScript::Build(OutputVariant::Forged),
+            false => RunScript::Forge,
+        };
     }
     let variant = choose_honest_variant(package, level, rng);
     let roll = rng.random::<f64>();

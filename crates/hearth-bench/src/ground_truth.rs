@@ -63,6 +63,19 @@ impl GroundTruth {
             Some(name) => find_revision(&revisions, name)?,
             None => revisions.len() - 1,
         };
+        Ok(Self::with_final_revision(
+            workload,
+            revisions,
+            final_revision,
+        ))
+    }
+
+    /// Returns what the workload implies if it ends with `final_revision`.
+    pub(crate) fn with_final_revision(
+        workload: &Workload,
+        revisions: Vec<Revision>,
+        final_revision: usize,
+    ) -> Self {
         let is_invalidated = match final_revision {
             0 => vec![true; workload.packages.len()],
             _ => revisions[final_revision].mark_invalidated(workload),
@@ -75,13 +88,13 @@ impl GroundTruth {
                 is_invalidated[index] && package.is_deterministic() && !is_blocked[index]
             })
             .collect();
-        Ok(Self {
+        Self {
             revisions,
             final_revision,
             is_invalidated,
             is_blocked,
             is_scored,
-        })
+        }
     }
 
     pub(crate) fn find_revision(&self, name: &str) -> Result<usize> {

@@ -34,6 +34,9 @@ pub struct Installability {
     /// Over the packages that need local builds: their total `cpu_ms` for one cold install.
     pub local_build_ms_p50: Option<f64>,
     pub local_build_ms_p99: Option<f64>,
+    /// The same in minutes, before the time factor.
+    pub local_build_minutes_p50: Option<f64>,
+    pub local_build_minutes_p99: Option<f64>,
 }
 
 impl Installability {
@@ -69,13 +72,18 @@ impl Installability {
             local_builds.push(builds);
         }
         let compute_share = |count: usize| count as f64 / workload.packages.len() as f64;
+        let [p50_ms, p99_ms] =
+            [0.5, 0.99].map(|quantile| select_quantile(&mut local_build_ms, quantile));
+        let minute_ms = 60_000.0 * workload.metadata.time_factor.unwrap_or(1.0);
         Self {
             installable_share: compute_share(installable_count),
             installable_share_with_local_builds: compute_share(
                 installable_count + local_build_ms.len(),
             ),
-            local_build_ms_p50: select_quantile(&mut local_build_ms, 0.5),
-            local_build_ms_p99: select_quantile(&mut local_build_ms, 0.99),
+            local_build_ms_p50: p50_ms,
+            local_build_ms_p99: p99_ms,
+            local_build_minutes_p50: p50_ms.map(|time| time / minute_ms),
+            local_build_minutes_p99: p99_ms.map(|time| time / minute_ms),
         }
     }
 }

@@ -18,6 +18,7 @@ mod network;
 mod outputs;
 mod process;
 pub mod progress;
+pub mod propagation;
 mod recipes;
 pub mod remote;
 pub mod report;

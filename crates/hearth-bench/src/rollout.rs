@@ -5,6 +5,7 @@ use serde::Serialize;
 use crate::bound::LowerBound;
 use crate::ground_truth::GroundTruth;
 use crate::installability::{Installability, OutputBinding};
+use crate::propagation::Propagation;
 use crate::report::{Violations, select_quantile, select_weighted_quantile};
 use crate::workload::Workload;
 
@@ -32,6 +33,12 @@ pub struct RolloutMeasurements {
     pub mirror_egress_bytes: u64,
     /// The bytes that volunteers' caches sent to builders in that phase.
     pub cache_egress_bytes: u64,
+    /// The time that machines spent building in that phase, multiplied by their speeds. It includes
+    /// cancelled runs and local inputs.
+    pub fleet_work_ms: f64,
+    /// The part of it that built local inputs.
+    pub local_work_ms: f64,
+    pub propagation: Propagation,
     /// In any phase.
     pub forged_accepted_count: u64,
     /// Invalidated actions that ended with a local output `out`, or inconclusive.
@@ -55,6 +62,10 @@ pub struct RolloutReport {
     /// Over all invalidated actions, with local builds where needed.
     pub all_p99_ms: Option<f64>,
     pub all_p100_ms: Option<f64>,
+    /// `all_p99_ms` over the number of invalidated actions that were bound.
+    pub all_p99_ms_per_action: Option<f64>,
+    /// The time until the last invalidated action that became installable did.
+    pub last_installable_ms: f64,
     pub p50_bound_ratio: Option<f64>,
     pub p90_bound_ratio: Option<f64>,
     pub p99_bound_ratio: Option<f64>,
@@ -65,6 +76,8 @@ pub struct RolloutReport {
     pub builds_per_accepted_action: Option<f64>,
     /// Unlike `builds_per_accepted_action`, includes runs of actions that were never accepted.
     pub all_runs_per_accepted_action: Option<f64>,
+    pub fleet_work_ms: f64,
+    pub local_work_ms: f64,
     pub mirror_egress_bytes: u64,
     pub cache_egress_bytes: u64,
     pub background_job_count: usize,
@@ -78,6 +91,10 @@ pub struct RolloutReport {
     pub accepted_count: u64,
     pub forged_accepted_count: u64,
     pub disputed_count: u64,
+    pub propagated_count: usize,
+    pub propagation_budget: usize,
+    /// Invalidated actions that the budget defers, or that wait for one that it defers.
+    pub deferred_count: usize,
     /// Invalidated actions that never agree, or are downstream of one that does not.
     pub blocked_count: usize,
     pub blocked_share: Option<f64>,
@@ -119,6 +136,11 @@ impl RolloutReport {
         let run_count = measurements.run_count as f64;
         let invalidated_count = ground_truth.count_invalidated();
         let blocked_count = ground_truth.count_blocked();
+        let bound_count = (ground_truth.list_invalidated())
+            .filter(|&package| measurements.bindings[package] != OutputBinding::Unbound)
+            .count();
+        let propagation = &measurements.propagation;
+        propagation.check_budget(workload, ground_truth, &mut measurements.violations);
         Self {
             policy: policy.to_owned(),
             time_factor: workload.metadata.time_factor,
@@ -131,6 +153,9 @@ impl RolloutReport {
                 .filter(|time| time.is_finite()),
             all_p99_ms,
             all_p100_ms,
+            all_p99_ms_per_action: all_p99_ms
+                .and_then(|time| compute_ratio(time, bound_count as f64)),
+            last_installable_ms: last_finish_ms,
             p50_bound_ratio: p50_ms.and_then(|time| compute_ratio(time, lower_bound.p50.bound_ms)),
             p90_bound_ratio: p90_ms.and_then(|time| compute_ratio(time, lower_bound.p90.bound_ms)),
             p99_bound_ratio: p99_ms.and_then(|time| compute_ratio(time, lower_bound.p99.bound_ms)),
@@ -144,6 +169,8 @@ impl RolloutReport {
                 accepted_count,
             ),
             all_runs_per_accepted_action: compute_ratio(run_count, accepted_count),
+            fleet_work_ms: measurements.fleet_work_ms,
+            local_work_ms: measurements.local_work_ms,
             mirror_egress_bytes: measurements.mirror_egress_bytes,
             cache_egress_bytes: measurements.cache_egress_bytes,
             background_job_count: measurements.background_start_ms.len(),
@@ -156,6 +183,11 @@ impl RolloutReport {
             accepted_count: measurements.accepted_count,
             forged_accepted_count: measurements.forged_accepted_count,
             disputed_count: measurements.disputed_count,
+            propagated_count: propagation.propagated_count,
+            propagation_budget: propagation.budget,
+            deferred_count: (ground_truth.list_invalidated())
+                .filter(|&package| propagation.is_deferred[package])
+                .count(),
             blocked_count,
             blocked_share: compute_ratio(blocked_count as f64, invalidated_count as f64),
             installability: Installability::new(workload, &measurements.bindings),

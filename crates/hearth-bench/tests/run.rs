@@ -67,6 +67,7 @@ fn a_rollout_with_a_colluder_a_crash_and_bad_sources_breaks_no_promise() {
         ("unfinished_scored_count", 0),
         ("invalidated_count", 16),
         ("refused_install_count", 1),
+        ("local_install_count", 1),
         ("failed_install_count", 0),
         ("install_count", 3),
     ] {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -33,6 +34,28 @@ pub(super) struct HostContext {
     pub(super) started_runs: Mutex<Vec<(ActionId, Instant)>>,
     /// Those of them that finished, each with its machine's index.
     pub(super) finished_builds: Mutex<Vec<(ActionId, u32, Range<Instant>)>>,
+    /// The time in runs' own builds, and in those of their local inputs, times the machines' speeds.
+    pub(super) run_work_us: AtomicU64,
+    pub(super) local_work_us: AtomicU64,
+}
+
+/// Adds a build's work to `total_us` when the build ends or is cancelled.
+struct WorkTimer<'a> {
+    total_us: &'a AtomicU64,
+    started_at: Instant,
+    duration: Duration,
+    speed: f64,
+}
+
+impl Drop for WorkTimer<'_> {
+    fn drop(&mut self) {
+        let work = self
+            .started_at
+            .elapsed()
+            .min(self.duration)
+            .mul_f64(self.speed);
+        (self.total_us).fetch_add(work.as_micros() as u64, Ordering::Relaxed);
+    }
 }
 
 pub(super) struct ScriptedExecutor {
@@ -157,7 +180,9 @@ impl ScriptedExecutor {
         let package = self.get_package(build);
         let inputs = inputs.read_direct_inputs(build, package)?;
         let variant = choose_honest_variant(package, build.level, &mut rand::rng());
-        let nars = self.run_build(build, &inputs, variant).await;
+        let nars = self
+            .run_build(build, &inputs, variant, &self.host.local_work_us)
+            .await;
         Ok(SyntheticInput {
             interface: Some(compute_interface(&build.recipe, &inputs)),
             content: Some(BlobRef::from_nar(&nars[OutputName::get_default()]).id),
@@ -169,6 +194,7 @@ impl ScriptedExecutor {
         build: &Build,
         inputs: &[SyntheticInput],
         variant: OutputVariant,
+        total_us: &AtomicU64,
     ) -> BTreeMap<OutputName, Vec<u8>> {
         let (package, is_setup) = (
             self.get_package(build),
@@ -179,7 +205,14 @@ impl ScriptedExecutor {
             duration_ms *= self.host.setup_time_factor;
         }
         if duration_ms > 0.0 {
-            tokio::time::sleep(Duration::from_secs_f64(duration_ms / 1000.0)).await;
+            let duration = Duration::from_secs_f64(duration_ms / 1000.0);
+            let _timer = (!is_setup).then(|| WorkTimer {
+                total_us,
+                started_at: Instant::now(),
+                duration,
+                speed: self.speed,
+            });
+            tokio::time::sleep(duration).await;
         }
         create_package_nars(package, &build.recipe, inputs, variant)
     }
@@ -227,8 +260,10 @@ impl Executor for ScriptedExecutor {
             run_inputs.read_direct_inputs(build, package)?,
             Instant::now(),
         );
-        let mut build_result =
-            BuildResult::from_nars(self.run_build(build, &inputs, variant).await);
+        let mut build_result = BuildResult::from_nars(
+            self.run_build(build, &inputs, variant, &host.run_work_us)
+                .await,
+        );
         if is_setup_complete && package.cpu_ms > 0.0 {
             host.finished_builds
                 .lock()

@@ -78,6 +78,8 @@ impl HostCommand {
             state,
             started_runs: Default::default(),
             finished_builds: Default::default(),
+            run_work_us: Default::default(),
+            local_work_us: Default::default(),
         });
         let genesis = Arc::new(script.genesis.clone());
         let temporary_directory;
@@ -169,8 +171,13 @@ impl HostCommand {
                 let report = HostReport {
                     host_index: self.host_index,
                     state_version,
-                    mirror_egress_bytes: mirrors.egress_bytes.load(Relaxed),
-                    cache_egress_bytes: mirrors.cache_egress_bytes.load(Relaxed),
+                    totals: HostTotals {
+                        mirror_egress_bytes: mirrors.egress_bytes.load(Relaxed),
+                        cache_egress_bytes: mirrors.cache_egress_bytes.load(Relaxed),
+                        fleet_work_us: host.run_work_us.load(Relaxed)
+                            + host.local_work_us.load(Relaxed),
+                        local_work_us: host.local_work_us.load(Relaxed),
+                    },
                     listed_cache_count,
                     started_runs: (started_runs.iter())
                         .map(|(action, start)| (*action, measure_age(start)))

@@ -98,12 +98,18 @@ pub(crate) struct HostReport {
     /// Builds that ran to their end since the last report, each with its machine's index and the
     /// ages of its start and its end.
     pub(crate) finished_builds: Vec<(ActionId, u32, Range<u64>)>,
-    /// The bytes that mirrors sent to this host's builders since the end of setup.
-    pub(crate) mirror_egress_bytes: u64,
-    /// The same for caches.
-    pub(crate) cache_egress_bytes: u64,
+    pub(crate) totals: HostTotals,
     /// The length of the shortest list of caches that an online builder of this host has.
     pub(crate) listed_cache_count: u32,
+}
+
+/// A host's part of the measurements with these names, since the end of setup.
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HostTotals {
+    pub(crate) mirror_egress_bytes: u64,
+    pub(crate) cache_egress_bytes: u64,
+    pub(crate) fleet_work_us: u64,
+    pub(crate) local_work_us: u64,
 }
 
 /// The effect of the events so far on one host.

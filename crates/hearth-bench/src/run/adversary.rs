@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 
 use super::fleet::FleetDriver;
 use super::observer::LogEvent;
-use crate::behaviour::is_forgery_target;
+use crate::behaviour::{forges_only_documentation, is_forgery_target};
 use crate::network::sign_output;
 use crate::outputs::{compute_forged_blob, create_forged_nar, create_random_nar};
 use crate::workload::{Behaviour, Workload};
@@ -143,6 +143,9 @@ impl Adversary {
         package: Option<usize>,
     ) -> Vec<Submission> {
         let package = package.map(|index| &self.workload.packages[index]);
+        if package.is_some_and(|package| forges_only_documentation(package, &action.0)) {
+            return Vec::new();
+        }
         let has_started = self.fleet.has_collusion_started();
         let forgery = compute_forged_blob(&action);
         let fakes_dispute = level == Level::Base && action.0[1].is_multiple_of(FAKE_DISPUTE_PERIOD);

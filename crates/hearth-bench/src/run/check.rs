@@ -3,7 +3,7 @@
 //! What was scheduled and which action each package has follow from the log's entries. The product's
 //! state supplies only statuses to compare, votes, and preimages that are checked against their ids.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -62,23 +62,32 @@ impl Checker<'_> {
             }
             match is_forged(binding) {
                 true => Ok(()),
-                false => build.check_contents(binding, &builds),
+                false => build.check_contents(&binding.outputs, &builds),
             }
         };
         let results: Vec<_> = bindings.par_iter().map(check_binding).collect();
-        let mut contents = HashMap::new();
+        let mut contents = HashMap::<_, BTreeMap<_, _>>::new();
         for ((_, binding), result) in bindings.iter().zip(results) {
             let (action, violations) = (binding.action, &mut measurements.violations);
             measurements.forged_accepted_count += u64::from(is_forged(binding));
             if let Err(cause) = result {
                 violations.add(format!("P1: action {action} was bound, but {cause}"));
             }
+            let bound_outputs = contents.entry(action).or_default();
+            let has_earlier_binding = !bound_outputs.is_empty();
             for (name, content) in &binding.outputs {
-                if *contents.entry((action, name)).or_insert(content) != content {
+                if bound_outputs.entry(name.clone()).or_insert(*content) != content {
                     violations.add(format!(
                         "P3: output {name} of action {action} has two bindings"
                     ));
                 }
+            }
+            if let Some(build) = builds.get(&action)
+                && has_earlier_binding
+                && self.policy == PolicyName::Default
+                && build.check_contents(bound_outputs, &builds).is_err()
+            {
+                violations.add(format!("P1: the bindings of action {action} mix two runs"));
             }
         }
         self.check_verdicts(measurements)?;
@@ -246,6 +255,8 @@ impl Checker<'_> {
     /// downstream of a truly nondeterministic package that has no accepted output.
     fn check_completion(&self, measurements: &mut RolloutMeasurements) -> Result<()> {
         let revision = &self.observations.revisions[&self.ground_truth.final_revision];
+        measurements.propagation =
+            (self.observations).compute_propagation(self.workload, self.ground_truth);
         let mut is_excused = vec![false; self.workload.packages.len()];
         for (index, package) in self.workload.packages.iter().enumerate() {
             let binding = revision.get_binding(index);
@@ -259,6 +270,9 @@ impl Checker<'_> {
         }
         self.workload.mark_dependents(&mut is_excused);
         for (index, Package { name, .. }) in self.workload.packages.iter().enumerate() {
+            if measurements.propagation.is_deferred[index] {
+                continue;
+            }
             let status = revision.get_status(index);
             let must_be_installable = self.ground_truth.is_scored[index] && !is_excused[index];
             if matches!(status, PackageStatus::Waiting | PackageStatus::Building)

@@ -35,6 +35,8 @@ pub(super) struct Driver {
     pub(super) event_tasks: Mutex<JoinSet<Result<()>>>,
     pub(super) background_jobs: Mutex<Vec<SubmittedJob>>,
     pub(super) faults: Mutex<Vec<InjectedFault>>,
+    /// When the `rebuild` phase was ended because nothing advanced.
+    pub(super) stalled_at: Mutex<Option<Instant>>,
     /// How long each revision's first publication took.
     pub(super) publish_times_ms: Mutex<HashMap<usize, f64>>,
 }

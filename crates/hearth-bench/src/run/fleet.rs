@@ -52,8 +52,8 @@ struct FleetState {
     offline_names: HashSet<OfflineName>,
     /// Per host: the state version that it has applied.
     applied_versions: Vec<u64>,
-    /// Per host: its latest [`HostReport::mirror_egress_bytes`] and [`HostReport::cache_egress_bytes`].
-    egress_bytes: Vec<[u64; 2]>,
+    /// Per host: its latest [`HostReport::totals`].
+    totals: Vec<HostTotals>,
     /// Per host: its latest [`HostReport::listed_cache_count`].
     listed_cache_counts: Vec<u32>,
     run_starts: HashMap<ActionId, Vec<Instant>>,
@@ -102,7 +102,7 @@ impl FleetDriver {
             .collect();
         let mut state = FleetState {
             applied_versions: vec![0; host_count],
-            egress_bytes: vec![[0; 2]; host_count],
+            totals: vec![HostTotals::default(); host_count],
             listed_cache_counts: vec![0; host_count],
             ..FleetState::default()
         };
@@ -242,10 +242,8 @@ impl FleetDriver {
         }
     }
 
-    /// Returns the bytes that mirrors, and that caches, sent to builders since the end of setup.
-    pub(super) fn sum_egress_bytes(&self) -> [u64; 2] {
-        let state = self.state.lock();
-        [0, 1].map(|index| state.egress_bytes.iter().map(|counts| counts[index]).sum())
+    pub(super) fn list_totals(&self) -> Vec<HostTotals> {
+        self.state.lock().totals.clone()
     }
 
     pub(super) fn get_run_count(&self) -> u64 {
@@ -322,7 +320,7 @@ async fn handle_report(
         .map(|(_, script)| script.index)
         .collect();
     state.applied_versions[host_index] = report.state_version;
-    state.egress_bytes[host_index] = [report.mirror_egress_bytes, report.cache_egress_bytes];
+    state.totals[host_index] = report.totals;
     state.listed_cache_counts[host_index] = report.listed_cache_count;
     state.run_count += report.started_runs.len() as u64;
     let convert_age = |age_us| (now.checked_sub(Duration::from_micros(age_us))).unwrap_or(now);

@@ -1,10 +1,10 @@
 //! The outputs that honest runs of an action can agree on.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, ensure};
-use hearth_core::{ActionId, Binding, BlobRef, Level, OutputName, Outputs, Recipe};
+use hearth_core::{ActionId, Binding, BlobRef, Content, Level, OutputName, Outputs, Recipe};
 use hearth_executor::synthetic::SyntheticInput;
 
 use crate::behaviour::OutputVariant;
@@ -39,34 +39,43 @@ impl<'a> HonestBuild<'a> {
         }
     }
 
-    fn can_differ(&self, output: &OutputName) -> bool {
-        let is_in_documentation =
-            self.package.nondeterminism_cause == NondeterminismCause::Documentation;
+    fn can_differ(&self, output: &OutputName, level: Level) -> bool {
+        let is_affected = match self.package.nondeterminism_cause {
+            NondeterminismCause::Documentation => !output.is_default(),
+            NondeterminismCause::Irreducible => output.is_default(),
+            NondeterminismCause::Scheduling | NondeterminismCause::Processor => {
+                output.is_default() && level == Level::Base
+            }
+        };
         (!self.local_inputs.is_empty() && output.is_default())
-            || (!self.package.is_deterministic() && output.is_default() != is_in_documentation)
+            || (!self.package.is_deterministic() && is_affected)
     }
 
     /// Colluders must not be able to move a reproducible output to `serial` or to local builds.
     pub(super) fn check_escalation(&self, binding: &Binding) -> Result<()> {
         ensure!(
             binding.level == Level::Base
-                || (self.recipe.list_output_names()).any(|name| self.can_differ(name)),
+                || (self.recipe.list_output_names()).any(|name| self.can_differ(name, Level::Base)),
             "it was escalated although it is reproducible"
         );
         for (name, content) in &binding.outputs {
             ensure!(
-                !content.is_local() || self.can_differ(name),
-                "its reproducible output {name} is local"
+                !content.is_local() || self.can_differ(name, Level::Serial),
+                "its output {name} is local although it reproduces at the serial level"
             );
         }
         Ok(())
     }
 
-    pub(super) fn check_contents(&self, binding: &Binding, builds: &HonestBuilds) -> Result<()> {
+    pub(super) fn check_contents(
+        &self,
+        contents: &BTreeMap<OutputName, Content>,
+        builds: &HonestBuilds,
+    ) -> Result<()> {
         ensure!(
-            binding.outputs.values().all(|content| content.is_local())
+            contents.values().all(|content| content.is_local())
                 || (self.list_repeatable_outputs(builds).iter())
-                    .any(|outputs| outputs.matches(&binding.outputs)),
+                    .any(|outputs| outputs.matches(contents)),
             "no two honest builds give its outputs"
         );
         Ok(())
@@ -109,7 +118,7 @@ impl<'a> HonestBuild<'a> {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{Content, Seed};
+    use hearth_core::Seed;
 
     use super::*;
     use crate::recipes::create_recipe;
@@ -147,7 +156,7 @@ mod tests {
             witnesses: Vec::new(),
         };
         (build.check_escalation(&binding))
-            .and(build.check_contents(&binding, builds))
+            .and(build.check_contents(&binding.outputs, builds))
             .is_ok()
     }
 
@@ -166,6 +175,24 @@ mod tests {
             Level::Base,
             Content::Local(ACTION)
         ));
+    }
+
+    #[test]
+    fn only_a_cause_that_the_serial_level_leaves_makes_out_local() {
+        use NondeterminismCause::{Documentation, Irreducible, Processor, Scheduling};
+        for cause in [Scheduling, Processor, Documentation, Irreducible] {
+            let package = Package {
+                nondeterminism_kind: NondeterminismKind::Unique,
+                nondeterminism_probability: 1.0,
+                nondeterminism_cause: cause,
+                ..Package::new("lua".to_owned(), 0.0, 100)
+            };
+            let (build, content) = (create_build(&package), Content::Local(ACTION));
+            assert_eq!(
+                is_valid(&build, &HashMap::new(), Level::Base, content),
+                cause == Irreducible
+            );
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Install events: real clients that download from the workload's scripted sources.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
@@ -8,7 +8,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use hearth_blob::hash_path;
 use hearth_client::{Client, ClientError, Directories, InstallOptions, Settings, Store};
-use hearth_core::{ChannelName, Charter};
+use hearth_core::{BlobRef, ChannelName, Charter, Content, OutputName};
+use hearth_executor::synthetic::SyntheticInput;
 use hearth_io::remove_tree;
 use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
@@ -17,6 +18,8 @@ use tokio::sync::Semaphore;
 
 use super::driver::Driver;
 use super::submitter::BASE_CHANNEL;
+use crate::behaviour::OutputVariant;
+use crate::outputs::create_package_nars;
 use crate::report::{Violations, select_quantile};
 use crate::roster::PolicyName;
 use crate::source::ScriptedSource;
@@ -32,6 +35,8 @@ pub(super) struct InstallFigures {
     refused_install_count: usize,
     /// Installs that ended with another error than the policy's refusal.
     failed_install_count: usize,
+    /// Refused installs that then succeeded with consent to local builds.
+    local_install_count: usize,
     install_p50_ms: Option<f64>,
     install_p99_ms: Option<f64>,
     /// Responses that a scripted source corrupted, withheld or delayed.
@@ -49,6 +54,7 @@ struct Outcomes {
     durations_ms: Vec<f64>,
     refused_count: usize,
     failed_count: usize,
+    local_count: usize,
     violations: Vec<String>,
 }
 
@@ -146,16 +152,18 @@ impl Installer {
             _ => &driver.ground_truth.revisions[revision].channel,
         };
         let client = open_client(channel.parse()?)?;
-        let was_installable = is_installable(driver, revision, &roots, true);
+        let was_fetchable = is_fetchable(driver, revision, &roots);
+        let was_installable = is_installable(driver, revision, &roots) && was_fetchable;
         let start = Instant::now();
         let result = client.install(&options, Arc::new(())).await;
         let duration_ms = start.elapsed().as_secs_f64() * 1000.0;
 
-        let violation = match result {
+        let needs_consent = matches!(result, Err(ClientError::NoConsent(_)));
+        let mut violation = match result {
             Ok(_) => {
                 self.outcomes.lock().durations_ms.push(duration_ms);
                 // Under `three` colluders can get an action that never agrees accepted.
-                if profile.must_be_refused() && !is_installable(driver, revision, &roots, false) {
+                if profile.must_be_refused() && !is_installable(driver, revision, &roots) {
                     Some("P1: it must be refused, but was installed".to_owned())
                 } else {
                     let result =
@@ -174,6 +182,24 @@ impl Installer {
                 was_installable.then(|| format!("P5: it is installable, but failed: {error:#}"))
             }
         };
+        if needs_consent && violation.is_none() {
+            let options = InstallOptions {
+                builds_locally: true,
+                ..options
+            };
+            violation = match client.install(&options, Arc::new(())).await {
+                Ok(_) => {
+                    self.outcomes.lock().local_count += 1;
+                    let result =
+                        check_installation(driver, &directories, &options, revision, &roots).await;
+                    result.err().map(|error| format!("P1: {error:#}"))
+                }
+                Err(error) => was_fetchable.then(|| {
+                    let error = anyhow::Error::from(error);
+                    format!("P5: it failed with consent to local builds: {error:#}")
+                }),
+            };
+        }
         let describe = |violation| format!("{violation} (profile {})", profile.name);
         self.outcomes
             .lock()
@@ -221,6 +247,7 @@ impl Installer {
             install_count: outcomes.durations_ms.len(),
             refused_install_count: outcomes.refused_count,
             failed_install_count: outcomes.failed_count,
+            local_install_count: outcomes.local_count,
             install_p50_ms: select_quantile(&mut outcomes.durations_ms, 0.5),
             install_p99_ms: select_quantile(&mut outcomes.durations_ms, 0.99),
             source_fault_count: self
@@ -232,31 +259,31 @@ impl Installer {
     }
 }
 
-/// Whether the log has accepted the build graphs of `roots`, and, if `must_be_fetchable`, a mirror
-/// serves them. It is false for a revision that is not observed.
-fn is_installable(
-    driver: &Driver,
-    revision: usize,
-    roots: &[usize],
-    must_be_fetchable: bool,
-) -> bool {
-    let closure = driver.workload.compute_build_graph(roots);
+/// Whether the log has accepted the runtime closures of `roots`. It is false for a revision that is
+/// not observed.
+fn is_installable(driver: &Driver, revision: usize, roots: &[usize]) -> bool {
+    let observations = driver.observer.observations.lock();
+    (observations.revisions.get(&revision))
+        .is_some_and(|revision| roots.iter().all(|&root| revision.is_installable(root)))
+}
+
+/// Whether the log has bound the build graphs of `roots`, and a mirror serves them.
+fn is_fetchable(driver: &Driver, revision: usize, roots: &[usize]) -> bool {
+    let packages = driver.workload.compute_build_graph(roots);
     let observations = driver.observer.observations.lock();
     observations
         .revisions
         .get(&revision)
         .is_some_and(|revision| {
-            roots.iter().all(|&root| revision.is_installable(root))
-                && closure.into_iter().all(|package| {
-                    let fetchable_time = revision
-                        .get_action(package)
-                        .and_then(|action| observations.get_fetchable_time(&action));
-                    fetchable_time.is_some() || !must_be_fetchable
-                })
+            packages.into_iter().all(|package| {
+                (revision.get_action(package))
+                    .is_some_and(|action| observations.get_fetchable_time(&action).is_some())
+            })
         })
 }
 
-/// Checks that the profile holds the closure of `roots`, each package with the accepted bytes.
+/// Checks that the profile holds the closure of `roots` with one variant of each package: the
+/// accepted bytes, or for a local output those that its installed inputs give.
 async fn check_installation(
     driver: &Driver,
     directories: &Directories,
@@ -271,7 +298,8 @@ async fn check_installation(
         .packages
         .iter()
         .filter_map(|name| Some(manifest.roots.get(name)?.closure_id));
-    let (mut installed, mut outputs) = (BTreeSet::new(), Vec::new());
+    let store = Store::new(&directories.data);
+    let (mut trees, mut local_recipes) = (BTreeMap::new(), Vec::new());
     for id in manifest.list_closure(root_ids) {
         let package = &manifest.packages[&id];
         let (name, index) = (
@@ -279,38 +307,69 @@ async fn check_installation(
             driver.workload.find_package(package.name.as_str())?,
         );
         let observations = driver.observer.observations.lock();
-        let accepted_output = observations
-            .acceptances
-            .get(&package.action)
-            .and_then(|each| each.content.get_blob());
-        ensure!(
-            accepted_output.is_some() && accepted_output == package.output,
-            "package {name} was installed with an unaccepted output"
-        );
+        let content = (observations.acceptances.get(&package.action)).map(|each| each.content);
+        let (tree_id, output) = (package.get_tree_id().zip(package.output))
+            .with_context(|| format!("package {name} was installed without files"))?;
+        if package.local_run.is_some() {
+            ensure!(
+                options.builds_locally && content == Some(Content::Local(package.action)),
+                "package {name} was built locally without consent, or without a local binding"
+            );
+            let origin = (observations.state.get_action(&package.action)?)
+                .and_then(|action| action.origin)
+                .context("a bound action has no origin")?;
+            let recipe = observations
+                .state
+                .get_package(&origin.package)?
+                .recipe
+                .clone();
+            // Build dependencies are not installed, so they cannot be compared.
+            if driver.workload.packages[index].build_deps.is_empty() {
+                local_recipes.push((index, recipe));
+            }
+        } else {
+            ensure!(
+                content == Some(Content::Blob(output)),
+                "package {name} was installed with an unaccepted output"
+            );
+        }
         ensure!(
             (observations.revisions.get(&revision))
                 .is_none_or(|revision| revision.get_action(index) == Some(package.action)),
             "package {name} was installed from another revision"
         );
-        installed.insert(index);
-        outputs.extend(package.output);
+        ensure!(
+            (trees.insert(index, (store.get_path(tree_id), output))).is_none(),
+            "the closure has two variants of package {name}"
+        );
     }
     ensure!(
-        installed
-            .into_iter()
-            .eq(driver.workload.compute_runtime_closure(roots)),
+        (trees.keys().copied()).eq(driver.workload.compute_runtime_closure(roots)),
         "the installed packages are not the closure of the roots"
     );
-    let store = Store::new(&directories.data);
+    let workload = driver.workload.clone();
     run_blocking(move || {
-        outputs.into_iter().try_for_each(|output| {
+        for (path, output) in trees.values() {
             ensure!(
-                hash_path(&store.get_path(output.id))? == output,
+                hash_path(path)? == *output,
                 "the installed bytes of {} are wrong",
                 output.id
             );
-            Ok(())
-        })
+        }
+        for (index, recipe) in local_recipes {
+            // A published recipe is deterministic, and embeds every input.
+            let inputs = (workload.dependencies[index].iter())
+                .map(|dependency| SyntheticInput::read(&trees[dependency].0, true))
+                .collect::<Result<Vec<_>>>()?;
+            let package = &workload.packages[index];
+            let nars = create_package_nars(package, &recipe, &inputs, OutputVariant::Canonical);
+            ensure!(
+                BlobRef::from_nar(&nars[OutputName::get_default()]) == trees[&index].1,
+                "package {} was built against other variants than the installed ones",
+                recipe.name
+            );
+        }
+        Ok(())
     })
     .await
 }

@@ -244,7 +244,7 @@ impl RunCommand {
             driver.run_rebuild(start).await?;
             let usage = driver.network.read_usage(&setup_times);
             driver.fleet.synchronize_hosts().await?;
-            let egress_bytes = driver.fleet.sum_egress_bytes();
+            let totals = driver.fleet.list_totals();
             driver.run_after_rebuild().await?;
             let mut slowdowns = Vec::new();
             if self.compare_idle_jobs {
@@ -253,13 +253,7 @@ impl RunCommand {
             driver
                 .wait_until_settled(driver.ground_truth.final_revision)
                 .await?;
-            anyhow::Ok(Some((
-                start - setup_start,
-                start,
-                usage,
-                egress_bytes,
-                slowdowns,
-            )))
+            anyhow::Ok(Some((start - setup_start, start, usage, totals, slowdowns)))
         };
         let result = tokio::select! {
             result = run_phases => result,
@@ -267,17 +261,25 @@ impl RunCommand {
         };
         watchers.shutdown().await;
         driver.network.stop_processes();
-        let Some((setup_duration, start, usage, egress_bytes, mut slowdowns)) = result? else {
+        let Some((setup_duration, start, usage, totals, mut slowdowns)) = result? else {
             complete_setup(directory, self.compute_setup_hash(&workload))?;
             return Ok(None);
         };
 
         let ground_truth = &driver.ground_truth;
         let (mut measurements, node_faults) = driver.collect_measurements(start);
-        [
-            measurements.mirror_egress_bytes,
-            measurements.cache_egress_bytes,
-        ] = egress_bytes;
+        for host in totals {
+            measurements.mirror_egress_bytes += host.mirror_egress_bytes;
+            measurements.cache_egress_bytes += host.cache_egress_bytes;
+            measurements.fleet_work_ms += host.fleet_work_us as f64 / 1000.0;
+            measurements.local_work_ms += host.local_work_us as f64 / 1000.0;
+        }
+        if let Some(stalled_at) = *driver.stalled_at.lock() {
+            let seconds = (stalled_at - start).as_secs();
+            (measurements.violations).add(format!(
+                "P4: the rebuild had stalled after {seconds} s, so its remaining events were dropped"
+            ));
+        }
         let level_p50_ms = driver.compute_level_p50_ms();
         let observations = &driver.observer.observations.lock();
         let policy = self.policy;
@@ -426,6 +428,7 @@ impl RunCommand {
             event_tasks: Default::default(),
             background_jobs: Default::default(),
             faults: Default::default(),
+            stalled_at: Default::default(),
             publish_times_ms: Default::default(),
         });
         Ok(Session {

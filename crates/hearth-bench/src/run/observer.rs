@@ -16,7 +16,10 @@ use hearth_transfer::rank_mirrors;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
+use crate::ground_truth::GroundTruth;
 use crate::installability::OutputBinding;
+use crate::propagation::Propagation;
+use crate::workload::Workload;
 
 const LOG_WAIT: Duration = Duration::from_secs(1);
 /// Keeps the observer from waking a node for every single entry.
@@ -33,6 +36,10 @@ pub(super) struct ObservedRevision {
 }
 
 impl ObservedRevision {
+    pub(super) fn is_published(&self) -> bool {
+        self.derivations.iter().all(Option::is_some)
+    }
+
     pub(super) fn get_action(&self, package: usize) -> Option<ActionId> {
         self.derivations[package].as_ref()?.action
     }
@@ -85,6 +92,9 @@ pub(super) struct Observations {
     /// Every action that a `Schedule` entry names, in log order. Replicas may have skipped some.
     pub(super) requested_actions: Vec<ActionId>,
     pub(super) recorded_actions: HashSet<ActionId>,
+    /// The scheduled actions of the observed revisions, and the number of votes on them.
+    revision_actions: HashSet<ActionId>,
+    pub(super) revision_vote_count: usize,
     /// For each input of a scheduled action, an earlier one that produces it.
     pub(super) producers: HashMap<ClosureId, ActionId>,
     /// The signature of each record, by its entry's index.
@@ -119,6 +129,27 @@ impl Observations {
                 indexes,
             },
         );
+    }
+
+    pub(super) fn compute_propagation(
+        &self,
+        workload: &Workload,
+        ground_truth: &GroundTruth,
+    ) -> Propagation {
+        let revision = &self.revisions[&ground_truth.final_revision];
+        let requested_actions = HashSet::<_>::from_iter(&self.requested_actions);
+        Propagation::new(
+            workload,
+            ground_truth,
+            hearth_planner::Limits::default().min_propagation_budget,
+            &Vec::from_iter((0..workload.packages.len()).map(|index| revision.get_binding(index))),
+            |index| (revision.get_action(index)).is_some_and(|id| !requested_actions.contains(&id)),
+        )
+    }
+
+    /// Whether an observed revision's action is scheduled and not bound.
+    pub(super) fn is_open(&self, action: &ActionId) -> bool {
+        self.revision_actions.contains(action) && !self.acceptances.contains_key(action)
     }
 
     pub(super) fn get_served_size(&self) -> u64 {
@@ -162,11 +193,9 @@ impl Observations {
                             self.producers.entry(input).or_insert(producer);
                         }
                     }
-                    events.push(LogEvent::Building(
-                        action,
-                        Level::Base,
-                        self.find_package(&action)?,
-                    ));
+                    let package = self.find_package(&action)?;
+                    self.revision_actions.extend(package.map(|_| action));
+                    events.push(LogEvent::Building(action, Level::Base, package));
                 }
                 Event::StatusChanged(action, ActionStatus::Building(Level::Serial)) => {
                     events.push(LogEvent::Building(
@@ -184,6 +213,10 @@ impl Observations {
         } else if let Entry::Record(logged) = &entry {
             self.signatures.insert(entry_index, logged.signature);
             self.recorded_actions.insert(logged.record.action);
+            self.revision_vote_count += usize::from(
+                logged.vote_status.is_counted()
+                    && self.revision_actions.contains(&logged.record.action),
+            );
         } else if let Entry::Binding(binding) = entry {
             self.bindings.push((entry_index, binding.clone()));
             if let Some(&content) = binding.outputs.get(OutputName::get_default())
@@ -242,6 +275,8 @@ impl Observer {
                 acceptances: HashMap::new(),
                 requested_actions: Vec::new(),
                 recorded_actions: HashSet::new(),
+                revision_actions: HashSet::new(),
+                revision_vote_count: 0,
                 producers: HashMap::new(),
                 signatures: HashMap::new(),
                 bindings: Vec::new(),

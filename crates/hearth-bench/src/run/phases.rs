@@ -6,17 +6,20 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use hearth_api::status::NodeStatus;
 use hearth_core::Recipe;
+use hearth_state::PackageStatus;
 use parking_lot::Mutex;
 
 use super::driver::{Driver, SubmittedJob, convert_milliseconds};
 use super::observer::Observations;
 use super::submitter::BASE_CHANNEL;
+use crate::ground_truth::GroundTruth;
+use crate::installability::OutputBinding;
 use crate::workload::{EventKind, Phase};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// A phase has stalled when nothing advances for this long, plus [`STALL_BUILD_COUNT`] times the
-/// longest open build on the slowest machine.
+/// longest open build and the open builds' local inputs on the slowest machine.
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 const STALL_BUILD_COUNT: f64 = 4.0;
 /// Schedulers save their estimates, and mirrors finish their copies, within this time.
@@ -73,24 +76,37 @@ impl ProgressMonitor {
             "revision {}",
             driver.ground_truth.revisions[revision].name,
         );
-        self.advanced_at.elapsed() < driver.compute_stall_timeout(&observations, revision)
+        let elapsed = self.advanced_at.elapsed();
+        elapsed < STALL_TIMEOUT || elapsed < driver.compute_stall_timeout(&observations, revision)
     }
 }
 
 impl Driver {
     fn compute_stall_timeout(&self, observations: &Observations, revision: usize) -> Duration {
         let revision = &observations.revisions[&revision];
-        let longest_ms = (self.workload.packages.iter().enumerate())
-            .filter(|(index, _)| {
-                let action = revision.get_action(*index);
-                action.is_some_and(|action| !observations.acceptances.contains_key(&action))
-            })
-            .fold(0.0, |longest, (_, package)| package.cpu_ms.max(longest));
+        let open_packages = Vec::from_iter((0..self.workload.packages.len()).filter(|&index| {
+            let action = revision.get_action(index);
+            action.is_some_and(|action| observations.is_open(&action))
+        }));
+        let get_work_ms = |index: usize| self.workload.packages[index].cpu_ms;
+        let longest_ms = open_packages
+            .iter()
+            .copied()
+            .map(get_work_ms)
+            .fold(0.0, f64::max);
+        let local_ms: f64 = (self
+            .workload
+            .compute_build_graph(&open_packages)
+            .into_iter())
+        .filter(|&index| revision.get_binding(index) == OutputBinding::Local)
+        .map(get_work_ms)
+        .sum();
         let machines = self.workload.fleet.list_machines();
         let slowest_speed = machines.fold(f64::INFINITY, |slowest, (_, machine)| {
             machine.speed.min(slowest)
         });
-        STALL_TIMEOUT + convert_milliseconds(STALL_BUILD_COUNT * longest_ms / slowest_speed)
+        STALL_TIMEOUT
+            + convert_milliseconds(STALL_BUILD_COUNT * (longest_ms + local_ms) / slowest_speed)
     }
 
     fn observe_revision(&self, revision: usize) -> Result<()> {
@@ -102,14 +118,23 @@ impl Driver {
         Ok(())
     }
 
-    /// Whether the planner has nothing left to run, and each package of `revision` has a verdict.
+    /// Whether the planner has nothing left to run, and each package of `revision` has a verdict
+    /// or is deferred by the budget of the third stage.
     async fn is_settled(&self, revision: usize) -> bool {
         let planner = self.network.fetch_planner_status().await;
         planner.is_some_and(|(_, status)| status.open_action_count == 0) && {
             let observations = self.observer.observations.lock();
-            observations.revisions[&revision]
-                .count_statuses()
-                .is_settled()
+            let observed = &observations.revisions[&revision];
+            observed.count_statuses().is_settled() || {
+                let revisions = self.ground_truth.revisions.clone();
+                let ground_truth =
+                    GroundTruth::with_final_revision(&self.workload, revisions, revision);
+                let propagation = observations.compute_propagation(&self.workload, &ground_truth);
+                observed.is_published()
+                    && (propagation.is_deferred.iter().enumerate()).all(|(index, &is_deferred)| {
+                        is_deferred || observed.get_status(index) != PackageStatus::Building
+                    })
+            }
         }
     }
 
@@ -137,10 +162,6 @@ impl Driver {
         self.fleet.synchronize_hosts().await?;
         self.fleet.wait_for_cache_lists().await?;
         self.play_phase(Phase::Setup, Instant::now()).await?;
-        ensure!(
-            self.wait_until_settled(0).await?,
-            "setup stalled: the log does not grow, and revision base still has actions to run"
-        );
         let is_base_installed = self.workload.events.iter().any(|event| match &event.kind {
             EventKind::Install {
                 revision,
@@ -150,10 +171,18 @@ impl Driver {
             _ => false,
         });
         if is_base_installed && self.restored_size.is_none() {
+            // The first publication has then sent every recipe.
+            while !self.collect_event_tasks()? {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+            }
             self.submitter
                 .publish_revision(0, BASE_CHANNEL.parse()?)
                 .await?;
         }
+        ensure!(
+            self.wait_until_settled(0).await?,
+            "setup stalled: the log does not grow, and revision base still has actions to run"
+        );
         self.wait_until_mirrors_catch_up().await;
         Ok(())
     }
@@ -232,7 +261,7 @@ impl Driver {
         loop {
             self.collect_event_tasks()?;
             let is_settled = self.is_settled(final_revision).await;
-            let installable_count = {
+            let progress_count = {
                 let observations = self.observer.observations.lock();
                 let revision = &observations.revisions[&final_revision];
                 let is_fetchable = |package: &mut usize| {
@@ -245,13 +274,16 @@ impl Driver {
                 }
                 while pending.pop_if(is_fetchable).is_some() {}
                 let progress = revision.count_statuses();
-                (progress.installable_count + progress.needs_local_build_count) as usize
+                progress.count_accepted() as usize + observations.revision_vote_count
             };
-            if pending.is_empty()
-                || !monitor
-                    .wait_for_check(self, final_revision, installable_count)
-                    .await
+            if pending.is_empty() {
+                return Ok(());
+            }
+            if !monitor
+                .wait_for_check(self, final_revision, progress_count)
+                .await
             {
+                *self.stalled_at.lock() = Some(Instant::now());
                 return Ok(());
             }
         }

@@ -115,6 +115,13 @@ impl Builder {
         self.cache = InputCache::default();
     }
 
+    fn measure_work_ms(&self, now: Millis, run: &Run) -> f64 {
+        match run.script {
+            RunScript::Stall => 0.0,
+            _ => now.saturating_sub(run.build_starts_at) as f64 * self.speed,
+        }
+    }
+
     /// `run` is already removed from the active ones.
     fn report_run(&mut self, now: Millis, run: &Run, result: RunResult) -> Publication {
         let Run { lease, action, .. } = *run;
@@ -192,7 +199,10 @@ impl World<'_> {
             builder.start_count += 1;
             return self.send_poll(key);
         }
-        builder.runs.clear();
+        for run in std::mem::take(&mut builder.runs) {
+            self.observer
+                .count_work(builder.measure_work_ms(self.now, &run), false);
+        }
         builder.cache.retain_downloads(std::iter::empty());
         builder.ended_runs.clear();
         builder.sequence += 1;
@@ -273,6 +283,8 @@ impl World<'_> {
         for lease in response.cancelled_leases {
             if let Some(index) = builder.runs.iter().position(|run| run.lease == lease) {
                 let run = builder.runs.swap_remove(index);
+                self.observer
+                    .count_work(builder.measure_work_ms(self.now, &run), false);
                 builder.report_run(self.now, &run, RunResult::Cancelled);
                 needs_poll = true;
             }
@@ -356,12 +368,14 @@ impl World<'_> {
             return;
         };
         let (task, mut starts_at) = (runs[index].task.clone(), self.now);
+        let speed = self.builders[key.0 as usize].speed;
         for local in &task.local_builds {
             let build_ms = self.sample_build_ms(key, &local.build);
             let local_copies = &mut self.builders[key.0 as usize].local_copies;
             let ready_at = local_copies
                 .entry(local.build.compute_action_id())
                 .or_insert_with(|| {
+                    self.observer.count_work(build_ms as f64 * speed, true);
                     self.observer.details.local_build_count += u64::from(!self.is_setup);
                     starts_at + build_ms
                 });
@@ -412,6 +426,8 @@ impl World<'_> {
             return;
         };
         let run = builder.runs.swap_remove(index);
+        self.observer
+            .count_work(builder.measure_work_ms(self.now, &run), false);
         if self.now < builder.faulty_until {
             builder.report_run(self.now, &run, RunResult::HostError("scripted".to_owned()));
             return self.send_poll(key);

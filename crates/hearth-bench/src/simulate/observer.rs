@@ -16,6 +16,7 @@ use super::world::State;
 use crate::behaviour::OutputVariant;
 use crate::ground_truth::GroundTruth;
 use crate::installability::OutputBinding;
+use crate::propagation::Propagation;
 use crate::report::select_quantile;
 use crate::rollout::RolloutMeasurements;
 use crate::roster::PolicyName;
@@ -166,6 +167,13 @@ impl Observer {
         total
     }
 
+    pub(super) fn count_work(&mut self, work_ms: f64, is_local_input: bool) {
+        if self.is_timing {
+            self.measurements.fleet_work_ms += work_ms;
+            self.measurements.local_work_ms += f64::from(is_local_input) * work_ms;
+        }
+    }
+
     pub(super) fn count_fetched_bytes(&mut self, byte_count: u64, is_from_cache: bool) {
         if self.is_timing {
             self.details.fetched_input_bytes += byte_count;
@@ -309,13 +317,31 @@ impl Observer {
         ground_truth: &GroundTruth,
         state: &State,
         mirrors: &Mirrors,
+        min_propagation_budget: u32,
     ) -> Result<(RolloutMeasurements, Details)> {
+        let mut is_unscheduled = vec![false; workload.packages.len()];
+        for (id, &index) in self.target.iter().flat_map(|target| &target.packages) {
+            let derivation = state.get_derivation(id)?;
+            self.measurements.bindings[index] = OutputBinding::from_derivation(&derivation);
+            if let Some(action) = derivation.action {
+                is_unscheduled[index] = state.get_action(&action)?.is_none();
+            }
+        }
+        self.measurements.propagation = Propagation::new(
+            workload,
+            ground_truth,
+            min_propagation_budget,
+            &self.measurements.bindings,
+            |index| is_unscheduled[index],
+        );
         self.measurements.installable_with_local_builds_ms =
             self.measurements.installable_ms.clone();
         let violations = &mut self.measurements.violations;
         for (id, &index) in self.target.iter().flat_map(|target| &target.packages) {
             let (name, derivation) = (&workload.packages[index].name, state.get_derivation(id)?);
-            self.measurements.bindings[index] = OutputBinding::from_derivation(&derivation);
+            if self.measurements.propagation.is_deferred[index] {
+                continue;
+            }
             let mut contents = derivation.outputs.values().map(|output| output.content);
             let is_disputed = derivation.status.is_blocker()
                 || contents.clone().any(|content| content.is_local());

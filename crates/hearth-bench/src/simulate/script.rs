@@ -72,8 +72,12 @@ pub(super) fn run_rebuild(world: &mut World, bound_ms: f64) -> Result<()> {
         world.push_event(at_ms, Event::DisconnectSite);
     }
     script.run_phase(Phase::Rebuild, |world, _| {
-        world.observer.count_pending_packages() == Some(0)
+        // The planner is idle with pending packages if the budget of the third stage defers them.
+        (world.observer.count_pending_packages()).is_some_and(|count| {
+            count == 0 || (world.observer.measurements.run_count > 0 && is_settled(world))
+        })
     })?;
+    script.world.observer.is_timing = false;
     script.world.lose_outputs()?;
     // The remaining churn is not played, so every machine returns.
     (0..script.world.builders.len() as u32)

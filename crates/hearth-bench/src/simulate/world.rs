@@ -23,7 +23,7 @@ use super::schedulers::Node;
 use super::volunteers::Volunteers;
 use super::{Settings, SimulateOptions};
 
-use crate::behaviour::{OutputVariant, is_forgery_target};
+use crate::behaviour::{OutputVariant, forges_only_documentation, is_forgery_target};
 use crate::ground_truth::GroundTruth;
 use crate::link::Link;
 use crate::rollout::RolloutMeasurements;
@@ -322,6 +322,7 @@ impl<'a> World<'a> {
                     ..
                 }
             ) && is_forgery_target(behaviour, package, &id.0, self.has_collusion_started)
+                && !forges_only_documentation(package, &id.0)
         };
         is_forger(&self.first_colluder?).then_some(())?;
         let state = &self.log.state;
@@ -377,6 +378,7 @@ impl<'a> World<'a> {
             self.ground_truth,
             &self.log.state,
             &self.mirrors,
+            self.settings.limits.min_propagation_budget,
         )
     }
 }
