@@ -149,6 +149,24 @@ fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
 }
 
 #[test]
+fn a_difference_that_every_dependent_embeds_propagates_only_within_the_budget() {
+    let mut workload = create_plain_workload(Shape::Deep, 8, 4);
+    for package in &mut workload.packages {
+        package.embedded_deps = None;
+    }
+    let core = &mut workload.packages[0];
+    (core.nondeterminism_kind, core.nondeterminism_probability) = (NondeterminismKind::Unique, 1.0);
+    // Setup spends its budget too, and every package that it defers is invalidated.
+    let options = SimulateOptions {
+        settings: vec!["min_propagation_budget=40".to_owned()],
+        ..SimulateOptions::default()
+    };
+    let report = simulate_with(&workload, &options).rollout;
+    assert_eq!(report.propagated_count, 40);
+    assert_eq!(report.deferred_count, report.invalidated_count - 41);
+}
+
+#[test]
 fn a_two_valued_core_library_is_accepted_once_enough_operators_agree() {
     for operator_count in [8, 100, 400] {
         let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);

@@ -290,6 +290,8 @@ fn a_local_output_costs_only_the_installs_that_need_it() {
         installable_share_with_local_builds: 0.8,
         local_build_ms_p50: Some(101.0),
         local_build_ms_p99: Some(101.0),
+        local_build_minutes_p50: Some(101.0 / 60_000.0),
+        local_build_minutes_p99: Some(101.0 / 60_000.0),
     };
     assert_eq!(
         Installability::new(&workload, &[Local, Accepted, Local, Accepted, Unbound]),
