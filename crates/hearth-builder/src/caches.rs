@@ -44,7 +44,7 @@ impl Builder {
             role: ReaderRole::Cache,
             fallback: self.fill_fetcher.clone(),
         };
-        VolunteerCache::open(directory, self.options.key.public_key(), fetcher, limits)
+        VolunteerCache::open(directory, &self.options.key, fetcher, limits)
     }
 
     /// Tells every scheduler that `cache` listens on `port`, whenever it is within its monthly limit,
@@ -76,8 +76,13 @@ impl Builder {
     async fn send_announcements(&self, port: u16) -> anyhow::Result<()> {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let sequence = unix_time.as_micros() as u64;
+        let secret = AccessKey::derive_secret(&self.options.key);
         let send_announcement = |index| async move {
-            let announcement = CacheAnnouncement { sequence, port };
+            let announcement = CacheAnnouncement {
+                sequence,
+                port,
+                secret,
+            };
             let request = self.create_request(index, CACHE_ANNOUNCEMENT_PATH, announcement);
             // A silent scheduler must not delay the next announcement to the others.
             fetch_bytes(request.timeout(ANNOUNCEMENT_INTERVAL), 0).await

@@ -64,7 +64,7 @@ pub struct CacheConfig {
     /// The disk space for blobs.
     #[serde(default = "get_default_max_served_bytes")]
     pub max_bytes: u64,
-    /// The most bytes that the cache sends in a month.
+    /// The most bytes that the cache sends and receives in a month.
     #[serde(default = "get_default_max_monthly_bytes")]
     pub max_monthly_bytes: u64,
 }

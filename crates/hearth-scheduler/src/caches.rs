@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{ConnectInfo, DefaultBodyLimit, State};
+use axum::http::header::AUTHORIZATION;
 use axum::routing::post;
 use hearth_api::caches::*;
 use hearth_core::{OperatorId, PublicKey, Signable, Signed, hash_in_domain};
@@ -165,6 +166,7 @@ async fn handle_announcement(
         operator: authenticate_builder(&node, &announcement).await?,
         host: peer.ip().to_canonical(),
         port: announcement.body.port,
+        access_key: announcement.body.secret,
     };
     if !(node.caches.lock()).record_announcement(entry, announcement.body.sequence)? {
         return Ok(());
@@ -178,7 +180,9 @@ async fn handle_announcement(
         )));
     }
     let expected = create_probe_body(&entry.key);
-    let request = node.http.get(format!("http://{address}{CACHE_PROBE_PATH}"));
+    let access_key = entry.access_key.derive_operator_key(entry.operator);
+    let request = (node.http.get(format!("http://{address}{CACHE_PROBE_PATH}")))
+        .header(AUTHORIZATION, access_key.format_header(entry.operator));
     let body = fetch_bytes(request.timeout(PROBE_TIMEOUT), expected.len()).await;
     // The error omits the response, which may be that of another service on the builder's host.
     if !body.is_ok_and(|body| body == expected) {
@@ -200,7 +204,9 @@ async fn get_list(
     Ok(Borsh(CacheList {
         version,
         reader_operator,
-        entries,
+        entries: Vec::from_iter(
+            (entries.iter()).map(|entry| entry.derive_reader_entry(reader_operator)),
+        ),
     }))
 }
 
@@ -216,6 +222,7 @@ mod tests {
             operator: OperatorId(operator),
             host: [127, 0, 0, 1].into(),
             port: 7490,
+            access_key: AccessKey::derive_secret(&hearth_core::SecretKey::from_seed([0; 32])),
         }
     }
 

@@ -69,7 +69,8 @@ impl RequestContext {
         mut request: RequestBuilder,
     ) -> Result<Response, Failure> {
         if let Some(options) = &self.engine.cache_request {
-            request = request.header(PLACEMENT_HEADER, &options.placements);
+            request = (request.header(PLACEMENT_HEADER, &options.placements))
+                .header(reqwest::header::AUTHORIZATION, &options.authorization);
         }
         let started_at = Instant::now();
         let response = tokio::time::timeout(self.stall_timeout, request.send())

@@ -1,6 +1,7 @@
 //! A pull-through cache: it fetches a blob on the first request, verifies all of it, and keeps the
 //! most recently used ones within a size limit. It does not follow the log.
 
+mod accounts;
 mod evidence;
 mod store;
 mod volunteer;
@@ -109,6 +110,7 @@ pub async fn serve(
         directory.clone(),
         fetcher,
         Some(upstream),
+        None,
         config.max_bytes,
         HOLD_DURATION,
     )?;

@@ -19,6 +19,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Semaphore;
 
+use super::accounts::Accounts;
 use super::evidence::Upstream;
 
 /// Sizes are rounded up to file system blocks.
@@ -30,21 +31,26 @@ const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 128;
 const MAX_QUEUED_DOWNLOAD_COUNT: usize = 20_000;
 const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(2);
 
+type Download = Shared<BoxFuture<'static, Fill>>;
+
 pub(super) struct CacheStore {
     directory: BlobDirectory,
     fetcher: VolunteerFetcher,
     /// Without it, a request must state the blob's size.
     upstream: Option<Upstream>,
+    /// Without them, every client may start any download.
+    accounts: Option<Arc<Accounts>>,
     /// After this the client is told to ask again.
     hold_duration: Duration,
     max_stored_bytes: u64,
     usage: Mutex<SizedLru<BlobId, ()>>,
     /// Keyed by size too, so that a client with a wrong size fails only its own request.
-    downloads: Mutex<HashMap<BlobRef, Shared<BoxFuture<'static, Fill>>>>,
+    downloads: Mutex<HashMap<BlobRef, Download>>,
     download_slots: Semaphore,
     download_blocks: Semaphore,
     max_download_block_count: u32,
     download_count: Counter,
+    refused_count: Counter,
     stored_bytes: Gauge,
 }
 
@@ -53,6 +59,7 @@ impl CacheStore {
         directory: BlobDirectory,
         fetcher: VolunteerFetcher,
         upstream: Option<Upstream>,
+        accounts: Option<Arc<Accounts>>,
         max_bytes: u64,
         hold_duration: Duration,
     ) -> std::io::Result<Arc<Self>> {
@@ -63,6 +70,7 @@ impl CacheStore {
             directory,
             fetcher,
             upstream,
+            accounts,
             hold_duration,
             max_stored_bytes: max_bytes - download_bytes,
             usage: Mutex::default(),
@@ -71,6 +79,7 @@ impl CacheStore {
             download_blocks: Semaphore::new(max_download_block_count as usize),
             max_download_block_count,
             download_count: Counter::default(),
+            refused_count: Counter::default(),
             stored_bytes: Gauge::default(),
         };
         let mut ids = store.directory.list_ids()?;
@@ -82,7 +91,7 @@ impl CacheStore {
                 .and_then(|file| file.modified())
                 .ok()
         });
-        ids.into_iter().for_each(|id| store.admit_blob(id));
+        ids.into_iter().for_each(|id| _ = store.admit_blob(id));
         Ok(Arc::new(store))
     }
 
@@ -93,16 +102,21 @@ impl CacheStore {
             self.download_count.clone(),
         );
         registry.register(
+            "refused_downloads",
+            "Requests that started no download because their operator had no credit",
+            self.refused_count.clone(),
+        );
+        registry.register(
             "stored_bytes",
             "Disk space of the stored blobs",
             self.stored_bytes.clone(),
         );
     }
 
-    /// Accounts for a new file and deletes others to free space. This blocks.
-    fn admit_blob(&self, id: BlobId) {
+    /// Accounts for a new file and deletes others to free space. Returns the file's size. This blocks.
+    fn admit_blob(&self, id: BlobId) -> u64 {
         let Ok(metadata) = self.directory.get_path(id).metadata() else {
-            return;
+            return 0;
         };
         let evicted = {
             let mut usage = self.usage.lock();
@@ -116,44 +130,65 @@ impl CacheStore {
                 tracing::warn!(%error, "cannot delete an evicted blob");
             }
         }
+        metadata.len()
     }
 
-    /// Joins the download of `blob`, or starts one that outlives the request.
-    async fn wait_for_download(self: &Arc<Self>, blob: BlobRef, placement: PlacementKey) -> Fill {
-        let download = {
-            let mut downloads = self.downloads.lock();
-            if downloads.len() >= MAX_QUEUED_DOWNLOAD_COUNT {
-                return Fill::Pending;
+    /// Returns the download of `blob`, or starts one that outlives the request.
+    fn join_download(
+        self: &Arc<Self>,
+        blob: BlobRef,
+        placement: PlacementKey,
+    ) -> Result<Download, Fill> {
+        let mut downloads = self.downloads.lock();
+        if let Some(download) = downloads.get(&blob) {
+            return Ok(download.clone());
+        } else if downloads.len() >= MAX_QUEUED_DOWNLOAD_COUNT {
+            return Err(Fill::Pending);
+        }
+        let max_bytes = get_max_stored_size(blob.size);
+        let block_count = (u32::try_from(max_bytes.div_ceil(BLOCK_BYTES)).ok())
+            .filter(|count| *count <= self.max_download_block_count)
+            .ok_or(Fill::Missing)?;
+        let reservation = (self.accounts.as_ref())
+            .map(|accounts| accounts.reserve_fill(max_bytes).ok_or(Fill::Refused))
+            .transpose()
+            .inspect_err(|_| _ = self.refused_count.inc())?;
+        let store = self.clone();
+        let task = tokio::spawn(async move {
+            let result = store.download_blob(blob, placement, block_count).await;
+            if let Some(reservation) = reservation {
+                reservation.settle_fill(result.ok());
             }
-            let start_download = || {
-                let store = self.clone();
-                let task = tokio::spawn(async move {
-                    let fill = store.download_blob(blob, placement).await;
-                    store.downloads.lock().remove(&blob);
-                    fill
-                });
-                task.map(|result| result.unwrap_or(Fill::Missing))
-                    .boxed()
-                    .shared()
-            };
-            downloads.entry(blob).or_insert_with(start_download).clone()
+            store.downloads.lock().remove(&blob);
+            result.err().unwrap_or(Fill::Done)
+        });
+        let download = task.map(|result| result.unwrap_or(Fill::Missing));
+        Ok((downloads.entry(blob).or_insert(download.boxed().shared())).clone())
+    }
+
+    async fn wait_for_download(self: &Arc<Self>, blob: BlobRef, placement: PlacementKey) -> Fill {
+        let download = match self.join_download(blob, placement) {
+            Ok(download) => download,
+            Err(fill) => return fill,
         };
         tokio::time::timeout(self.hold_duration, download)
             .await
             .unwrap_or(Fill::Pending)
     }
 
-    async fn download_blob(self: &Arc<Self>, blob: BlobRef, placement: PlacementKey) -> Fill {
+    /// Returns the number of bytes that it stored.
+    async fn download_blob(
+        self: &Arc<Self>,
+        blob: BlobRef,
+        placement: PlacementKey,
+        block_count: u32,
+    ) -> Result<u64, Fill> {
         // The previous download may have ended just after the request looked.
         if self.directory.contains(blob.id) {
-            return Fill::Done;
-        }
-        let block_count = get_max_stored_size(blob.size).div_ceil(BLOCK_BYTES);
-        if block_count > self.max_download_block_count.into() {
-            return Fill::Missing;
+            return Ok(0);
         }
         let _slot = self.download_slots.acquire().await;
-        let _blocks = self.download_blocks.acquire_many(block_count as u32).await;
+        let _blocks = self.download_blocks.acquire_many(block_count).await;
         let job = PlacedJob {
             blob,
             placement,
@@ -162,16 +197,15 @@ impl CacheStore {
         };
         if let Err(error) = self.fetcher.fetch_many(vec![job], |_| {}).await {
             tracing::debug!(%error, "cannot fill the cache");
-            return if error.is_pending() || error.is_busy() {
+            return Err(if error.is_pending() || error.is_busy() {
                 Fill::Pending
             } else {
                 Fill::Missing
-            };
+            });
         }
         self.download_count.inc();
         let store = self.clone();
-        run_blocking(move || store.admit_blob(blob.id)).await;
-        Fill::Done
+        Ok(run_blocking(move || store.admit_blob(blob.id)).await)
     }
 
     /// Reads the size from an upstream header, for a plain HTTP client that did not state it.

@@ -1,112 +1,80 @@
-//! The cache that a builder runs for the fleet. It serves only blobs, refuses requests beyond its
-//! capacity, and stops at its owner's monthly limit.
+//! The cache that a builder runs for the fleet. It serves only blobs and only to builders, refuses
+//! requests beyond its capacity, and stops at its owner's monthly limit.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
 use futures::StreamExt;
-use hearth_api::caches::{CACHE_PROBE_PATH, create_probe_body};
+use hearth_api::caches::{AccessKey, CACHE_PROBE_PATH, create_probe_body};
 use hearth_blob::{BlobDirectory, Durability};
-use hearth_core::PublicKey;
-use hearth_io::fs::{ignore_not_found, write_durable};
-use hearth_io::wire::encode;
+use hearth_core::{OperatorId, PublicKey, SecretKey};
 use hearth_io::{HttpError, Listener, Registry, ServerLimits};
 use hearth_transfer::server::BlobServer;
 use hearth_transfer::{CACHE_HOLD_DURATION, MAX_CACHE_REQUEST_COUNT, VolunteerFetcher};
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::accounts::{Accounts, READER};
 use super::store::{CacheHooks, CacheStore};
 
 const USAGE_FILE_NAME: &str = "served-bytes";
 /// Keeps a large fleet's idle connections out of a home router's table.
 const MAX_PERSISTENT_CONNECTION_COUNT: usize = 512;
-/// The limit applies to any this many consecutive days, and so to a month that starts on any day.
-const LIMITED_DAY_COUNT: u64 = 32;
 
 #[derive(Debug, Clone, Copy)]
 pub struct VolunteerLimits {
     /// As [`super::Config::max_bytes`].
     pub max_bytes: u64,
     pub memory_cache_bytes: u64,
-    /// The most bytes that are sent in a month.
+    /// The most bytes that are sent and received in a month.
     pub max_monthly_bytes: u64,
-}
-
-/// The bytes that were sent, by days since the Unix epoch.
-#[derive(Debug, Default)]
-struct Usage {
-    daily_bytes: BTreeMap<u64, u64>,
-    is_saved: bool,
-}
-
-impl Usage {
-    /// Adds `byte_count` to `day`, and returns the total of the month that ends then.
-    fn add_bytes(&mut self, day: u64, byte_count: u64) -> u64 {
-        (self.daily_bytes).retain(|&other, _| other.abs_diff(day) < LIMITED_DAY_COUNT);
-        *self.daily_bytes.entry(day).or_default() += byte_count;
-        self.is_saved &= byte_count == 0;
-        self.daily_bytes.values().sum()
-    }
 }
 
 pub struct VolunteerCache {
     key: PublicKey,
+    secret: AccessKey,
     server: Arc<BlobServer>,
     store: Arc<CacheStore>,
     response_slots: Arc<Semaphore>,
-    max_monthly_bytes: u64,
-    usage: Mutex<Usage>,
-    usage_path: PathBuf,
+    accounts: Arc<Accounts>,
 }
 
 impl VolunteerCache {
     /// `key` is the builder's. The caller keeps other processes out of `directory`.
     pub fn open(
         directory: &Path,
-        key: PublicKey,
+        key: &SecretKey,
         fetcher: VolunteerFetcher,
         limits: VolunteerLimits,
     ) -> io::Result<Arc<Self>> {
         let blobs = BlobDirectory::open(directory, Durability::Unsynced)?;
+        let accounts = Accounts::open(directory.join(USAGE_FILE_NAME), limits)?;
         let store = CacheStore::open(
             blobs.clone(),
             fetcher,
             None,
+            Some(accounts.clone()),
             limits.max_bytes,
             CACHE_HOLD_DURATION,
         )?;
         let hooks = Arc::new(CacheHooks(store.clone()));
-        let usage_path = directory.join(USAGE_FILE_NAME);
-        let parse_usage = |bytes: Vec<u8>| {
-            borsh::from_slice(&bytes).map_err(|error| {
-                io::Error::other(format!("cannot parse {}: {error}", usage_path.display()))
-            })
-        };
-        let daily_bytes = ignore_not_found(fs_err::read(&usage_path))?.map(parse_usage);
         Ok(Arc::new(Self {
-            key,
+            key: key.public_key(),
+            secret: AccessKey::derive_secret(key),
             server: BlobServer::with_deltas(blobs, limits.memory_cache_bytes, hooks),
             store,
             response_slots: Arc::new(Semaphore::new(MAX_CACHE_REQUEST_COUNT)),
-            max_monthly_bytes: limits.max_monthly_bytes,
-            usage: Mutex::new(Usage {
-                daily_bytes: daily_bytes.transpose()?.unwrap_or_default(),
-                is_saved: true,
-            }),
-            usage_path,
+            accounts,
         }))
     }
 
@@ -120,9 +88,10 @@ impl VolunteerCache {
     pub fn create_router(self: &Arc<Self>) -> Router {
         let cache = self.clone();
         // A busy cache passes a probe too.
-        let get_probe = async move || {
+        let get_probe = async move |headers: HeaderMap| {
+            cache.admit_reader(&headers)?;
             let body = create_probe_body(&cache.key);
-            cache.charge_bytes(body.len()).map(|()| body)
+            cache.accounts.charge_bytes(body.len()).map(|()| body)
         };
         (self.server.create_router())
             .layer(from_fn_with_state(self.clone(), limit_response))
@@ -135,30 +104,20 @@ impl VolunteerCache {
     }
 
     pub fn is_within_monthly_limit(&self) -> bool {
-        self.charge_bytes(0).is_ok()
+        self.accounts.charge_bytes(0).is_ok()
     }
 
-    /// Writes the count of sent bytes if it has changed. This blocks.
+    /// Writes the count of transferred bytes if it has changed. This blocks.
     pub fn save_usage(&self) -> io::Result<()> {
-        let mut usage = self.usage.lock();
-        if std::mem::replace(&mut usage.is_saved, true) {
-            return Ok(());
-        }
-        let bytes = encode(&usage.daily_bytes);
-        drop(usage);
-        write_durable(&self.usage_path, &bytes)
+        self.accounts.save_usage()
     }
 
-    fn charge_bytes(&self, byte_count: usize) -> Result<(), HttpError> {
-        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let mut usage = self.usage.lock();
-        let (day, limit) = (unix_time.as_secs() / 86_400, self.max_monthly_bytes);
-        if usage.add_bytes(day, 0) < limit && usage.add_bytes(day, byte_count as u64) <= limit {
-            return Ok(());
-        }
-        Err(HttpError::unavailable(format!(
-            "this cache has reached its monthly limit of {limit} bytes"
-        )))
+    /// Returns the operator whose key is in `headers`, unless the monthly limit is reached.
+    fn admit_reader(&self, headers: &HeaderMap) -> Result<OperatorId, HttpError> {
+        self.accounts.charge_bytes(0)?;
+        (headers.get(AUTHORIZATION))
+            .and_then(|value| self.secret.authenticate_header(value.to_str().ok()?))
+            .ok_or_else(|| HttpError::forbidden("the Authorization header has no key of this cache, which serves only the network's builders"))
     }
 }
 
@@ -179,10 +138,10 @@ async fn limit_response(
     request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    cache.charge_bytes(0)?;
+    let operator = cache.admit_reader(request.headers())?;
     // A request that waits for a fill holds no slot. Otherwise a slow mirror would make every cache
     // busy, and get their readers too.
-    let response = next.run(request).await;
+    let response = READER.scope(operator, next.run(request)).await;
     if !response.status().is_success() || response.status() == StatusCode::ACCEPTED {
         return Ok(response);
     }
@@ -194,7 +153,7 @@ async fn limit_response(
     let slot = Arc::new(slot);
     let charge_chunk = move |bytes: Result<Bytes, axum::Error>| {
         let (bytes, _slot) = (bytes?, slot.clone());
-        cache.charge_bytes(bytes.len()).map_err(axum::Error::new)?;
+        (cache.accounts.charge_blob_bytes(operator, bytes.len())).map_err(axum::Error::new)?;
         Ok::<_, axum::Error>(Bytes::from_owner(Chunk { bytes, _slot }))
     };
     Ok(response.map(|body| Body::from_stream(body.into_data_stream().map(charge_chunk))))
@@ -220,13 +179,5 @@ mod tests {
             assert_eq!(response.status(), StatusCode::OK);
             assert_eq!(response.headers().contains_key("connection"), expected);
         }
-    }
-
-    #[test]
-    fn usage_expires_after_a_month() {
-        let mut usage = Usage::default();
-        assert_eq!(usage.add_bytes(100, 7), 7);
-        assert_eq!(usage.add_bytes(131, 2), 9);
-        assert_eq!(usage.add_bytes(132, 0), 2);
     }
 }

@@ -9,13 +9,14 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use hearth_api::caches::CacheEntry;
+use hearth_api::caches::{AccessKey, CACHE_PROBE_PATH, CacheEntry};
 use hearth_blob::{BlobDirectory, Durability, Tree, get_blob_path, hash_path};
-use hearth_core::{BlobRef, OperatorId, PublicKey};
+use hearth_core::{BlobRef, OperatorId, PublicKey, SecretKey};
 use hearth_io::{CancellationToken, Listener, build_client};
 use hearth_mirror::cache::{VolunteerCache, VolunteerLimits};
 use hearth_transfer::server::BlobServer;
@@ -125,29 +126,44 @@ impl Fleet {
             entries: Vec::new(),
             caches: Vec::new(),
         };
-        let keys = Vec::from_iter((0..operators.len()).map(|index| PublicKey([index as u8; 32])));
-        let identities =
-            (keys.iter().zip(0..)).map(|(key, id)| CacheIdentity::new(key, OperatorId(id)));
+        let keys = Vec::from_iter(
+            (0..operators.len()).map(|index| SecretKey::from_seed([index as u8; 32])),
+        );
+        let identities = (keys.iter().zip(0..))
+            .map(|(key, id)| CacheIdentity::new(&key.public_key(), OperatorId(id)));
         let order = CacheOrder::new(&Vec::from_iter(identities), PLACEMENT);
         let mut lists = Vec::new();
         for (index, &operator) in order.list_indexes().zip(operators) {
-            let (key, fetcher) = (keys[index], fleet.create_fetcher(ReaderRole::Cache));
+            let (key, fetcher) = (&keys[index], fleet.create_fetcher(ReaderRole::Cache));
             lists.push(fetcher.list.clone());
             let directory = fleet.root.path().join(index.to_string());
             let cache = VolunteerCache::open(&directory, key, fetcher, LIMITS).unwrap();
             let (server, address) = start_server(cache.create_router());
             fleet.caches.push(server);
             fleet.entries.push(CacheEntry {
-                key,
+                key: key.public_key(),
+                access_key: AccessKey::derive_secret(key),
                 operator: OperatorId(operator),
                 host: address.ip(),
                 port: address.port(),
             });
         }
         for (list, entry) in lists.iter().zip(&fleet.entries) {
-            list.set_entries(&fleet.entries, &entry.key, entry.operator);
+            list.set_entries(
+                &fleet.list_entries(entry.operator),
+                &entry.key,
+                entry.operator,
+            );
         }
         fleet
+    }
+
+    fn list_entries(&self, reader: OperatorId) -> Vec<CacheEntry> {
+        Vec::from_iter(
+            self.entries
+                .iter()
+                .map(|entry| entry.derive_reader_entry(reader)),
+        )
     }
 
     fn create_fetcher(&self, role: ReaderRole) -> VolunteerFetcher {
@@ -160,7 +176,12 @@ impl Fleet {
 
     fn create_reader(&self, operator: u32) -> VolunteerFetcher {
         let reader = self.create_fetcher(ReaderRole::Builder);
-        (reader.list).set_entries(&self.entries, &PublicKey([255; 32]), OperatorId(operator));
+        let operator = OperatorId(operator);
+        (reader.list).set_entries(
+            &self.list_entries(operator),
+            &PublicKey([255; 32]),
+            operator,
+        );
         reader
     }
 
@@ -387,6 +408,71 @@ async fn the_seventh_attempt_goes_to_a_mirror_and_so_does_a_missing_blob() {
     assert_eq!(fleet.list_request_counts().iter().sum::<u64>(), 6);
 }
 
+/// Returns the header of `operator` for the cache whose key has a seed of zeros.
+fn format_authorization(operator: u32) -> String {
+    let secret = AccessKey::derive_secret(&SecretKey::from_seed([0; 32]));
+    (secret.derive_operator_key(OperatorId(operator))).format_header(OperatorId(operator))
+}
+
+async fn send_request(cache: &Arc<VolunteerCache>, blob: BlobRef, authorization: &str) -> Response {
+    let request = Request::get(format!("/{}", get_blob_path(blob.id)))
+        .header(AUTHORIZATION, authorization)
+        .header("hearth-size", blob.size);
+    let request = request.body(Body::empty()).unwrap();
+    cache.create_router().oneshot(request).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_cache_fills_only_for_operators_that_receive_what_they_request() {
+    let fleet = Fleet::start(&[]);
+    let blobs = Vec::from_iter((0..20).map(|index| fleet.insert_blob(100_000 + index)));
+    let open_cache = |name, max_monthly_bytes| {
+        // The daily allowance is 250 kB.
+        let limits = VolunteerLimits {
+            max_bytes: 16_000_000,
+            max_monthly_bytes,
+            ..LIMITS
+        };
+        let (key, fetcher) = (
+            SecretKey::from_seed([0; 32]),
+            fleet.create_fetcher(ReaderRole::Cache),
+        );
+        VolunteerCache::open(&fleet.root.path().join(name), &key, fetcher, limits).unwrap()
+    };
+    let cache = open_cache("unlimited", u64::MAX);
+    let wait_for_response = async |cache, blob, operator| loop {
+        let response = send_request(cache, blob, &format_authorization(operator)).await;
+        if response.status() != StatusCode::ACCEPTED {
+            return response;
+        }
+    };
+    let count_mirror_copies = || fleet.mirror.sent_bytes.load(Relaxed) / 100_000;
+
+    for authorization in ["", &format_authorization(1).replace(" 1.", " 2.")] {
+        let response = send_request(&cache, blobs[0], authorization).await;
+        assert_eq!(response.status(), StatusCode::FORBIDDEN);
+    }
+    let probe = Request::get(CACHE_PROBE_PATH).body(Body::empty()).unwrap();
+    let response = cache.create_router().oneshot(probe).await.unwrap();
+    assert_eq!(response.status(), StatusCode::FORBIDDEN);
+    assert_eq!(fleet.mirror.request_count.load(Relaxed), 0);
+
+    for (index, &blob) in blobs.iter().enumerate() {
+        let status = wait_for_response(&cache, blob, 1).await.status();
+        assert_eq!(status.as_u16(), if index < 3 { 200 } else { 429 });
+    }
+    assert_eq!(count_mirror_copies(), 3);
+    for &blob in &blobs {
+        let body = wait_for_response(&cache, blob, 2).await.into_body();
+        assert!(axum::body::to_bytes(body, usize::MAX).await.unwrap().len() > 100_000);
+    }
+    assert_eq!(count_mirror_copies(), 20);
+
+    let limited_cache = open_cache("limited", 100_000);
+    wait_for_response(&limited_cache, blobs[0], 1).await;
+    assert!(!limited_cache.is_within_monthly_limit());
+}
+
 #[tokio::test]
 async fn a_cache_refuses_beyond_its_slots_and_its_monthly_limit_even_after_a_restart() {
     let fleet = Fleet::start(&[]);
@@ -401,15 +487,10 @@ async fn a_cache_refuses_beyond_its_slots_and_its_monthly_limit_even_after_a_res
             ..LIMITS
         };
         let fetcher = fleet.create_fetcher(ReaderRole::Cache);
-        VolunteerCache::open(&directory, PublicKey([0; 32]), fetcher, limits).unwrap()
+        VolunteerCache::open(&directory, &SecretKey::from_seed([0; 32]), fetcher, limits).unwrap()
     };
     let request_blob = async |cache: &Arc<VolunteerCache>| {
-        let request = Request::get(format!("/{}", get_blob_path(blob.id))).body(Body::empty());
-        cache
-            .create_router()
-            .oneshot(request.unwrap())
-            .await
-            .unwrap()
+        send_request(cache, blob, &format_authorization(0)).await
     };
     let read_body =
         async |response: Response| axum::body::to_bytes(response.into_body(), usize::MAX).await;

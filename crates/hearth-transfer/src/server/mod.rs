@@ -52,6 +52,8 @@ pub enum Fill {
     Done,
     /// A download or an upload continues, and the client should ask again.
     Pending,
+    /// The node downloads nothing for this client now, which should ask another source.
+    Refused,
     Missing,
 }
 
@@ -276,6 +278,11 @@ impl BlobServer {
                         StatusCode::ACCEPTED,
                         "the blob is being received",
                     ));
+                }
+                Fill::Refused => {
+                    return Err(HttpError::overloaded(format!(
+                        "blob {id} is not stored, and is not downloaded for this client now"
+                    )));
                 }
                 Fill::Missing => {}
             }

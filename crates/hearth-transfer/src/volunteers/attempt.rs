@@ -30,6 +30,7 @@ const MIN_TOTAL_BYTES_PER_SECOND: f64 = 512e3;
 pub(crate) struct CacheRequestOptions {
     /// The value of [`crate::cache_order::PLACEMENT_HEADER`].
     pub(crate) placements: String,
+    pub(crate) authorization: String,
     request_count: Arc<AtomicU32>,
 }
 
@@ -99,6 +100,7 @@ impl CacheClient {
         self.request_count.fetch_add(1, Relaxed);
         engine.cache_request = Some(CacheRequestOptions {
             placements: PlacementKey::format_header(placements),
+            authorization: cache.authorization.clone(),
             request_count: self.request_count.clone(),
         });
         Arc::new(engine)

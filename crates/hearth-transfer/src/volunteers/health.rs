@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use hearth_api::caches::CacheEntry;
+use hearth_core::OperatorId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -51,16 +52,22 @@ impl Health {
 #[derive(Debug)]
 pub(super) struct VolunteerState {
     pub(super) entry: CacheEntry,
+    /// The value of the `Authorization` header.
+    pub(super) authorization: String,
     health: Mutex<Health>,
 }
 
 impl VolunteerState {
-    pub(super) fn new(entry: CacheEntry) -> Self {
+    pub(super) fn new(entry: CacheEntry, reader_operator: OperatorId) -> Self {
         let health = Mutex::new(Health {
             status: Status::UsableSince(Instant::now()),
             failure_count: 0,
         });
-        Self { entry, health }
+        Self {
+            entry,
+            authorization: entry.access_key.format_header(reader_operator),
+            health,
+        }
     }
 
     pub(super) fn is_demoted(&self) -> bool {
@@ -107,7 +114,8 @@ impl VolunteerState {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{OperatorId, PublicKey};
+    use hearth_api::caches::AccessKey;
+    use hearth_core::{PublicKey, SecretKey};
 
     use super::*;
 
@@ -122,12 +130,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn passing_probes_does_not_erase_recent_failures() {
-        let state = VolunteerState::new(CacheEntry {
-            key: PublicKey([0; 32]),
-            operator: OperatorId(0),
-            host: [127, 0, 0, 1].into(),
-            port: 7490,
-        });
+        let state = VolunteerState::new(
+            CacheEntry {
+                key: PublicKey([0; 32]),
+                operator: OperatorId(0),
+                host: [127, 0, 0, 1].into(),
+                port: 7490,
+                access_key: AccessKey::derive_secret(&SecretKey::generate()),
+            },
+            OperatorId(0),
+        );
         state.record_failure(&Failure::Busy);
         assert!(!state.is_demoted());
         for expected in [2, 4, 8, 16, 32, 64, 128, 256, 512, 512] {

@@ -89,7 +89,7 @@ impl VolunteerList {
             .collect();
         let find_state = |entry: &CacheEntry| match previous.get(&entry.key) {
             Some(state) if state.entry == *entry => state.clone(),
-            _ => Arc::new(VolunteerState::new(*entry)),
+            _ => Arc::new(VolunteerState::new(*entry, operator)),
         };
         *caches = (!entries.is_empty()).then(|| {
             Arc::new(CacheSet {

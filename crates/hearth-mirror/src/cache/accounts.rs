@@ -1,0 +1,207 @@
+//! What a volunteer's cache has sent and received: in all, against its owner's monthly limit, and for
+//! each operator.
+//!
+//! A request of a hundred bytes can start a fill of gigabytes. So a fill is paid with its operator's
+//! credit, which is earned by receiving bytes. An operator then takes no more from the mirrors through
+//! the cache than it could take directly, apart from a daily allowance and one blob.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use hearth_core::OperatorId;
+use hearth_io::HttpError;
+use hearth_io::fs::{ignore_not_found, write_durable};
+use hearth_io::wire::encode;
+use parking_lot::Mutex;
+
+use super::VolunteerLimits;
+
+/// The limit applies to any this many consecutive days, and so to a month that starts on any day.
+const LIMITED_DAY_COUNT: u64 = 32;
+/// An operator's daily allowance is one part in this many of the cache's disk space.
+const ALLOWANCE_DIVISOR: u64 = 64;
+/// Its credit is at most one part in this many, which bounds a burst of fills.
+const MAX_CREDIT_DIVISOR: u64 = 4;
+/// The cost of a fill that stores nothing. It has sent requests upstream.
+const FAILED_FILL_BYTES: u64 = 4096;
+
+tokio::task_local! {
+    /// The operator whose request is being handled.
+    pub(super) static READER: OperatorId;
+}
+
+/// Days count from the Unix epoch.
+fn get_current_day() -> u64 {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    unix_time.as_secs() / 86_400
+}
+
+/// The bytes that were sent and received, by day.
+#[derive(Debug, Default)]
+struct Usage {
+    daily_bytes: BTreeMap<u64, u64>,
+    is_saved: bool,
+}
+
+impl Usage {
+    /// Adds `byte_count` to `day`, and returns the total of the month that ends then.
+    fn add_bytes(&mut self, day: u64, byte_count: u64) -> u64 {
+        (self.daily_bytes).retain(|&other, _| other.abs_diff(day) < LIMITED_DAY_COUNT);
+        *self.daily_bytes.entry(day).or_default() += byte_count;
+        self.is_saved &= byte_count == 0;
+        self.daily_bytes.values().sum()
+    }
+}
+
+#[derive(Debug, Default)]
+struct Credit {
+    bytes: i128,
+    /// The day of the latest allowance.
+    day: u64,
+}
+
+impl Credit {
+    /// Adds `byte_count` and the allowances up to `day`. Those do not accumulate beyond one.
+    fn add_bytes(&mut self, max_disk_bytes: u64, day: u64, byte_count: i128) {
+        let allowance = i128::from(max_disk_bytes / ALLOWANCE_DIVISOR);
+        let day_count = day.saturating_sub(std::mem::replace(&mut self.day, day));
+        let refilled = allowance.min(self.bytes + allowance * i128::from(day_count));
+        let max_bytes = i128::from(max_disk_bytes / MAX_CREDIT_DIVISOR);
+        self.bytes = max_bytes.min(self.bytes.max(refilled) + byte_count);
+    }
+}
+
+pub(super) struct Accounts {
+    limits: VolunteerLimits,
+    usage: Mutex<Usage>,
+    usage_path: PathBuf,
+    /// Only the roster's operators have keys, which bounds the length.
+    credits: Mutex<HashMap<OperatorId, Credit>>,
+}
+
+/// The credit that a fill in progress holds.
+pub(super) struct FillReservation {
+    accounts: Arc<Accounts>,
+    operator: OperatorId,
+    byte_count: u64,
+}
+
+impl FillReservation {
+    /// Charges the fill's actual size. `stored_bytes` is `None` if it failed.
+    pub(super) fn settle_fill(self, stored_bytes: Option<u64>) {
+        let byte_count = stored_bytes.unwrap_or(FAILED_FILL_BYTES);
+        let refund = i128::from(self.byte_count) - i128::from(byte_count);
+        self.accounts.add_credit(self.operator, refund);
+        (self.accounts.usage.lock()).add_bytes(get_current_day(), byte_count);
+    }
+}
+
+impl Accounts {
+    pub(super) fn open(usage_path: PathBuf, limits: VolunteerLimits) -> io::Result<Arc<Self>> {
+        let parse_usage = |bytes: Vec<u8>| {
+            borsh::from_slice(&bytes).map_err(|error| {
+                io::Error::other(format!("cannot parse {}: {error}", usage_path.display()))
+            })
+        };
+        let daily_bytes = ignore_not_found(fs_err::read(&usage_path))?.map(parse_usage);
+        Ok(Arc::new(Self {
+            limits,
+            usage: Mutex::new(Usage {
+                daily_bytes: daily_bytes.transpose()?.unwrap_or_default(),
+                is_saved: true,
+            }),
+            usage_path,
+            credits: Mutex::default(),
+        }))
+    }
+
+    /// Writes the usage if it has changed. This blocks.
+    pub(super) fn save_usage(&self) -> io::Result<()> {
+        let mut usage = self.usage.lock();
+        if std::mem::replace(&mut usage.is_saved, true) {
+            return Ok(());
+        }
+        let bytes = encode(&usage.daily_bytes);
+        drop(usage);
+        write_durable(&self.usage_path, &bytes)
+    }
+
+    /// Returns the new credit of `operator`.
+    fn add_credit(&self, operator: OperatorId, byte_count: i128) -> i128 {
+        let mut credits = self.credits.lock();
+        let credit = credits.entry(operator).or_default();
+        credit.add_bytes(self.limits.max_bytes, get_current_day(), byte_count);
+        credit.bytes
+    }
+
+    /// Adds `byte_count` to the usage, and fails if that exceeds the monthly limit.
+    pub(super) fn charge_bytes(&self, byte_count: usize) -> Result<(), HttpError> {
+        let mut usage = self.usage.lock();
+        let (day, limit) = (get_current_day(), self.limits.max_monthly_bytes);
+        if usage.add_bytes(day, 0) < limit && usage.add_bytes(day, byte_count as u64) <= limit {
+            return Ok(());
+        }
+        Err(HttpError::unavailable(format!(
+            "this cache has reached its monthly limit of {limit} bytes"
+        )))
+    }
+
+    /// As [`Self::charge_bytes`], for bytes of a blob that are sent to `operator`.
+    pub(super) fn charge_blob_bytes(
+        &self,
+        operator: OperatorId,
+        byte_count: usize,
+    ) -> Result<(), HttpError> {
+        self.charge_bytes(byte_count)?;
+        self.add_credit(operator, byte_count as i128);
+        Ok(())
+    }
+
+    /// Takes up to `max_bytes` from the credit of [`READER`], or returns `None` if it has none.
+    pub(super) fn reserve_fill(self: &Arc<Self>, max_bytes: u64) -> Option<FillReservation> {
+        let operator = READER.try_get().ok()?;
+        if self.add_credit(operator, 0) <= 0 {
+            return None;
+        }
+        let byte_count = max_bytes.max(FAILED_FILL_BYTES);
+        self.add_credit(operator, -i128::from(byte_count));
+        Some(FillReservation {
+            accounts: self.clone(),
+            operator,
+            byte_count,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn usage_expires_after_a_month() {
+        let mut usage = Usage::default();
+        assert_eq!(usage.add_bytes(100, 7), 7);
+        assert_eq!(usage.add_bytes(131, 2), 9);
+        assert_eq!(usage.add_bytes(132, 0), 2);
+    }
+
+    #[test]
+    fn allowances_repay_a_debt_and_only_received_bytes_accumulate() {
+        let mut credit = Credit::default();
+        for (day, byte_count, expected) in [
+            (100, 0, 10),
+            (100, -45, -35),
+            (102, 0, -15),
+            (200, 0, 10),
+            (200, 20, 30),
+            (201, 0, 30),
+            (201, 1_000, 160),
+        ] {
+            credit.add_bytes(640, day, byte_count);
+            assert_eq!(credit.bytes, expected, "day {day}");
+        }
+    }
+}
