@@ -2,16 +2,24 @@
 
 use std::error::Error;
 use std::path::Path;
-use std::time::Duration;
+use std::sync::atomic::AtomicUsize;
+use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use hearth_core::{Charter, Entry};
 use hearth_state::State;
 use hearth_store::{DiskStore, StoreError};
+use tokio::task::JoinHandle;
 
+use crate::log::EntryPage;
 use crate::{Backoff, LogClient, LogError};
 
 /// How long one replica is asked for a new entry before another is.
 const POLL_WAIT: Duration = Duration::from_secs(1);
+/// A follower leaves its replica if entries arrive this much later than another replica has them.
+const MAX_LAG: Duration = Duration::from_millis(500);
+/// For this long it then ignores the preference for the leader, which every append renews.
+const REPLACEMENT_DURATION: Duration = Duration::from_secs(30);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -39,6 +47,11 @@ pub struct LogFollower {
     log: LogClient,
     charter: Charter,
     next_index: u64,
+    /// Gives a replica's index and its size, [`MAX_LAG`] after it had that size.
+    lag_check: Option<JoinHandle<Option<(usize, u64)>>>,
+    check_count: usize,
+    /// The index of the replica that has replaced a late one, and since when.
+    replacement: Option<(AtomicUsize, Instant)>,
 }
 
 impl LogFollower {
@@ -49,6 +62,9 @@ impl LogFollower {
             log,
             charter: charter.clone(),
             next_index,
+            lag_check: None,
+            check_count: 0,
+            replacement: None,
         }
     }
 
@@ -57,10 +73,35 @@ impl LogFollower {
         Self::new(log, state.get_registry().get_charter(), state.get_size())
     }
 
+    /// A replica that keeps answering gets no hedged request, however late its entries are. So the
+    /// follower compares it with each of the others in turn.
+    async fn fetch_leaves(&mut self) -> Result<EntryPage, LogError> {
+        (self.replacement).take_if(|(_, since)| since.elapsed() > REPLACEMENT_DURATION);
+        let replica_index = self.replacement.as_ref().map(|(index, _)| index);
+        let (start, started_at) = (self.next_index, Instant::now());
+        let page = (self.log.fetch_leaves_from(replica_index, start, POLL_WAIT)).await?;
+        if let Some(check) = self.lag_check.take_if(|check| check.is_finished())
+            && let Some(Ok(Some((index, size)))) = check.now_or_never()
+            && (page.log_size < size || start < size && started_at.elapsed() > MAX_LAG)
+        {
+            self.replacement = Some((index.into(), Instant::now()));
+        }
+        if self.lag_check.is_none() && !page.leaves.is_empty() {
+            self.check_count += 1;
+            let (log, index) = (self.log.clone(), self.check_count);
+            self.lag_check = Some(tokio::spawn(async move {
+                let size = log.fetch_replica_size(index, MAX_LAG).await;
+                tokio::time::sleep(MAX_LAG).await;
+                Some((index, size?))
+            }));
+        }
+        Ok(page)
+    }
+
     /// Returns the next entries, or an empty page after a second without any. Cancelling the call
     /// loses nothing.
     pub async fn try_fetch_page(&mut self) -> Result<LogPage, LogError> {
-        let page = self.log.fetch_leaves(self.next_index, POLL_WAIT).await?;
+        let page = self.fetch_leaves().await?;
         let entries = page.leaves.iter().map(|leaf| hearth_core::decode(leaf));
         let entries: Vec<Entry> = entries.collect::<Result<_, _>>()?;
         for entry in &entries {

@@ -12,15 +12,15 @@ use hearth_core::{
     MultiSigned, Object, ObjectId, PublicKey, Roster, RosterError, Submission, TrieLink,
 };
 use hearth_io::RequestError;
-use hearth_io::wire::encode;
+use hearth_io::wire::{encode, fetch_bytes};
 use reqwest::RequestBuilder;
 use serde::{Deserialize, Serialize};
 
 use crate::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, ActionHistory, AppendResult, BUILD_COUNTS_PATH,
-    CHECKPOINT_PATH, ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState,
+    CHECKPOINT_PATH, ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState, MAX_BODY_BYTES,
     MAX_BUILD_COUNT_QUERY_LENGTH, MAX_RECORD_QUERY_LENGTH, RECORDS_PATH, REVOKED_KEYS_PATH,
-    Receipt, Rejection, SIZE_PATH, STATE_PATH, SUBTREES_PATH,
+    Receipt, Rejection, ReplicaStatus, SIZE_PATH, STATE_PATH, STATUS_PATH, SUBTREES_PATH,
 };
 use crate::replica_set::{CallOptions, ReplicaSet};
 
@@ -172,12 +172,33 @@ impl LogClient {
     /// After an empty page the next call asks another replica, so a follower with a `wait` of about
     /// a second soon leaves a replica that is cut off.
     pub async fn fetch_leaves(&self, start: u64, wait: Duration) -> Result<EntryPage, LogError> {
+        self.fetch_leaves_from(None, start, wait).await
+    }
+
+    /// As [`Self::fetch_leaves`]. `replica_index` replaces the preference that all reads share.
+    pub(crate) async fn fetch_leaves_from(
+        &self,
+        replica_index: Option<&AtomicUsize>,
+        start: u64,
+        wait: Duration,
+    ) -> Result<EntryPage, LogError> {
+        let index = replica_index.unwrap_or(&self.replicas.reader_index);
         let path = format!("{ENTRIES_PATH}?start={start}&wait_ms={}", wait.as_millis());
-        let page: EntryPage = decode_body(&self.get(&path, wait).await?)?;
+        let create_request = |url: &str| self.http.get([url, &path].concat());
+        let page: EntryPage = decode_body(&self.send(index, wait, create_request).await?)?;
         if page.leaves.is_empty() {
-            self.replicas.reader_index.fetch_add(1, Relaxed);
+            index.fetch_add(1, Relaxed);
         }
         Ok(page)
+    }
+
+    /// Returns the number of entries that the replica at `index`, modulo their count, has applied.
+    pub(crate) async fn fetch_replica_size(&self, index: usize, timeout: Duration) -> Option<u64> {
+        let urls = self.list_urls();
+        let url = [&urls[index % urls.len()], STATUS_PATH].concat();
+        let body = fetch_bytes(self.http.get(url).timeout(timeout), MAX_BODY_BYTES).await;
+        let status: ReplicaStatus = serde_json::from_slice(&body.ok()?).ok()?;
+        Some(status.log_size)
     }
 
     /// [`Self::fetch_leaves`], decoded. Also returns the replica's log size.

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use axum::extract::Query;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use futures::StreamExt;
-use hearth_api::log::{AppendResult, LEADER_HEADER, STATUS_PATH};
-use hearth_api::{LogClient, LogError, UrlOverrides};
+use hearth_api::log::{
+    AppendResult, ENTRIES_PATH, EntriesQuery, EntryPage, LEADER_HEADER, STATUS_PATH,
+};
+use hearth_api::{LogClient, LogError, LogFollower, UrlOverrides};
 use hearth_io::{Borsh, CancellationToken, ClientOptions, Listener, build_client};
 
 use crate::support::cluster::Cluster;
@@ -198,4 +201,70 @@ async fn a_minority_that_names_its_old_leader_does_not_hold_the_call() {
             .await
             .unwrap();
     }
+}
+
+/// Starts a replica of a log that gains an entry every 20 ms from `origin` on. It has each entry
+/// after `lag`, and reads a request after `delay`. Returns its URL.
+fn start_late_replica(origin: Instant, lag: Duration, delay: Duration) -> String {
+    let get_size = move || origin.elapsed().saturating_sub(lag).as_millis() as u64 / 20;
+    let genesis = crate::support::Network::new(&["http://127.0.0.1:1".into()]).genesis;
+    let leaf = hearth_core::encode(&hearth_core::Entry::Genesis(genesis.into()));
+    let get_entries = async move |Query(query): Query<EntriesQuery>| {
+        tokio::time::sleep(delay).await;
+        while get_size() <= query.start {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        let log_size = get_size();
+        let leaves = vec![leaf; (log_size - query.start) as usize];
+        Borsh(EntryPage { log_size, leaves })
+    };
+    let get_status = async move || {
+        axum::Json(serde_json::json!({
+            "replica_id": 0, "verifier_key": "", "role": "follower", "term": 1, "voter_ids": [],
+            "log_size": get_size(),
+        }))
+    };
+    let router = axum::Router::new()
+        .route(ENTRIES_PATH, axum::routing::get(get_entries))
+        .route(STATUS_PATH, axum::routing::get(get_status));
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
+    let url = listener.get_url();
+    tokio::spawn(listener.serve(router, CancellationToken::new()));
+    url
+}
+
+#[tokio::test]
+async fn a_follower_leaves_a_replica_that_answers_but_is_late() {
+    let follow_log = async |lag, delay| {
+        let origin = Instant::now() - Duration::from_secs(6);
+        let late_url = start_late_replica(origin, lag, delay);
+        let other_url = start_late_replica(origin, Duration::ZERO, Duration::ZERO);
+        let genesis = crate::support::Network::new(&[late_url, other_url]).genesis;
+        let http = build_client(&ClientOptions::default()).unwrap();
+        let mut follower = loop {
+            // A new client prefers a random replica.
+            let log = LogClient::new(http.clone(), &genesis, Default::default());
+            let min_size = (origin.elapsed() + delay / 2 - lag / 2).as_millis() as u64 / 20;
+            let page = log.fetch_leaves(0, Duration::from_secs(1)).await.unwrap();
+            if (page.log_size < min_size) == delay.is_zero() {
+                break LogFollower::new(log, &genesis, 0);
+            }
+        };
+        loop {
+            let (started_at, page) = (Instant::now(), follower.fetch_page().await);
+            let age = origin.elapsed() - Duration::from_millis(20 * page.log_size);
+            if age + started_at.elapsed() < lag + delay {
+                return;
+            }
+        }
+    };
+    let faults = async {
+        tokio::join!(
+            follow_log(Duration::from_secs(3), Duration::ZERO),
+            follow_log(Duration::ZERO, Duration::from_secs(1))
+        )
+    };
+    tokio::time::timeout(Duration::from_secs(60), faults)
+        .await
+        .unwrap();
 }
