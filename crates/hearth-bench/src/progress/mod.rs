@@ -1,5 +1,6 @@
 //! Benchmarks that time small releases on real processes while something else goes wrong.
 
+mod loads;
 mod overload;
 mod single_faults;
 
