@@ -38,6 +38,8 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(10);
 const FAILURES_PER_CHARTER_REFRESH: u32 = 20;
 /// Bounds the memory that a scheduler can make a builder use.
 const MAX_ACTIVE_RUNS_PER_SLOT: usize = 64;
+/// A builder that has had no run for this long frees the closure nodes that it has received.
+const CLOSURE_RETENTION: Duration = Duration::from_secs(30);
 /// Finished leases that are remembered, so that a delayed response does not restart one.
 const FINISHED_LEASE_COUNT: usize = 256;
 
@@ -72,6 +74,8 @@ pub(crate) struct Poller<E> {
     finished_leases: VecDeque<LeaseId>,
     closure_decoder: ClosureDecoder,
     closure_decoder_id: u64,
+    /// When a poll last had runs to list.
+    busy_at: Instant,
     polls: JoinSet<AnsweredPoll>,
     sequence: u64,
     answered_sequence: u64,
@@ -97,6 +101,7 @@ impl<E: Executor> Poller<E> {
             finished_leases: VecDeque::new(),
             closure_decoder: ClosureDecoder::default(),
             closure_decoder_id: rand::random(),
+            busy_at: Instant::now(),
             polls: JoinSet::new(),
             sequence: 0,
             answered_sequence: 0,
@@ -139,6 +144,11 @@ impl<E: Executor> Poller<E> {
         self.ended_runs.retain(|each| {
             each.last_sequence >= self.answered_sequence || each.publisher.strong_count() > 0
         });
+        if !self.leases.is_empty() || !self.ended_runs.is_empty() {
+            self.busy_at = Instant::now();
+        } else if self.polls.is_empty() && self.busy_at.elapsed() > CLOSURE_RETENTION {
+            self.reset_closure_decoder();
+        }
         let options = &self.builder.options;
         let describe_lease = |(id, lease): (&LeaseId, &Lease)| {
             let (phase, build_ms) = lease.clock.read_progress();
@@ -245,11 +255,15 @@ impl<E: Executor> Poller<E> {
         }
     }
 
+    fn reset_closure_decoder(&mut self) {
+        (self.closure_decoder, self.closure_decoder_id) = (Default::default(), rand::random());
+    }
+
     /// Abandons the polls in flight. The next one repeats everything that they reported.
     fn switch_scheduler(&mut self, index: usize, is_refused: bool) {
         self.polls = JoinSet::new();
         // Their responses may have held closure nodes.
-        (self.closure_decoder, self.closure_decoder_id) = (Default::default(), rand::random());
+        self.reset_closure_decoder();
         self.scheduler_index = index;
         let delay = match self.failure_count {
             0 => Duration::ZERO,

@@ -17,10 +17,10 @@ use crate::progress::ProgressBar;
 const MAX_COMMAND_WORKER_COUNT: usize = 8;
 
 /// Creates a runtime with one worker for each core, up to `max_worker_count`.
-pub(crate) fn create_runtime(max_worker_count: usize) -> anyhow::Result<tokio::runtime::Runtime> {
+fn create_runtime() -> anyhow::Result<tokio::runtime::Runtime> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(core_count.min(max_worker_count))
+        .worker_threads(core_count.min(MAX_COMMAND_WORKER_COUNT))
         .enable_all()
         .build()
         .context("cannot start the async runtime")
@@ -67,7 +67,7 @@ impl Context {
         &self,
         future: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
-        create_runtime(MAX_COMMAND_WORKER_COUNT)?.block_on(future)
+        create_runtime()?.block_on(future)
     }
 
     /// Prints a command's result on stdout: `report` under `--json`, or else `format_text(report)`.

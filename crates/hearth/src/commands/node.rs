@@ -3,12 +3,18 @@ use std::time::Duration;
 
 use hearth_io::{CancellationToken, TomlFile};
 use serde::de::DeserializeOwned;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
-use crate::context::{Context, create_runtime};
+use crate::context::Context;
 use crate::shutdown::cancel_on_signal;
 
 const PURGE_INTERVAL: Duration = Duration::from_secs(5);
+/// A blocking thread holds 1 to 4 MB of allocator pages and zstd contexts until it exits. Tokio wakes
+/// idle threads in turn, so each task within this time keeps one more of them alive
+/// (journal/node-memory.md).
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_millis(50);
+/// They only parse requests and check signatures. More of them would mostly wake each other.
+const MAX_SCHEDULER_WORKER_COUNT: usize = 4;
 
 /// Run one node until SIGTERM or SIGINT.
 #[derive(clap::Args)]
@@ -42,21 +48,41 @@ pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
         });
     }
     let path = &arguments.config;
+    let runtime = create_runtime(arguments.role)?;
+    runtime.spawn(purge_memory_forever());
     match arguments.role {
-        Role::Log => Runtime::new()?.block_on(run_node(path, shutdown, hearth_log::run)),
-        // Workers only parse requests and check signatures. More of them would mostly wake each other.
-        Role::Scheduler => {
-            create_runtime(4)?.block_on(run_node(path, shutdown, hearth_scheduler::run))
-        }
-        Role::Cache => {
-            Runtime::new()?.block_on(run_node(path, shutdown, hearth_mirror::cache::run))
-        }
-        Role::Mirror => Runtime::new()?.block_on(run_node(path, shutdown, hearth_mirror::run)),
+        Role::Log => runtime.block_on(run_node(path, shutdown, hearth_log::run)),
+        Role::Scheduler => runtime.block_on(run_node(path, shutdown, hearth_scheduler::run)),
+        Role::Cache => runtime.block_on(run_node(path, shutdown, hearth_mirror::cache::run)),
+        Role::Mirror => runtime.block_on(run_node(path, shutdown, hearth_mirror::run)),
+        Role::Builder => runtime.block_on(run_node(path, shutdown, hearth_builder::run)),
+    }
+}
+
+fn create_runtime(role: Role) -> std::io::Result<Runtime> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = match role {
         // Builds run on blocking threads, so one worker suffices and an idle builder stays small.
-        Role::Builder => tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?
-            .block_on(run_node(path, shutdown, run_builder)),
+        Role::Builder => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    if let Role::Scheduler = role {
+        builder.worker_threads(core_count.min(MAX_SCHEDULER_WORKER_COUNT));
+    }
+    builder
+        .thread_keep_alive(IDLE_THREAD_TIMEOUT)
+        .enable_all()
+        .build()
+}
+
+/// The frame pool never shrinks, and mimalloc purges only while it frees pages, so an idle node
+/// would keep the peak of its last work (journal/builder-memory.md).
+async fn purge_memory_forever() {
+    loop {
+        tokio::time::sleep(PURGE_INTERVAL).await;
+        hearth_blob::release_cached_memory();
+        // SAFETY: `mi_collect` has no preconditions.
+        unsafe { libmimalloc_sys::mi_collect(true) };
     }
 }
 
@@ -71,21 +97,4 @@ async fn run_node<C: DeserializeOwned>(
     std::env::set_current_dir(std::path::absolute(config_path)?.with_file_name(""))?;
     cancel_on_signal(&shutdown)?;
     run_role(config, shutdown).await
-}
-
-async fn run_builder(
-    config: hearth_builder::Config,
-    shutdown: CancellationToken,
-) -> anyhow::Result<()> {
-    // The frame pool never shrinks, and mimalloc purges only while it frees pages, so an idle
-    // builder would keep the peak of its last build (journal/builder-memory.md).
-    tokio::spawn(async {
-        loop {
-            tokio::time::sleep(PURGE_INTERVAL).await;
-            hearth_blob::release_cached_memory();
-            // SAFETY: `mi_collect` has no preconditions.
-            unsafe { libmimalloc_sys::mi_collect(true) };
-        }
-    });
-    hearth_builder::run(config, shutdown).await
 }
