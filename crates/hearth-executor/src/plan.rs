@@ -97,8 +97,12 @@ impl Plan {
             } else if let Some(trees) = copy.find_trees(cache)? {
                 plan.pins.push(trees);
             } else {
-                let build = (local_builds.get(&copy.action))
-                    .ok_or(InvalidTask("it omits the build of a local input"))?;
+                let build = (local_builds.get(&copy.action)).ok_or_else(|| {
+                    InvalidTask(format!(
+                        "it omits the build of the local action {}",
+                        copy.action
+                    ))
+                })?;
                 let copies = plan.add_build(copy.action, build, &closures, cache)?;
                 stack.push((copy, true));
                 stack.extend(copies.into_iter().map(|copy| (copy, false)));

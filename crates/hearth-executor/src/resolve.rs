@@ -69,10 +69,20 @@ pub(crate) fn resolve_build(
             .zip(&build.inputs)
             .all(is_dependency)
     {
-        return Err(InvalidTask("its inputs are not the recipe's dependencies"));
+        return Err(InvalidTask(format!(
+            "its {} inputs are not the {} dependencies of {}",
+            build.inputs.len(),
+            recipe.dependencies.len(),
+            recipe.name
+        )));
     }
     // The paths of the outputs are used on the host's file system.
-    (recipe.validate_outputs()).map_err(|_| InvalidTask("the recipe's outputs are invalid"))?;
+    (recipe.validate_outputs()).map_err(|error| {
+        InvalidTask(format!(
+            "the outputs of {} are invalid: {error}",
+            recipe.name
+        ))
+    })?;
     let select_inputs = |is_selected: &dyn Fn(&OutputRef, DependencyKind) -> bool| -> Vec<_> {
         (recipe.dependencies.iter().zip(&build.inputs))
             .filter(|((output, kind), _)| is_selected(output, **kind))
@@ -120,7 +130,7 @@ fn resolve_mounts(
     while let Some(((id, is_runtime), distance)) = queue.pop_front() {
         let node = closures
             .get(&id)
-            .ok_or(InvalidTask("it omits a node of the closure"))?;
+            .ok_or_else(|| InvalidTask(format!("it omits node {id} of the closure")))?;
         let package = mounts
             .entry(node.name.clone())
             .or_insert_with(|| MountedPackage {
@@ -132,7 +142,10 @@ fn resolve_mounts(
             && (package.find_local_action())
                 .is_some_and(|action| node.content != Content::Local(action));
         if *ids.entry((&node.name, &node.output)).or_insert(id) != id || has_other_action {
-            return Err(InvalidTask("its closure has two builds of one package"));
+            return Err(InvalidTask(format!(
+                "its closure has two builds of {}",
+                node.name
+            )));
         }
         package.outputs.insert(node.output.clone(), node.content);
         if is_runtime {

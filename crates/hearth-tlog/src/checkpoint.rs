@@ -63,7 +63,7 @@ impl SignedCheckpoint {
     /// Parses a signed note from a file or a response body.
     pub fn parse(bytes: &[u8]) -> Result<Self, Error> {
         str::from_utf8(bytes)
-            .map_err(|_| Error::malformed("note", "it is not UTF-8"))?
+            .map_err(|error| Error::malformed("note", error.to_string()))?
             .parse()
     }
 
@@ -106,16 +106,22 @@ impl FromStr for SignedCheckpoint {
     type Err = Error;
 
     fn from_str(note: &str) -> Result<Self, Error> {
-        let refuse = |cause| Error::malformed("note", cause);
+        let refuse = |cause: &str| Error::malformed("note", cause);
         if note.len() > MAX_NOTE_BYTES {
-            return Err(refuse("it is longer than 256 KiB"));
+            return Err(refuse(&format!(
+                "it has {} bytes; the limit is {MAX_NOTE_BYTES}",
+                note.len()
+            )));
         }
         let separator = note.rfind("\n\n").ok_or(refuse("it has no empty line"))?;
         let lines = note[separator + 2..].strip_suffix('\n').ok_or(refuse(
             "it does not end with a signature line and a newline",
         ))?;
-        if lines.split('\n').count() > MAX_NOTE_SIGNATURES {
-            return Err(refuse("it has more than 64 signature lines"));
+        let line_count = lines.split('\n').count();
+        if line_count > MAX_NOTE_SIGNATURES {
+            return Err(refuse(&format!(
+                "it has {line_count} signature lines; the limit is {MAX_NOTE_SIGNATURES}"
+            )));
         }
         Ok(Self {
             checkpoint: note[..=separator].parse()?,

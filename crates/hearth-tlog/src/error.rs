@@ -9,8 +9,8 @@ pub enum Error {
     UnsortedIndexes,
     #[error("old tree size {old_size} exceeds new tree size {new_size}")]
     SizeDecreased { old_size: u64, new_size: u64 },
-    #[error("the proof has the wrong number of hashes")]
-    ProofLength,
+    #[error("the proof has {hash_count} hashes, which does not fit a tree of size {tree_size}")]
+    ProofLength { hash_count: usize, tree_size: u64 },
     #[error("the proof does not yield the root hash of the tree of size {tree_size}")]
     RootMismatch { tree_size: u64 },
     #[error("subtree {index} of height {height} is not in the tree")]
@@ -18,16 +18,16 @@ pub enum Error {
     #[error("cannot read {tile}: {cause}")]
     TileUnavailable { tile: TileId, cause: String },
     #[error("malformed {kind}: {cause}")]
-    Malformed {
-        kind: &'static str,
-        cause: &'static str,
-    },
+    Malformed { kind: &'static str, cause: String },
     #[error("the signature of key {name:?} is invalid")]
     InvalidSignature { name: String },
 }
 
 impl Error {
-    pub(crate) fn malformed(kind: &'static str, cause: &'static str) -> Self {
-        Self::Malformed { kind, cause }
+    pub(crate) fn malformed(kind: &'static str, cause: impl Into<String>) -> Self {
+        Self::Malformed {
+            kind,
+            cause: cause.into(),
+        }
     }
 }

@@ -102,7 +102,7 @@ impl FromStr for NoteKey {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let refuse = |cause| Error::malformed("verifier key", cause);
+        let refuse = |cause: &str| Error::malformed("verifier key", cause);
         let fields: Vec<&str> = text.trim().splitn(3, '+').collect();
         let [name, id, key] = fields[..] else {
             return Err(refuse("expected <name>+<key id>+<base64 key>"));
@@ -119,18 +119,21 @@ impl FromStr for NoteKey {
                 ));
             }
         };
-        let public_key = public_key
-            .try_into()
-            .map_err(|_| refuse("expected a 32-byte key"))?;
+        let public_key = public_key.try_into().map_err(|_| {
+            refuse(&format!(
+                "the key has {} bytes; expected 32",
+                public_key.len()
+            ))
+        })?;
         let key = Self {
             name: name.to_owned(),
             key_type,
             public_key,
         };
         if !is_valid_name(name) || !id.eq_ignore_ascii_case(&hex::encode(key.compute_id())) {
-            return Err(refuse(
-                "the name is invalid or the key id does not match the name and key",
-            ));
+            return Err(refuse(&format!(
+                "the name {name:?} is invalid, or the key id {id:?} does not match the name and key"
+            )));
         }
         Ok(key)
     }

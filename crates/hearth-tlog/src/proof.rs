@@ -105,7 +105,10 @@ pub fn verify_inclusion(
 ) -> Result<(), Error> {
     let ranges = list_inclusion_ranges(index, tree_size)?;
     if ranges.len() != proof.len() {
-        return Err(Error::ProofLength);
+        return Err(Error::ProofLength {
+            hash_count: proof.len(),
+            tree_size,
+        });
     }
     let computed = ranges
         .iter()
@@ -144,7 +147,10 @@ pub fn verify_consistency(
 ) -> Result<(), Error> {
     let ranges = list_consistency_ranges(old_size, new_size)?;
     if ranges.len() != proof.len() {
-        return Err(Error::ProofLength);
+        return Err(Error::ProofLength {
+            hash_count: proof.len(),
+            tree_size: new_size,
+        });
     }
     if old_size == 0 {
         if new_size == 0 {
@@ -233,10 +239,12 @@ impl MultiProof {
     pub fn verify(&self, leaves: &[(u64, Hash)], tree_size: u64, root: &Hash) -> Result<(), Error> {
         check_indexes(leaves.iter().map(|leaf| leaf.0), tree_size)?;
         let mut hashes = self.hashes.iter();
-        let computed = combine_hashes(&mut hashes, leaves, 0..tree_size)?;
-        if hashes.next().is_some() {
-            return Err(Error::ProofLength);
-        }
+        let computed = combine_hashes(&mut hashes, leaves, 0..tree_size)
+            .filter(|_| hashes.next().is_none())
+            .ok_or(Error::ProofLength {
+                hash_count: self.hashes.len(),
+                tree_size,
+            })?;
         check_root(&computed, root, tree_size)
     }
 }
@@ -245,16 +253,16 @@ fn combine_hashes(
     hashes: &mut std::slice::Iter<'_, Hash>,
     leaves: &[(u64, Hash)],
     range: Range<u64>,
-) -> Result<Hash, Error> {
+) -> Option<Hash> {
     let Some((_, first_hash)) = leaves.first() else {
-        return hashes.next().copied().ok_or(Error::ProofLength);
+        return hashes.next().copied();
     };
     if range.end - range.start == 1 {
-        return Ok(*first_hash);
+        return Some(*first_hash);
     }
     let (left, right) = split_range(&range);
     let left_count = leaves.partition_point(|leaf| leaf.0 < left.end);
     let left_hash = combine_hashes(hashes, &leaves[..left_count], left)?;
     let right_hash = combine_hashes(hashes, &leaves[left_count..], right)?;
-    Ok(hash_children(&left_hash, &right_hash))
+    Some(hash_children(&left_hash, &right_hash))
 }

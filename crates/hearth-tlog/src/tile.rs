@@ -144,8 +144,12 @@ pub fn list_new_tiles(old_size: u64, new_size: u64) -> impl Iterator<Item = Tile
 
 /// Appends `entry` to a bundle, with its big-endian 16-bit length.
 pub fn append_bundle_entry(bundle: &mut Vec<u8>, entry: &[u8]) -> Result<(), Error> {
-    let length = u16::try_from(entry.len())
-        .map_err(|_| Error::malformed("entry", "it is longer than 65,535 bytes"))?;
+    let length = u16::try_from(entry.len()).map_err(|_| {
+        Error::malformed(
+            "entry",
+            format!("it has {} bytes; the limit is {}", entry.len(), u16::MAX),
+        )
+    })?;
     bundle.extend_from_slice(&length.to_be_bytes());
     bundle.extend_from_slice(entry);
     Ok(())
@@ -158,10 +162,16 @@ pub fn split_bundle(mut bundle: &[u8]) -> Result<Vec<&[u8]>, Error> {
         let (entry, rest) = bundle
             .split_first_chunk()
             .and_then(|(length, rest)| rest.split_at_checked(u16::from_be_bytes(*length).into()))
-            .ok_or(Error::malformed(
-                "entry bundle",
-                "its last entry is truncated",
-            ))?;
+            .ok_or_else(|| {
+                Error::malformed(
+                    "entry bundle",
+                    format!(
+                        "entry {} is truncated to {} bytes",
+                        entries.len(),
+                        bundle.len()
+                    ),
+                )
+            })?;
         entries.push(entry);
         bundle = rest;
     }

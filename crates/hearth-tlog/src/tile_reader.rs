@@ -17,7 +17,10 @@ impl HashTile {
         if !remainder.is_empty() || !(1..=TILE_WIDTH).contains(&(hashes.len() as u64)) {
             return Err(Error::malformed(
                 "hash tile",
-                "expected 1 to 256 hashes of 32 bytes",
+                format!(
+                    "it has {} bytes; expected 1 to {TILE_WIDTH} hashes of 32 bytes",
+                    bytes.len()
+                ),
             ));
         }
         Ok(Self(Arc::new(hashes.iter().copied().collect())))

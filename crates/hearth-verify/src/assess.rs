@@ -253,9 +253,10 @@ impl<'a> Assessor<'a> {
         }
         match content {
             Content::Local(action) if action == resolved.action => Ok(Status::BuiltLocally),
-            Content::Local(_) => Err(EvidenceError::Malformed(
-                "a binding names another action's local output",
-            )),
+            Content::Local(action) => Err(EvidenceError::Malformed(format!(
+                "a binding of action {} names the local output of action {action}",
+                resolved.action
+            ))),
             _ => Ok(
                 match self.find_unmet_rule(resolved, binding.level, &binding.outputs)? {
                     Some(rule) => Status::BelowPolicy { rule },

@@ -91,10 +91,12 @@ pub(crate) fn verify_extension(
     let (known, consistency) = match (known, consistency) {
         (None, None) => return Ok(()),
         (Some(known), Some(consistency)) => (known, consistency),
-        _ => {
-            return Err(EvidenceError::Malformed(
-                "the consistency proof is missing or unrequested",
-            ));
+        (known, _) => {
+            let problem = known.map_or("was not requested", |_| "is missing");
+            return Err(EvidenceError::Malformed(format!(
+                "the consistency proof for size {} {problem}",
+                received.checkpoint.size
+            )));
         }
     };
     let (old, new) = (&known.checkpoint, &received.checkpoint);

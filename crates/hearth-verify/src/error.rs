@@ -57,7 +57,7 @@ pub enum EvidenceError {
     #[error("the confirmation by key {0} answers another request, or that key is no replica's")]
     UnrelatedConfirmation(PublicKey),
     #[error("malformed bundle: {0}")]
-    Malformed(&'static str),
+    Malformed(String),
 }
 
 impl From<hearth_tlog::Error> for EvidenceError {

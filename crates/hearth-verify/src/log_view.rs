@@ -158,12 +158,14 @@ impl LogView {
                     channel, domain, ..
                 } = &release.body;
                 if domain.is_some() && *domain != self.domains.get_domain(channel) {
-                    return Err(EvidenceError::Malformed(
-                        "its release names another trust domain than the channel's",
-                    ));
+                    return Err(EvidenceError::Malformed(format!(
+                        "its release names another trust domain than that of channel {channel}"
+                    )));
                 }
                 if self.release.replace(release.body).is_some() {
-                    return Err(EvidenceError::Malformed("it holds two releases"));
+                    return Err(EvidenceError::Malformed(format!(
+                        "entry {index} is a second release"
+                    )));
                 }
             }
             Entry::Advisory(advisory) => {
@@ -193,9 +195,9 @@ impl LogView {
                     .get_or_insert(body.output);
             }
             Entry::Genesis(_) | Entry::Objects(_) => {
-                return Err(EvidenceError::Malformed(
-                    "it holds a genesis or an objects entry",
-                ));
+                return Err(EvidenceError::Malformed(format!(
+                    "entry {index} is a genesis or an objects entry"
+                )));
             }
         }
         Ok(())
@@ -278,8 +280,12 @@ impl LogView {
         sequence: u32,
         platform: &Platform,
     ) -> Result<Vec<u32>, EvidenceError> {
-        let updates = (self.roster_updates.get(..sequence as usize))
-            .ok_or(EvidenceError::Malformed("it lacks the roster of a draw"))?;
+        let updates = (self.roster_updates.get(..sequence as usize)).ok_or_else(|| {
+            EvidenceError::Malformed(format!(
+                "a draw needs {sequence} roster updates, and it has {}",
+                self.roster_updates.len()
+            ))
+        })?;
         let mut weights = vec![0; self.roster.operators.len()];
         for (id, operator) in updates.iter().flat_map(|update| &update.changes) {
             weights[id.0 as usize] = operator.weights.get(platform).copied().unwrap_or(0);

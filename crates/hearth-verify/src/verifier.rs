@@ -238,7 +238,12 @@ impl Verifier {
                     .release_sequence
                     .is_none_or(|expected| expected == release.sequence)
             })
-            .ok_or(EvidenceError::Malformed("it lacks the requested release"))?;
+            .ok_or_else(|| {
+                EvidenceError::Malformed(format!(
+                    "it lacks the requested release of channel {}",
+                    self.query.channel
+                ))
+            })?;
         let known_sequence = self
             .state
             .release_sequences
@@ -265,14 +270,16 @@ impl Verifier {
             if !required_names.remove(&recipe.name)
                 || leaf.0 != TriePath::new(release.format, &recipe.name, &self.query.platform)
             {
-                return Err(EvidenceError::Malformed(
-                    "it holds a recipe that nothing after it needs",
-                ));
+                return Err(EvidenceError::Malformed(format!(
+                    "it holds the recipe of {}, which nothing after it needs",
+                    recipe.name
+                )));
             }
             if !release.can_hold(recipe) {
-                return Err(EvidenceError::Malformed(
-                    "it holds a recipe of another format version or trust domain than its release",
-                ));
+                return Err(EvidenceError::Malformed(format!(
+                    "the recipe of {} has another format version or trust domain than its release",
+                    recipe.name
+                )));
             }
             required_names.extend(recipe.dependencies.keys().map(|input| &input.package));
             leaves.push(leaf);

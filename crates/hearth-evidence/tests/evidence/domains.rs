@@ -23,7 +23,7 @@ fn assert_refused(log: &TestLog, package: &str) {
     let verifier = create_default_verifier(log, package);
     let result = verifier.verify_bundle(&assemble_bundle(log, &verifier));
     assert!(
-        matches!(result, Err(EvidenceError::Malformed(cause)) if cause.contains("trust domain")),
+        matches!(&result, Err(EvidenceError::Malformed(cause)) if cause.contains("trust domain")),
         "{:?}",
         result.err()
     );
