@@ -91,12 +91,22 @@ impl PropagationBudget {
         true
     }
 
-    pub(super) fn close_derivation(&mut self, id: &DerivationId, is_local: bool) {
+    /// Withdraws the request or the admission of `id`. Returns the releases that it counted toward.
+    pub(super) fn withdraw_request(&mut self, id: &DerivationId) -> Vec<ReleaseIndex> {
         self.deferred_ids.remove(id);
-        for index in self.charges.remove(id).unwrap_or_default() {
-            if let Some(account) = self.accounts.get_mut(&index) {
+        let indexes = self.charges.remove(id).unwrap_or_default();
+        for index in &indexes {
+            if let Some(account) = self.accounts.get_mut(index) {
                 // It may have been admitted in an earlier period.
                 account.open_count = account.open_count.saturating_sub(1);
+            }
+        }
+        indexes
+    }
+
+    pub(super) fn close_derivation(&mut self, id: &DerivationId, is_local: bool) {
+        for index in self.withdraw_request(id) {
+            if let Some(account) = self.accounts.get_mut(&index) {
                 account.finished_count += 1;
                 account.propagated_count += usize::from(is_local);
             }

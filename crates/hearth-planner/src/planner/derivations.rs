@@ -159,8 +159,16 @@ impl Planner {
                 self.jobs.reselect_action(action);
             }
         }
+        let has_inputs = self.graph.get_vertex(&id).is_some_and(|vertex| {
+            (self.graph.list_vertices(&vertex.dependencies)).all(|each| each.has_output)
+        });
+        if !has_inputs {
+            // A refuted speculative input may need the budget that this derivation holds.
+            self.budget.withdraw_request(&id);
+        }
         match current.zip(row) {
-            None => self.request_draw(now, state, id),
+            None if has_inputs => self.request_draw(now, state, id),
+            None => Ok(()),
             Some((action, row)) => {
                 let has_job = self
                     .graph
@@ -175,12 +183,7 @@ impl Planner {
     }
 
     fn request_draw(&mut self, now: Millis, state: &State<impl Store>, id: DerivationId) -> Result {
-        let vertex = self.graph.get_vertex(&id);
-        let Some(vertex) = vertex.filter(|vertex| {
-            self.graph
-                .list_vertices(&vertex.dependencies)
-                .all(|each| each.has_output)
-        }) else {
+        let Some(vertex) = self.graph.get_vertex(&id) else {
             return Ok(());
         };
         let candidate = state.find_candidate(&id)?;
