@@ -16,6 +16,8 @@ use crate::store::{BATCH_BYTES, Store};
 use crate::types::{RaftLogId, RaftTypes};
 
 const MAX_BATCH_COMMAND_COUNT: usize = 4096;
+/// A proposal is answered when its whole batch is applied, so such a batch ends at this size.
+const PROPOSAL_BATCH_BYTES: usize = 64 << 10;
 
 /// A committed command. Indexes increase from 1, with gaps where Raft has entries of its own.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -138,9 +140,12 @@ impl RaftStateMachine<RaftTypes> for Applier {
                     index,
                     bytes: command.0,
                 });
+                let max_bytes = match responder {
+                    Some(_) => PROPOSAL_BATCH_BYTES,
+                    None => BATCH_BYTES,
+                };
                 batch.responders.push(responder);
-                if batch.byte_count >= BATCH_BYTES
-                    || batch.commands.len() >= MAX_BATCH_COMMAND_COUNT
+                if batch.byte_count >= max_bytes || batch.commands.len() >= MAX_BATCH_COMMAND_COUNT
                 {
                     self.apply_batch(std::mem::take(&mut batch)).await?;
                 }

@@ -11,7 +11,9 @@ use hearth_io::fs::DirectoryLock;
 use hearth_io::{WithHint, remove_tree};
 use serde::Serialize;
 
-use crate::node::{apply_command, find_damaged_blobs, list_required_blobs, verify_commands};
+use crate::node::{
+    apply_command, decode_command, find_damaged_blobs, list_required_blobs, verify_commands,
+};
 use crate::{DiskLogStore, Layout, LogMachine, LogStore, StoreError, layout};
 
 /// Commands are replayed in batches of this size, so that signatures are checked in parallel.
@@ -59,16 +61,14 @@ impl Replay {
     }
 
     fn apply_commands(&mut self) -> anyhow::Result<()> {
-        for command in verify_commands(&self.network, &std::mem::take(&mut self.commands), |_| {
-            false
-        })? {
-            let results = apply_command(&mut self.machine, &command)?;
-            let admitted = command
-                .iter()
-                .zip(results)
-                .filter(|(_, result)| result.is_ok());
+        let commands = std::mem::take(&mut self.commands);
+        let mut validity = verify_commands(&self.network, &commands)?.into_iter();
+        for command in &commands {
+            let operations = decode_command(command)?;
+            let results = apply_command(&mut self.machine, &operations, &mut validity)?;
+            let admitted = (operations.iter().zip(results)).filter(|(_, result)| result.is_ok());
             self.required_blobs
-                .extend(admitted.flat_map(|((operation, _), _)| list_required_blobs(operation)));
+                .extend(admitted.flat_map(|(operation, _)| list_required_blobs(operation)));
         }
         self.command_bytes = 0;
         Ok(self.machine.save().flush(0).map(drop)?)

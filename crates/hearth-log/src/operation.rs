@@ -1,7 +1,9 @@
 //! The state machine's inputs, and the checks on them that need no state.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{NetworkId, PublicKey, Signable, Signature, SignatureBatch, Signed, Submission};
+use hearth_core::{
+    NetworkId, PublicKey, Record, Signable, Signature, SignatureBatch, Signed, Submission,
+};
 use rayon::prelude::*;
 
 use crate::SeedProposal;
@@ -9,15 +11,23 @@ use crate::SeedProposal;
 /// Signatures per batch. Larger batches cost less per signature; smaller ones use more cores and
 /// limit the single checks that one invalid signature causes.
 const MAX_BATCH_LENGTH: usize = 256;
-const MIN_BATCH_LENGTH: usize = 16;
-/// Fewer operations take less time than the pacer's delay, and are not worth waking the thread pool.
-const MIN_PARALLEL_LENGTH: usize = 64;
+/// A batch of this length takes 1.5 ms, and a shorter one is not worth waking a thread.
+const MIN_BATCH_LENGTH: usize = 64;
 
 /// One input of the state machine. A Raft command is [`hearth_core::encode`] of a list of these.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
     Submit(Submission),
     Seed(SeedProposal),
+}
+
+impl Operation {
+    pub(crate) fn get_record(&self) -> Option<&Record> {
+        match self {
+            Self::Submit(Submission::Record(signed)) => Some(&signed.body),
+            _ => None,
+        }
+    }
 }
 
 struct SignedMessage<'a> {
@@ -77,9 +87,6 @@ pub(crate) fn verify_signatures_urgently(
     network: &NetworkId,
     operations: &[Operation],
 ) -> Vec<bool> {
-    if operations.len() < MIN_PARALLEL_LENGTH {
-        return verify_signatures(network, operations);
-    }
     let batch_length = operations.len() / rayon::current_num_threads();
     verify_batches(
         operations,
@@ -93,10 +100,11 @@ fn verify_batches(
     max_length: usize,
     verify_batch: impl Fn(&[Operation]) -> Vec<bool> + Sync,
 ) -> Vec<bool> {
-    if operations.len() <= max_length {
+    let batch_count =
+        (operations.len().div_ceil(max_length)).min(operations.len() / MIN_BATCH_LENGTH);
+    if batch_count <= 1 {
         return verify_batch(operations);
     }
-    let batch_count = operations.len().div_ceil(max_length);
     let batches = operations.par_chunks(operations.len().div_ceil(batch_count));
     batches.flat_map_iter(&verify_batch).collect()
 }

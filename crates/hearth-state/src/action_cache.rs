@@ -6,10 +6,9 @@ use std::borrow::Cow;
 use foldhash::HashMap;
 use hearth_core::{ActionId, ActionSpec, Signature};
 use hearth_store::{Key, Store, StoreError};
-use rayon::prelude::*;
 
 use crate::tables::{ActionKey, SpecKey};
-use crate::{Action, ActionStatus, RecordSummary, State};
+use crate::{Action, RecordSummary, State};
 
 /// The size of each of the two generations: about 5,000 actions.
 const GENERATION_BYTES: usize = 16 << 20;
@@ -18,9 +17,6 @@ const ACTION_BYTES: usize = 512;
 const RECORD_BYTES: usize = 96;
 const OUTCOME_BYTES: usize = 512;
 const OUTPUT_BYTES: usize = 128;
-/// Fewer records are not worth waking the thread pool.
-const MIN_PREFETCH_LENGTH: usize = 128;
-const MIN_PREFETCH_LENGTH_PER_THREAD: usize = 32;
 
 #[derive(Default)]
 struct CachedAction {
@@ -130,48 +126,16 @@ impl<S: Store> State<S> {
     }
 }
 
-impl<S: Store + Sync> State<S> {
-    /// Loads, on all cores, the rows that the next records of `ids` and their bindings will read.
-    pub fn prefetch_actions(&mut self, mut ids: Vec<ActionId>) -> Result<(), StoreError> {
-        if ids.len() < MIN_PREFETCH_LENGTH {
-            return Ok(());
-        }
-        ids.sort_unstable();
-        ids.dedup();
-        let ids = ids
-            .into_par_iter()
-            .with_min_len(MIN_PREFETCH_LENGTH_PER_THREAD);
-        let rows = ids.filter_map(|id| self.load_action(id).transpose());
-        for (id, action, spec) in rows.collect::<Result<Vec<_>, _>>()? {
-            self.actions.update_entry(id, |entry| {
-                entry.action = action.or(entry.action.take());
-                entry.spec = spec.or(entry.spec.take());
-            });
+impl<S: Store> State<S> {
+    /// Caches the row of `id`, if it is scheduled.
+    pub fn prefetch_action(&mut self, id: ActionId) -> Result<(), StoreError> {
+        if let Some(Cow::Owned(action)) = self.borrow_action(&id)? {
+            self.actions
+                .update_entry(id, |entry| entry.action = Some(action));
         }
         Ok(())
     }
-
-    /// Returns the rows of a scheduled action that the cache lacks. It also loads the package of an
-    /// unbound one.
-    fn load_action(&self, id: ActionId) -> Result<Option<LoadedRows>, StoreError> {
-        let Some(action) = self.borrow_action(&id)? else {
-            return Ok(None);
-        };
-        let mut spec = None;
-        if let Some(origin) = (action.origin).filter(|_| action.status != ActionStatus::Bound) {
-            self.get_package(&origin.package)?;
-            if (self.actions.find_entry(&id)).is_none_or(|entry| entry.spec.is_none()) {
-                spec = self.get_spec(&id)?;
-            }
-        }
-        Ok(match action {
-            Cow::Owned(action) => Some((id, Some(action), spec)),
-            Cow::Borrowed(_) => spec.map(|spec| (id, None, Some(spec))),
-        })
-    }
 }
-
-type LoadedRows = (ActionId, Option<Action>, Option<ActionSpec>);
 
 #[cfg(test)]
 mod tests {

@@ -1,93 +1,113 @@
 //! Applies committed Raft commands to the state machine.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures::executor::block_on;
 use hearth_api::log::{AppendResult, Rejection};
 use hearth_consensus::{Command, Member, StateMachine};
 use hearth_core::NetworkId;
-use rayon::prelude::*;
 
 use super::{Node, NodeError};
 use crate::{LogMachine, LogStore, Operation, StoreError, verify_operations};
 
-/// A command's operations, each with whether its signature is valid.
-pub(crate) type VerifiedCommand = Vec<(Operation, bool)>;
+/// Consecutive commands of this size are verified together: about 256 records.
+const CHUNK_BYTES: usize = 40 << 10;
 
-/// Decodes `commands` and verifies all of their signatures together, except in those for which
-/// `is_verified` holds.
+/// Decodes the operations of one command.
+pub(crate) fn decode_command(command: &Command) -> anyhow::Result<Vec<Operation>> {
+    hearth_core::decode(&command.bytes)
+        .with_context(|| format!("cannot decode command {}", command.index))
+}
+
+/// Returns whether the signature of each operation of `commands` is valid.
 pub(crate) fn verify_commands(
     network: &NetworkId,
     commands: &[Command],
-    is_verified: impl Fn(&Command) -> bool + Sync,
-) -> anyhow::Result<Vec<VerifiedCommand>> {
-    let decode = |command: &Command| {
-        let operations: Vec<Operation> = hearth_core::decode(&command.bytes)
-            .with_context(|| format!("cannot decode command {}", command.index))?;
-        anyhow::Ok((operations, is_verified(command)))
-    };
-    let mut decoded: Vec<_> = commands
-        .par_iter()
-        .with_min_len(16)
-        .map(decode)
-        .collect::<Result<_, _>>()?;
-    let mut unverified = Vec::new();
-    let lengths: Vec<usize> = decoded
-        .iter()
-        .map(|(operations, _)| operations.len())
-        .collect();
-    decoded
-        .iter_mut()
-        .filter(|(_, is_verified)| !is_verified)
-        .for_each(|(operations, _)| unverified.append(operations));
-    let validity = verify_operations(network, &unverified);
-    let mut checked = unverified.into_iter().zip(validity);
-    let regroup =
-        |((operations, is_verified), length): ((Vec<Operation>, bool), usize)| match is_verified {
-            true => operations
-                .into_iter()
-                .map(|operation| (operation, true))
-                .collect(),
-            false => checked.by_ref().take(length).collect(),
-        };
-    Ok(decoded.into_iter().zip(lengths).map(regroup).collect())
+) -> anyhow::Result<Vec<bool>> {
+    let mut operations = Vec::new();
+    for command in commands {
+        operations.append(&mut decode_command(command)?);
+    }
+    Ok(verify_operations(network, &operations))
 }
 
+/// Takes one item of `validity` for each operation.
 pub(crate) fn apply_command(
     machine: &mut LogMachine<impl LogStore>,
-    command: &VerifiedCommand,
+    operations: &[Operation],
+    validity: &mut impl Iterator<Item = bool>,
 ) -> Result<Vec<AppendResult>, StoreError> {
-    let apply = |(operation, is_valid): &(Operation, bool)| match is_valid {
+    let apply = |(operation, is_valid)| match is_valid {
         true => machine.apply_operation(operation),
         false => Ok(Err(Rejection::InvalidSignature)),
     };
-    command.iter().map(apply).collect()
+    operations.iter().zip(validity).map(apply).collect()
+}
+
+fn split_commands(commands: &[Command]) -> impl Iterator<Item = &[Command]> {
+    let mut byte_count = 0;
+    commands.split_inclusive(move |command| {
+        byte_count += command.bytes.len();
+        let is_full = byte_count >= CHUNK_BYTES;
+        byte_count *= usize::from(!is_full);
+        is_full
+    })
 }
 
 pub(super) struct Applier(pub Arc<Node>);
+
+impl Applier {
+    /// Applies `commands` on the state thread, which decodes them into its own heap.
+    fn apply_chunk(
+        &self,
+        commands: &[Command],
+        mut validity: impl Iterator<Item = bool> + Send + 'static,
+    ) -> anyhow::Result<Vec<Bytes>> {
+        let (node, commands) = (self.0.clone(), commands.to_vec());
+        block_on(self.0.state_thread.run_job(move || {
+            let apply = |command: &Command| {
+                let operations = decode_command(command)?;
+                let results = node.apply_verified(command.index, &operations, &mut validity)?;
+                Ok(hearth_io::wire::encode(&results).into())
+            };
+            commands.iter().map(apply).collect()
+        }))
+    }
+}
 
 impl StateMachine for Applier {
     fn get_applied_index(&self) -> u64 {
         self.0.applied_index.load(Relaxed)
     }
 
+    /// Later chunks are verified on the thread pool while earlier ones are applied.
     fn apply(&mut self, commands: &[Command]) -> anyhow::Result<Vec<Bytes>> {
-        let node = &self.0;
+        let (node, network) = (&self.0, self.0.network);
         let is_own = |command: &Command| {
             let hash = blake3::hash(&command.bytes);
             node.verified_commands.lock().contains(&hash)
         };
-        let verified = verify_commands(&node.network, commands, is_own)?;
-        let operations = verified.iter().flatten().map(|(operation, _)| operation);
-        (node.machine.write().prefetch_records(operations))
-            .map_err(|error| node.report_failure(error))?;
-        let outputs = commands.iter().zip(&verified).map(|(command, operations)| {
-            let results = node.apply_verified(command.index, operations)?;
-            Ok(hearth_io::wire::encode(&results).into())
-        });
-        outputs.collect()
+        if commands.iter().all(is_own) {
+            return self.apply_chunk(commands, std::iter::repeat(true));
+        }
+        let mut chunks = split_commands(commands);
+        let first_chunk = chunks.next().unwrap_or_default();
+        rayon::in_place_scope_fifo(|scope| {
+            let later_chunks = Vec::from_iter(chunks.map(|chunk| {
+                let (sender, receiver) = mpsc::channel();
+                scope.spawn_fifo(move |_| drop(sender.send(verify_commands(&network, chunk))));
+                (chunk, receiver)
+            }));
+            let validity = verify_commands(&network, first_chunk)?;
+            let mut outputs = self.apply_chunk(first_chunk, validity.into_iter())?;
+            for (chunk, receiver) in later_chunks {
+                outputs.append(&mut self.apply_chunk(chunk, receiver.recv()??.into_iter())?);
+            }
+            Ok(outputs)
+        })
     }
 
     fn get_members(&self) -> Vec<Member> {
@@ -104,12 +124,13 @@ impl Node {
     fn apply_verified(
         &self,
         applied_index: u64,
-        command: &VerifiedCommand,
+        operations: &[Operation],
+        validity: &mut impl Iterator<Item = bool>,
     ) -> Result<Vec<AppendResult>, NodeError> {
         let mut machine = self.machine.write();
         // A failure is reported under the lock, so no reader answers from a half-applied command.
-        let results =
-            apply_command(&mut machine, command).map_err(|error| self.report_failure(error))?;
+        let results = apply_command(&mut machine, operations, validity)
+            .map_err(|error| self.report_failure(error))?;
         let size = machine
             .save()
             .flush(applied_index)

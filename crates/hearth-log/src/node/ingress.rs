@@ -109,20 +109,12 @@ async fn process_group(node: Arc<Node>, mut requests: Vec<Request>, permit: Grou
     // Later rounds are rare and must not hold up other groups.
     let mut permit = Some(permit);
     while !requests.is_empty() {
-        let is_current = permit.is_none();
-        let prepare = move |node: &Node| {
-            let round = prepare_round(node, &mut requests, is_current);
-            Ok((requests, round))
-        };
         // Dropping the requests answers 503.
-        let Ok((returned, round)) = node.run_blocking(prepare).await else {
+        let Ok((returned, round)) = prepare_round(&node, requests, permit.is_none()).await else {
             return;
         };
         requests = returned;
-        let outcome = match round {
-            Ok(round) => commit_round(&node, &mut requests, round, &mut permit).await,
-            Err(error) => Err(node.report_failure(error)),
-        };
+        let outcome = commit_round(&node, &mut requests, round, &mut permit).await;
         permit = None;
         if let Err(error) = outcome {
             return requests

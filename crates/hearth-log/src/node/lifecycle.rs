@@ -159,6 +159,7 @@ async fn open_node(
         pending_seeds: watch::Sender::new(machine.get_pending_seeds().clone()),
         applied_index: machine.get_store().read_applied_index()?.into(),
         machine: RwLock::new(machine),
+        state_thread: super::state_thread::StateThread::spawn()?,
         checkpoint: watch::Sender::new(None),
         verified_commands: Mutex::default(),
         append_queue,

@@ -19,13 +19,14 @@ mod release_status;
 mod round;
 mod routes;
 mod seeds;
+mod state_thread;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-pub(crate) use applier::{apply_command, verify_commands};
+pub(crate) use applier::{apply_command, decode_command, verify_commands};
 pub(crate) use blobs::{find_damaged_blobs, list_required_blobs};
 use error::NodeError;
 use hearth_api::heartbeat::HeartbeatTable;
@@ -56,8 +57,9 @@ struct Node {
     consensus: Consensus,
     http: reqwest::Client,
     blobs: BlobDirectory,
-    /// Written only by the applier, and never held across an await.
+    /// Written only on `state_thread`, and never held across an await.
     machine: RwLock<LogMachine<DiskLogStore>>,
+    state_thread: state_thread::StateThread,
     /// The Raft index of the last command in `machine`.
     applied_index: AtomicU64,
     /// Readable below `size` without the lock of `machine`.

@@ -12,7 +12,7 @@ use hearth_api::log::{AppendResult, Rejection};
 use hearth_core::{ObjectId, Submission};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::quota::find_charge;
+use super::quota::{Account, find_charge};
 use super::{Node, NodeError};
 use crate::operation::verify_signatures_urgently;
 use crate::{LogMachine, LogStore, Operation, StoreError};
@@ -70,6 +70,13 @@ impl Request {
 
     pub(super) fn get_bytes(&self) -> usize {
         self.queued_bytes.num_permits()
+    }
+
+    fn list_waiting_operations(&self) -> impl Iterator<Item = &Operation> {
+        self.slots.iter().filter_map(|slot| match slot {
+            Slot::Waiting(operation) => Some(operation),
+            _ => None,
+        })
     }
 
     pub(super) fn is_schedule(&self) -> bool {
@@ -197,42 +204,84 @@ impl Round {
     }
 }
 
-/// Screens, verifies and charges as much of each request as can be decided now.
-pub(super) fn prepare_round(
+/// A round whose signatures are not verified yet, with one item of each list for each operation.
+struct ScreenedRound {
+    round: Round,
+    duplicates: Vec<Option<AppendResult>>,
+    charges: Vec<Option<(Account, u64)>>,
+}
+
+fn screen_round(
     node: &Node,
+    machine: &LogMachine<impl LogStore>,
     requests: &mut [Request],
     is_current: bool,
-) -> Result<Round, StoreError> {
+) -> Result<ScreenedRound, StoreError> {
     let (mut round, mut duplicates) = (Round::default(), Vec::new());
-    // A busy applier lets readers in only between two commands, so one guard covers the round.
-    let machine = node.machine.read();
     for (request_index, request) in requests.iter_mut().enumerate() {
-        round.screen_request(
-            &machine,
-            request_index,
-            request,
-            is_current,
-            &mut duplicates,
-        )?;
+        round.screen_request(machine, request_index, request, is_current, &mut duplicates)?;
     }
-    drop(machine);
-    // A seed comes only from this replica, which has verified its shares.
-    let validity = verify_signatures_urgently(&node.network, &round.operations);
-    let (machine, mut buckets, now) = (node.machine.read(), node.buckets.lock(), Instant::now());
-    round.finish_operations(requests, |index, operation| {
-        if !validity[index] {
-            return Some(Err(Rejection::InvalidSignature));
+    let charges = round.operations.iter().map(|operation| match operation {
+        Operation::Submit(submission) => {
+            find_charge(machine.get_state(), &node.options, submission)
         }
-        duplicates[index].take().or_else(|| {
-            let Operation::Submit(submission) = operation else {
-                return None;
-            };
-            let (account, cost) = find_charge(machine.get_state(), &node.options, submission)?;
-            (!buckets.try_charge(&node.options, account, cost, now))
-                .then_some(Err(Rejection::RateLimited))
-        })
+        Operation::Seed(_) => None,
     });
-    Ok(round)
+    Ok(ScreenedRound {
+        charges: charges.collect(),
+        round,
+        duplicates,
+    })
+}
+
+impl ScreenedRound {
+    fn verify_and_charge(mut self, node: &Node, requests: &mut [Request]) -> Round {
+        // A seed comes only from this replica, which has verified its shares.
+        let validity = verify_signatures_urgently(&node.network, &self.round.operations);
+        let (mut buckets, now) = (node.buckets.lock(), Instant::now());
+        self.round.finish_operations(requests, |index, _| {
+            if !validity[index] {
+                return Some(Err(Rejection::InvalidSignature));
+            }
+            self.duplicates[index].take().or_else(|| {
+                let (account, cost) = self.charges[index].take()?;
+                (!buckets.try_charge(&node.options, account, cost, now))
+                    .then_some(Err(Rejection::RateLimited))
+            })
+        });
+        self.round
+    }
+}
+
+/// Screens, verifies and charges as much of each request as can be decided now.
+pub(super) async fn prepare_round(
+    node: &Arc<Node>,
+    mut requests: Vec<Request>,
+    is_current: bool,
+) -> Result<(Vec<Request>, Round), NodeError> {
+    let has_only_records = (requests.iter().flat_map(Request::list_waiting_operations))
+        .all(|operation| operation.get_record().is_some());
+    let mut screened = None;
+    // Other submissions can take long to screen, which must not occupy the state thread.
+    if has_only_records {
+        let job_node = node.clone();
+        let screen = move || {
+            let mut machine = job_node.machine.write();
+            let result = machine
+                .prefetch_records(requests.iter().flat_map(Request::list_waiting_operations))
+                .and_then(|()| screen_round(&job_node, &machine, &mut requests, is_current));
+            (requests, Some(result))
+        };
+        (requests, screened) = node.state_thread.run_job(screen).await;
+    }
+    let verify = move |node: &Node| {
+        let screened = screened.unwrap_or_else(|| {
+            screen_round(node, &node.machine.read(), &mut requests, is_current)
+        })?;
+        let round = screened.verify_and_charge(node, &mut requests);
+        Ok((requests, round))
+    };
+    node.run_blocking(verify).await
 }
 
 /// Afterwards the applied state is current for every request of the group.

@@ -14,7 +14,7 @@ mod v1;
 use std::collections::BTreeMap;
 
 use hearth_api::log::{AppendResult, LogState, Receipt, Rejection};
-use hearth_core::{Charter, Entry, ObjectId, Submission, decode, encode};
+use hearth_core::{Charter, Entry, ObjectId, decode, encode};
 use hearth_state::{Event, Registry, State};
 use hearth_store::{Key, StoreError};
 
@@ -136,19 +136,13 @@ impl<S: LogStore> LogMachine<S> {
             .transpose()
     }
 
-    /// Loads, on all cores, what applying the records among `operations` will read.
+    /// Loads the actions of the records among `operations`, for screening and for applying them.
     pub fn prefetch_records<'a>(
         &mut self,
         operations: impl Iterator<Item = &'a Operation>,
-    ) -> Result<(), StoreError>
-    where
-        S: Sync,
-    {
-        let ids = operations.filter_map(|operation| match operation {
-            Operation::Submit(Submission::Record(record)) => Some(record.body.action),
-            _ => None,
-        });
-        self.state.prefetch_actions(ids.collect())
+    ) -> Result<(), StoreError> {
+        (operations.filter_map(Operation::get_record))
+            .try_for_each(|record| self.state.prefetch_action(record.action))
     }
 
     /// Applies an operation whose signature is valid. It appends its leaf, followed by any
