@@ -264,7 +264,7 @@ pub async fn audit_log(
     let replay = hearth_transfer::run_blocking(move || {
         while let Some(leaves) = pages.blocking_recv() {
             visit(auditor.replay_leaves(&leaves)?, size);
-            auditor.machine.save().flush(0)?;
+            auditor.machine.flush(0)?;
         }
         let audit = auditor.finish()?;
         if auditor.machine.get_store().compute_root() != signed.checkpoint.root {

@@ -71,7 +71,7 @@ impl Replay {
                 .extend(admitted.flat_map(|(operation, _)| list_required_blobs(operation)));
         }
         self.command_bytes = 0;
-        Ok(self.machine.save().flush(0).map(drop)?)
+        Ok(self.machine.flush(0).map(drop)?)
     }
 }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
     ActionId, ActionSpec, BlobId, BlobRef, ClosureId, ClosureNode, Content, DerivationId, Format,
-    KeyIndex, Level, ObjectId, OperatorId, Outcome, OutputName, Outputs, Platform, Record, Seed,
-    VoteStatus,
+    KeyIndex, Level, LoggedRecord, ObjectId, OperatorId, Outcome, OutputName, Outputs, Platform,
+    Record, Seed, VoteStatus,
 };
 use hearth_store::{Key, Store, StoreError};
 use hearth_verify::{DrawRule, Judge, Vote};
@@ -78,6 +78,27 @@ pub struct Action {
 }
 
 impl Action {
+    /// Returns a version 1 action without a seed.
+    pub(crate) fn new(platform: Platform, schedule_index: u64, roster_sequence: u32) -> Self {
+        Self {
+            origin: None,
+            platform,
+            schedule_index,
+            roster_sequence,
+            seed: None,
+            status: ActionStatus::Building(Level::Base),
+            bound_outputs: Default::default(),
+            unbound_outputs: vec![OutputName::get_default().clone()],
+            bindings: Vec::new(),
+            skips_serial: false,
+            skips_repeats: false,
+            speculative_outputs: None,
+            provisional: None,
+            outcomes: Vec::new(),
+            records: Vec::new(),
+        }
+    }
+
     pub fn get_format(&self) -> Format {
         self.origin.map_or(Format::V1, |origin| origin.format)
     }
@@ -92,6 +113,23 @@ impl Action {
             level: record.level,
             outcome: self.get_outcome(record).clone(),
         }
+    }
+
+    pub(crate) fn add_record(&mut self, leaf_index: u64, logged: &LoggedRecord) {
+        let outcome = &logged.record.outcome;
+        let known_index = self.outcomes.iter().position(|known| known == outcome);
+        let outcome_index = known_index.unwrap_or_else(|| {
+            self.outcomes.push(outcome.clone());
+            self.outcomes.len() - 1
+        });
+        self.records.push(RecordSummary {
+            leaf_index,
+            key_index: logged.key_index,
+            operator: logged.operator,
+            level: logged.record.level,
+            vote_status: logged.vote_status,
+            outcome_index: outcome_index as u32,
+        });
     }
 
     /// Returns the votes in log order.

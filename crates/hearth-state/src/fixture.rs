@@ -9,9 +9,8 @@ use hearth_core::{
     Record, Release, RosterHash, RosterUpdate, Schedule, SecretKey, Seed, SeedEntry, Services,
     Signature, Signed, build_trie, hash_in_domain,
 };
-use hearth_store::{Key, MemoryStore, StoreError};
+use hearth_store::{MemoryStore, StoreError};
 
-use crate::tables::ActionKey;
 use crate::{Event, State};
 
 pub const NO_SIGNATURE: Signature = Signature([0; 64]);
@@ -176,7 +175,7 @@ impl UnsignedLog {
         record: Record,
     ) -> Result<Vec<Event>, StoreError> {
         let key = self.state.get_registry().get_keys()[key_index.0 as usize];
-        let action = ActionKey(record.action).require_row(self.state.get_store())?;
+        let action = self.state.require_action(&record.action)?.into_owned();
         self.append(Entry::Record(LoggedRecord {
             key_index,
             signature: NO_SIGNATURE,

@@ -175,7 +175,7 @@ impl<S: Store> State<S> {
             ActionStatus::Building(level) => level,
             _ => Level::Base,
         };
-        self.index_outputs(id, &action, level, &contents.collect(), false)?;
+        self.index_outputs(id, action.origin, level, &contents.collect(), false)?;
         action.speculative_outputs = Some(outputs.clone());
         self.events.push(Event::Speculated(id));
         self.update_action(id, action)
@@ -206,22 +206,7 @@ impl<S: Store> State<S> {
 
     /// Returns a version 1 action that the current entry schedules.
     fn create_action(&self, platform: &Platform) -> Action {
-        Action {
-            origin: None,
-            platform: platform.clone(),
-            schedule_index: self.get_size(),
-            roster_sequence: self.registry.get_roster().sequence,
-            seed: None,
-            status: ActionStatus::Building(Level::Base),
-            bound_outputs: Default::default(),
-            unbound_outputs: vec![OutputName::get_default().clone()],
-            bindings: Vec::new(),
-            skips_serial: false,
-            skips_repeats: false,
-            speculative_outputs: None,
-            provisional: None,
-            outcomes: Vec::new(),
-            records: Vec::new(),
-        }
+        let roster_sequence = self.registry.get_roster().sequence;
+        Action::new(platform.clone(), self.get_size(), roster_sequence)
     }
 }

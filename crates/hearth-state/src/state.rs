@@ -112,6 +112,7 @@ impl<S: Store> State<S> {
 
     /// Returns the store, which then holds everything that [`Self::open`] needs.
     pub fn save(&mut self) -> &mut S {
+        self.actions.write_dirty_actions(&mut self.store);
         if std::mem::replace(&mut self.saved_size, self.size) != self.size {
             HeaderKey().write_row(&mut self.store, &(TABLES_VERSION, self.network, self.size));
         }

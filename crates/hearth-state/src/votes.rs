@@ -9,7 +9,7 @@ use hearth_store::{Key, Store, StoreError};
 use hearth_verify::{ActionVotes, Decision, Passage, Verdict};
 
 use crate::tables::{ClosureKey, OpenActionKey, Producer, ProducerKey, UnseededKey};
-use crate::{Action, ActionStatus, Draw, Event, RecordSummary, State};
+use crate::{Action, ActionOrigin, ActionStatus, Draw, Event, RecordSummary, State};
 
 impl Draw {
     fn decide_action(&self, action: &Action) -> Decision {
@@ -94,53 +94,35 @@ impl<S: Store> State<S> {
     pub(crate) fn apply_seed(&mut self, entry: &SeedEntry) -> Result<(), StoreError> {
         let key = UnseededKey(entry.schedule_index);
         for id in key.require_row(&self.store)? {
-            let mut action = self.take_action(id)?;
-            action.seed = Some((self.get_size(), entry.seed));
+            let seed = Some((self.get_size(), entry.seed));
+            self.change_action(id, |action| action.seed = seed)?;
             self.events.push(Event::Drawn(id));
-            self.update_action(id, action)?;
+            self.propagate_status(id)?;
         }
         key.delete_row(&mut self.store);
         Ok(())
     }
 
     pub(crate) fn apply_record(&mut self, logged: &LoggedRecord) -> Result<(), StoreError> {
-        let record = &logged.record;
-        let mut action = self.take_action(record.action)?;
-        let outcome_index = (action
-            .outcomes
-            .iter()
-            .position(|known| *known == record.outcome))
-        .unwrap_or_else(|| {
-            action.outcomes.push(record.outcome.clone());
-            action.outcomes.len() - 1
-        });
-        action.records.push(RecordSummary {
-            leaf_index: self.get_size(),
-            key_index: logged.key_index,
-            operator: logged.operator,
-            level: record.level,
-            vote_status: logged.vote_status,
-            outcome_index: outcome_index as u32,
-        });
-        self.actions
-            .add_signature(record.action, self.get_size(), logged.signature);
+        let (id, leaf_index) = (logged.record.action, self.get_size());
+        self.change_action(id, |action| action.add_record(leaf_index, logged))?;
         self.events.push(Event::Record(logged.clone()));
-        self.update_action(record.action, action)
+        self.propagate_status(id)
     }
 
     pub(crate) fn apply_binding(&mut self, binding: &Binding) -> Result<(), StoreError> {
-        let id = binding.action;
-        let mut action = self.take_action(id)?;
+        let (id, leaf_index) = (binding.action, self.get_size());
+        let action = self.require_action(&id)?;
         let mut outputs = binding.outputs.clone();
         outputs.retain(|name, _| !action.bound_outputs.contains_key(name));
-        self.index_outputs(id, &action, binding.level, &outputs, true)?;
-        action
-            .unbound_outputs
-            .retain(|name| !outputs.contains_key(name));
-        action.bound_outputs.append(&mut outputs);
-        action.bindings.push((self.get_size(), binding.level));
+        self.index_outputs(id, action.origin, binding.level, &outputs, true)?;
+        self.change_action(id, |action| {
+            (action.unbound_outputs).retain(|name| !outputs.contains_key(name));
+            action.bound_outputs.append(&mut outputs);
+            action.bindings.push((leaf_index, binding.level));
+        })?;
         self.events.push(Event::Bound(id));
-        self.write_action(id, action);
+        self.update_status(id)?;
         self.update_derivations(&id)
     }
 
@@ -148,10 +130,10 @@ impl<S: Store> State<S> {
         &mut self,
         provisional: &v1::Provisional,
     ) -> Result<(), StoreError> {
-        let mut action = self.take_action(provisional.action)?;
-        action.provisional = Some((self.get_size(), provisional.output));
-        self.write_action(provisional.action, action);
-        self.update_derivations(&provisional.action)
+        let (id, row) = (provisional.action, (self.get_size(), provisional.output));
+        self.change_action(id, |action| action.provisional = Some(row))?;
+        self.update_status(id)?;
+        self.update_derivations(&id)
     }
 
     /// Writes the closure and the producer of each of `outputs`. A speculative output is only a
@@ -159,12 +141,12 @@ impl<S: Store> State<S> {
     pub(crate) fn index_outputs(
         &mut self,
         id: ActionId,
-        action: &Action,
+        origin: Option<ActionOrigin>,
         level: Level,
         outputs: &BTreeMap<OutputName, Content>,
         is_bound: bool,
     ) -> Result<(), StoreError> {
-        let Some(origin) = action.origin else {
+        let Some(origin) = origin else {
             return Ok(());
         };
         let (package, spec) = (self.get_package(&origin.package)?, self.require_spec(&id)?);
@@ -252,27 +234,42 @@ impl<S: Store> State<S> {
 
     /// Writes `action`, and updates its derivations if its status changes.
     pub(crate) fn update_action(&mut self, id: ActionId, action: Action) -> Result<(), StoreError> {
-        match self.write_action(id, action) {
+        self.store_action(id, action);
+        self.propagate_status(id)
+    }
+
+    /// Judges a changed action, and updates its derivations if its status changes.
+    fn propagate_status(&mut self, id: ActionId) -> Result<(), StoreError> {
+        match self.update_status(id)? {
             true => self.update_derivations(&id),
             false => Ok(()),
         }
     }
 
-    /// Judges and writes `action`. Returns whether its status changed.
-    fn write_action(&mut self, id: ActionId, mut action: Action) -> bool {
-        let status = self.judge_action(id, &action);
-        let is_changed = std::mem::replace(&mut action.status, status) != status;
-        if is_changed {
-            self.index_open_action(id, &action);
+    /// Judges a changed action. Returns whether its status changed.
+    fn update_status(&mut self, id: ActionId) -> Result<bool, StoreError> {
+        let action = self.require_action(&id)?;
+        let (previous_status, format) = (action.status, action.get_format());
+        // An action keeps its status between a proof and the binding that the replicas derive from it.
+        let Some(status) = self.judge_action(id, &action) else {
+            self.events.push(Event::Bindable(id));
+            return Ok(false);
+        };
+        if status != previous_status {
+            self.change_action(id, |action| action.status = status)?;
+            self.index_status(id, format, status);
             self.events.push(Event::StatusChanged(id, status));
         }
-        self.store_action(id, action);
-        is_changed
+        Ok(status != previous_status)
     }
 
     /// Must follow the creation of `action`, and every change of its status.
     pub(crate) fn index_open_action(&mut self, id: ActionId, action: &Action) {
-        if action.get_format() != Format::V1 && matches!(action.status, ActionStatus::Building(_)) {
+        self.index_status(id, action.get_format(), action.status);
+    }
+
+    fn index_status(&mut self, id: ActionId, format: Format, status: ActionStatus) {
+        if format != Format::V1 && matches!(status, ActionStatus::Building(_)) {
             if self.open_actions.insert(id) {
                 OpenActionKey(id).write_row(&mut self.store, &());
             }
@@ -281,35 +278,30 @@ impl<S: Store> State<S> {
         }
     }
 
-    /// An action keeps its status between a proof and the binding that the replicas derive from it.
-    fn judge_action(&mut self, id: ActionId, action: &Action) -> ActionStatus {
+    /// Returns `None` if the votes prove a binding that the log does not hold yet.
+    fn judge_action(&self, id: ActionId, action: &Action) -> Option<ActionStatus> {
         if action.unbound_outputs.is_empty() {
-            return ActionStatus::Bound;
+            return Some(ActionStatus::Bound);
         }
         let Some(draw) = self.get_draw(&id, action) else {
-            return action.status;
+            return Some(action.status);
         };
         if action.get_format() == Format::V1 {
             let (votes, output) = (action.list_votes(), OutputName::get_default());
-            return match draw
-                .create_judge()
-                .judge_output(&votes, Level::Base, output)
-            {
+            let judge = draw.create_judge();
+            return Some(match judge.judge_output(&votes, Level::Base, output) {
                 Verdict::Accepted { .. } => action.status,
                 Verdict::Pending => ActionStatus::Building(Level::Base),
                 Verdict::Disputed => ActionStatus::Disputed,
                 Verdict::Failed => ActionStatus::Failed,
                 Verdict::Inconclusive => ActionStatus::Inconclusive,
-            };
+            });
         }
-        match draw.decide_action(action) {
-            Decision::Bind { .. } => {
-                self.events.push(Event::Bindable(id));
-                action.status
-            }
+        Some(match draw.decide_action(action) {
+            Decision::Bind { .. } => return None,
             Decision::Build(level) => ActionStatus::Building(level),
             Decision::Failed => ActionStatus::Failed,
             Decision::Inconclusive => ActionStatus::Inconclusive,
-        }
+        })
     }
 }

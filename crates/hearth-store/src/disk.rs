@@ -58,7 +58,7 @@ impl DiskStore {
 
     /// Starts a snapshot if one is due. Call it often, whenever the rows are consistent.
     pub fn flush(&mut self) -> Result<(), StoreError> {
-        if self.is_snapshot_due()? {
+        if self.is_snapshot_due()? && !self.dirty_rows.is_empty() {
             self.start_snapshot(|| Ok(()))?;
         }
         Ok(())
@@ -78,7 +78,7 @@ impl DiskStore {
             self.finish_snapshot()?;
         }
         let is_old = self.last_snapshot_time.elapsed() > SNAPSHOT_INTERVAL;
-        Ok(self.snapshot.is_none() && !self.dirty_rows.is_empty() && (is_full || is_old))
+        Ok(self.snapshot.is_none() && (is_full || is_old))
     }
 
     /// Commits the rows in the background, after `sync_files` has made durable what they refer to.

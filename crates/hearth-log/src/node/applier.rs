@@ -132,7 +132,6 @@ impl Node {
         let results = apply_command(&mut machine, operations, validity)
             .map_err(|error| self.report_failure(error))?;
         let size = machine
-            .save()
             .flush(applied_index)
             .map_err(|error| self.report_failure(error))?;
         self.applied_index.store(applied_index, Relaxed);

@@ -124,7 +124,7 @@ async fn open_node(
     let open_machine = move || {
         let mut machine = LogMachine::open(&owned_genesis, DiskLogStore::open(&index_directory)?)?;
         let applied_index = machine.get_store().read_applied_index()?;
-        machine.save().flush(applied_index)?;
+        machine.flush(applied_index)?;
         Ok::<_, StoreError>(machine)
     };
     let machine = hearth_transfer::run_blocking(open_machine).await?;

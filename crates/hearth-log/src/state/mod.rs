@@ -11,10 +11,10 @@ mod rows;
 mod store;
 mod v1;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use hearth_api::log::{AppendResult, LogState, Receipt, Rejection};
-use hearth_core::{Charter, Entry, ObjectId, decode, encode};
+use hearth_core::{Charter, Entry, ObjectId, Signature, decode, encode};
 use hearth_state::{Event, Registry, State};
 use hearth_store::{Key, StoreError};
 
@@ -24,6 +24,9 @@ pub use store::{LogStore, MemoryLogStore, StoreWithLeaves};
 
 use crate::seed::compute_seed_input;
 use crate::{Operation, SeedInput};
+
+/// 8.5 MB. An older signature is read from its leaf.
+const MAX_RECENT_SIGNATURE_COUNT: usize = 1 << 17;
 
 /// Why an operation appends no leaf.
 #[derive(Debug, thiserror::Error)]
@@ -52,6 +55,8 @@ impl NoAppend {
 pub struct LogMachine<S> {
     state: State<S>,
     pending_seeds: BTreeMap<u64, SeedInput>,
+    /// One item for each of the last leaves: the signature of a record, which its binding repeats.
+    recent_signatures: VecDeque<Option<Signature>>,
 }
 
 impl<S: LogStore> LogMachine<S> {
@@ -64,6 +69,7 @@ impl<S: LogStore> LogMachine<S> {
         let mut machine = Self {
             state: State::open(genesis, store)?,
             pending_seeds: BTreeMap::new(),
+            recent_signatures: VecDeque::new(),
         };
         if machine.state.get_size() == 0 {
             machine.append_entry(&entry)?;
@@ -84,6 +90,10 @@ impl<S: LogStore> LogMachine<S> {
 
     pub fn get_store(&self) -> &S {
         self.state.get_store()
+    }
+
+    pub(crate) fn get_store_mut(&mut self) -> &mut S {
+        self.state.get_store_mut()
     }
 
     /// Returns the store, which then holds everything that [`Self::open`] needs.
@@ -172,6 +182,13 @@ impl<S: LogStore> LogMachine<S> {
         let index = self.state.get_size();
         self.state.get_store_mut().append_leaf(&encode(entry));
         let events = self.state.apply_entry(entry)?;
+        if self.recent_signatures.len() == MAX_RECENT_SIGNATURE_COUNT {
+            self.recent_signatures.pop_front();
+        }
+        self.recent_signatures.push_back(match entry {
+            Entry::Record(logged) => Some(logged.signature),
+            _ => None,
+        });
         if events
             .iter()
             .any(|event| matches!(event, Event::Scheduled(_)))

@@ -76,11 +76,13 @@ impl<S: LogStore> LogMachine<S> {
 
     pub(super) fn read_witnesses(
         &self,
-        action: &ActionId,
         votes: &[RecordSummary],
     ) -> Result<Vec<Witness>, StoreError> {
+        let first_index = self.state.get_size() - self.recent_signatures.len() as u64;
         let read_witness = |vote: &RecordSummary| {
-            let signature = match self.state.find_cached_signature(action, vote) {
+            let recent_signature = (vote.leaf_index.checked_sub(first_index))
+                .and_then(|index| *self.recent_signatures.get(index as usize)?);
+            let signature = match recent_signature {
                 Some(signature) => signature,
                 None => self.read_record(vote)?.signature,
             };
@@ -97,7 +99,7 @@ impl<S: LogStore> LogMachine<S> {
         let Some((mut binding, votes)) = self.state.derive_binding(action)? else {
             return Ok(());
         };
-        binding.witnesses = self.read_witnesses(action, &votes)?;
+        binding.witnesses = self.read_witnesses(&votes)?;
         // The leaf also holds the encoding's version and the entry's number.
         if borsh::object_length(&binding)? + 2 > MAX_ENTRY_BYTES {
             binding.witnesses.clear();

@@ -148,7 +148,7 @@ impl<S: LogStore> LogMachine<S> {
                 output,
                 seed: draw.seed,
                 roster_sequence: action.roster_sequence,
-                witnesses: self.read_witnesses(id, &votes)?,
+                witnesses: self.read_witnesses(&votes)?,
             });
             if borsh::object_length(&entry)? < MAX_ENTRY_BYTES {
                 self.append_entry(&entry)?;

@@ -15,7 +15,7 @@ use hearth_tlog::{TileId, TileKind};
 pub(crate) use leaves::LeafFiles;
 use leaves::LeafWriter;
 
-use crate::{LogStore, StoreWithLeaves};
+use crate::{LogMachine, LogStore, StoreWithLeaves};
 
 /// An index of another version is rebuilt.
 const INDEX_VERSION: u32 = 2;
@@ -100,16 +100,6 @@ impl DiskLogStore {
         self.rows.hash_rows()
     }
 
-    /// Makes the appended leaves readable by other threads, starts a snapshot in the
-    /// background if one is due, and returns the number of leaves.
-    pub fn flush(&mut self, applied_index: u64) -> Result<u64, StoreError> {
-        let size = self.leaves.flush()?;
-        if self.rows.is_snapshot_due()? {
-            self.start_snapshot(applied_index)?;
-        }
-        Ok(size)
-    }
-
     /// Takes a snapshot and waits until it is durable.
     pub fn sync(&mut self, applied_index: u64) -> Result<(), StoreError> {
         self.start_snapshot(applied_index)?;
@@ -126,6 +116,17 @@ impl DiskLogStore {
         HeaderKey.write_row(self, &header);
         let files = self.get_files().clone();
         self.rows.start_snapshot(move || Ok(files.sync()?))
+    }
+}
+
+impl LogMachine<DiskLogStore> {
+    /// Makes the appended leaves readable by other threads, starts a snapshot in the
+    /// background if one is due, and returns the number of leaves.
+    pub fn flush(&mut self, applied_index: u64) -> Result<u64, StoreError> {
+        if self.get_store_mut().rows.is_snapshot_due()? {
+            self.save().start_snapshot(applied_index)?;
+        }
+        Ok(self.get_store_mut().leaves.flush()?)
     }
 }
 

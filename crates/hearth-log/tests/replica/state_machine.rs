@@ -556,7 +556,7 @@ fn a_reopened_disk_store_continues_from_its_snapshot() {
     let mut log = Log::with_store(300, DiskLogStore::open(directory.path()).unwrap());
     log.machine.save().sync(7).unwrap();
     log.append_history();
-    log.machine.save().flush(8).unwrap();
+    log.machine.flush(8).unwrap();
     let (expected_leaves, network) = (log.list_leaves(), log.network);
     drop(log.machine);
     let store = DiskLogStore::open(directory.path()).unwrap();
