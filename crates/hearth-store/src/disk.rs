@@ -10,8 +10,10 @@ use std::time::{Duration, Instant};
 use crate::file::{RowFile, RowMap, RowReader};
 use crate::{RowKey, Store, StoreError};
 
-/// Bounds the work that a restart repeats.
-const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
+/// A snapshot starts after this time, or once the changed rows have [`SNAPSHOT_BYTES`]. Both bound
+/// the work that a restart repeats. Keys are hashes, so small snapshots write a page for each row.
+const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(10);
+const SNAPSHOT_BYTES: usize = 16 << 20;
 /// Changed rows above this size make the writer wait for the running snapshot.
 const MAX_DIRTY_BYTES: usize = 64 << 20;
 const ROW_OVERHEAD_BYTES: usize = 100;
@@ -78,7 +80,7 @@ impl DiskStore {
             self.finish_snapshot()?;
         }
         let is_old = self.last_snapshot_time.elapsed() > SNAPSHOT_INTERVAL;
-        Ok(self.snapshot.is_none() && (is_full || is_old))
+        Ok(self.snapshot.is_none() && (self.dirty_bytes > SNAPSHOT_BYTES || is_old))
     }
 
     /// Commits the rows in the background, after `sync_files` has made durable what they refer to.

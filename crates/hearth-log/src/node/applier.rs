@@ -95,10 +95,10 @@ impl StateMachine for Applier {
         }
         let mut chunks = split_commands(commands);
         let first_chunk = chunks.next().unwrap_or_default();
-        rayon::in_place_scope_fifo(|scope| {
+        rayon::in_place_scope(|scope| {
             let later_chunks = Vec::from_iter(chunks.map(|chunk| {
                 let (sender, receiver) = mpsc::channel();
-                scope.spawn_fifo(move |_| drop(sender.send(verify_commands(&network, chunk))));
+                scope.spawn(move |_| drop(sender.send(verify_commands(&network, chunk))));
                 (chunk, receiver)
             }));
             let validity = verify_commands(&network, first_chunk)?;
