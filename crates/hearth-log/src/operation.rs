@@ -11,8 +11,6 @@ use crate::SeedProposal;
 /// Signatures per batch. Larger batches cost less per signature; smaller ones use more cores and
 /// limit the single checks that one invalid signature causes.
 const MAX_BATCH_LENGTH: usize = 256;
-/// A batch of this length takes 1.5 ms, and a shorter one is not worth waking a thread.
-const MIN_BATCH_LENGTH: usize = 64;
 
 /// One input of the state machine. A Raft command is [`hearth_core::encode`] of a list of these.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -67,11 +65,10 @@ impl<'a> SignedMessage<'a> {
     }
 }
 
-/// Returns whether the signature or the VRF proofs of each operation are valid, for the least CPU
-/// time.
+/// Returns whether the signature or the VRF proofs of each operation are valid.
 pub fn verify_operations(network: &NetworkId, operations: &[Operation]) -> Vec<bool> {
-    verify_batches(operations, MAX_BATCH_LENGTH, |batch| {
-        let mut validity = verify_signatures(network, batch);
+    verify_batches(operations, |batch| {
+        let mut validity = verify_signature_batch(network, batch);
         for (operation, is_valid) in batch.iter().zip(&mut validity) {
             if let Operation::Seed(proposal) = operation {
                 *is_valid = proposal.is_valid();
@@ -81,35 +78,25 @@ pub fn verify_operations(network: &NetworkId, operations: &[Operation]) -> Vec<b
     })
 }
 
-/// [`verify_operations`] without the VRF proofs, and for the least latency: a group that fits one
-/// batch is also spread over the cores.
-pub(crate) fn verify_signatures_urgently(
-    network: &NetworkId,
-    operations: &[Operation],
-) -> Vec<bool> {
-    let batch_length = operations.len() / rayon::current_num_threads();
-    verify_batches(
-        operations,
-        batch_length.clamp(MIN_BATCH_LENGTH, MAX_BATCH_LENGTH),
-        |batch| verify_signatures(network, batch),
-    )
+/// [`verify_operations`] without the VRF proofs.
+pub(crate) fn verify_signatures(network: &NetworkId, operations: &[Operation]) -> Vec<bool> {
+    verify_batches(operations, |batch| verify_signature_batch(network, batch))
 }
 
+/// A single batch stays on the calling thread: waking the pool costs more than it gains.
 fn verify_batches(
     operations: &[Operation],
-    max_length: usize,
     verify_batch: impl Fn(&[Operation]) -> Vec<bool> + Sync,
 ) -> Vec<bool> {
-    let batch_count =
-        (operations.len().div_ceil(max_length)).min(operations.len() / MIN_BATCH_LENGTH);
-    if batch_count <= 1 {
+    if operations.len() <= MAX_BATCH_LENGTH {
         return verify_batch(operations);
     }
+    let batch_count = operations.len().div_ceil(MAX_BATCH_LENGTH);
     let batches = operations.par_chunks(operations.len().div_ceil(batch_count));
     batches.flat_map_iter(&verify_batch).collect()
 }
 
-fn verify_signatures(network: &NetworkId, operations: &[Operation]) -> Vec<bool> {
+fn verify_signature_batch(network: &NetworkId, operations: &[Operation]) -> Vec<bool> {
     let messages: Vec<_> = operations
         .iter()
         .map(|operation| SignedMessage::extract(network, operation))

@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::quota::{Account, find_charge};
 use super::{Node, NodeError};
-use crate::operation::verify_signatures_urgently;
+use crate::operation::verify_signatures;
 use crate::{LogMachine, LogStore, Operation, StoreError};
 
 /// A group closes at this size, and a command takes no submission past it.
@@ -237,7 +237,7 @@ fn screen_round(
 impl ScreenedRound {
     fn verify_and_charge(mut self, node: &Node, requests: &mut [Request]) -> Round {
         // A seed comes only from this replica, which has verified its shares.
-        let validity = verify_signatures_urgently(&node.network, &self.round.operations);
+        let validity = verify_signatures(&node.network, &self.round.operations);
         let (mut buckets, now) = (node.buckets.lock(), Instant::now());
         self.round.finish_operations(requests, |index, _| {
             if !validity[index] {
