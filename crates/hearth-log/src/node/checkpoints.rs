@@ -14,7 +14,7 @@ use hearth_tlog::{
 };
 use hearth_verify::verify_cosigned_time;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::peer::PeerRequest;
 use super::{Node, NodeError, cosigners};
@@ -23,8 +23,10 @@ use crate::StoreError;
 /// The shortest time between two checkpoints, each of which costs a replica about 1 ms of CPU, and
 /// every mirror a round of requests and writes.
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
-/// Checkpoints are also at least this many command intervals apart.
+/// Checkpoints are also this many command intervals apart, unless [`UNPACED_LEAF_COUNT`] are new.
 const COMMANDS_PER_CHECKPOINT: u32 = 5;
+/// This many leaves cost ten times as much as their checkpoint.
+const UNPACED_LEAF_COUNT: u64 = 512;
 /// How long a checkpoint that has a majority waits for the other replicas. Later signatures are
 /// still added until the next checkpoint replaces it.
 const MINORITY_WAIT: Duration = Duration::from_millis(3);
@@ -177,8 +179,10 @@ async fn publish_proposals(
         )
         .await;
         let mut next_is_due = std::pin::pin!(async {
-            let interval = node.get_command_interval() * COMMANDS_PER_CHECKPOINT;
-            sleep_until(start_time + interval.max(MIN_CHECKPOINT_INTERVAL)).await;
+            let paced_time = start_time + node.get_command_interval() * COMMANDS_PER_CHECKPOINT;
+            sleep_until(start_time + MIN_CHECKPOINT_INTERVAL).await;
+            let is_full = |size: &u64| *size >= proposed_size + UNPACED_LEAF_COUNT;
+            let _ = timeout_at(paced_time, size.wait_for(is_full)).await;
             let has_grown = size.wait_for(|size| *size > proposed_size);
             let has_grown = timeout(COSIGN_INTERVAL, has_grown).await.is_ok();
             match has_grown {
