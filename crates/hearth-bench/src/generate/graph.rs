@@ -18,12 +18,11 @@ const MAX_BUILD_MS: f64 = 6.0 * 3_600_000.0;
 const MAX_OUTPUT_BYTES: f64 = 1.5e9;
 const EMBEDDED_EDGE_SHARE: f64 = 0.05;
 const MAX_DEMAND: f64 = 1e6;
-const CHAIN_LENGTH: usize = 300;
 const NOOP_OUTPUT_BYTES: u64 = 256;
 
 pub(super) fn generate_packages(options: &GenerateOptions, rng: &mut impl Rng) -> Vec<Package> {
     let mut dependencies = if options.shape == Shape::Chain {
-        (0..CHAIN_LENGTH)
+        (0..usize::from(options.chain_length))
             .map(|index| index.checked_sub(1).into_iter().collect())
             .collect()
     } else {

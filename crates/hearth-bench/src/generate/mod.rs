@@ -82,6 +82,9 @@ pub struct GenerateOptions {
     /// Override the number of operators that the scale gives.
     #[arg(long)]
     pub operator_count: Option<usize>,
+    /// The number of packages in the shape `chain`.
+    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(2..))]
+    pub chain_length: u16,
     /// The share of actions that colluders forge.
     #[arg(long, default_value_t = 0.25)]
     pub forge_probability: f64,
