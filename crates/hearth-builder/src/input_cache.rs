@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt};
-use hearth_core::{BlobRef, OutputRef};
+use hearth_core::{BlobRef, ClosureNode, OutputRef};
 use hearth_executor::VerifiedTree;
 use hearth_io::fs::ignore_not_found;
 use hearth_io::{SizedLru, remove_tree};
@@ -18,6 +18,7 @@ use hearth_transfer::{
     DeltaBase, Destination, PlacedJob, PlacementKey, VolunteerFetcher, run_blocking,
 };
 use parking_lot::Mutex;
+use tempfile::TempDir;
 use tokio::sync::Semaphore;
 
 use crate::{Run, RunError};
@@ -67,6 +68,8 @@ pub struct InputCache {
     inputs: Mutex<SizedLru<BlobRef, Arc<CachedInput>>>,
     /// Lock `inputs` first, and hold it to upgrade an entry, so that no eviction is in progress.
     bases: Mutex<HashMap<OutputRef, Weak<CachedInput>>>,
+    /// Empty directories of finished downloads. Creating and removing one costs more than a small input.
+    download_directories: Mutex<Vec<TempDir>>,
 }
 
 /// Runs `step`, which traverses a tree, on one of a few threads. Each thread keeps allocator pages.
@@ -84,6 +87,18 @@ fn compute_default_bytes(free_bytes: u64, stored_bytes: u64) -> u64 {
 fn read_output_name(tree: &Path) -> Option<OutputRef> {
     let target = std::fs::read_link(tree.with_extension(NAME_EXTENSION)).ok()?;
     target.to_str()?.parse().ok()
+}
+
+fn get_output_name(node: &ClosureNode) -> OutputRef {
+    OutputRef {
+        package: node.name.clone(),
+        output: node.output.clone(),
+    }
+}
+
+fn list_input_nodes(run: &Run) -> impl Iterator<Item = (BlobRef, &ClosureNode)> {
+    (run.assignment.task.closure.iter())
+        .filter_map(|node| Some((node.content.get_blob()?, &***node)))
 }
 
 fn parse_file_name(path: &Path) -> Option<BlobRef> {
@@ -110,6 +125,7 @@ impl InputCache {
             is_deduplicated: false,
             inputs: Mutex::default(),
             bases: Mutex::default(),
+            download_directories: Mutex::default(),
         };
         let entries = fs_err::read_dir(&cache.directory)?.map(|entry| Ok(entry?.path()));
         let mut paths = entries.collect::<io::Result<Vec<_>>>()?;
@@ -120,7 +136,7 @@ impl InputCache {
         for path in paths {
             let tree = path.with_extension("");
             if let Some(blob) = parse_file_name(&path) {
-                let input = Arc::downgrade(&cache.pin_input(blob));
+                let input = Arc::downgrade(&cache.pin_inputs(&[blob])[0]);
                 (cache.bases.lock()).extend(read_output_name(&path).map(|name| (name, input)));
             } else if path != tree.with_extension(NAME_EXTENSION) || !tree.exists() {
                 remove_tree(&path)?;
@@ -149,6 +165,7 @@ impl InputCache {
             is_deduplicated: true,
             inputs: Mutex::default(),
             bases: Mutex::default(),
+            download_directories: Mutex::default(),
         })
     }
 
@@ -168,7 +185,7 @@ impl InputCache {
     /// Adds the result of [`Self::list_inputs`] to a deduplicated cache of the same directory.
     pub fn restore_inputs(&self, inputs: Vec<(BlobRef, Option<OutputRef>)>) {
         for (blob, name) in inputs {
-            let input = self.pin_input(blob);
+            let input = self.pin_inputs(&[blob]).remove(0);
             input.is_fetched.store(true, Relaxed);
             if let Some(name) = name {
                 self.record_base(name, &input);
@@ -178,8 +195,9 @@ impl InputCache {
 
     /// Fetches every blob in the closure of `run`, outside its lease.
     pub async fn fetch_closure(&self, run: &Run) -> Result<Vec<Arc<CachedInput>>, RunError> {
-        let blobs = run.assignment.task.list_input_blobs().collect();
-        run.run_fetch_phase(self.fetch_inputs(run, blobs)).await
+        let (blobs, nodes): (Vec<_>, Vec<_>) = list_input_nodes(run).unzip();
+        let find_name = |index: usize| Some(get_output_name(nodes[index]));
+        (run.run_fetch_phase(self.download_inputs(run, &blobs, find_name))).await
     }
 
     /// Returns the tree of each of `blobs`, which are inputs and sources of `run`.
@@ -188,23 +206,25 @@ impl InputCache {
         run: &Run,
         blobs: Vec<BlobRef>,
     ) -> Result<Vec<Arc<CachedInput>>, RunError> {
-        let nodes: HashMap<_, _> = (run.assignment.task.closure.iter())
-            .filter_map(|node| Some((node.content.get_blob()?, node)))
-            .collect();
-        let find_name = |blob| {
-            nodes.get(&blob).map(|node| OutputRef {
-                package: node.name.clone(),
-                output: node.output.clone(),
-            })
-        };
-        let inputs = blobs.iter().map(|&blob| (blob, find_name(blob)));
+        let nodes: HashMap<_, _> = list_input_nodes(run).collect();
+        let find_name = |index: usize| Some(get_output_name(nodes.get(&blobs[index])?));
+        self.download_inputs(run, &blobs, find_name).await
+    }
+
+    async fn download_inputs(
+        &self,
+        run: &Run,
+        blobs: &[BlobRef],
+        find_name: impl Fn(usize) -> Option<OutputRef>,
+    ) -> Result<Vec<Arc<CachedInput>>, RunError> {
+        let inputs = self.pin_inputs(blobs);
         let count_missing_bytes = || {
-            let is_missing = |blob: &&BlobRef| !self.pin_input(**blob).is_fetched.load(Relaxed);
-            let sizes = blobs.iter().filter(is_missing).map(|blob| blob.size);
-            sizes.fold(0, u64::saturating_add)
+            let missing_inputs = (inputs.iter()).filter(|input| !input.is_fetched.load(Relaxed));
+            missing_inputs.fold(0, |sum, input| input.blob.size.saturating_add(sum))
         };
-        let download = self.fetch_trees(run.get_fetcher(), inputs.collect());
-        run.run_download(download, count_missing_bytes).await
+        let download = self.fetch_trees(run.get_fetcher(), &inputs, find_name);
+        run.run_download(download, count_missing_bytes).await?;
+        Ok(inputs)
     }
 
     fn pin_base(&self, name: &OutputRef) -> Option<Arc<CachedInput>> {
@@ -221,31 +241,36 @@ impl InputCache {
         self.bases.lock().insert(name, Arc::downgrade(input));
     }
 
-    fn pin_input(&self, blob: BlobRef) -> Arc<CachedInput> {
+    fn pin_inputs(&self, blobs: &[BlobRef]) -> Vec<Arc<CachedInput>> {
         let mut inputs = self.inputs.lock();
-        inputs.get(&blob).cloned().unwrap_or_else(|| {
-            let input = Arc::new(CachedInput {
-                path: self.directory.join(format!("{}-{}", blob.id, blob.size)),
-                blob,
-                is_fetched: AtomicBool::new(false),
-                verified: Default::default(),
-            });
-            inputs.insert(blob, input.clone(), blob.size);
-            input
-        })
+        let pin_input = |&blob: &BlobRef| {
+            inputs.get(&blob).cloned().unwrap_or_else(|| {
+                let input = Arc::new(CachedInput {
+                    path: self.directory.join(format!("{}-{}", blob.id, blob.size)),
+                    blob,
+                    is_fetched: AtomicBool::new(false),
+                    verified: Default::default(),
+                });
+                inputs.insert(blob, input.clone(), blob.size);
+                input
+            })
+        };
+        blobs.iter().map(pin_input).collect()
     }
 
-    /// Returns the verified tree of each blob, whose name is `None` if it is a source. Concurrent
-    /// calls share one download of each.
+    /// Gives each of `inputs` a verified tree. `find_name` takes an index into them, and returns `None`
+    /// for a source. Concurrent calls share one download of each.
     async fn fetch_trees(
         &self,
         fetcher: &VolunteerFetcher,
-        blobs: Vec<(BlobRef, Option<OutputRef>)>,
-    ) -> Result<Vec<Arc<CachedInput>>, RunError> {
-        let inputs = Vec::from_iter(blobs.iter().map(|(blob, _)| self.pin_input(*blob)));
-        let mut remaining = Vec::from_iter(inputs.iter().zip(blobs.into_iter().map(|each| each.1)));
+        inputs: &[Arc<CachedInput>],
+        find_name: impl Fn(usize) -> Option<OutputRef>,
+    ) -> Result<(), RunError> {
         // A deduplicated cache verifies a tree only when it downloads it.
-        remaining.retain(|(input, _)| !(self.is_deduplicated && input.is_fetched.load(Relaxed)));
+        let mut remaining: Vec<_> = (inputs.iter().enumerate())
+            .filter(|(_, input)| !(self.is_deduplicated && input.is_fetched.load(Relaxed)))
+            .map(|(index, input)| (input, find_name(index)))
+            .collect();
         let mut awaited_guard = None;
         loop {
             // It waits for a lock only while it holds none, so calls cannot deadlock.
@@ -271,11 +296,9 @@ impl InputCache {
             self.fill_trees(fetcher, missing_inputs.collect()).await?;
             match remaining.first() {
                 Some(&(input, _)) => awaited_guard = Some(input.verified.lock().await),
-                None => break,
+                None => return Ok(()),
             }
         }
-        drop(awaited_guard);
-        Ok(inputs)
     }
 
     /// Releases the inputs whose trees are intact, and returns the others. One blocking step checks
@@ -326,7 +349,7 @@ impl InputCache {
             if !self.is_deduplicated || !path.exists() {
                 let directory = match &temporary {
                     Some(directory) => directory,
-                    None => temporary.insert(tempfile::tempdir_in(&self.scratch_directory)?),
+                    None => temporary.insert(self.take_download_directory()?),
                 };
                 if !self.is_deduplicated {
                     let damaged_path = directory.path().join(format!("damaged-{index}"));
@@ -360,11 +383,23 @@ impl InputCache {
                 let _ = sender.unbounded_send(self.commit_tree(download.0, download.1));
             }
         });
-        let commit = receiver.buffer_unordered(TREE_CONCURRENCY).try_collect();
+        let commit = receiver.buffer_unordered(TREE_CONCURRENCY).try_collect::<()>();
         // The trees that arrived before an error are kept.
         let (fetched, committed) = tokio::join!(fetch, commit);
         fetched?;
-        committed
+        committed?;
+        let is_empty = |directory: &TempDir| {
+            (directory.path().read_dir()).is_ok_and(|mut entries| entries.next().is_none())
+        };
+        let empty_directory = temporary.filter(is_empty);
+        self.download_directories.lock().extend(empty_directory);
+        Ok(())
+    }
+
+    fn take_download_directory(&self) -> io::Result<TempDir> {
+        let directory = self.download_directories.lock().pop();
+        (directory.filter(|directory| directory.path().exists()))
+            .map_or_else(|| tempfile::tempdir_in(&self.scratch_directory), Ok)
     }
 
     /// `download_path` is `None` if another deduplicated cache has stored the tree.
@@ -434,10 +469,9 @@ mod tests {
             name: Option<OutputRef>,
         ) -> Result<Arc<CachedInput>, RunError> {
             let fetcher = VolunteerFetcher::from_fallback(fetcher.clone());
-            Ok(self
-                .fetch_trees(&fetcher, vec![(blob, name)])
-                .await?
-                .remove(0))
+            let mut inputs = self.pin_inputs(&[blob]);
+            (self.fetch_trees(&fetcher, &inputs, |_| name.clone())).await?;
+            Ok(inputs.remove(0))
         }
     }
 
@@ -478,9 +512,10 @@ mod tests {
         .unwrap();
 
         let fetch_trees = async |indexes: Vec<usize>| {
-            let blobs = Vec::from_iter(indexes.into_iter().map(|index| (blobs[index], None)));
-            let inputs = cache.fetch_trees(&fetcher, blobs.clone()).await.unwrap();
-            for (input, (blob, _)) in inputs.iter().zip(blobs) {
+            let blobs = Vec::from_iter(indexes.into_iter().map(|index| blobs[index]));
+            let inputs = cache.pin_inputs(&blobs);
+            (cache.fetch_trees(&fetcher, &inputs, |_| None).await).unwrap();
+            for (input, blob) in inputs.iter().zip(blobs) {
                 assert_eq!(hearth_blob::hash_path(&input.path).unwrap(), blob);
             }
         };
