@@ -105,7 +105,7 @@ impl Mirror {
                     if let Some(candidate) = budget::find_candidate(update.writer, sequence)?
                         && candidate.protected_until <= now
                         && !update.is_pinned(candidate.id)?
-                        && budget::get_usage(update.writer)?.size > target_size
+                        && budget::read_usage(update.writer)?.size > target_size
                     {
                         update.evict_output(candidate.id)?;
                         self.repairs.lock().remove_blob(candidate.id);

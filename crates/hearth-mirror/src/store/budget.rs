@@ -44,10 +44,6 @@ pub(crate) fn read_usage(reader: &Reader) -> io::Result<Usage> {
     Ok(reader.get(USAGE, &())?.unwrap_or_default())
 }
 
-pub(crate) fn get_usage(writer: &Writer) -> io::Result<Usage> {
-    Ok(writer.get(USAGE, &())?.unwrap_or_default())
-}
-
 /// Returns the oldest `max_count` candidates after `sequence`, each with its own sequence.
 pub(crate) fn list_candidates(
     reader: &Reader,
@@ -73,7 +69,7 @@ pub(super) fn charge_blob(
     is_evictable: bool,
 ) -> io::Result<()> {
     release_blob(writer, id)?;
-    let (mut usage, size) = (get_usage(writer)?, round_size(size));
+    let (mut usage, size) = (read_usage(writer)?, round_size(size));
     usage.size += size;
     usage.last_sequence += 1;
     let sequence = is_evictable.then_some(usage.last_sequence.to_be_bytes());
@@ -98,7 +94,7 @@ pub(super) fn resize_charge(writer: &mut Writer, id: BlobId, size: u64) -> io::R
         .get(CHARGES, &id)?
         .filter(|charge| charge.size != size)
     {
-        let mut usage = get_usage(writer)?;
+        let mut usage = read_usage(writer)?;
         usage.size = usage.size - charge.size + size;
         writer.insert(CHARGES, &id, &Charge { size, ..charge })?;
         writer.insert(USAGE, &(), &usage)?;
@@ -131,7 +127,7 @@ pub(super) fn release_blob(writer: &mut Writer, id: BlobId) -> io::Result<()> {
     if let Some(sequence) = charge.sequence {
         writer.remove(EVICTION_ORDER, &sequence)?;
     }
-    let mut usage = get_usage(writer)?;
+    let mut usage = read_usage(writer)?;
     usage.size -= charge.size;
     writer.insert(USAGE, &(), &usage)
 }

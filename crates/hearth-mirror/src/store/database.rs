@@ -1,25 +1,31 @@
 //! Typed tables in one redb file.
 //!
-//! Every row can be derived again from the log and the blob files. So commits are synced only by
+//! Every row can be derived again from the log and the blob files. So changes stay in memory until
 //! [`Database::flush`], and a damaged file is replaced by an empty one.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::marker::PhantomData;
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_io::fs::{create_directory, ignore_not_found};
-use hearth_io::wire::encode;
-use parking_lot::RwLock;
-use redb::{Durability, ReadableDatabase, ReadableTable, TableDefinition};
+use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
+use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 
 type Slice = &'static [u8];
 const ROWS: TableDefinition<Slice, Slice> = TableDefinition::new("rows-v1");
 /// The kernel's page cache holds the rest of the file.
 const CACHE_BYTES: usize = 2 << 20;
+/// A writer waits for a flush once this many changed rows, about 10 MB, are in memory.
+const MAX_CHANGE_COUNT: usize = 1 << 16;
+
+/// Encoded rows by encoded key. `None` is a deleted row.
+type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 /// The rows whose key starts with one tag byte, in the order of their encoded keys.
 pub(crate) struct Table<K, V>(u8, PhantomData<(K, V)>);
@@ -30,24 +36,63 @@ impl<K: BorshSerialize, V> Table<K, V> {
     }
 
     fn encode_key(&self, key: &K) -> Vec<u8> {
-        encode(&(self.0, key))
+        encode_compactly(&(self.0, key))
     }
 }
 
-pub(crate) struct Transaction<T>(T);
-pub(crate) type Reader = Transaction<redb::ReadOnlyTable<Slice, Slice>>;
-pub(crate) type Writer<'a> = Transaction<redb::Table<'a, Slice, Slice>>;
+/// The current rows: the last flushed ones, under two layers of changes.
+struct Rows {
+    changes: Changes,
+    /// The changes that a flush is writing.
+    flushing_changes: Arc<Changes>,
+    flushed_rows: ReadOnlyTable<Slice, Slice>,
+}
 
-impl<T: ReadableTable<Slice, Slice>> Transaction<T> {
+pub(crate) struct Reader<'a> {
+    /// The changes of a [`Writer`] that has not committed.
+    changes: Changes,
+    rows: &'a Rows,
+}
+
+pub(crate) struct Writer<'a>(Reader<'a>);
+
+impl<'a> std::ops::Deref for Writer<'a> {
+    type Target = Reader<'a>;
+
+    fn deref(&self) -> &Reader<'a> {
+        &self.0
+    }
+}
+
+impl<'a> Reader<'a> {
+    fn new(rows: Option<&'a Rows>) -> io::Result<Self> {
+        Ok(Self {
+            changes: Changes::new(),
+            rows: rows.ok_or_else(create_closed_error)?,
+        })
+    }
+
+    /// The newest comes first.
+    fn list_layers(&self) -> [&Changes; 3] {
+        let rows = self.rows;
+        [&self.changes, &rows.changes, &rows.flushing_changes]
+    }
+
     pub(crate) fn get<K: BorshSerialize, V: BorshDeserialize>(
         &self,
         table: Table<K, V>,
         key: &K,
     ) -> io::Result<Option<V>> {
-        let value = self.0.get(&*table.encode_key(key)).map_err(convert_error)?;
-        value
-            .map(|value| V::try_from_slice(value.value()))
-            .transpose()
+        self.read_row(&table.encode_key(key))
+    }
+
+    fn read_row<V: BorshDeserialize>(&self, key: &[u8]) -> io::Result<Option<V>> {
+        match self.list_layers().iter().find_map(|layer| layer.get(key)) {
+            Some(value) => value.as_deref().map(V::try_from_slice),
+            None => (self.rows.flushed_rows.get(key).map_err(convert_error)?)
+                .map(|value| V::try_from_slice(value.value())),
+        }
+        .transpose()
     }
 
     /// Iterates over the rows of `table` whose keys follow `start`, or over all of them.
@@ -56,16 +101,31 @@ impl<T: ReadableTable<Slice, Slice>> Transaction<T> {
         table: Table<K, V>,
         start: Option<K>,
     ) -> io::Result<impl Iterator<Item = io::Result<(K, V)>>> {
-        let start = start.map_or_else(|| vec![table.0], |key| table.encode_key(&key));
+        let mut last_key = start.map_or_else(|| vec![table.0], |key| table.encode_key(&key));
         let end = [table.0 + 1];
-        let range = (Bound::Excluded(&start[..]), Bound::Excluded(&end[..]));
-        Ok(self.0.range(range).map_err(convert_error)?.map(|row| {
-            let (key, value) = row.map_err(convert_error)?;
-            Ok((
-                K::try_from_slice(&key.value()[1..])?,
-                V::try_from_slice(value.value())?,
-            ))
-        }))
+        let range = (Bound::Excluded(&last_key[..]), Bound::Excluded(&end[..]));
+        let mut flushed_rows = self.rows.flushed_rows.range(range).map_err(convert_error)?;
+        let mut flushed_row = flushed_rows.next().transpose().map_err(convert_error)?;
+        let mut read_next_row = move || loop {
+            let range = (Bound::Excluded(&last_key[..]), Bound::Excluded(&end[..]));
+            let changed_rows = (self.list_layers().into_iter())
+                .filter_map(|layer| layer.range::<[u8], _>(range).next())
+                .map(|(key, value)| (&key[..], value.as_deref()));
+            let next_flushed = (flushed_row.iter()).map(|row| (row.0.value(), Some(row.1.value())));
+            // Of equal keys, the first is from the newest layer.
+            let Some((key, value)) = changed_rows.chain(next_flushed).min_by_key(|row| row.0) else {
+                return Ok(None);
+            };
+            let value = value.map(V::try_from_slice).transpose()?;
+            key.clone_into(&mut last_key);
+            if (flushed_row.as_ref()).is_some_and(|row| row.0.value() == last_key) {
+                flushed_row = flushed_rows.next().transpose().map_err(convert_error)?;
+            }
+            if let Some(value) = value {
+                return Ok(Some((K::try_from_slice(&last_key[1..])?, value)));
+            }
+        };
+        Ok(std::iter::from_fn(move || read_next_row().transpose()))
     }
 }
 
@@ -76,8 +136,8 @@ impl Writer<'_> {
         key: &K,
         value: &V,
     ) -> io::Result<()> {
-        let result = self.0.insert(&*table.encode_key(key), &*encode(value));
-        result.map(drop).map_err(convert_error)
+        (self.0.changes).insert(table.encode_key(key), Some(encode_compactly(value)));
+        Ok(())
     }
 
     pub(crate) fn remove<K: BorshSerialize, V: BorshDeserialize>(
@@ -85,11 +145,20 @@ impl Writer<'_> {
         table: Table<K, V>,
         key: &K,
     ) -> io::Result<Option<V>> {
-        let value = (self.0.remove(&*table.encode_key(key))).map_err(convert_error)?;
-        value
-            .map(|value| V::try_from_slice(value.value()))
-            .transpose()
+        let key = table.encode_key(key);
+        let value = self.read_row(&key)?;
+        if value.is_some() {
+            self.0.changes.insert(key, None);
+        }
+        Ok(value)
     }
+}
+
+/// `borsh::to_vec` would reserve 1 KiB.
+fn encode_compactly(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
+    (value.serialize(&mut bytes)).expect("a row is representable in borsh");
+    bytes
 }
 
 /// `InvalidData` means that the file is damaged.
@@ -105,8 +174,10 @@ fn convert_error(error: impl Into<redb::Error>) -> io::Error {
 
 pub(crate) struct Database {
     path: PathBuf,
-    /// `None` while the file cannot be opened.
-    file: RwLock<Option<redb::Database>>,
+    /// `None` while the file cannot be opened. A writer holds the upgradable lock.
+    rows: RwLock<Option<Rows>>,
+    /// Locked before `rows`, for the whole of a flush.
+    file: Mutex<Option<redb::Database>>,
     needs_flush: AtomicBool,
     is_damaged: AtomicBool,
 }
@@ -116,23 +187,20 @@ impl Database {
     pub(crate) fn open(path: PathBuf) -> Self {
         let database = Self {
             path,
-            file: RwLock::default(),
+            rows: RwLock::default(),
+            file: Mutex::default(),
             needs_flush: AtomicBool::new(false),
             is_damaged: AtomicBool::new(false),
         };
-        if let Err(error) = database.reopen().or_else(|_| database.reopen()) {
+        let reopen = || database.reopen(&mut database.file.lock());
+        if let Err(error) = reopen().or_else(|_| reopen()) {
             tracing::error!(%error, "cannot open the table of blobs");
         }
         database
     }
 
     pub(crate) fn read<T>(&self, read: impl FnOnce(&Reader) -> io::Result<T>) -> io::Result<T> {
-        self.use_file(|file| {
-            let transaction = file.begin_read().map_err(convert_error)?;
-            read(&Transaction(
-                transaction.open_table(ROWS).map_err(convert_error)?,
-            ))
-        })
+        self.record_errors(|| read(&Reader::new(self.rows.read().as_ref())?))
     }
 
     /// Runs `write` atomically, and excludes other writers meanwhile.
@@ -140,45 +208,69 @@ impl Database {
         &self,
         write: impl FnOnce(&mut Writer) -> io::Result<T>,
     ) -> io::Result<T> {
-        let result = self.use_file(|file| commit_transaction(file, false, write));
-        self.needs_flush.store(true, Relaxed);
-        result
+        if (self.rows.read().as_ref()).is_some_and(|rows| rows.changes.len() > MAX_CHANGE_COUNT) {
+            self.flush()?;
+        }
+        self.record_errors(|| {
+            let rows = self.rows.upgradable_read();
+            let mut writer = Writer(Reader::new(rows.as_ref())?);
+            let (value, changes) = (write(&mut writer)?, writer.0.changes);
+            if let Some(rows) = &mut *RwLockUpgradableReadGuard::upgrade(rows) {
+                rows.changes.extend(changes);
+            }
+            self.needs_flush.store(true, Relaxed);
+            Ok(value)
+        })
     }
 
     /// Makes earlier writes durable. After an I/O error it returns to the last durable commit, and
     /// if the file is damaged or deleted, to an empty database.
     pub(crate) fn flush(&self) -> io::Result<()> {
+        let mut file = self.file.lock();
         if self.is_damaged.load(Relaxed) || !self.path.exists() {
-            return self.reopen();
+            return self.reopen(&mut file);
         }
         if self.needs_flush.swap(false, Relaxed)
-            && let Err(error) = self.use_file(|file| commit_transaction(file, true, |_| Ok(())))
+            && let Err(error) = self.record_errors(|| self.commit_changes(file.as_ref()))
         {
-            return self.reopen().and(Err(error));
+            return self.reopen(&mut file).and(Err(error));
         }
         Ok(())
     }
 
-    fn reopen(&self) -> io::Result<()> {
-        let mut file = self.file.write();
+    /// Readers and writers continue during the commit.
+    fn commit_changes(&self, file: Option<&redb::Database>) -> io::Result<()> {
+        let take_changes = |rows: &mut Rows| {
+            rows.flushing_changes = Arc::new(std::mem::take(&mut rows.changes));
+            rows.flushing_changes.clone()
+        };
+        let changes = self.rows.write().as_mut().map(take_changes);
+        let (file, changes) = file.zip(changes).ok_or_else(create_closed_error)?;
+        let flushed_rows = commit_rows(file, &changes).map_err(convert_error)?;
+        if let Some(rows) = &mut *self.rows.write() {
+            (rows.flushing_changes, rows.flushed_rows) = (Arc::default(), flushed_rows);
+        }
+        Ok(())
+    }
+
+    fn reopen(&self, file: &mut Option<redb::Database>) -> io::Result<()> {
+        let mut rows = self.rows.write();
         self.record_errors(|| {
-            drop(file.take());
+            drop((rows.take(), file.take()));
             if self.is_damaged.swap(false, Relaxed) {
                 tracing::warn!(path = ?self.path, "replacing the damaged table of blobs");
                 ignore_not_found(fs_err::remove_file(&self.path))?;
             }
-            *file = Some(open_file(&self.path)?);
+            self.path.parent().map_or(Ok(()), create_directory)?;
+            let opened = (redb::Builder::new().set_cache_size(CACHE_BYTES)).create(&self.path);
+            let opened = opened.map_err(convert_error)?;
+            *rows = Some(Rows {
+                changes: Changes::new(),
+                flushing_changes: Arc::default(),
+                flushed_rows: commit_rows(&opened, &Changes::new()).map_err(convert_error)?,
+            });
+            *file = Some(opened);
             Ok(())
-        })
-    }
-
-    fn use_file<T>(
-        &self,
-        operation: impl FnOnce(&redb::Database) -> io::Result<T>,
-    ) -> io::Result<T> {
-        self.record_errors(|| match &*self.file.read() {
-            Some(file) => operation(file),
-            None => Err(io::Error::other("the file is not open")),
         })
     }
 
@@ -197,30 +289,77 @@ impl Database {
     }
 }
 
-fn open_file(path: &Path) -> io::Result<redb::Database> {
-    path.parent().map_or(Ok(()), create_directory)?;
-    let file = (redb::Builder::new()
-        .set_cache_size(CACHE_BYTES)
-        .create(path))
-    .map_err(convert_error)?;
-    commit_transaction(&file, true, |_| Ok(()))?;
-    Ok(file)
+fn create_closed_error() -> io::Error {
+    io::Error::other("the file is not open")
 }
 
-fn commit_transaction<T>(
+/// Writes `changes` atomically and durably, and returns all rows.
+fn commit_rows(
     file: &redb::Database,
-    is_durable: bool,
-    write: impl FnOnce(&mut Writer) -> io::Result<T>,
-) -> io::Result<T> {
-    let mut transaction = file.begin_write().map_err(convert_error)?;
+    changes: &Changes,
+) -> Result<ReadOnlyTable<Slice, Slice>, redb::Error> {
+    let mut transaction = file.begin_write()?;
     // Without quick repair, the first open after a crash reads the whole file.
-    transaction.set_quick_repair(is_durable);
-    if !is_durable {
-        (transaction.set_durability(Durability::None)).map_err(convert_error)?;
+    transaction.set_quick_repair(true);
+    let mut table = transaction.open_table(ROWS)?;
+    for (key, value) in changes {
+        match value {
+            Some(value) => table.insert(&key[..], &value[..])?,
+            None => table.remove(&key[..])?,
+        };
     }
-    let value = write(&mut Transaction(
-        transaction.open_table(ROWS).map_err(convert_error)?,
-    ))?;
-    transaction.commit().map_err(convert_error)?;
-    Ok(value)
+    drop(table);
+    transaction.commit()?;
+    Ok(file.begin_read()?.open_table(ROWS)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const ROWS: Table<u8, u32> = Table::new(b'b');
+    const NEXT_ROWS: Table<u8, u32> = Table::new(b'c');
+
+    #[test]
+    fn reads_agree_with_a_model_across_failed_writes_flushes_and_restarts() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_database = || Database::open(directory.path().join("table"));
+        let (mut database, mut rng) = (open_database(), rand::rngs::StdRng::seed_from_u64(1));
+        let (mut model, mut flushed_model) = (BTreeMap::new(), BTreeMap::new());
+        let check_rows = |reader: &Reader, model: &BTreeMap<u8, u32>, start: u8| {
+            assert_eq!(reader.get(ROWS, &start)?, model.get(&start).copied());
+            let rows = reader.iter_after(ROWS, Some(start))?.map(Result::unwrap);
+            assert!(rows.eq(model.clone().split_off(&(start + 1))));
+            io::Result::Ok(())
+        };
+        for step in 0..400 {
+            let (mut next_model, should_fail) = (model.clone(), rng.random_bool(0.2));
+            let result = database.write(|writer| {
+                for _ in 0..3 {
+                    let key = rng.random_range(0..16);
+                    writer.insert(NEXT_ROWS, &key, &step)?;
+                    if rng.random() {
+                        writer.insert(ROWS, &key, &step)?;
+                        next_model.insert(key, step);
+                    } else {
+                        assert_eq!(writer.remove(ROWS, &key)?, next_model.remove(&key));
+                    }
+                    check_rows(writer, &next_model, rng.random_range(0..16))?;
+                }
+                (!should_fail).then_some(()).ok_or(io::ErrorKind::Other.into())
+            });
+            assert_eq!(result.is_err(), should_fail, "{result:?}");
+            model = result.map_or(model, |()| next_model);
+            if step % 20 == 0 {
+                database.flush().unwrap();
+                flushed_model = model.clone();
+            } else if step % 90 == 0 {
+                drop(database);
+                (database, model) = (open_database(), flushed_model.clone());
+            }
+            (database.read(|reader| check_rows(reader, &model, 0))).unwrap();
+        }
+    }
 }

@@ -61,16 +61,8 @@ impl Pool {
         Ok(reader.get(TOTALS, &self)?.unwrap_or_default().used_size)
     }
 
-    pub(crate) fn get_used_size(self, writer: &Writer) -> io::Result<u64> {
-        Ok(writer.get(TOTALS, &self)?.unwrap_or_default().used_size)
-    }
-
     pub(crate) fn contains(self, reader: &Reader, item: Item) -> io::Result<bool> {
         Ok(reader.get(ALLOCATIONS, &(self, item))?.is_some())
-    }
-
-    pub(crate) fn is_charged(self, writer: &Writer, item: Item) -> io::Result<bool> {
-        Ok(writer.get(ALLOCATIONS, &(self, item))?.is_some())
     }
 
     /// Charges `item` to `owner`, and returns the items to delete, which may include `item`.
@@ -99,7 +91,7 @@ impl Pool {
     /// Drops claims until the pool fits in `capacity`, and returns the items to delete.
     pub(crate) fn shrink_to(self, writer: &mut Writer, capacity: u64) -> io::Result<Vec<Item>> {
         let mut evicted = Vec::new();
-        while self.get_used_size(writer)? > capacity {
+        while self.read_used_size(writer)? > capacity {
             evicted.extend(self.drop_claim_of_largest_account(writer)?);
         }
         Ok(evicted)
@@ -230,7 +222,7 @@ mod tests {
                 .collect();
             assert_eq!(evicted, (1..=93).map(create_item).collect::<Vec<_>>());
             assert_eq!(allocate_item(writer, HONEST, 101, UNIT), [create_item(94)]);
-            assert_eq!(POOL.get_used_size(writer)?, 10 * UNIT);
+            assert_eq!(POOL.read_used_size(writer)?, 10 * UNIT);
             Ok(())
         });
     }
@@ -244,7 +236,7 @@ mod tests {
                 assert!(!allocate_item(writer, FLOODER, number, UNIT).contains(&create_item(0)));
             }
             assert_eq!(POOL.release(writer, create_item(0))?, [HONEST]);
-            assert_eq!(POOL.get_used_size(writer)?, 9 * UNIT);
+            assert_eq!(POOL.read_used_size(writer)?, 9 * UNIT);
             Ok(())
         });
     }
@@ -256,7 +248,7 @@ mod tests {
             for size in [8 * UNIT, u64::MAX] {
                 assert_eq!(allocate_item(writer, FLOODER, 1, size), [create_item(1)]);
             }
-            assert_eq!(POOL.get_used_size(writer)?, 3 * UNIT);
+            assert_eq!(POOL.read_used_size(writer)?, 3 * UNIT);
             Ok(())
         });
     }
@@ -266,7 +258,7 @@ mod tests {
         run_transaction(|writer| {
             assert_eq!(allocate_item(writer, HONEST, 0, UNIT), []);
             assert_eq!(allocate_item(writer, FLOODER, 0, 5 * UNIT), []);
-            assert_eq!(POOL.get_used_size(writer)?, 5 * UNIT);
+            assert_eq!(POOL.read_used_size(writer)?, 5 * UNIT);
             assert_eq!(POOL.release(writer, create_item(0))?, [HONEST, FLOODER]);
             Ok(())
         });
@@ -279,7 +271,7 @@ mod tests {
             POOL.allocate(writer, 10 * UNIT, FLOODER, upload, 2 * UNIT)?;
             assert_eq!(allocate_item(writer, HONEST, 0, UNIT), []);
             release_uploads(writer)?;
-            assert_eq!(POOL.get_used_size(writer)?, UNIT);
+            assert_eq!(POOL.read_used_size(writer)?, UNIT);
             Ok(())
         });
     }

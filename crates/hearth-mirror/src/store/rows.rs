@@ -217,7 +217,7 @@ impl Update<'_, '_> {
     }
 
     pub(crate) fn is_pinned(&self, id: BlobId) -> io::Result<bool> {
-        Pool::Pins.is_charged(self.writer, Item::Pin(id))
+        Pool::Pins.contains(self.writer, Item::Pin(id))
     }
 
     pub(crate) fn set_group_action(
@@ -359,7 +359,7 @@ impl Update<'_, '_> {
                     true => pool.allocate(self.writer, capacity, owner, item, size)?,
                     false => other.shrink_to(self.writer, capacity)?,
                 });
-                capacity = capacity.saturating_sub(other.get_used_size(self.writer)?);
+                capacity = capacity.saturating_sub(other.read_used_size(self.writer)?);
             }
         } else {
             let capacity = self.limits.max_unbound_bytes;
