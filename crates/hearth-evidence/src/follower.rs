@@ -17,8 +17,12 @@ use crate::cache::MAX_LISTING_COUNT;
 use crate::layout::Head;
 use crate::{EvidenceService, EvidenceWriter, WriteError, check_directory};
 
-/// The shortest time between two heads. It bounds the follower's cost at a high append rate.
+/// The shortest time between two heads.
 const MIN_PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
+/// The mean time between heads while the log keeps growing. A head costs ten signature checks and a file.
+const SUSTAINED_PUBLISH_INTERVAL: Duration = Duration::from_millis(50);
+/// After an idle period, this many heads may come sooner. A small release needs fewer.
+const PUBLISH_BURST_LENGTH: u32 = 16;
 /// How long one replica is asked for something new before another is.
 const POLL_WAIT: Duration = Duration::from_secs(1);
 /// Preloading sleeps this many times as long as it worked, so it takes at most 5% of a core.
@@ -84,10 +88,18 @@ impl EvidenceService {
     }
 
     async fn run_rounds(&self, log: &LogClient) {
-        let mut position = None;
+        let (mut position, mut paced_time) = (None, Instant::now());
         loop {
             let is_damaged = match self.run_round(log, &mut position).await {
-                Ok(()) => false,
+                Ok(()) => {
+                    paced_time = paced_time.max(Instant::now()) + SUSTAINED_PUBLISH_INTERVAL;
+                    let lead = paced_time.saturating_duration_since(Instant::now());
+                    let max_lead = SUSTAINED_PUBLISH_INTERVAL * PUBLISH_BURST_LENGTH;
+                    if lead > max_lead {
+                        sleep(lead - max_lead).await;
+                    }
+                    false
+                }
                 Err(RoundError::Log(error @ LogError::Unavailable { .. })) => {
                     tracing::debug!(%error, "no new checkpoint");
                     false
