@@ -383,7 +383,9 @@ impl InputCache {
                 let _ = sender.unbounded_send(self.commit_tree(download.0, download.1));
             }
         });
-        let commit = receiver.buffer_unordered(TREE_CONCURRENCY).try_collect::<()>();
+        let commit = receiver
+            .buffer_unordered(TREE_CONCURRENCY)
+            .try_collect::<()>();
         // The trees that arrived before an error are kept.
         let (fetched, committed) = tokio::join!(fetch, commit);
         fetched?;

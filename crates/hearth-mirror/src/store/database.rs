@@ -8,7 +8,7 @@ use std::io;
 use std::marker::PhantomData;
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -113,7 +113,8 @@ impl<'a> Reader<'a> {
                 .map(|(key, value)| (&key[..], value.as_deref()));
             let next_flushed = (flushed_row.iter()).map(|row| (row.0.value(), Some(row.1.value())));
             // Of equal keys, the first is from the newest layer.
-            let Some((key, value)) = changed_rows.chain(next_flushed).min_by_key(|row| row.0) else {
+            let Some((key, value)) = changed_rows.chain(next_flushed).min_by_key(|row| row.0)
+            else {
                 return Ok(None);
             };
             let value = value.map(V::try_from_slice).transpose()?;
@@ -348,7 +349,9 @@ mod tests {
                     }
                     check_rows(writer, &next_model, rng.random_range(0..16))?;
                 }
-                (!should_fail).then_some(()).ok_or(io::ErrorKind::Other.into())
+                (!should_fail)
+                    .then_some(())
+                    .ok_or(io::ErrorKind::Other.into())
             });
             assert_eq!(result.is_err(), should_fail, "{result:?}");
             model = result.map_or(model, |()| next_model);
