@@ -10,6 +10,7 @@ use hearth_core::{
     resolve_action,
 };
 use hearth_store::{Key, Store, StoreError};
+use quick_cache::sync::Cache;
 
 use crate::tables::DerivationKey;
 use crate::{ActionStatus, PackageStatus, State};
@@ -63,6 +64,28 @@ pub struct Derivation {
 /// Current rows of derivations that are not tracked, and whose stored rows are therefore stale.
 pub(crate) type Evaluations = HashMap<DerivationId, Arc<Derivation>>;
 
+const FINAL_ROW_CACHE_BYTES: u64 = 8 << 20;
+/// Upper estimates of the decoded sizes. A map of outputs takes one B-tree node at least.
+const ROW_BYTES: usize = 1536;
+const OUTPUT_BYTES: usize = 256;
+
+/// Decoded rows with [`Phase::Final`]. Each dependent reads them several times.
+pub(crate) type FinalRowCache = Cache<DerivationId, Arc<Derivation>, RowWeighter>;
+
+#[derive(Clone)]
+pub(crate) struct RowWeighter;
+
+impl quick_cache::Weighter<DerivationId, Arc<Derivation>> for RowWeighter {
+    fn weight(&self, _: &DerivationId, row: &Arc<Derivation>) -> u64 {
+        (ROW_BYTES + size_of_val(&row.dependencies[..]) + row.outputs.len() * OUTPUT_BYTES) as u64
+    }
+}
+
+pub(crate) fn create_final_row_cache() -> FinalRowCache {
+    let row_count = FINAL_ROW_CACHE_BYTES as usize / ROW_BYTES;
+    Cache::with_weighter(row_count, FINAL_ROW_CACHE_BYTES, RowWeighter)
+}
+
 impl Derivation {
     pub(crate) fn new(
         format: Format,
@@ -107,9 +130,18 @@ impl<S: Store> State<S> {
 
     /// Returns the stored row, which is current if the derivation is tracked or final.
     pub(crate) fn read_derivation(&self, id: &DerivationId) -> Result<Arc<Derivation>, StoreError> {
-        match self.tracker.get_derivation(id) {
-            Some(derivation) => Ok(derivation.clone()),
-            None => DerivationKey(*id).require_row(&self.store),
+        let tracked_row = self.tracker.get_derivation(id).cloned();
+        if let Some(row) = tracked_row.or_else(|| self.final_rows.get(id)) {
+            return Ok(row);
+        }
+        let row = DerivationKey(*id).require_row(&self.store)?;
+        self.cache_if_final(*id, &row);
+        Ok(row)
+    }
+
+    pub(crate) fn cache_if_final(&self, id: DerivationId, row: &Arc<Derivation>) {
+        if row.phase == Phase::Final {
+            self.final_rows.insert(id, row.clone());
         }
     }
 

@@ -6,6 +6,7 @@ use hearth_core::{ActionId, ChannelName, Charter, Entry, NetworkId};
 use hearth_store::{Key, Store, StoreError};
 
 use crate::action_cache::ActionCache;
+use crate::derivation::{FinalRowCache, create_final_row_cache};
 use crate::objects::{PackageCache, create_package_cache};
 use crate::tables::{
     ChannelKey, HeaderKey, ObjectKey, OpenActionKey, RegistryEntryKey, TABLES_VERSION,
@@ -24,6 +25,7 @@ pub struct State<S> {
     pub(crate) open_actions: BTreeSet<ActionId>,
     pub(crate) actions: ActionCache,
     pub(crate) packages: PackageCache,
+    pub(crate) final_rows: FinalRowCache,
     /// Those of the entry that is being applied.
     pub(crate) events: Vec<Event>,
 }
@@ -62,6 +64,7 @@ impl<S: Store> State<S> {
             open_actions: open_actions.into_iter().map(|key| key.0).collect(),
             actions: ActionCache::default(),
             packages: create_package_cache(),
+            final_rows: create_final_row_cache(),
             events: Vec::new(),
             store,
         })

@@ -185,6 +185,7 @@ impl<S: Store> State<S> {
             .is_none_or(|previous| previous.derivation != derivation)
         {
             DerivationKey(id).write_row(&mut self.store, &derivation);
+            self.cache_if_final(id, &derivation);
             if let Some(action) = derivation.action.filter(|_| !derivation.outputs.is_empty()) {
                 self.index_final_action(action)?;
             }
