@@ -12,7 +12,7 @@ use tempfile::NamedTempFile;
 
 use crate::{
     BlobError, Decoder, Encoder, FRAME_BYTES, PREAMBLE_BYTES, VerifiedFrame, encode_path,
-    parse_preamble,
+    get_max_stored_size, parse_preamble,
 };
 
 const BLOBS_DIRECTORY: &str = "blobs";
@@ -110,10 +110,9 @@ impl BlobDirectory {
     pub fn read_nar<W: Write>(&self, blob: BlobRef, output: W) -> Result<W, BlobError> {
         let file = fs_err::File::open(self.get_path(blob.id))?;
         let mut decoder = Decoder::new(blob, output);
-        io::copy(
-            &mut BufReader::with_capacity(FRAME_BYTES, file),
-            &mut decoder,
-        )?;
+        let capacity = get_max_stored_size(blob.size.min(FRAME_BYTES as u64));
+        let mut reader = BufReader::with_capacity(capacity as usize, file);
+        io::copy(&mut reader, &mut decoder)?;
         decoder.finish()
     }
 
