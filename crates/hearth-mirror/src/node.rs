@@ -124,6 +124,7 @@ impl Mirror {
         // The repair queue does the retrying, without holding a slot meanwhile.
         let options = FetchOptions {
             retry_window: Duration::ZERO,
+            prefers_upload_target: true,
             ..FetchOptions::default()
         };
         let first_cursor = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;

@@ -40,6 +40,9 @@ pub struct FetchOptions {
     pub retry_window: Duration,
     /// How much longer a source that is still receiving the blob is asked, besides 1 s for each MiB.
     pub pending_window: Duration,
+    /// Whether the mirror that receives a blob's upload is asked before faster ones of its tier.
+    /// Mirrors set it, because they copy blobs that the others probably lack too.
+    pub prefers_upload_target: bool,
 }
 
 impl Default for FetchOptions {
@@ -51,6 +54,7 @@ impl Default for FetchOptions {
             stall_timeout: Duration::from_secs(6),
             retry_window: Duration::from_secs(8),
             pending_window: Duration::ZERO,
+            prefers_upload_target: false,
         }
     }
 }
@@ -74,6 +78,7 @@ pub(crate) struct Engine {
 
 impl Engine {
     pub(crate) fn new(http: reqwest::Client, sources: Vec<Source>, options: FetchOptions) -> Self {
+        let empty_list = SourceList::with_preference(options.prefers_upload_target);
         Self {
             http,
             options,
@@ -82,7 +87,7 @@ impl Engine {
             segment_buffers: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENT_COUNT)),
             repeat_buffers: Arc::new(Semaphore::new(MAX_REPEATED_FRAME_COUNT)),
             verified_bytes: AtomicU64::new(0),
-            sources: RwLock::new(Arc::new(SourceList::new(sources, &SourceList::default()))),
+            sources: RwLock::new(Arc::new(SourceList::new(sources, &empty_list))),
             typical_speed: Mutex::default(),
         }
     }

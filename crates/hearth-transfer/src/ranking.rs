@@ -238,12 +238,21 @@ pub(crate) struct SourceList {
     /// The index and the charter URL of each mirror.
     mirror_indexes: Vec<usize>,
     mirror_urls: Vec<String>,
+    prefers_upload_target: bool,
 }
 
 impl SourceList {
+    /// Returns an empty list, whose successors keep [`crate::FetchOptions::prefers_upload_target`].
+    pub(crate) fn with_preference(prefers_upload_target: bool) -> Self {
+        Self {
+            prefers_upload_target,
+            ..Self::default()
+        }
+    }
+
     /// Keeps the first entry for each location, and what `previous` knows about it.
     pub(crate) fn new(sources: Vec<Source>, previous: &Self) -> Self {
-        let mut list = Self::default();
+        let mut list = Self::with_preference(previous.prefers_upload_target);
         for source in sources {
             let duplicate_index =
                 (list.states.iter()).position(|state| state.source.location == source.location);
@@ -318,15 +327,16 @@ impl SourceList {
             indexes @ [0, ..] => indexes[usize::from(blob.id.0[0]) % indexes.len()],
             _ => 0,
         };
+        let preferred_index = (self.prefers_upload_target)
+            .then(|| rank_mirrors(blob.id, &self.mirror_urls))
+            .and_then(|ranks| Some(self.mirror_indexes[*ranks.first()?]));
         let (_, index) = (first_index..self.states.len())
             .chain(0..first_index)
             .filter(|&index| is_eligible(index))
             .map(|index| {
                 let state = &self.states[index];
-                (
-                    state.compute_rank(is_holder(index), typical, blob.size, now),
-                    index,
-                )
+                let (tier, cost) = state.compute_rank(is_holder(index), typical, blob.size, now);
+                (((tier, Some(index) != preferred_index), cost), index)
             })
             .min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
         Some(self.lease_source(index))

@@ -6,7 +6,7 @@
 mod queue;
 mod scan;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -21,8 +21,8 @@ use hearth_api::mirror::{BLOB_STATES_PATH, BlobState};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
-use hearth_transfer::FetchError;
 use hearth_transfer::server::{Fill, ServerHooks};
+use hearth_transfer::{Destination, FetchError, rank_mirrors};
 use tokio::task::JoinSet;
 
 use crate::Mirror;
@@ -36,6 +36,9 @@ pub(crate) use queue::{Cause, MissingBlob, RepairQueue};
 const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 /// The remaining copies are reserved, so that a repair does not delay new blobs.
 const MAX_CONCURRENT_REPAIR_COUNT: usize = 32;
+/// New bound outputs up to this size are copied in batches. One thread syncs a batch's files in turn.
+const MAX_BATCHED_BLOB_BYTES: u64 = 64 << 10;
+const MAX_BATCH_LENGTH: usize = 16;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
 pub(crate) const MAX_QUERY_LENGTH: usize = 5_000;
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(20);
@@ -112,16 +115,7 @@ impl Mirror {
         loop {
             let next_query_time = {
                 let (mut repairs, now) = (self.repairs.lock(), Instant::now());
-                for (min_cause, max_count) in [
-                    (Cause::Replication, MAX_CONCURRENT_COPY_COUNT),
-                    (Cause::Damage, MAX_CONCURRENT_REPAIR_COUNT),
-                ] {
-                    while copies.len() < max_count
-                        && let Some(missing) = repairs.begin_copy(min_cause)
-                    {
-                        copies.spawn(self.clone().copy_blob(missing));
-                    }
-                }
+                self.start_copies(&mut repairs, &mut copies);
                 let can_query = queries.len() < MAX_CONCURRENT_QUERY_COUNT;
                 if can_query && now >= earliest_query_time {
                     let due_blobs = std::iter::from_fn(|| repairs.begin_query(now));
@@ -142,6 +136,58 @@ impl Mirror {
                 () = self.repairs_changed.notified() => {}
                 () = tokio::time::sleep_until(deadline.into()), if next_query_time.is_some() => {}
             }
+        }
+    }
+
+    fn start_copies(self: &Arc<Self>, repairs: &mut RepairQueue, copies: &mut JoinSet<()>) {
+        // By the index of the mirror that receives their uploads.
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for (min_cause, max_count) in [
+            (Cause::Request, MAX_CONCURRENT_COPY_COUNT),
+            (Cause::Replication, MAX_CONCURRENT_COPY_COUNT),
+            (Cause::Damage, MAX_CONCURRENT_REPAIR_COUNT),
+        ] {
+            while copies.len() + batches.len() < max_count
+                && let Some(missing) = repairs.begin_copy(min_cause)
+            {
+                if min_cause != Cause::Replication
+                    || !matches!(missing.retention, Retention::Recomputable(_))
+                    || missing.blob.size > MAX_BATCHED_BLOB_BYTES
+                {
+                    copies.spawn(self.clone().copy_blob(missing));
+                    continue;
+                }
+                let placement = self.placement.read();
+                let ranks = rank_mirrors(missing.blob.id, &placement.charter.services.mirror_urls);
+                let batch = batches.entry(ranks.first().copied()).or_default();
+                batch.push(missing);
+                if batch.len() == MAX_BATCH_LENGTH {
+                    copies.spawn(self.clone().copy_batch(std::mem::take(batch)));
+                }
+            }
+        }
+        for batch in batches.into_values().filter(|batch| !batch.is_empty()) {
+            copies.spawn(self.clone().copy_batch(batch));
+        }
+    }
+
+    /// Copies small outputs with one request, and then singly those that it did not deliver.
+    async fn copy_batch(self: Arc<Self>, mut batch: Vec<MissingBlob>) {
+        let destination = Destination::Directory(self.store.directory.clone());
+        let jobs = batch.iter().map(|each| (each.blob, destination.clone()));
+        let mut copied_blobs = Vec::new();
+        let record_copy = |index: usize| copied_blobs.push(batch[index].blob);
+        // The single copy repeats any failure, and records it.
+        let _ = (self.output_fetcher.fetch_many(jobs.collect(), record_copy)).await;
+        let record_copies = move |mirror: &Self| {
+            copied_blobs.retain(|&blob| mirror.record_insertion(blob, None).is_ok());
+            copied_blobs
+        };
+        let copied_blobs = self.run_blocking(record_copies).await;
+        self.metrics.copied_count.inc_by(copied_blobs.len() as u64);
+        batch.retain(|missing| !copied_blobs.contains(&missing.blob));
+        for missing in batch {
+            self.clone().copy_blob(missing).await;
         }
     }
 
