@@ -193,11 +193,38 @@ impl<'a> Transaction<'a> {
                     return Ok(());
                 }
                 Err(error) => {
+                    let remaining = Query {
+                        roots: roots.clone(),
+                        ..query.clone()
+                    };
+                    if let Some(query) = self.exclude_variant(remaining, &closure, &error).await {
+                        return Box::pin(self.add_query(query)).await;
+                    }
                     let packages = add_dependents(&closure, error.list_failed_packages());
                     self.skip_roots(&mut roots, packages, error)?;
                 }
             }
         }
+    }
+
+    /// If `error` is the failed download of a waived variant in `closure`, and a waiver applies to
+    /// another variant of that package, returns `query` without the first.
+    async fn exclude_variant(
+        &self,
+        mut query: Query,
+        closure: &[ClosurePackage],
+        error: &ClientError,
+    ) -> Option<Query> {
+        let (ClientError::Download { package, .. }, None) = (error, error.get_io_error()) else {
+            return None;
+        };
+        let is_waived = |each: &ClosurePackage| each.name == *package && each.waived_by.is_some();
+        let mut variants = closure.iter().filter(|each| is_waived(each));
+        (query.unavailable_variants).insert(variants.find_map(|each| each.output)?.id);
+        let graph = (self.client)
+            .fetch_graph_with_preview(query.clone(), |_| Recency::Current, |_, _| {})
+            .await;
+        (graph.ok()?.to_closure().ok()?.iter().any(is_waived)).then_some(query)
     }
 
     /// Fails if `root` is refused, or if its closure would gain a yanked version.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    ActionId, Content, Format, OperatorId, OutputName, OutputRef, Package, PackageName,
+    ActionId, BlobId, Content, Format, OperatorId, OutputName, OutputRef, Package, PackageName,
     resolve_action,
 };
 
@@ -20,6 +20,7 @@ type Suppliers = BTreeSet<Option<OperatorId>>;
 pub(crate) struct Resolver<'a> {
     policy: &'a Policy,
     view: &'a LogView,
+    unavailable_variants: BTreeSet<BlobId>,
     known_results: PolicyResults<'a>,
     assessor: Assessor<'a>,
     packages: Vec<PackageReport>,
@@ -38,6 +39,7 @@ impl<'a> Resolver<'a> {
         Self {
             policy,
             view,
+            unavailable_variants: BTreeSet::new(),
             known_results,
             assessor: Assessor::new(policy, view, signatures),
             packages: Vec::new(),
@@ -52,6 +54,7 @@ impl<'a> Resolver<'a> {
         packages: &[Arc<Package>],
         query: &Query,
     ) -> Result<(Vec<PackageReport>, HashMap<PackageName, usize>), EvidenceError> {
+        self.unavailable_variants = query.unavailable_variants.clone();
         let mut needed_outputs = HashMap::<_, BTreeSet<_>>::with_capacity(packages.len());
         let inputs = packages
             .iter()
@@ -234,7 +237,8 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    /// The run of the first waiver's operator that reproduces `bound_outputs`, at the lowest level.
+    /// The run of the first waiver's operator that reproduces `bound_outputs` and is not known to be
+    /// unavailable, at the lowest level.
     fn find_waived_record(
         &self,
         report: &PackageReport,
@@ -251,6 +255,13 @@ impl<'a> Resolver<'a> {
                 .filter(|record| {
                     record.root_key == waiver.root_key
                         && record.vouches_for(record.level, bound_outputs)
+                })
+                .filter(|record| {
+                    let mut blobs = record
+                        .get_vouched_outputs()
+                        .into_iter()
+                        .flat_map(|run| run.values());
+                    blobs.all(|blob| !self.unavailable_variants.contains(&blob.id))
                 })
                 .filter(|record| {
                     input_suppliers

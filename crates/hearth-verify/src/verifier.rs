@@ -3,7 +3,8 @@
 use std::collections::{BTreeSet, HashSet};
 
 use hearth_core::{
-    ActionId, ChannelName, Charter, NetworkId, OutputRef, PackageName, Platform, Release, TriePath,
+    ActionId, BlobId, ChannelName, Charter, NetworkId, OutputRef, PackageName, Platform, Release,
+    TriePath,
 };
 use hearth_tlog::hash_leaf;
 
@@ -27,6 +28,8 @@ pub struct Query {
     /// With no root, the graph still has the charter, the roster, the release and the yanks.
     pub roots: BTreeSet<OutputRef>,
     pub detail: Detail,
+    /// Variants that no source delivered. No waiver takes one.
+    pub unavailable_variants: BTreeSet<BlobId>,
 }
 
 impl Query {
@@ -38,6 +41,7 @@ impl Query {
             platform: Platform::get_host(),
             roots: packages.into_iter().map(OutputRef::from).collect(),
             detail: Detail::Minimal,
+            unavailable_variants: BTreeSet::new(),
         }
     }
 
@@ -121,6 +125,7 @@ impl Verifier {
             platform,
             roots,
             detail,
+            ..
         } = self.query.clone();
         BundleRequest {
             channel,

@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use hearth_devnet::Role;
 use serde_json::Value;
 
-use crate::harness::{TestNetwork, assert_transcript, format_recipe};
+use crate::harness::{TestNetwork, assert_transcript, format_recipe, skip_serial};
+use crate::inspect::wait_for_variants;
 
 const UNIQUE: &str = "nondeterminism_probability = 1.0\nnondeterminism_kind = 'unique'";
 /// The least that can prove a dispute, so each of them has a variant.
@@ -164,6 +166,43 @@ fn waiver_replaces_a_local_build_unless_another_one_needs_it() {
             .find(|row| row["name"] == "library");
         assert_eq!(library.unwrap()["status"], expected_status);
     }
+}
+
+#[test]
+fn the_next_waiver_applies_if_no_source_has_a_variant() {
+    let mut network = TestNetwork::start_with_operators(OPERATOR_COUNT);
+    network.publish(&[skip_serial(&format_recipe("library", "1", &[], UNIQUE))]);
+    let waivers = (network.devnet.operators.iter()).map(|operator| {
+        format!(
+            "[[waivers]]\nroot_key = '{}'\n",
+            operator.root_key.public_key()
+        )
+    });
+    network.write_file("waivers.toml", String::from_iter(waivers));
+    let variant_paths = wait_for_variants(&network, "library");
+    network.stop_nodes();
+    let mirror = network.get_data_directory(Role::Mirror);
+    let line = format!(
+        "install library --policy waivers.toml --channel stable --no-mirrors --source {}",
+        mirror.display()
+    );
+    // The variants are in the order of their operators.
+    for (index, path) in variant_paths.iter().enumerate() {
+        let transcript = network.record(&[&line]);
+        assert!(
+            transcript.contains(&format!("depends on operator operator-{index} alone"))
+                && transcript.contains("Installed library"),
+            "{transcript}"
+        );
+        std::fs::remove_file(path).unwrap();
+        std::fs::remove_dir_all(network.get_directories().data).unwrap();
+    }
+    let transcript = network.record(&[&line]);
+    assert!(
+        transcript.contains("cannot fetch package library")
+            && transcript.contains("[exit status: 4]"),
+        "{transcript}"
+    );
 }
 
 #[test]
