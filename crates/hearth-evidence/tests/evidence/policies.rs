@@ -237,28 +237,34 @@ fn inconclusive_and_failed_actions_cannot_be_waived() {
     for publish in [publish_pair, publish_v1_pair] {
         let (mut log, [lib, _]) = publish(3, DrawPolicy::DEFAULT);
         let action = log.schedule_recipe(&lib);
-        let mut failing_log = log.clone();
+        let (mut failing_log, mut differing_log) = (log.clone(), log.clone());
         for key in 0..3 {
+            differing_log.add_record(KeyIndex(key), action, Some(key));
             // The one dissenter may be a colluder.
             log.add_record(KeyIndex(key), action, Some(key.min(1)));
             failing_log.add_record(KeyIndex(key), action, None);
         }
+        // From version 3 on, three outputs prove a dispute, which waits for the serial level.
+        let mut differing_status = Status::Disputed;
         if lib.get_format() == hearth_core::Format::V1 {
             log.fix_provisional(action, OperatorId(0), 0);
+            differing_log.fix_provisional(action, OperatorId(0), 0);
+            differing_status = Status::Inconclusive;
         }
-        assert_eq!(
-            get_status(&log, &create_waiver(0), "lib"),
-            Status::Inconclusive
-        );
+        for (log, status) in [
+            (&log, Status::Inconclusive),
+            (&differing_log, differing_status),
+        ] {
+            assert_eq!(get_status(log, &create_waiver(0), "lib"), status);
+            let dependency = parse_name("lib");
+            assert_eq!(
+                get_status(log, &create_waiver(0), "app"),
+                Status::Blocked { dependency }
+            );
+        }
         assert_eq!(
             get_status(&failing_log, &create_waiver(0), "lib"),
             Status::Failed
-        );
-        assert_eq!(
-            get_status(&log, &create_waiver(0), "app"),
-            Status::Blocked {
-                dependency: parse_name("lib")
-            }
         );
     }
 }

@@ -219,13 +219,18 @@ fn no_policy_accepts_another_output_than_the_bound_one() {
 
     let (mut log, [lib, _]) = publish_pair(400, DrawPolicy::DEFAULT);
     let action = log.schedule_recipe(&lib);
-    for key in log.list_drawn_keys(&action, 7) {
+    // The eighth vote binds the output.
+    for key in log.list_drawn_keys(&action, 8) {
+        assert_eq!(
+            get_status(&log, &DrawPolicy::THREE.into(), "lib"),
+            Status::Pending
+        );
         log.add_record(key, action, Some(0));
     }
-    assert_eq!(
+    assert!(matches!(
         get_status(&log, &DrawPolicy::THREE.into(), "lib"),
-        Status::Pending
-    );
+        Status::Accepted { .. }
+    ));
 }
 
 #[test]
@@ -239,12 +244,16 @@ fn a_waiver_needs_one_operator_for_every_local_runtime_input() {
         create_recipe("tool", &[]),
         app,
     ];
-    // A dispute among three operators takes a vote of each.
-    let mut log = publish_recipes(3, &recipes);
+    let mut log = publish_recipes(4, &recipes);
     let action = log.build_recipe_with(&recipes[0], get_unique_variant);
     log.build_recipe(&recipes[1]);
     log.build_recipe_with(&recipes[2], get_unique_variant);
-    log.build_recipe_with(&recipes[3], get_unique_variant);
+    let app_action = log.build_recipe_with(&recipes[3], get_unique_variant);
+    // Three votes proved each dispute, and a waiver may name the fourth operator.
+    for id in [action, app_action] {
+        let key = log.list_drawn_keys(&id, 4)[3];
+        log.add_record(key, id, Some(key.0));
+    }
     let verify_with_waivers = |waivers: &[(u32, &str)]| {
         let format_waiver = |(operator, name): &(u32, &str)| {
             format!(

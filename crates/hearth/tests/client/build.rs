@@ -187,12 +187,37 @@ fn shell_runs_commands_in_the_sandbox_and_caches_nothing() {
 
 #[test]
 fn challenge_confirms_a_sealed_build_and_not_a_nondeterministic_one() {
+    let network = TestNetwork::start();
+    check_challenges(&network);
+    // The dependent is built on this machine's own copy of `noisy`.
+    assert_eq!(
+        network.run_json("challenge dependent")["is_confirmed"],
+        true
+    );
+}
+
+#[test]
+fn challenge_refuses_the_dependent_of_an_inconclusive_package() {
     let network = TestNetwork::start_without_dispute_proofs();
-    write_root(&network);
+    check_challenges(&network);
+    let (exit_code, text) = run_failing(&network, "challenge dependent");
+    assert!(
+        exit_code == 3 && text.contains("blocked by its dependency noisy"),
+        "{text}"
+    );
+}
+
+fn check_challenges(network: &TestNetwork) {
+    write_root(network);
     network.publish(&[
         ROOT_RECIPE.into(),
         format_command("sealed", "", READ_RANDOM_BYTES, "seal.seed = 7"),
-        format_command("noisy", "", READ_RANDOM_BYTES, "profile = 'isolated'"),
+        format_command(
+            "noisy",
+            "skip_serial = true",
+            READ_RANDOM_BYTES,
+            "profile = 'isolated'",
+        ),
         format_command("dependent", "runtime_dependencies = ['noisy']", "", ""),
     ]);
     network.run("init --trust-file network/trust.toml --channel stable");
@@ -200,14 +225,9 @@ fn challenge_confirms_a_sealed_build_and_not_a_nondeterministic_one() {
     assert_eq!(report["is_confirmed"], true);
     assert_eq!(report["agreeing_operators"].as_array().unwrap().len(), 3);
 
-    let (exit_code, text) = run_failing(&network, "challenge noisy");
+    let (exit_code, text) = run_failing(network, "challenge noisy");
     assert!(
         exit_code == 3 && text.contains("that of 0 operators") && text.contains("\nrandom\n"),
-        "{text}"
-    );
-    let (exit_code, text) = run_failing(&network, "challenge dependent");
-    assert!(
-        exit_code == 3 && text.contains("blocked by its dependency noisy"),
         "{text}"
     );
 }

@@ -13,7 +13,9 @@ use hearth_devnet::Role;
 use hearth_io::key_file::read_key_file;
 use hearth_transfer::{Content, UploadAuthorization, Uploader};
 
-use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_recipes};
+use crate::harness::{
+    TestNetwork, assert_transcript, format_recipe, list_sample_recipes, skip_serial,
+};
 
 /// Replaces what depends on the seed or on nondeterministic bytes.
 fn normalize_transcript(text: &str) -> String {
@@ -42,7 +44,7 @@ pub(crate) fn get_action(network: &TestNetwork, package: &str) -> ActionId {
 }
 
 /// Returns the mirror's file of each variant of `output`. An upload may follow its record.
-fn wait_for_variants(network: &TestNetwork, output: &str) -> Vec<PathBuf> {
+pub(crate) fn wait_for_variants(network: &TestNetwork, output: &str) -> Vec<PathBuf> {
     let (report, deadline) = (
         network.run_json(&format!("why {output}")),
         Instant::now() + Duration::from_secs(60),
@@ -190,28 +192,42 @@ fn dispute_is_ranked_explained_and_compared() {
 }
 
 #[test]
+fn local_dependency_is_explained_for_its_dependents() {
+    let (transcript, blocking_path) = record_explanations(TestNetwork::start());
+    assert_transcript!(transcript);
+    assert_eq!(blocking_path, serde_json::json!([]));
+}
+
+#[test]
 fn inconclusive_dependency_is_named_as_the_blocker() {
-    let mut network = TestNetwork::start_without_dispute_proofs();
+    let (transcript, blocking_path) =
+        record_explanations(TestNetwork::start_without_dispute_proofs());
+    assert_transcript!(transcript);
+    assert_eq!(
+        blocking_path,
+        serde_json::json!(["desktop", "clock", "stamp"])
+    );
+}
+
+/// Returns the transcript, and the blocking path of `desktop`.
+fn record_explanations(mut network: TestNetwork) -> (String, serde_json::Value) {
     let unique = "nondeterminism_probability = 1.0\nnondeterminism_kind = \"unique\"";
     network.publish(&[
         format_recipe("libc", "1", &[], ""),
-        format_recipe("stamp", "1", &["libc"], unique),
-        format_recipe("clock", "1", &["stamp"], ""),
-        format_recipe("desktop", "1", &["clock"], ""),
+        skip_serial(&format_recipe("stamp", "1", &["libc"], unique)),
+        skip_serial(&format_recipe("clock", "1", &["stamp"], "")),
+        skip_serial(&format_recipe("desktop", "1", &["clock"], "")),
     ]);
     let variant_paths = wait_for_variants(&network, "stamp");
-    assert_transcript!(normalize_transcript(&network.record(&[
+    let transcript = normalize_transcript(&network.record(&[
         "disputes",
         "why libc",
         "why desktop",
         "diff stamp",
         "diff clock --channel stable --release 1 --policy three",
         "export desktop",
-    ])));
-    assert_eq!(
-        network.run_json("why desktop")["blocking_path"],
-        serde_json::json!(["desktop", "clock", "stamp"])
-    );
+    ]));
+    let blocking_path = network.run_json("why desktop")["blocking_path"].take();
 
     network.stop_nodes();
     std::fs::remove_file(&variant_paths[0]).unwrap();
@@ -223,6 +239,7 @@ fn inconclusive_dependency_is_named_as_the_blocker() {
         network.run_json(&line)["left"]["operators"][0],
         "operator-1"
     );
+    (transcript, blocking_path)
 }
 
 #[test]

@@ -109,7 +109,15 @@ fn run_shows_the_closure_under_pkg_and_returns_the_exit_status() {
 
 #[test]
 fn refusal_names_the_action_and_installs_nothing() {
-    let network = TestNetwork::start_without_dispute_proofs();
+    assert_transcript!(record_refusals(&TestNetwork::start()));
+}
+
+#[test]
+fn refusal_names_an_inconclusive_action() {
+    assert_transcript!(record_refusals(&TestNetwork::start_without_dispute_proofs()));
+}
+
+fn record_refusals(network: &TestNetwork) -> String {
     network.publish(&[
         format_recipe("random", "1", &[], "nondeterminism_kind = 'unique'"),
         format_recipe("app", "1", &["random"], ""),
@@ -121,14 +129,14 @@ fn refusal_names_the_action_and_installs_nothing() {
         "named.toml",
         format!("[[rules]]\nname = 'ours'\nthreshold = 1\nroot_keys = ['{root_key}']\n"),
     );
-    assert_transcript!(network.record(&[
+    let transcript = network.record(&[
         "install data app --channel stable",
         "install data --policy four.toml",
         "list",
         "install data --policy named.toml",
         "policy explain --policy named.toml",
         "install data --policy four.toml",
-    ]));
+    ]);
     assert_eq!(
         hearth_client::Store::new(&network.get_directories().data)
             .list_ids()
@@ -136,6 +144,7 @@ fn refusal_names_the_action_and_installs_nothing() {
             .len(),
         1
     );
+    transcript
 }
 
 #[test]

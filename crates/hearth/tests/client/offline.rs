@@ -55,6 +55,14 @@ fn policy_explain_gives_the_threshold_and_the_risk() {
         format!("{:.1e}", report["forgery_risk"].as_f64().unwrap()),
         "5.0e-8"
     );
+    // The odds rule states its bound, half of the policy's risk. The score's risk is computed.
+    workspace.write_file("nine.toml", "[draw]\nthreshold = 9\n");
+    let report = workspace.run_json("policy explain --policy nine.toml --operator-count 400");
+    assert_eq!(report["threshold"], 9);
+    assert_eq!(
+        format!("{:.1e}", report["forgery_risk"].as_f64().unwrap()),
+        "8.1e-9"
+    );
     workspace.write_file(
         "windows.toml",
         "\u{feff}[draw]\r\nmax_forgery_risk = 1e-4\r\n",

@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::sync::mpsc;
 
+use crate::build::{ROOT_RECIPE, format_command, write_root};
 use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_recipes};
 
 #[test]
@@ -86,19 +87,35 @@ fn collection_that_spans_many_log_entries_is_published_whole() {
 
 #[test]
 fn promote_lists_and_refuses_regressions() {
-    let network = TestNetwork::start_without_dispute_proofs();
-    let unique = "nondeterminism_kind = 'unique'";
+    let network = TestNetwork::start();
+    write_root(&network);
+    network.write_file("recipes/root.toml", ROOT_RECIPE);
+    assert_transcript!(record_promotion(&network, |name| format_command(
+        name, "", "exit 1", ""
+    )));
+}
+
+#[test]
+fn promote_refuses_inconclusive_packages() {
+    assert_transcript!(record_promotion(
+        &TestNetwork::start_without_dispute_proofs(),
+        |name| format_recipe(name, "2.37", &[], "nondeterminism_kind = 'unique'")
+    ));
+}
+
+/// `format_broken` returns a recipe that gets no binding.
+fn record_promotion(network: &TestNetwork, format_broken: fn(&str) -> String) -> String {
     let mut recipes = list_sample_recipes("2.36");
-    recipes.push(format_recipe("broken", "1", &[], unique));
+    recipes.push(format_broken("broken"));
     network.publish(&recipes);
-    recipes[0] = format_recipe("libc", "2.37", &[], unique);
+    recipes[0] = format_broken("libc");
     recipes.push(format_recipe("added", "1", &["libc"], ""));
     network.write_file("recipes/all.toml", recipes.concat());
     network.run("publish recipes --channel staging --wait --timeout 120");
-    assert_transcript!(network.record(&[
+    network.record(&[
         "promote staging stable",
-        "promote staging stable --allow-regressions"
-    ]));
+        "promote staging stable --allow-regressions",
+    ])
 }
 
 #[test]

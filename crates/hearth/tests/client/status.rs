@@ -1,5 +1,7 @@
 //! The states that `status` and `info` report.
 
+use std::time::{Duration, Instant};
+
 use hearth_devnet::Role;
 
 use crate::harness::{TestNetwork, format_recipe, list_sample_recipes};
@@ -43,4 +45,30 @@ fn yank_reaches_runtime_dependents_until_it_is_withdrawn() {
     let package = &network.run_json("status editor")["package"];
     assert_eq!(package["status"], "yanked");
     assert_eq!(package["detail"], "lua 5.4 is yanked: leak");
+}
+
+#[test]
+fn a_release_returns_unasked_after_every_mirror_and_builder_loses_its_disk() {
+    let mut network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    let mirror = network.get_data_directory(Role::Mirror);
+    let paths = ["libc", "zlib", "lua", "data"].map(|name| {
+        let report = network.run_json(&format!("status {name}"));
+        let id = report["package"]["output"]["id"].as_str().unwrap();
+        mirror.join(format!("blobs/{}/{id}", &id[..2]))
+    });
+    network.restart_after(|network| {
+        for role in [Role::Mirror, Role::Builder] {
+            for index in network.devnet.list_indexes(role) {
+                let directory = network.devnet.nodes[index].get_data_directory();
+                hearth_io::tree::remove_tree(&directory).unwrap();
+            }
+        }
+    });
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while let Some(path) = paths.iter().find(|path| !path.exists()) {
+        assert!(Instant::now() < deadline, "{path:?} is not restored");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    network.run("install lua zlib data");
 }

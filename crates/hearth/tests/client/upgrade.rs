@@ -6,7 +6,17 @@ use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_
 
 #[test]
 fn refused_and_dropped_packages_do_not_stop_an_upgrade() {
-    let network = TestNetwork::start_without_dispute_proofs();
+    assert_transcript!(record_partial_upgrade(&TestNetwork::start()));
+}
+
+#[test]
+fn an_inconclusive_package_does_not_stop_an_upgrade() {
+    assert_transcript!(record_partial_upgrade(
+        &TestNetwork::start_without_dispute_proofs()
+    ));
+}
+
+fn record_partial_upgrade(network: &TestNetwork) -> String {
     network.publish(&list_sample_recipes("2.36"));
     network.run("install lua zlib data");
     network.publish(&[
@@ -14,8 +24,9 @@ fn refused_and_dropped_packages_do_not_stop_an_upgrade() {
         format_recipe("zlib", "1.3.1", &["libc"], ""),
         format_recipe("lua", "5.5", &["libc"], "nondeterminism_kind = 'unique'"),
     ]);
-    assert_transcript!(network.record(&["upgrade", "list --all", "upgrade lua"]));
+    let transcript = network.record(&["upgrade", "list --all", "upgrade lua"]);
     network.assert_valid_store();
+    transcript
 }
 
 #[test]
