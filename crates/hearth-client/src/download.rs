@@ -208,7 +208,7 @@ impl<'a> Downloader<'a> {
             }
         };
         let _writeback =
-            (total_bytes >= MIN_WRITEBACK_BYTES).then(|| self.writer.start_writeback());
+            (total_bytes >= MIN_WRITEBACK_BYTES).then(|| self.writer.start_writeback(total_bytes));
         let record_blob = |index: usize| {
             self.staged_ids.insert(blobs[index].id);
         };

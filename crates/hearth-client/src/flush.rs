@@ -20,8 +20,7 @@ pub(crate) fn sync_trees(
     total_bytes: u64,
     directory: &fs_err::File,
 ) -> io::Result<()> {
-    let meminfo = fs_err::read_to_string("/proc/meminfo").unwrap_or_default();
-    let max_count = compute_max_fsync_count(&meminfo, total_bytes);
+    let max_count = compute_max_fsync_count(&read_meminfo(), total_bytes);
     let mut entry_paths = Vec::new();
     for entry in paths.flat_map(|path| walkdir::WalkDir::new(path).follow_root_links(false)) {
         let entry = entry?;
@@ -37,14 +36,29 @@ pub(crate) fn sync_trees(
     sync_entries(&entry_paths)
 }
 
-/// Returns how many `fsync` calls cost as much as a `syncfs`, given the text of `/proc/meminfo`.
-fn compute_max_fsync_count(meminfo: &str, own_bytes: u64) -> usize {
+/// Whether other programs have at most `own_bytes` to flush too. A process cannot exit while one
+/// of its threads is in `syncfs`, so even a flush that nothing relies on must be short.
+pub(crate) fn is_syncfs_short(own_bytes: u64) -> bool {
+    count_other_dirty_bytes(&read_meminfo(), own_bytes) <= own_bytes
+}
+
+fn read_meminfo() -> String {
+    fs_err::read_to_string("/proc/meminfo").unwrap_or_default()
+}
+
+fn count_other_dirty_bytes(meminfo: &str, own_bytes: u64) -> u64 {
     let parse_kibibytes = |line: &str| {
         let value = (line.strip_prefix("Dirty:")).or(line.strip_prefix("Writeback:"))?;
         value.split_whitespace().next()?.parse::<u64>().ok()
     };
     let dirty_bytes = meminfo.lines().filter_map(parse_kibibytes).sum::<u64>() << 10;
-    BASE_FSYNC_COUNT + (dirty_bytes.saturating_sub(own_bytes) / DIRTY_BYTES_PER_FSYNC) as usize
+    dirty_bytes.saturating_sub(own_bytes)
+}
+
+/// Returns how many `fsync` calls cost as much as a `syncfs`, given the text of `/proc/meminfo`.
+fn compute_max_fsync_count(meminfo: &str, own_bytes: u64) -> usize {
+    BASE_FSYNC_COUNT
+        + (count_other_dirty_bytes(meminfo, own_bytes) / DIRTY_BYTES_PER_FSYNC) as usize
 }
 
 fn sync_entries(paths: &[PathBuf]) -> io::Result<()> {

@@ -21,7 +21,7 @@ use hearth_io::fs::{
 use hearth_io::remove_tree;
 use rayon::prelude::*;
 
-use crate::flush::sync_trees;
+use crate::flush::{is_syncfs_short, sync_trees};
 use crate::{Manifest, TreeId};
 
 const WRITEBACK_INTERVAL: Duration = Duration::from_millis(50);
@@ -154,13 +154,15 @@ impl StoreWriter {
     }
 
     /// Flushes the file system repeatedly until the result is dropped, so that little is left
-    /// for [`Self::sync_staged`]. Nothing relies on these flushes.
-    pub(crate) fn start_writeback(&self) -> mpsc::Sender<()> {
+    /// for [`Self::sync_staged`] of `total_bytes`. Nothing relies on these flushes.
+    pub(crate) fn start_writeback(&self, total_bytes: u64) -> mpsc::Sender<()> {
         let ((sender, receiver), directory) = (mpsc::channel(), self.get_staging_directory());
         std::thread::spawn(move || {
             while receiver.recv_timeout(WRITEBACK_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout)
             {
-                let _ = sync_file_system(&directory);
+                if is_syncfs_short(total_bytes) {
+                    let _ = sync_file_system(&directory);
+                }
             }
         });
         sender
