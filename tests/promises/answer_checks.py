@@ -35,10 +35,14 @@ def is_answer_true(answer: Answer, log: FinalLog, sequence: int, min_size: int, 
         return answer.status != "error" and (answer.status == "variants") == (variant_count > 1)
     if answer.status in ACCEPTANCES:
         return log.is_package_bound(*release, answer.package, max_size)
-    is_retired = log.is_retired(*release, max_size)
-    if answer.origin == "status --wait" and (answer.exit_status == 0 or not is_retired):
+    if answer.origin == "status --wait" and (answer.exit_status == 0 or log.is_latest(*release, max_size)):
         return False
-    if answer.status == "abandoned" and not is_retired:
+    # A later release can bring the package back, so each release between the two sizes counts.
+    sizes = [min_size, *(each.index + 1 for each in log.releases.values() if min_size <= each.index < max_size)]
+    if answer.status == "abandoned" and not any(
+        release in log.releases and log.releases[release].index < size and log.is_abandoned(*release, answer.package, size)
+        for size in sizes
+    ):
         return False
     return answer.status in REFUSALS and not log.is_package_bound(*release, answer.package, min_size)
 
@@ -100,10 +104,11 @@ def check_release_counts(network: Network, log: FinalLog) -> Iterator[str]:
             for name in contents
         )
         expected.update(package_count=len(packages))
-        if log.is_retired(channel, sequence, size):
-            expected.update(abandoned_count=len(packages) - len(contents))
-        else:
-            expected.update(building_count=len(actions) - len(contents), waiting_count=len(packages) - len(actions))
+        for name in {package.name for package in packages} - set(contents):
+            if log.is_abandoned(channel, sequence, name, size):
+                expected.update(abandoned_count=1)
+            else:
+                expected.update(["building_count" if name in actions else "waiting_count"])
         _, output = network.run_command(
             "status", "--channel", channel, "--release", sequence, "--trust-file", network.trust_file
         )

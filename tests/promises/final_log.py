@@ -53,11 +53,25 @@ class FinalLog:
         binding = self.find_binding(action, size)
         return binding.outputs["out"] if binding else None
 
-    def is_retired(self, channel: str, sequence: int, size: int) -> bool:
-        """Whether the release gets no further draw, because it is superseded or has an older format version."""
+    def is_latest(self, channel: str, sequence: int, size: int) -> bool:
+        """Whether the release is its channel's latest, and has the only format version that gets draws."""
         release = self.releases.get((channel, sequence))
-        is_old = release is not None and release.format_version < max(formats.ENCODED_DOMAINS)
-        return is_old or sequence < self.find_latest_sequence(channel, size)
+        has_latest_format = release is not None and release.format_version == max(formats.ENCODED_DOMAINS)
+        return has_latest_format and sequence == self.find_latest_sequence(channel, size)
+
+    def is_abandoned(self, channel: str, sequence: int, name: str, size: int) -> bool:
+        """Whether no release that gets draws has the package with the same build graph."""
+
+        def describe_derivation(release: tuple[str, int]) -> tuple[int, set[bytes]]:
+            version, packages = self.releases[release].format_version, self.get_packages(*release)
+            names = {name}
+            for package in reversed(packages):
+                if package.name in names:
+                    names.update(package.list_dependencies())
+            return version, {package.compute_recipe_id(version) for package in packages if package.name in names}
+
+        derivation = describe_derivation((channel, sequence))
+        return not any(self.is_latest(*each, size) and describe_derivation(each) == derivation for each in self.releases)
 
     def get_packages(self, channel: str, sequence: int) -> list[Package]:
         """Returns no package for a release that the test did not publish."""
