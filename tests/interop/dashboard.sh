@@ -141,6 +141,8 @@ load_page operators /operators
 expect_text operators operator-4
 load_page operator "$(find_link disputed /operators/)"
 expect_text operator 'badge online'
+[[ $(<operator.html) == *'<h2>Builds ('[1-9]*'href="/actions/'* ]] ||
+  report_failure "the operator's page lists none of its builds"
 load_page accepted /channels/stable/packages/core
 expect_text accepted 'hearth install core'
 action_path=$(find_link accepted /actions/)

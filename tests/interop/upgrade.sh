@@ -11,6 +11,14 @@ require_program xz xz-utils
 enter_namespaces
 export HEARTH_TRUST_FILE=network/trust.toml HEARTH_PUBLISHER_KEY_FILE=network/keys/publisher.key
 
+compare_checkpoints() {
+  local port
+  for port in 7401 7402 7403; do
+    wait_until curl -fsS -o current "http://127.0.0.1:$port/checkpoint"
+    diff <(head -n 3 checkpoint) <(head -n 3 current) || report_failure "replica $port derived other leaves"
+  done
+}
+
 # Checks what every fixture holds, and leaves the network of format version "$1" running. Its stable
 # release has "$2" yanked packages.
 open_fixture() {
@@ -21,17 +29,16 @@ open_fixture() {
   "$HEARTH" --home static init --trust-file network/trust.toml --channel stable
   "$HEARTH" --home static install hello --source static-mirror --no-mirrors
 
-  start_nodes log
-  for port in 7401 7402 7403; do
-    wait_until curl -fsS -o current "http://127.0.0.1:$port/checkpoint"
-    diff <(head -n 3 checkpoint) <(head -n 3 current) || report_failure "replica $port derived other leaves"
-  done
-  start_nodes scheduler mirror builder
+  # No node appends to an old log, but for the builders' records of an unfinished version 2 action.
+  start_nodes log scheduler mirror
+  [ "$1" -eq 2 ] || start_nodes builder
   "$HEARTH" --home client --json status --channel stable --wait --timeout 60 >status.json || true
   # The released binaries counted a yanked package as installable.
   jq -e --slurpfile old progress.json --argjson yanked_count "$2" \
     '.progress | contains($old[0] | .installable_count -= $yanked_count | .yanked_count = $yanked_count)' status.json ||
     report_failure "the release's status changed: $(cat status.json)"
+  compare_checkpoints
+  [ "$1" -eq 1 ] || start_nodes builder
   "$HEARTH" --home new init --trust-file network/trust.toml --channel stable
   "$HEARTH" --home new install hello
   "$HEARTH" --home new diff timestamped
