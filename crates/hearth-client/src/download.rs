@@ -17,6 +17,8 @@ use crate::{Client, ClientError, Manifest, Reporter, Store};
 /// How long an install waits for an output that no source holds and a mirror is restoring. It covers
 /// the rebuild of a typical package.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long an install waits if every source stalls.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(9);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// From this size on, the disk writes while the download runs.
 const MIN_WRITEBACK_BYTES: u64 = 64 << 20;
@@ -42,6 +44,7 @@ impl Client {
     pub(crate) fn create_fetcher(&self, sources: Vec<Source>) -> Fetcher {
         let options = FetchOptions {
             pending_window: RESTORE_TIMEOUT,
+            refusal_timeout: REFUSAL_TIMEOUT,
             ..FetchOptions::default()
         };
         Fetcher::with_options(self.http.clone(), sources, options)

@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 
 use crate::frame_reader::BlobContext;
 use crate::planner::{Job, fetch_jobs};
+use crate::progress::ByteCounts;
 use crate::ranking::{MIN_RATE_SAMPLE_BYTES, SourceList, SourceState, Speed};
 use crate::segments::{MAX_BUFFERED_SEGMENT_COUNT, SegmentReader};
 use crate::sink::{DestinationSink, Sink, WriterSink};
@@ -43,6 +44,9 @@ pub struct FetchOptions {
     /// Whether the mirror that receives a blob's upload is asked before faster ones of its tier.
     /// Mirrors set it, because they copy blobs that the others probably lack too.
     pub prefers_upload_target: bool,
+    /// A fetch fails once nothing has been verified for this long, if every source has stalled. By
+    /// default only the timeouts above apply, which outlast a congestion. Set it where a user waits.
+    pub refusal_timeout: Duration,
 }
 
 impl Default for FetchOptions {
@@ -55,6 +59,7 @@ impl Default for FetchOptions {
             retry_window: Duration::from_secs(8),
             pending_window: Duration::ZERO,
             prefers_upload_target: false,
+            refusal_timeout: Duration::MAX,
         }
     }
 }
@@ -70,6 +75,8 @@ pub(crate) struct Engine {
     pub(crate) segment_buffers: Arc<Semaphore>,
     /// One permit for each repeated frame that any fetch holds as its base.
     pub(crate) repeat_buffers: Arc<Semaphore>,
+    /// The counts when a frame was last verified or a fetch started.
+    pub(crate) latest_delivery: Mutex<ByteCounts>,
     verified_bytes: AtomicU64,
     sources: RwLock<Arc<SourceList>>,
     /// The speed over all sources.
@@ -86,6 +93,7 @@ impl Engine {
             received_bytes: AtomicU64::new(0),
             segment_buffers: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENT_COUNT)),
             repeat_buffers: Arc::new(Semaphore::new(MAX_REPEATED_FRAME_COUNT)),
+            latest_delivery: Mutex::default(),
             verified_bytes: AtomicU64::new(0),
             sources: RwLock::new(Arc::new(SourceList::new(sources, &empty_list))),
             typical_speed: Mutex::default(),
@@ -152,6 +160,13 @@ impl Engine {
         (self.verified_bytes).fetch_sub(frame.get_nar().len() as u64, Relaxed);
     }
 
+    fn restart_refusal_timeout(&self) {
+        *self.latest_delivery.lock() = ByteCounts {
+            total_bytes: self.received_bytes.load(Relaxed),
+            ..ByteCounts::default()
+        };
+    }
+
     /// `byte_count` is the size of the stored frame or the delta that `source` sent.
     pub(crate) fn record_delivery(
         &self,
@@ -160,6 +175,7 @@ impl Engine {
         byte_count: usize,
     ) {
         source.record_delivery(byte_count);
+        self.restart_refusal_timeout();
         self.verified_bytes
             .fetch_add(frame.get_nar().len() as u64, Relaxed);
     }
@@ -235,6 +251,7 @@ impl Fetcher {
         let base = base.filter(|_| destination.accepts_deltas());
         let context = BlobContext::new(blob, self.engine.get_sources(), Vec::new(), base);
         let sink = DestinationSink::Unopened(blob, destination);
+        self.engine.restart_refusal_timeout();
         self.engine.clone().fetch_to_sink(context, sink).await
     }
 
@@ -307,6 +324,7 @@ impl Fetcher {
             destination,
         };
         let jobs = jobs.into_iter().enumerate().map(create_job).collect();
+        self.engine.restart_refusal_timeout();
         fetch_jobs(self.engine.clone(), jobs, on_complete).await
     }
 
@@ -316,6 +334,7 @@ impl Fetcher {
         sink: S,
     ) -> Result<S::Output, FetchError> {
         let context = BlobContext::new(blob, self.engine.get_sources(), Vec::new(), None);
+        self.engine.restart_refusal_timeout();
         self.engine.clone().fetch_to_sink(context, sink).await
     }
 }

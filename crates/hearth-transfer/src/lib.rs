@@ -23,6 +23,7 @@ mod tasks;
 mod transfer;
 mod upload;
 mod volunteers;
+mod watchdog;
 
 pub mod peers;
 pub mod server;

@@ -23,6 +23,7 @@ use crate::frame_reader::{BlobContext, FrameReader};
 use crate::progress::{Progress, ProgressCheck};
 use crate::ranking::SourceState;
 use crate::stream::RequestContext;
+use crate::watchdog::{Verdict, Watchdog};
 use crate::{Failure, FetchError, SourceFailure, SourceRole};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -53,6 +54,8 @@ struct Race {
     asked_indexes: Vec<usize>,
     /// The subset whose attempts are unfinished, in the same order.
     active_indexes: Vec<usize>,
+    /// Whether a mirror that may be congested is asked too.
+    asks_all: bool,
 }
 
 impl Race {
@@ -95,20 +98,19 @@ impl Transfer {
             Instant::now(),
             Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY),
         );
+        let mut watchdog = Watchdog::new(self.context.read_byte_counts());
         loop {
             // The second half of the window is for the other sources.
             let waits_for_cache =
                 started_at.elapsed() < self.get_retry_window(&Failure::Pending) / 2;
-            if let Some(frame) = self.run_race(waits_for_cache).await {
+            if let Some(frame) = self.run_race(waits_for_cache, &mut watchdog).await? {
                 self.frames.start += 1;
                 if self.frames.is_empty() {
                     self.reader = None;
                 }
                 return Ok(frame);
             }
-            if !(self.failures.values())
-                .any(|failure| matches!(failure, Failure::Pending | Failure::Busy))
-            {
+            if !self.has_waiting_source() {
                 // Every source failed, possibly because a proxy does not pass deltas.
                 self.blob_context.disable_deltas();
             }
@@ -122,7 +124,11 @@ impl Transfer {
     }
 
     /// Asks each source at most once for the next frame.
-    async fn run_race(&mut self, waits_for_cache: bool) -> Option<VerifiedFrame> {
+    async fn run_race(
+        &mut self,
+        waits_for_cache: bool,
+        watchdog: &mut Watchdog,
+    ) -> Result<Option<VerifiedFrame>, FetchError> {
         let mut race = Race::default();
         match self.reader.take() {
             Some(reader) => race.add_attempt(reader.lease.index, async { Ok(reader) }),
@@ -133,6 +139,7 @@ impl Transfer {
         loop {
             let Ok(finished) = tokio::time::timeout_at(check.deadline, race.attempts.next()).await
             else {
+                self.apply_watchdog(watchdog, &mut race)?;
                 match check.advance(&self.context, race.attempts.len()) {
                     // A cache holds a request while it fetches. Its stall timeout still applies.
                     _ if race
@@ -164,7 +171,9 @@ impl Transfer {
                 hedged_at = Instant::now();
                 continue;
             };
-            let (source_index, result) = finished?;
+            let Some((source_index, result)) = finished else {
+                return Ok(None);
+            };
             match self.verify_result(result).await {
                 Ok(frame) => {
                     let overtaken = race
@@ -172,7 +181,7 @@ impl Transfer {
                         .iter()
                         .take_while(|&&index| index != source_index);
                     overtaken.for_each(|&index| self.record_failure(index, Failure::Slow));
-                    return Some(frame);
+                    return Ok(Some(frame));
                 }
                 Err(FrameError::Delta(failure)) => {
                     self.blob_context.disable_deltas();
@@ -190,13 +199,53 @@ impl Transfer {
                     let is_filling = failure == Failure::Pending && self.is_cache(source_index);
                     self.record_failure(source_index, failure);
                     if is_filling && waits_for_cache {
-                        return None;
+                        return Ok(None);
                     }
                     self.ask_next_source(&mut race);
                     check = ProgressCheck::start(&self.context);
                 }
             }
         }
+    }
+
+    /// Returns whether a source has asked the client to come back later.
+    fn has_waiting_source(&self) -> bool {
+        (self.failures.values()).any(|failure| matches!(failure, Failure::Pending | Failure::Busy))
+    }
+
+    /// Fails if `watchdog` refuses the frame.
+    fn apply_watchdog(
+        &mut self,
+        watchdog: &mut Watchdog,
+        race: &mut Race,
+    ) -> Result<(), FetchError> {
+        let mut indexes = 0..self.blob_context.sources.states.len();
+        let has_failed = |index| {
+            self.failures.contains_key(&index)
+                || self.blob_context.deferred_indexes.contains(&index)
+        };
+        let (engine, counts) = (&self.context.engine, self.context.read_byte_counts());
+        let verdict = watchdog.judge(
+            engine,
+            counts,
+            &race.asked_indexes,
+            indexes.clone().all(has_failed),
+        );
+        let is_tried =
+            |index| race.asked_indexes.contains(&index) || self.failures.contains_key(&index);
+        if verdict == Verdict::Wait || self.has_waiting_source() {
+            return Ok(());
+        }
+        if !indexes.all(is_tried) {
+            race.asks_all = true;
+            self.ask_next_source(race);
+        } else if verdict == Verdict::Refuse {
+            for &index in &race.active_indexes {
+                self.record_failure(index, Failure::Slow);
+            }
+            return Err(self.create_error());
+        }
+        Ok(())
     }
 
     fn is_cache(&self, source_index: usize) -> bool {
@@ -211,7 +260,8 @@ impl Transfer {
         // When every mirror is slow, a second request would only add to their load.
         let awaits_mirror = (race.active_indexes.iter()).any(|&index| states[index].is_mirror());
         let is_congested = |state: &SourceState| {
-            state.is_paused() || (awaits_mirror && state.is_mirror() && state.is_demoted())
+            state.is_paused()
+                || (awaits_mirror && !race.asks_all && state.is_mirror() && state.is_demoted())
         };
         let is_eligible = |index| {
             !race.asked_indexes.contains(&index)

@@ -448,3 +448,39 @@ async fn mirrors_that_are_all_slow_get_no_hedged_requests() {
     fetch_blob().await.unwrap_err();
     assert_eq!((request_count, count_requests()), (3, 4));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_timeout_ends_a_fetch_only_after_every_mirror_was_asked() {
+    let fixture = Fixture::new();
+    let blob = fixture.insert_blob(2 * FRAME_BYTES);
+    for last_fault in [Fault::Stalls, Fault::Trickles, Fault::None] {
+        let servers = fixture.start_servers(&[Fault::Stalls, Fault::Stalls, last_fault]);
+        let sources = Vec::from_iter(servers.iter().map(|server| {
+            let charter_url = server.url.clone();
+            Source::new(&server.url, SourceRole::Mirror { charter_url })
+        }));
+        let options = FetchOptions {
+            min_hedge_delay: Duration::from_millis(10),
+            refusal_timeout: Duration::from_secs(if last_fault == Fault::None { 6 } else { 1 }),
+            ..get_unhedged_options()
+        };
+        let fetcher = Fetcher::with_options(create_http_client(), sources.clone(), options);
+        // A demoted mirror gets no hedged request.
+        (sources.iter()).for_each(|source| fetcher.demote_source(&source.location));
+        let fetch = fetcher.fetch(blob, Destination::Discard);
+        match tokio::time::timeout(Duration::from_secs(60), fetch)
+            .await
+            .unwrap()
+        {
+            Ok(()) => assert_eq!(last_fault, Fault::None),
+            Err(error) => {
+                let message = error.to_string();
+                assert_ne!(last_fault, Fault::None, "{message}");
+                assert!(
+                    servers.iter().all(|server| message.contains(&server.url)),
+                    "{message}"
+                );
+            }
+        }
+    }
+}
