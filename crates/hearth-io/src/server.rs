@@ -30,9 +30,11 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Handlers have no timeout, so a long poll bounds its own wait.
 #[derive(Debug, Clone, Copy)]
 pub struct ServerLimits {
-    /// Further connections wait in the backlog. At most 7/8 of `RLIMIT_NOFILE` is used.
+    /// Further connections wait in the backlog. They take at most 3/4 of `RLIMIT_NOFILE`. An eighth
+    /// is for the files of responses, and the rest for the node's own files and connections.
     pub max_connections: usize,
-    /// A connection that is accepted while this many are open closes after its first response.
+    /// A connection that is accepted while this many are open closes after its first response. So does
+    /// one in the last quarter of `max_connections`, so that idle clients cannot keep others out.
     pub max_persistent_connections: usize,
     /// For buffering extractors; a route overrides it with `DefaultBodyLimit`. A handler that
     /// streams the body enforces its own limit.
@@ -120,7 +122,9 @@ impl Listener {
             ..
         } = self;
         let file_limit = usize::try_from(crate::fs::raise_open_file_limit()).unwrap_or(usize::MAX);
-        let max_connections = limits.max_connections.min(file_limit / 8 * 7);
+        let max_connections = limits.max_connections.min(file_limit / 4 * 3);
+        let max_persistent_count =
+            (limits.max_persistent_connections).min(max_connections - max_connections / 4);
         // `with_state` builds the routes once instead of for each request.
         let router = router
             .layer(DefaultBodyLimit::max(limits.max_body_bytes))
@@ -138,7 +142,7 @@ impl Listener {
                         router: router.clone(),
                         peer,
                         limits,
-                        is_persistent: connections.len() < limits.max_persistent_connections,
+                        is_persistent: connections.len() < max_persistent_count,
                         shutdown: shutdown.child_token(),
                     };
                     connections.spawn(connection.serve_socket(stream, acceptor.clone()));

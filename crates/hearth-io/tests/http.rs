@@ -123,3 +123,24 @@ async fn tls_requires_a_trusted_certificate() {
         assert_eq!(fetch_bytes(client.get(&url), 100).await.is_ok(), is_trusted);
     }
 }
+
+#[tokio::test]
+async fn idle_clients_cannot_take_every_connection() {
+    let limits = ServerLimits {
+        max_connections: 4,
+        header_timeout: Duration::from_secs(3_600),
+        ..ServerLimits::default()
+    };
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+    let (url, router) = (listener.get_url(), Router::new().fallback(async || ()));
+    tokio::spawn(
+        listener
+            .with_limits(limits)
+            .serve(router, CancellationToken::new()),
+    );
+    let clients = [(); 8].map(|()| build_client(&ClientOptions::default()).unwrap());
+    for client in &clients {
+        let request = client.get(&url).timeout(Duration::from_secs(10));
+        fetch_bytes(request, 0).await.unwrap();
+    }
+}

@@ -5,6 +5,7 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::future::join_all;
 use hearth_api::Backoff;
@@ -279,7 +280,12 @@ async fn probe_mirrors(node: &Node, charter: &Charter) {
         loop {
             let request = node.http.post(&url).timeout(REQUEST_TIMEOUT);
             let request = request.body(encode(&Vec::<BlobId>::new()));
-            if fetch_bytes(request, MAX_RESPONSE_BYTES).await.is_ok() {
+            // An overloaded mirror sheds every node's queries, so a handover would not help.
+            let result = fetch_bytes(request, MAX_RESPONSE_BYTES).await;
+            if result
+                .err()
+                .is_none_or(|error| error.get_status() == Some(StatusCode::TOO_MANY_REQUESTS))
+            {
                 node.election.record_progress(Duty::QueryMirror);
             }
             sleep(PROBE_INTERVAL).await;

@@ -41,7 +41,10 @@ pub(crate) const SIZE_HEADER: &str = "hearth-size";
 /// Stored blobs up to this size are read and cached whole, and larger ones by the frame.
 const MAX_CACHED_BLOB_BYTES: u64 = 1 << 20;
 /// Further requests get 429. It allows 4,096 slow readers of large blobs.
-const MAX_RESPONSE_MEMORY_BYTES: usize = 4 << 30;
+const MAX_RESPONSE_MEMORY_BYTES: u64 = 4 << 30;
+/// Responses take at most one part in this many of the machine's memory, and of the descriptors.
+const MEMORY_DIVISOR: u64 = 4;
+const DESCRIPTOR_DIVISOR: u64 = 8;
 /// The memory that one cache entry takes besides its bytes.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
 
@@ -101,6 +104,17 @@ impl Weighter<CacheKey, Bytes> for StoredSizeWeighter {
     }
 }
 
+/// A response reserves [`MAX_CACHED_BLOB_BYTES`] for each file that it keeps open, so one limit bounds
+/// both the memory and the descriptors.
+fn compute_response_limit() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let machine_bytes = machine.totalram * u64::from(machine.mem_unit);
+    let file_count = hearth_io::fs::raise_open_file_limit() / DESCRIPTOR_DIVISOR;
+    MAX_RESPONSE_MEMORY_BYTES
+        .min(machine_bytes / MEMORY_DIVISOR)
+        .min(file_count.saturating_mul(MAX_CACHED_BLOB_BYTES))
+}
+
 /// A blob that is ready to be sent.
 enum OpenBlob {
     /// Every checksum has passed.
@@ -124,6 +138,7 @@ pub struct BlobServer {
     cache: Cache<CacheKey, Bytes, StoredSizeWeighter>,
     /// One permit for each byte of the responses that are being assembled or sent.
     response_memory: Arc<Semaphore>,
+    max_response_bytes: u64,
     deltas: Option<Arc<DeltaEncoder>>,
     delta_saved_bytes: Counter,
     served_count: Counter,
@@ -161,11 +176,13 @@ impl BlobServer {
         deltas: Option<Arc<DeltaEncoder>>,
     ) -> Arc<Self> {
         let estimated_count = (cache_bytes / (32 << 10)) as usize + 1;
+        let max_response_bytes = compute_response_limit();
         Arc::new(Self {
             directory,
             hooks,
             cache: Cache::with_weighter(estimated_count, cache_bytes, StoredSizeWeighter),
-            response_memory: Arc::new(Semaphore::new(MAX_RESPONSE_MEMORY_BYTES)),
+            response_memory: Arc::new(Semaphore::new(max_response_bytes as usize)),
+            max_response_bytes,
             deltas,
             delta_saved_bytes: Counter::default(),
             served_count: Counter::default(),
@@ -253,7 +270,7 @@ impl BlobServer {
             .clone()
             .try_acquire_many_owned(size as u32))
         .map_err(|_| {
-            let message = format!("unsent responses hold {MAX_RESPONSE_MEMORY_BYTES} bytes");
+            let message = format!("unsent responses hold {} bytes", self.max_response_bytes);
             HttpError::new(StatusCode::TOO_MANY_REQUESTS, message)
         })
     }

@@ -12,7 +12,7 @@ use hearth_blob::{BlobDirectory, BlobError, FrameIndex, get_header_size};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::HttpError;
 use parking_lot::Mutex;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout};
 
@@ -35,11 +35,19 @@ struct PartialBlob {
     blob: BlobRef,
     encoding: Encoding,
     table: Mutex<PartTable>,
-    /// Created with the first part, and taken by the commit.
-    file: Mutex<Option<NamedTempFile>>,
+    /// Created with the first part, and taken by the commit. It is open only during a write, because
+    /// the uploads in progress can outnumber the descriptors.
+    file: Mutex<Option<TempPath>>,
     /// Notified for each request and each stored part.
     activity: Notify,
     commit_result: SetOnce<Result<(), HttpError>>,
+}
+
+fn open_for_writing(path: &TempPath) -> std::io::Result<std::fs::File> {
+    Ok(fs_err::OpenOptions::new()
+        .write(true)
+        .open(path.to_path_buf())?
+        .into())
 }
 
 impl PartialBlob {
@@ -82,11 +90,15 @@ impl PartialBlob {
         if self.table.lock().remaining_bytes == 0 {
             return Ok(());
         }
-        let file = match &mut *file {
-            Some(file) => file,
-            empty => empty.insert(directory.create_temporary_file(self.blob.id)?),
+        let path = match &mut *file {
+            Some(path) => path,
+            empty => empty.insert(
+                directory
+                    .create_temporary_file(self.blob.id)?
+                    .into_temp_path(),
+            ),
         };
-        file.as_file().write_all_at(bytes, offset)?;
+        open_for_writing(path)?.write_all_at(bytes, offset)?;
         let mut table = self.table.lock();
         table.index = Some(index);
         table.mark_stored(part_index);
@@ -262,8 +274,10 @@ impl ChunkedUpload {
             }
         }
         let commit = move || {
-            let file = partial.file.lock().take().expect("a part was written");
-            (directory.commit_file(partial.blob.id, file))
+            let path = partial.file.lock().take().expect("a part was written");
+            open_for_writing(&path)
+                .map(|file| NamedTempFile::from_parts(file, path))
+                .and_then(|file| directory.commit_file(partial.blob.id, file))
                 .map_err(|error| convert_upload_error(error.into()))
         };
         let result = self.commit_result.insert(Workload::Disk.run(commit).await);

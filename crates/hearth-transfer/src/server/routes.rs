@@ -63,6 +63,7 @@ pub(super) async fn get_blob(
     server.served_count.inc();
     if let Some(base_id) = get_text(BASE_HEADER).and_then(|text| text.parse().ok())
         && let Some(encoder) = server.deltas.clone()
+        && let Ok(file_permit) = server.reserve_memory(2 * MAX_CACHED_BLOB_BYTES)
         && let Some(pair) = server.open_pair(id, base_id).await
         && let delta_range = get_text(DELTA_RANGE_HEADER).and_then(|text| parse_range(text, size))
         && let parts = pair.target.list_parts(delta_range.unwrap_or(range.clone()))
@@ -71,7 +72,7 @@ pub(super) async fn get_blob(
         let headers = [(header::CONTENT_TYPE, DELTA_CONTENT_TYPE)];
         let allows_wait = get_text(PREFER_HEADER) != Some(NO_WAIT_PREFERENCE);
         let body = server.stream_deltas(encoder, pair, parts, allows_wait);
-        let body = attach_permit(body, memory_permit);
+        let body = attach_permit(body, file_permit);
         return Ok((StatusCode::IM_USED, headers, body).into_response());
     }
     server.served_bytes.inc_by(range.end - range.start);
