@@ -16,9 +16,10 @@ use bytes::Bytes;
 use hearth_api::log::{CheckpointQuery, MAX_WAIT_MS};
 use hearth_core::{ChannelName, Charter, decode, encode};
 use hearth_io::HttpError;
+use hearth_io::load::RequestQueue;
 use hearth_verify::{BundleRequest, MAX_BUNDLE_BYTES};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tower_http::services::ServeDir;
 
@@ -61,8 +62,8 @@ pub(crate) struct ServiceState {
     /// The channels of the latest charter.
     pub(crate) channels: Mutex<Vec<ChannelName>>,
     pub(crate) head: watch::Sender<Option<Arc<Head>>>,
-    /// One permit for each core bounds the CPU and the memory that requests take.
-    permits: Arc<Semaphore>,
+    /// One request for each core bounds the CPU and the memory that requests take.
+    queue: RequestQueue,
 }
 
 impl EvidenceService {
@@ -79,9 +80,10 @@ impl EvidenceService {
             responses: Mutex::default(),
             has_caught_up: AtomicBool::new(false),
             needs_check: AtomicBool::new(false),
-            permits: Arc::new(Semaphore::new(
+            queue: RequestQueue::with_max_delay(
                 std::thread::available_parallelism().map_or(1, usize::from),
-            )),
+                QUEUE_TIMEOUT,
+            ),
         })))
     }
 
@@ -151,10 +153,9 @@ impl EvidenceService {
         &self,
         read: impl FnOnce(&mut Snapshot) -> Result<Bytes, ReadError> + Send + 'static,
     ) -> Result<Bytes, HttpError> {
-        let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, self.0.permits.clone().acquire_owned()).await
-        else {
-            return Err(HttpError::unavailable("the mirror is overloaded"));
-        };
+        // Clients ask again after 503, and not after 429.
+        let permit = (self.0.queue.admit_request().await)
+            .map_err(|error| HttpError::unavailable(error.message))?;
         let mut snapshot = self.create_snapshot(self.get_head()?);
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;

@@ -29,11 +29,18 @@ const MAX_REPORT_LIFETIME: Duration = Duration::from_secs(10);
 pub struct RequestQueue {
     running: Arc<Semaphore>,
     waiting: Semaphore,
+    max_delay: Duration,
 }
 
 impl RequestQueue {
     pub fn new(concurrency: usize) -> Self {
+        Self::with_max_delay(concurrency, MAX_QUEUE_DELAY)
+    }
+
+    /// For clients that wait longer than usual. `max_delay` is below their timeout.
+    pub fn with_max_delay(concurrency: usize, max_delay: Duration) -> Self {
         Self {
+            max_delay,
             running: Arc::new(Semaphore::new(concurrency)),
             waiting: Semaphore::new(MAX_QUEUE_LENGTH),
         }
@@ -43,18 +50,18 @@ impl RequestQueue {
         let _waiting = self
             .waiting
             .try_acquire()
-            .map_err(|_| create_overload_error())?;
-        let permit = timeout(MAX_QUEUE_DELAY, self.running.clone().acquire_owned()).await;
+            .map_err(|_| create_overload_error(self.max_delay))?;
+        let permit = timeout(self.max_delay, self.running.clone().acquire_owned()).await;
         permit
             .ok()
             .and_then(Result::ok)
-            .ok_or_else(create_overload_error)
+            .ok_or_else(|| create_overload_error(self.max_delay))
     }
 }
 
-fn create_overload_error() -> HttpError {
+fn create_overload_error(max_delay: Duration) -> HttpError {
     HttpError::overloaded(format!(
-        "the node is overloaded: this query could not start within {MAX_QUEUE_DELAY:?}"
+        "the node is overloaded: this query could not start within {max_delay:?}"
     ))
 }
 
@@ -139,7 +146,7 @@ impl<T: Send + Sync + 'static> ReportCache<T> {
         }
         let (permit, charged_until) = (permit?, *self.charged_until.lock());
         if charged_until > deadline + MAX_BURST_CHARGE {
-            return Err(create_overload_error());
+            return Err(create_overload_error(MAX_QUEUE_DELAY));
         }
         if charged_until > Instant::now() + MAX_BURST_CHARGE {
             sleep_until(charged_until - MAX_BURST_CHARGE).await;
