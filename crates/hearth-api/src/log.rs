@@ -43,8 +43,10 @@ pub const ACTIONS_PATH: &str = "/v1/actions";
 /// linearizably. A response ends early, after at least one action, once it is 4 MiB long.
 pub const RECORDS_PATH: &str = "/v1/records";
 pub const MAX_RECORD_QUERY_LENGTH: usize = 4096;
-/// `GET`: every revoked builder key in log order, as a linearizable `Vec<(KeyIndex, PublicKey)>`.
+/// `POST`: a `Vec<KeyIndex>` to those of them that are revoked. The read is linearizable.
 pub const REVOKED_KEYS_PATH: &str = "/v1/revoked-keys";
+/// It fits the limit on a query's body.
+pub const MAX_KEY_QUERY_LENGTH: usize = 60_000;
 /// `POST`: a `hearth_verify::ConfirmationRequest` to this replica's linearizable
 /// `Signed<Confirmation>`. The answer is 409 if the log does not extend the request's checkpoint.
 pub const CONFIRM_PATH: &str = "/v1/confirm";

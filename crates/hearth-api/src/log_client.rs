@@ -9,7 +9,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use hearth_core::{
     ActionId, Amendment, Charter, CharterError, DecodeError, Entry, KeyIndex, LoggedRecord,
-    MultiSigned, Object, ObjectId, PublicKey, Roster, RosterError, Submission, TrieLink,
+    MultiSigned, Object, ObjectId, Roster, RosterError, Submission, TrieLink,
 };
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_bytes};
@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 use crate::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, ActionHistory, AppendResult, BUILD_COUNTS_PATH,
     CHECKPOINT_PATH, ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState, MAX_BODY_BYTES,
-    MAX_BUILD_COUNT_QUERY_LENGTH, MAX_RECORD_QUERY_LENGTH, RECORDS_PATH, REVOKED_KEYS_PATH,
-    Receipt, Rejection, ReplicaStatus, SIZE_PATH, STATE_PATH, STATUS_PATH, SUBTREES_PATH,
+    MAX_BUILD_COUNT_QUERY_LENGTH, MAX_KEY_QUERY_LENGTH, MAX_RECORD_QUERY_LENGTH, RECORDS_PATH,
+    REVOKED_KEYS_PATH, Receipt, Rejection, ReplicaStatus, SIZE_PATH, STATE_PATH, STATUS_PATH,
+    SUBTREES_PATH,
 };
 use crate::replica_set::{CallOptions, ReplicaSet};
 
@@ -271,8 +272,15 @@ impl LogClient {
             .await
     }
 
-    pub async fn fetch_revoked_keys(&self) -> Result<Vec<(KeyIndex, PublicKey)>, LogError> {
-        decode_body(&self.get(REVOKED_KEYS_PATH, Duration::ZERO).await?)
+    /// Returns those of `keys` that are revoked, as of the call or later.
+    pub async fn fetch_revoked_keys(&self, keys: &[KeyIndex]) -> Result<Vec<KeyIndex>, LogError> {
+        let mut revoked_keys = Vec::new();
+        for chunk in keys.chunks(MAX_KEY_QUERY_LENGTH) {
+            revoked_keys.append(&mut decode_body(
+                &self.post_query(REVOKED_KEYS_PATH, &chunk).await?,
+            )?);
+        }
+        Ok(revoked_keys)
     }
 
     /// Returns the current charter and roster with the state that they come from, and dials that

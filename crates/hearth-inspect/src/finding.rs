@@ -57,13 +57,13 @@ pub struct LogCheck {
 }
 
 impl LogCheck {
-    /// Reads every revocation, and the records of `actions`, as of the call or later.
+    /// Reads the records of `actions` and the revocations of their keys, as of the call or later.
     pub async fn fetch(log: &LogClient, actions: BTreeSet<ActionId>) -> Result<Self, LogError> {
         let actions = Vec::from_iter(actions);
-        let (histories, revoked_keys) =
-            futures::try_join!(log.fetch_records(&actions), log.fetch_revoked_keys())?;
-        let revoked_indexes: HashSet<_> =
-            revoked_keys.into_iter().map(|(index, _)| index).collect();
+        let histories = log.fetch_records(&actions).await?;
+        let keys = BTreeSet::from_iter(histories.iter().flatten().map(|logged| logged.key_index));
+        let revoked_keys = log.fetch_revoked_keys(&Vec::from_iter(keys)).await?;
+        let revoked_indexes = HashSet::<_>::from_iter(revoked_keys);
         let summarize = |logged: &LoggedRecord| RecordSummary {
             operator: logged.operator,
             level: logged.record.level,

@@ -45,7 +45,6 @@ pub struct Registry {
     keys: Vec<BuilderKey>,
     key_indexes: HashMap<PublicKey, KeyIndex>,
     key_counts: HashMap<OperatorId, u32>,
-    revoked_keys: Vec<(KeyIndex, PublicKey)>,
     subscriptions: BTreeMap<OperatorId, Subscription>,
     rules: Cache<RuleKey, Arc<DrawRule>>,
 }
@@ -61,7 +60,6 @@ impl Registry {
             keys: Vec::new(),
             key_indexes: HashMap::new(),
             key_counts: HashMap::new(),
-            revoked_keys: Vec::new(),
             subscriptions: BTreeMap::new(),
             rules: Cache::new(MAX_CACHED_RULE_COUNT),
         }
@@ -118,11 +116,6 @@ impl Registry {
     /// Returns the number of keys that `operator` ever delegated.
     pub fn count_keys(&self, operator: OperatorId) -> u32 {
         self.key_counts.get(&operator).copied().unwrap_or(0)
-    }
-
-    /// Returns the revoked keys in log order.
-    pub fn get_revoked_keys(&self) -> &[(KeyIndex, PublicKey)] {
-        &self.revoked_keys
     }
 
     pub fn get_subscriptions(&self) -> &BTreeMap<OperatorId, Subscription> {
@@ -203,7 +196,6 @@ impl Registry {
             Entry::Revocation(Signed { body, .. }) => {
                 let key_index = *self.key_indexes.get(&body.key).ok_or_else(refuse)?;
                 self.keys[key_index.0 as usize].revocation_index = Some(index);
-                self.revoked_keys.push((key_index, body.key));
                 Event::Key(key_index)
             }
             Entry::Subscription(Signed { body, .. }) => {

@@ -17,7 +17,7 @@ use hearth_api::log::{
     RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery, ReplicaStatus, STATE_PATH, STATUS_PATH,
     SUBTREE_DEPTH, SUBTREES_PATH,
 };
-use hearth_core::{ActionId, Object, ObjectId, Signed, TrieLink};
+use hearth_core::{ActionId, KeyIndex, Object, ObjectId, Signed, TrieLink};
 use hearth_io::wire::encode;
 use hearth_io::{Borsh, HttpError};
 use hearth_tlog::{SignedCheckpoint, TileId, TileKind, split_bundle};
@@ -57,7 +57,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route("/tile/{*path}", get(get_tile).layer(compression))
         .route(STATE_PATH, get(get_state))
         .route(AMENDMENTS_PATH, get(get_amendments))
-        .route(REVOKED_KEYS_PATH, get(get_revoked_keys))
+        .route(REVOKED_KEYS_PATH, post(list_revoked_keys))
         .route(RECORDS_PATH, post(list_records))
         .merge(super::confirmations::create_router())
         .merge(super::release_status::create_router())
@@ -212,11 +212,20 @@ async fn get_amendments(State(node): NodeState) -> Result<Response, NodeError> {
     Ok(Borsh(node.run_query(read_amendments).await?).into_response())
 }
 
-async fn get_revoked_keys(State(node): NodeState) -> Result<Response, NodeError> {
+async fn list_revoked_keys(
+    State(node): NodeState,
+    Borsh(mut indexes): Borsh<Vec<KeyIndex>>,
+) -> Result<Response, NodeError> {
     node.check_recovered()?;
     node.wait_for_barrier().await?;
-    node.run_query(|node| {
-        Ok(Borsh(node.machine.read().get_registry().get_revoked_keys()).into_response())
+    node.run_query(move |node| {
+        let machine = node.machine.read();
+        let keys = machine.get_registry().get_keys();
+        indexes.retain(|index| {
+            keys.get(index.0 as usize)
+                .is_some_and(|key| key.is_revoked())
+        });
+        Ok(Borsh(indexes).into_response())
     })
     .await
 }

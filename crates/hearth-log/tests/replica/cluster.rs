@@ -125,16 +125,18 @@ async fn a_request_is_applied_in_order_and_repeats_append_nothing() {
         assert_eq!(repeated.index, results[index].as_ref().unwrap().index);
     }
     cluster.append_all(&[network.create_revocation(0, 9)]).await;
+    let (entries, _) = cluster.log.fetch_entries(0, Duration::ZERO).await.unwrap();
+    let expected = entries.iter().find_map(|entry| match entry {
+        hearth_core::Entry::Delegation {
+            delegation,
+            key_index,
+        } if delegation.body.key == create_key("builder", 9).public_key() => Some(*key_index),
+        _ => None,
+    });
+    let keys = Vec::from_iter((0..100_000).rev().map(hearth_core::KeyIndex));
     assert_eq!(
-        cluster
-            .log
-            .fetch_revoked_keys()
-            .await
-            .unwrap()
-            .into_iter()
-            .map(|(_, key)| key)
-            .collect::<Vec<_>>(),
-        [create_key("builder", 9).public_key()]
+        cluster.log.fetch_revoked_keys(&keys).await.unwrap(),
+        [expected.unwrap()]
     );
     for body in [vec![1, 0, 0, 0, 200], vec![255; 8], Vec::new()] {
         let response = cluster
