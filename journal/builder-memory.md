@@ -77,4 +77,4 @@ It maps 1 MB less than the one before, for no identified reason, so the margin i
 
 The guess was that hundreds of blocking threads each keep allocator pages, so the steps for records and inputs now share a few threads. It did not
 show. With 1,500 releases of 3,000 packages, one run each on a loaded machine, the largest builder grew by 45% before and after, and the largest
-mirror by 60% and 47%. The cause is not known.
+mirror by 60% and 47%. [node-memory.md](node-memory.md) has the cause.

@@ -31,6 +31,9 @@ const MAX_STEP_LENGTH: usize = 64;
 /// that is half, and the other half is for builds.
 const DEFAULT_SPACE_SHARE: f64 = 0.4;
 const MAX_DEFAULT_BYTES: u64 = 100 << 30;
+/// Each input takes about 700 bytes of memory, however small it is. This many of the mean size fill
+/// most of [`MAX_DEFAULT_BYTES`].
+const MAX_INPUT_COUNT: usize = 16_384;
 /// A symlink with this extension, beside a tree, has the name of its package output as the target.
 const NAME_EXTENSION: &str = "name";
 
@@ -123,7 +126,7 @@ impl InputCache {
             scratch_directory,
             max_bytes: 0,
             is_deduplicated: false,
-            inputs: Mutex::default(),
+            inputs: SizedLru::with_max_length(MAX_INPUT_COUNT).into(),
             bases: Mutex::default(),
             download_directories: Mutex::default(),
         };
@@ -163,7 +166,7 @@ impl InputCache {
             scratch_directory: directory.to_owned(),
             max_bytes,
             is_deduplicated: true,
-            inputs: Mutex::default(),
+            inputs: SizedLru::with_max_length(MAX_INPUT_COUNT).into(),
             bases: Mutex::default(),
             download_directories: Mutex::default(),
         })
@@ -428,10 +431,10 @@ impl InputCache {
     }
 
     pub fn exceeds_limit(&self) -> bool {
-        self.inputs.lock().get_total_size() > self.max_bytes
+        self.inputs.lock().needs_eviction(self.max_bytes)
     }
 
-    /// Removes unused inputs until the rest fit in the size limit. It blocks.
+    /// Removes unused inputs until the rest fit in the limits. It blocks.
     pub fn evict_inputs(&self) -> io::Result<()> {
         let mut inputs = self.inputs.lock();
         let trash = tempfile::tempdir_in(&self.scratch_directory)?;

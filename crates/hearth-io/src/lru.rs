@@ -9,6 +9,7 @@ use lru::LruCache;
 pub struct SizedLru<K: Hash + Eq, V> {
     entries: LruCache<K, (V, u64)>,
     total_size: u128,
+    max_length: usize,
 }
 
 impl<K: Hash + Eq, V> Default for SizedLru<K, V> {
@@ -16,11 +17,24 @@ impl<K: Hash + Eq, V> Default for SizedLru<K, V> {
         Self {
             entries: LruCache::unbounded(),
             total_size: 0,
+            max_length: usize::MAX,
         }
     }
 }
 
 impl<K: Hash + Eq + Copy, V> SizedLru<K, V> {
+    /// Returns a map whose evictions also leave at most `max_length` entries.
+    pub fn with_max_length(max_length: usize) -> Self {
+        Self {
+            max_length,
+            ..Self::default()
+        }
+    }
+
+    pub fn needs_eviction(&self, max_size: u64) -> bool {
+        self.total_size > max_size.into() || self.entries.len() > self.max_length
+    }
+
     pub fn get_total_size(&self) -> u64 {
         self.total_size.try_into().unwrap_or(u64::MAX)
     }
@@ -57,7 +71,9 @@ impl<K: Hash + Eq + Copy, V> SizedLru<K, V> {
     ) -> Vec<(K, V)> {
         let (mut remaining_size, mut keys) = (self.total_size, Vec::new());
         for (key, (value, size)) in self.entries.iter().rev() {
-            if remaining_size <= max_size.into() {
+            if remaining_size <= max_size.into()
+                && self.entries.len() - keys.len() <= self.max_length
+            {
                 break;
             } else if is_evictable(value) {
                 remaining_size -= u128::from(*size);
@@ -86,5 +102,14 @@ mod tests {
             [(2, false), (3, false)]
         );
         assert_eq!(lru.get_total_size(), 40);
+    }
+
+    #[test]
+    fn small_entries_are_evicted_beyond_the_maximum_length() {
+        let mut lru = SizedLru::with_max_length(3);
+        (0..5).for_each(|key| lru.insert(key, (), 1));
+        assert!(lru.needs_eviction(100));
+        assert_eq!(lru.evict_entries(100, |()| true), [(0, ()), (1, ())]);
+        assert!(!lru.needs_eviction(100));
     }
 }
