@@ -54,3 +54,19 @@ Batches gain little for a reader without its operator's cache. With 200 missing 
 The first full-scale run kept every connection for 20 s, as for mirrors. A host of 35 builders had 8,000 to 20,000 descriptors, and each cache several
 thousand connections. The benchmark's proxy triples a builder's. Both sides now bound their idle connections, which costs a handshake for more requests.
 That cost and the new counts were not measured at full scale.
+
+## Who pays for a fill
+
+Anyone could reach a cache. A request of a hundred bytes made it download a blob of up to 5 GiB, whether or not the response was read, and the
+placement header made any cache the first of the order. Fills did not count toward the monthly limit, and a stranger's downloads did.
+
+| Option | Verdict |
+|---|---|
+| One rate of fills for each cache | Bounds the mirrors' load, but a few small requests then stop every honest fill |
+| A budget for each address | Addresses are cheap, and an operator's machines may share one |
+| One key for each cache, in the list | Keeps strangers out, but not colluders |
+| A credential signed by a scheduler | A cache could present its readers' credentials to other caches |
+| A key for each cache and operator, and credit that is earned by receiving | Chosen. It adds 16 bytes to an entry of the list |
+
+An operator can still use up an owner's monthly limit, or hold its 32 responses, by downloading. That cache is then lost, and the mirrors serve as
+they do without it. A removed operator keeps its keys, and so its allowance.

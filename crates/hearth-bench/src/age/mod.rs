@@ -149,6 +149,7 @@ impl AgeCommand {
     async fn age_network(&self, directory: &Path) -> Result<AgeReport> {
         let mut network = self.start_network(directory).await?;
         let (mut samples, mut release_count) = (Vec::new(), 0);
+        let probe_count = (self.release_count / 100).clamp(5, 100);
         let later_counts =
             (1..=LATER_SAMPLE_COUNT).map(|index| self.release_count * index / LATER_SAMPLE_COUNT);
         for next_count in
@@ -159,7 +160,7 @@ impl AgeCommand {
                     .publish_releases(release_count + 1..=next_count)
                     .await?;
                 release_count = next_count;
-                let sample = network.take_sample(release_count).await?;
+                let sample = network.take_sample(release_count, probe_count).await?;
                 tracing::info!("{sample:?}");
                 samples.push(sample);
             }
@@ -187,7 +188,7 @@ impl AgeCommand {
             memory_ratios: (last.memory_bytes.iter())
                 .map(|(role, bytes)| (*role, *bytes as f64 / first.memory_bytes[role] as f64))
                 .collect(),
-            latency_ratio: last.change_p50_ms / first.change_p50_ms,
+            latency_ratio: last.change_mean_ms / first.change_mean_ms,
             restart_ms,
             mirror_budget_bytes: budget,
             evicted_output_rebuild_ms: network.measure_rebuild_on_demand(release_count).await?,

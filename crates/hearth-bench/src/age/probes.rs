@@ -19,7 +19,6 @@ use crate::process::read_memory_bytes;
 use crate::recipes::resolve_leaf_recipe;
 use crate::report::select_quantile;
 
-const PROBES_PER_SAMPLE: usize = 21;
 /// Lets the previous change's surplus runs and copies end.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -30,7 +29,9 @@ pub(super) struct Sample {
     release_count: u64,
     log_size: u64,
     /// From appending a one-package release until a mirror serves its evidence and its output.
-    pub(super) change_p50_ms: f64,
+    change_p50_ms: f64,
+    /// The interval between checkpoints gives the latency two modes, between which its median jumps.
+    pub(super) change_mean_ms: f64,
     /// By role: the largest resident anonymous memory of one node.
     pub(super) memory_bytes: BTreeMap<&'static str, u64>,
     /// The largest total size of one mirror's blobs.
@@ -38,9 +39,13 @@ pub(super) struct Sample {
 }
 
 impl AgingNetwork {
-    pub(super) async fn take_sample(&mut self, release_count: u64) -> Result<Sample> {
+    pub(super) async fn take_sample(
+        &mut self,
+        release_count: u64,
+        probe_count: u64,
+    ) -> Result<Sample> {
         let mut change_ms = Vec::new();
-        for _ in 0..PROBES_PER_SAMPLE {
+        for _ in 0..probe_count {
             tokio::time::sleep(PROBE_INTERVAL).await;
             change_ms.push(self.measure_change(&[]).await?);
         }
@@ -65,6 +70,7 @@ impl AgingNetwork {
         Ok(Sample {
             release_count,
             log_size: self.devnet.log.fetch_state().await?.log_size,
+            change_mean_ms: change_ms.iter().sum::<f64>() / probe_count as f64,
             change_p50_ms: select_quantile(&mut change_ms, 0.5).context("no probe ran")?,
             memory_bytes,
             mirror_blob_bytes,

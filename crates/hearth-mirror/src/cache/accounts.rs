@@ -164,6 +164,11 @@ impl Accounts {
     pub(super) fn reserve_fill(self: &Arc<Self>, max_bytes: u64) -> Option<FillReservation> {
         let operator = READER.try_get().ok()?;
         if self.add_credit(operator, 0) <= 0 {
+            tracing::debug!(
+                operator = operator.0,
+                max_bytes,
+                "refusing a fill without credit"
+            );
             return None;
         }
         let byte_count = max_bytes.max(FAILED_FILL_BYTES);
