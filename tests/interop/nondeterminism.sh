@@ -36,6 +36,9 @@ static base built_locally false
 END
 )
 
+# Without the scheduler's measurement, this build would be guessed to take 5 s.
+"$HEARTH" disputes --json | jq -e '.disputes[] | select(.name == "libstamp") | .local_build_seconds | . > 0 and . != 5'
+
 "$HEARTH" install race manual
 "$HEARTH" run manual
 if "$HEARTH" install dynamic </dev/null; then report_failure "a local build ran without consent"; fi

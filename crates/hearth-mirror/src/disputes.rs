@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use hearth_api::build_times::fetch_build_seconds;
 use hearth_api::mirror::AvailabilityQuery;
 use hearth_api::report_package;
 use hearth_api::status::{
@@ -50,6 +51,7 @@ impl ObjectSource for Objects<'_> {
 }
 
 impl Mirror {
+    /// Call it on a blocking thread of the runtime.
     fn rank_disputes(&self, logged: &LoggedRelease) -> io::Result<ReleaseDisputes> {
         if logged.error.is_some() {
             return Ok(ReleaseDisputes::default());
@@ -75,6 +77,23 @@ impl Mirror {
                 .flatten()
                 .and_then(|action| describe_dispute(&graph.get_package(index).recipe, &action));
             disputes.extend(cost.map(|cost| (index, cost)));
+        }
+        let mut local_costs = Vec::from_iter(
+            (disputes.iter_mut()).filter(|(_, cost)| !cost.local_outputs.is_empty()),
+        );
+        let recipes = Vec::from_iter(
+            (local_costs.iter()).map(|(index, _)| &*graph.get_package(*index).recipe),
+        );
+        let charter = self
+            .state
+            .read(|state| Ok(state.get_registry().get_charter().clone()))?;
+        let seconds = tokio::runtime::Handle::current().block_on(fetch_build_seconds(
+            &self.http,
+            &charter.services.schedulers,
+            &recipes,
+        ));
+        for ((_, cost), seconds) in local_costs.iter_mut().zip(seconds) {
+            cost.local_build_seconds = seconds;
         }
         for batch in disputes.chunks_mut(u64::BITS as usize) {
             count_affected_installs(&graph, &derivations, batch);

@@ -6,18 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use hearth_api::UnknownName;
+use hearth_api::build_times::{BUILD_TIMES_PATH, MAX_BUILD_TIME_COUNT};
 use hearth_api::status::{
     LoggedStatus, MACHINES_PATH, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseQuery,
     ReleaseStatus, StatusClient,
 };
-use hearth_core::ChannelName;
-use hearth_io::HttpError;
+use hearth_core::{ChannelName, PackageName, TrustDomain, hash_in_domain};
 use hearth_io::load::{Report, ReportCache};
 use hearth_io::wire::encode;
+use hearth_io::{Borsh, HttpError};
+use hearth_planner::Planner;
 use tokio::time::Instant;
 
 use crate::driver::Driver;
@@ -34,6 +36,7 @@ type ReleaseCache = Arc<ReportCache<Result<ReleaseStatus, UnknownName>>>;
 
 struct Queries {
     machines: Arc<ReportCache<Bytes>>,
+    build_times: Arc<ReportCache<Bytes>>,
     node_status: tokio::sync::Mutex<()>,
     /// By channel and by whether they serve watchers.
     release_caches: parking_lot::Mutex<BTreeMap<(ChannelName, bool), ReleaseCache>>,
@@ -57,8 +60,10 @@ pub(crate) fn create_router() -> Router<Arc<Node>> {
             get(get_release_status),
         )
         .route(MACHINES_PATH, get(list_machines))
+        .route(BUILD_TIMES_PATH, post(list_build_times))
         .layer(Extension(Arc::new(Queries {
             machines: ReportCache::new(WATCHER_CHARGE_FACTOR),
+            build_times: ReportCache::new(WATCHER_CHARGE_FACTOR),
             node_status: Default::default(),
             release_caches: Default::default(),
         })))
@@ -78,6 +83,30 @@ async fn list_machines(
     let report = queries
         .machines
         .get_report(Vec::new(), Report::is_recent, compute);
+    Ok(report.await?.value.clone())
+}
+
+async fn list_build_times(
+    State(node): State<Arc<Node>>,
+    Extension(queries): Extension<Arc<Queries>>,
+    Borsh(names): Borsh<Vec<(TrustDomain, PackageName)>>,
+) -> Result<Bytes, HttpError> {
+    if names.len() > MAX_BUILD_TIME_COUNT {
+        return Err(HttpError::bad_request(format!(
+            "the request has {} names, and the limit is {MAX_BUILD_TIME_COUNT}",
+            names.len()
+        )));
+    }
+    let key = hash_in_domain("build-times", &names).to_vec();
+    let encode_times = move |driver: &mut Driver| {
+        let estimates = (driver.planner.as_ref()).map_or(&driver.estimates, Planner::get_estimates);
+        let get_seconds = |(domain, name): &(_, _)| {
+            Some((estimates.find_measured_work(*domain, name)? / 1000.0).ceil() as u32)
+        };
+        Report::compute(|| Ok(encode(&Vec::from_iter(names.iter().map(get_seconds))).into()))
+    };
+    let compute = async move { node.call(encode_times).await };
+    let report = (queries.build_times).get_report(key, Report::is_recent, compute);
     Ok(report.await?.value.clone())
 }
 

@@ -17,7 +17,7 @@ impl DisputeStage {
     }
 }
 
-/// Returns `None` for an action without a dispute. The counts are left at 0.
+/// Returns `None` for an action without a dispute. The counts and the build time are left at 0.
 pub fn describe_dispute(recipe: &Recipe, action: &Action) -> Option<DisputeCost> {
     let outputs = action.bound_outputs.iter();
     let local_outputs = Vec::from_iter(
@@ -44,11 +44,7 @@ pub fn describe_dispute(recipe: &Recipe, action: &Action) -> Option<DisputeCost>
         stage,
         affected_count: 0,
         demand: 0,
-        local_build_seconds: if local_outputs.is_empty() {
-            0
-        } else {
-            recipe.estimate_build_seconds()
-        },
+        local_build_seconds: 0,
         is_serial_wasted: stage != DisputeStage::Escalating
             && !has_serial_binding
             && !recipe.skips_serial,

@@ -185,7 +185,7 @@ pub struct Dispute {
 pub struct DisputeCost {
     pub stage: DisputeStage,
     pub local_outputs: Vec<OutputName>,
-    /// An estimate for one build.
+    /// For one build, from [`crate::build_times::fetch_build_seconds`].
     pub local_build_seconds: u64,
     /// The number of packages whose install runs that build, and their total demand.
     pub affected_count: u32,

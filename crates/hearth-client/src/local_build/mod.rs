@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use anyhow::Context as _;
+use hearth_api::build_times::fetch_build_seconds;
 use hearth_core::{ActionId, BlobRef, PackageName};
 use hearth_executor::{LocalStore, copy_tree};
 use hearth_transfer::run_blocking;
@@ -108,16 +109,20 @@ impl<'a> LocalBuilder<'a> {
                     .chain(inputs)
                     .filter(|blob| !store.contains(blob.id)),
             );
+            let schedulers = match self.client.settings.use_mirrors {
+                true => &graph.charter.services.schedulers[..],
+                false => &[],
+            };
+            let recipes = Vec::from_iter(work.builds.iter().map(|each| &*each.task.build.recipe));
+            let seconds = fetch_build_seconds(&self.client.http, schedulers, &recipes).await;
             self.confirm_plan(LocalBuildPlan {
-                builds: work
-                    .builds
-                    .iter()
-                    .map(|build| summarize_build(build))
+                builds: (work.builds.iter().zip(&seconds))
+                    .map(|(build, &seconds)| summarize_build(build, seconds))
                     .collect(),
                 download_bytes: downloads
                     .iter()
                     .fold(0, |sum, blob| blob.size.saturating_add(sum)),
-                expected_seconds: estimate_total_seconds(&work.builds, machine.cpu_count),
+                expected_seconds: estimate_total_seconds(&work.builds, &seconds, machine.cpu_count),
             })?;
             let blobs = work.blobs.clone();
             local_store =
@@ -182,13 +187,13 @@ impl<'a> LocalBuilder<'a> {
     }
 }
 
-fn summarize_build(build: &PlannedBuild) -> LocalBuildSummary {
+fn summarize_build(build: &PlannedBuild, expected_seconds: u64) -> LocalBuildSummary {
     LocalBuildSummary {
         name: build.get_name().clone(),
         version: build.task.build.recipe.version.clone(),
         action: build.action,
         is_installed: !build.installed_outputs.is_empty(),
-        expected_seconds: build.estimate_seconds(),
+        expected_seconds,
     }
 }
 

@@ -36,22 +36,22 @@ impl PlannedBuild {
             ..declared
         }
     }
-
-    pub(super) fn estimate_seconds(&self) -> u64 {
-        self.task.build.recipe.estimate_build_seconds()
-    }
 }
 
 /// Returns the longer of the critical path of `builds` and their work divided among the processors.
-pub(super) fn estimate_total_seconds(builds: &[Arc<PlannedBuild>], cpu_count: u32) -> u64 {
+/// `build_seconds` has the time of each.
+pub(super) fn estimate_total_seconds(
+    builds: &[Arc<PlannedBuild>],
+    build_seconds: &[u64],
+    cpu_count: u32,
+) -> u64 {
     let (mut finish_seconds, mut cpu_seconds) = (HashMap::new(), 0u64);
-    for build in builds {
+    for (build, &seconds) in builds.iter().zip(build_seconds) {
         let inputs = build
             .local_inputs
             .iter()
             .filter_map(|action| finish_seconds.get(action));
-        let (start, seconds): (u64, _) =
-            (inputs.copied().max().unwrap_or(0), build.estimate_seconds());
+        let start: u64 = inputs.copied().max().unwrap_or(0);
         finish_seconds.insert(build.action, start.saturating_add(seconds));
         let used_cpu_count = build.get_resources().cpu_count.min(cpu_count);
         cpu_seconds = cpu_seconds.saturating_add(seconds.saturating_mul(used_cpu_count.into()));

@@ -194,6 +194,20 @@ impl Estimates {
             .unwrap_or(GRACE_MS as f32)
     }
 
+    /// Returns the measured work of the package's latest build.
+    pub fn find_measured_work(&self, domain: TrustDomain, name: &PackageName) -> Option<f32> {
+        self.get_known_work(Prior {
+            domain,
+            unscaled_work: Some(
+                self.get_build_times(domain)?
+                    .histories
+                    .get(name)?
+                    .unscaled_work,
+            ),
+            ..Prior::default()
+        })
+    }
+
     pub(super) fn get_package_work(&self, recipe: &Recipe) -> f32 {
         self.get_expected_work(Prior {
             domain: recipe.get_domain().unwrap_or_default(),

@@ -3,6 +3,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
 use anyhow::anyhow;
+use hearth_api::build_times::fetch_build_seconds;
 use hearth_api::status::StatusClient;
 use hearth_collection::{Collection, Difference};
 use hearth_core::{ChannelName, Format, PackageName, Platform, TrieLink};
@@ -167,12 +168,17 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
         Format::LATEST,
     )
     .quorum_size();
+    let recipes = Vec::from_iter(
+        (invalidated.iter()).map(|(index, _)| &*collection.get_graph().get_package(*index).recipe),
+    );
+    let fleet_seconds =
+        fetch_build_seconds(&network.http, &charter.services.schedulers, &recipes).await;
     let slot_count = StatusClient::new(network.http, &network.genesis, &charter)
         .fetch_slot_count()
         .await;
     report.expected_seconds = slot_count.map(|slot_count| {
         let (path_seconds, total_seconds) =
-            estimate_work(&collection, &invalidated, &measured_seconds);
+            estimate_work(&collection, &invalidated, &measured_seconds, &fleet_seconds);
         path_seconds
             .max(total_seconds * f64::from(witness_count) / slot_count as f64)
             .ceil() as u64
@@ -292,17 +298,19 @@ async fn separate_old_failures(
     Ok(())
 }
 
-/// Returns the seconds of the longest chain of builds, and of one build of every package.
+/// Returns the seconds of the longest chain of builds, and of one build of every package. A time
+/// that this machine measured replaces the entry of `fleet_seconds`, which is indexed like `invalidated`.
 fn estimate_work(
     collection: &Collection,
     invalidated: &[(u32, u32)],
     measured_seconds: &BTreeMap<u32, Option<f64>>,
+    fleet_seconds: &[u64],
 ) -> (f64, f64) {
     let graph = collection.get_graph();
     let (mut finish_seconds, mut total_seconds) = (HashMap::new(), 0.0);
-    for &(index, _) in invalidated {
-        let seconds = (measured_seconds.get(&index).copied().flatten())
-            .unwrap_or_else(|| graph.get_package(index).recipe.estimate_build_seconds() as f64);
+    for (&(index, _), &fleet_seconds) in invalidated.iter().zip(fleet_seconds) {
+        let seconds =
+            (measured_seconds.get(&index).copied().flatten()).unwrap_or(fleet_seconds as f64);
         let inputs = graph
             .get_dependencies(index)
             .iter()
