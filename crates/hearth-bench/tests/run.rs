@@ -67,7 +67,6 @@ fn a_rollout_with_a_colluder_a_crash_and_bad_sources_breaks_no_promise() {
         ("unfinished_scored_count", 0),
         ("invalidated_count", 16),
         ("refused_install_count", 1),
-        ("local_install_count", 1),
         ("failed_install_count", 0),
         ("install_count", 3),
     ] {
@@ -145,6 +144,7 @@ fn only_irreducible_nondeterminism_needs_local_builds() {
     let count_packages = |field| (report[field].as_f64().unwrap() * 24.0).round();
     assert_eq!(count_packages("installable_share"), 23.0);
     assert_eq!(count_packages("installable_share_with_local_builds"), 24.0);
+    assert_eq!(report["local_install_count"], 1);
     assert!(report["all_p100_ms"].as_f64().unwrap() >= report["p100_ms"].as_f64().unwrap());
     assert!(report["cpu_us_per_run"].as_f64().unwrap() > 0.0);
 }

@@ -11,6 +11,7 @@ use hearth_client::{Client, ClientError, Directories, InstallOptions, Settings, 
 use hearth_core::{BlobRef, ChannelName, Charter, Content, OutputName};
 use hearth_executor::synthetic::SyntheticInput;
 use hearth_io::remove_tree;
+use hearth_state::PackageStatus;
 use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -28,6 +29,7 @@ use crate::workload::{ClientName, EventKind, Profile, Workload};
 /// An install through the scripted sources takes up to 400 of this process's descriptors. Further
 /// installs wait, untimed.
 const MAX_CONCURRENT_INSTALLS: usize = 12;
+const MAX_LOCAL_INSTALL_COUNT: usize = 12;
 
 #[derive(Debug, Serialize)]
 pub(super) struct InstallFigures {
@@ -35,7 +37,7 @@ pub(super) struct InstallFigures {
     refused_install_count: usize,
     /// Installs that ended with another error than the policy's refusal.
     failed_install_count: usize,
-    /// Refused installs that then succeeded with consent to local builds.
+    /// The installs of [`Installer::install_local_sample`] that succeeded.
     local_install_count: usize,
     install_p50_ms: Option<f64>,
     install_p99_ms: Option<f64>,
@@ -60,6 +62,7 @@ struct Outcomes {
 
 pub(super) struct Installer {
     policy: PolicyName,
+    directory: PathBuf,
     sources: Vec<ScriptedSource>,
     /// Whether no scripted source is a mirror, so that clients need the charter's.
     use_mirrors: bool,
@@ -98,6 +101,7 @@ impl Installer {
         }
         Ok(Self {
             policy,
+            directory,
             sources,
             use_mirrors: !scripts.iter().any(|script| script.held_fraction >= 1.0),
             clients,
@@ -152,14 +156,13 @@ impl Installer {
             _ => &driver.ground_truth.revisions[revision].channel,
         };
         let client = open_client(channel.parse()?)?;
-        let was_fetchable = is_fetchable(driver, revision, &roots);
-        let was_installable = is_installable(driver, revision, &roots) && was_fetchable;
+        let was_installable =
+            is_installable(driver, revision, &roots) && is_fetchable(driver, revision, &roots);
         let start = Instant::now();
         let result = client.install(&options, Arc::new(())).await;
         let duration_ms = start.elapsed().as_secs_f64() * 1000.0;
 
-        let needs_consent = matches!(result, Err(ClientError::NoConsent(_)));
-        let mut violation = match result {
+        let violation = match result {
             Ok(_) => {
                 self.outcomes.lock().durations_ms.push(duration_ms);
                 // Under `three` colluders can get an action that never agrees accepted.
@@ -182,24 +185,6 @@ impl Installer {
                 was_installable.then(|| format!("P5: it is installable, but failed: {error:#}"))
             }
         };
-        if needs_consent && violation.is_none() {
-            let options = InstallOptions {
-                builds_locally: true,
-                ..options
-            };
-            violation = match client.install(&options, Arc::new(())).await {
-                Ok(_) => {
-                    self.outcomes.lock().local_count += 1;
-                    let result =
-                        check_installation(driver, &directories, &options, revision, &roots).await;
-                    result.err().map(|error| format!("P1: {error:#}"))
-                }
-                Err(error) => was_fetchable.then(|| {
-                    let error = anyhow::Error::from(error);
-                    format!("P5: it failed with consent to local builds: {error:#}")
-                }),
-            };
-        }
         let describe = |violation| format!("{violation} (profile {})", profile.name);
         self.outcomes
             .lock()
@@ -213,6 +198,48 @@ impl Installer {
                 tracing::warn!("{error}");
             }
         }
+        Ok(())
+    }
+
+    /// Installs some of the final revision's packages that need local builds, with consent. They are
+    /// evenly spaced in the workload's order, from its last one.
+    pub(super) async fn install_local_sample(&self, driver: &Driver) -> Result<()> {
+        let revision = driver.ground_truth.final_revision;
+        let packages = driver.submitter.list_recipes(revision)?;
+        let mut roots = Vec::from_iter((0..packages.len()).rev());
+        {
+            let observations = driver.observer.observations.lock();
+            let observed = &observations.revisions[&revision];
+            roots.retain(|&root| observed.get_status(root) == PackageStatus::NeedsLocalBuild);
+        }
+        let install_root = async |&root: &usize| {
+            let _permit = self.permits.acquire().await?;
+            let name = &packages[root].recipe.name;
+            let directories = Directories::under(&self.directory.join(format!("local-{root}")));
+            let channel = driver.ground_truth.revisions[revision].channel.parse()?;
+            let client = self.open_client(&driver.network.genesis, &directories, channel)?;
+            let options = InstallOptions {
+                builds_locally: true,
+                ..InstallOptions::new([name.clone()])
+            };
+            let was_fetchable = is_fetchable(driver, revision, &[root]);
+            let violation = match client.install(&options, Arc::new(())).await {
+                Ok(_) => {
+                    self.outcomes.lock().local_count += 1;
+                    let result =
+                        check_installation(driver, &directories, &options, revision, &[root]).await;
+                    result.err().map(|error| format!("P1: {error:#}"))
+                }
+                Err(error) => was_fetchable.then(|| {
+                    let error = anyhow::Error::from(error);
+                    format!("P5: package {name} failed to install with local builds: {error:#}")
+                }),
+            };
+            self.outcomes.lock().violations.extend(violation);
+            anyhow::Ok(())
+        };
+        let step = roots.len().div_ceil(MAX_LOCAL_INSTALL_COUNT).max(1);
+        futures::future::try_join_all(roots.iter().step_by(step).map(install_root)).await?;
         Ok(())
     }
 

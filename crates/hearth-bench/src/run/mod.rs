@@ -250,9 +250,7 @@ impl RunCommand {
             if self.compare_idle_jobs {
                 slowdowns = driver.compute_job_slowdowns(&driver.repeat_jobs_when_idle().await?);
             }
-            driver
-                .wait_until_settled(driver.ground_truth.final_revision)
-                .await?;
+            driver.finish_work().await?;
             anyhow::Ok(Some((start - setup_start, start, usage, totals, slowdowns)))
         };
         let result = tokio::select! {

@@ -139,7 +139,7 @@ impl Driver {
     }
 
     /// Returns false if the log stops growing before every event has ended and `revision` is settled.
-    pub(super) async fn wait_until_settled(&self, revision: usize) -> Result<bool> {
+    async fn wait_until_settled(&self, revision: usize) -> Result<bool> {
         let mut monitor = ProgressMonitor::new();
         while !(self.collect_event_tasks()? && self.is_settled(revision).await) {
             let log_size = self.observer.observations.lock().state.get_size();
@@ -293,7 +293,21 @@ impl Driver {
     pub(super) async fn run_after_rebuild(self: &Arc<Self>) -> Result<()> {
         self.play_phase(Phase::AfterRebuild, Instant::now()).await?;
         self.wait_until_jobs_accepted(&self.background_jobs).await?;
+        tracing::info!("the installs and the background jobs have ended");
         self.fleet.synchronize_hosts().await?;
+        Ok(())
+    }
+
+    /// Returns when every action has a verdict, or has stalled. Nothing is timed any more, so builds
+    /// take as little time as in setup.
+    pub(super) async fn finish_work(&self) -> Result<()> {
+        self.fleet
+            .update_state(|state| state.is_timing_complete = true);
+        tokio::try_join!(
+            self.installer.install_local_sample(self),
+            self.wait_until_settled(self.ground_truth.final_revision)
+        )?;
+        tracing::info!("the network has no work left; checking the log");
         Ok(())
     }
 
