@@ -23,5 +23,14 @@ These were decided by counterexample; only the chosen ones were built.
 | A waived input of a local build | build against this machine's copy and install the operator's | mixes variants |
 | | **no waiver applies in that closure** | chosen |
 
-The log records no build times. The expected time is 5 s plus 1 s for each 64 KiB of source, which is a guess and has not
-been calibrated. A duration in the package's metadata would be better.
+## The expected time
+
+It was 5 s plus 1 s for each 64 KiB of source. Three spin loops of about 2, 3 and 4 s, without sources, all showed 5 s, and `disputes`
+ranked them by name.
+
+| Source of a measured time | Result |
+|---|---|
+| A duration in the signed record | a new record format, and colluders could choose it for a dispute, where no run is a voucher |
+| The package's metadata | every maintainer would have to measure and update it |
+| The builders' run logs | one mirror keeps each while it has space, and a ranking would fetch thousands |
+| **The planner's estimates** | chosen: it already has the median of the assigned runs, corrected for machine speeds. The loops show 2, 3 and 4 s. The guess remains for when no scheduler answers |
