@@ -8,9 +8,9 @@ use rayon::prelude::*;
 
 use crate::SeedProposal;
 
-/// Signatures per batch. Larger batches cost less per signature; smaller ones use more cores and
-/// limit the single checks that one invalid signature causes.
-const MAX_BATCH_LENGTH: usize = 256;
+/// A batch has up to twice this many signatures. Larger batches cost less per signature; smaller
+/// ones use more cores and limit the single checks that one invalid signature causes.
+const BATCH_LENGTH: usize = 256;
 
 /// One input of the state machine. A Raft command is [`hearth_core::encode`] of a list of these.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -88,10 +88,10 @@ fn verify_batches(
     operations: &[Operation],
     verify_batch: impl Fn(&[Operation]) -> Vec<bool> + Sync,
 ) -> Vec<bool> {
-    if operations.len() <= MAX_BATCH_LENGTH {
+    let batch_count = operations.len() / BATCH_LENGTH;
+    if batch_count <= 1 {
         return verify_batch(operations);
     }
-    let batch_count = operations.len().div_ceil(MAX_BATCH_LENGTH);
     let batches = operations.par_chunks(operations.len().div_ceil(batch_count));
     batches.flat_map_iter(&verify_batch).collect()
 }

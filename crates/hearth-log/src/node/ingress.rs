@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use hearth_api::log::MAX_APPEND_LENGTH;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::coop::unconstrained;
 
@@ -20,7 +19,7 @@ pub(super) const MAX_QUEUED_REQUEST_COUNT: usize = 32_768;
 pub(super) const MAX_QUEUED_BYTES: usize = 256 << 20;
 /// A request that has waited this long for a group is shed, so an overload leaves no backlog.
 pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
-/// Submissions between screening and their result: 128,000 a second if a commit takes 256 ms.
+/// Submissions between screening and their result.
 const MAX_CONCURRENT_SUBMISSION_COUNT: usize = 32_768;
 /// Groups between screening and their result: one for each [`CONGESTED_INTERVAL`] of a commit that
 /// takes 256 ms.
@@ -31,6 +30,9 @@ const UNPACED_GROUP_COUNT: usize = 8;
 const CONGESTED_INTERVAL: Duration = Duration::from_millis(4);
 /// A group of this many submissions is worth a commit, and waits for no more.
 const UNPACED_GROUP_LENGTH: usize = 64;
+/// A group takes no request beyond this length. It is then one batch of signatures, and its decoded
+/// records fit a core's cache.
+const MAX_GROUP_LENGTH: usize = 256;
 
 /// The requests that wait for a group. Seeds come first, so that no flood delays a draw.
 pub(super) struct RequestQueues {
@@ -67,7 +69,7 @@ pub(super) async fn run_ingress(node: Arc<Node>, mut queues: RequestQueues) {
         let is_congested =
             MAX_CONCURRENT_GROUP_COUNT - group_permits.available_permits() > UNPACED_GROUP_COUNT;
         let (delay, sufficient_length) = match is_congested {
-            true => (CONGESTED_INTERVAL, MAX_APPEND_LENGTH),
+            true => (CONGESTED_INTERVAL, MAX_GROUP_LENGTH),
             false => (
                 pacer.get_delay(tokio::time::Instant::now()),
                 UNPACED_GROUP_LENGTH,
@@ -76,7 +78,7 @@ pub(super) async fn run_ingress(node: Arc<Node>, mut queues: RequestQueues) {
         let mut deadline = std::pin::pin!(tokio::time::sleep(delay));
         let (mut length, mut bytes) = (first.get_length(), first.get_bytes());
         let mut requests = vec![first];
-        while length < MAX_APPEND_LENGTH && bytes < MAX_GROUP_BYTES {
+        while length < MAX_GROUP_LENGTH && bytes < MAX_GROUP_BYTES {
             let request = match unconstrained(queues.receive_request())
                 .now_or_never()
                 .flatten()
