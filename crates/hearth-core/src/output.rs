@@ -113,24 +113,42 @@ impl Content {
     }
 }
 
-/// The outputs of one run, without the empty ones. A clone shares the map.
+/// The outputs of one run, without the empty ones. It is encoded as a map, and a clone shares it.
+///
+/// A sorted slice: most runs have one output, for which a B-tree takes ten times the memory.
 #[derive(
-    Debug,
-    Clone,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
+    Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, Deserialize,
 )]
-pub struct Outputs(Arc<BTreeMap<OutputName, BlobRef>>);
+#[serde(from = "BTreeMap<OutputName, BlobRef>")]
+pub struct Outputs(Arc<[(OutputName, BlobRef)]>);
 
 impl Outputs {
+    pub fn get(&self, name: &OutputName) -> Option<&BlobRef> {
+        let index = self.0.binary_search_by(|(other, _)| other.cmp(name)).ok()?;
+        Some(&self.0[index].1)
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns the outputs in the order of their names.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&OutputName, &BlobRef)> + Clone {
+        self.0.iter().map(|(name, blob)| (name, blob))
+    }
+
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = &OutputName> + Clone {
+        self.iter().map(|(name, _)| name)
+    }
+
+    pub fn values(&self) -> impl ExactSizeIterator<Item = &BlobRef> + Clone {
+        self.iter().map(|(_, blob)| blob)
+    }
+
     /// Never returns [`Content::Local`].
     pub fn get_content(&self, name: &OutputName) -> Content {
         self.get(name)
@@ -150,11 +168,28 @@ impl Outputs {
     }
 }
 
-impl std::ops::Deref for Outputs {
-    type Target = BTreeMap<OutputName, BlobRef>;
+impl BorshDeserialize for Outputs {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let outputs = Vec::<(OutputName, BlobRef)>::deserialize_reader(reader)?;
+        match outputs.is_sorted_by(|(left, _), (right, _)| left < right) {
+            true => Ok(Self(outputs.into())),
+            false => Err(std::io::Error::new(
+                std::io::ErrorKind::InvalidData,
+                "the output names are not in strictly ascending order",
+            )),
+        }
+    }
+}
 
-    fn deref(&self) -> &Self::Target {
-        &self.0
+impl Serialize for Outputs {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.iter())
+    }
+}
+
+impl From<BTreeMap<OutputName, BlobRef>> for Outputs {
+    fn from(outputs: BTreeMap<OutputName, BlobRef>) -> Self {
+        Self(outputs.into_iter().collect())
     }
 }
 
@@ -167,6 +202,28 @@ impl From<BlobRef> for Outputs {
 
 impl FromIterator<(OutputName, BlobRef)> for Outputs {
     fn from_iter<I: IntoIterator<Item = (OutputName, BlobRef)>>(outputs: I) -> Self {
-        Self(Arc::new(outputs.into_iter().collect()))
+        BTreeMap::from_iter(outputs).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::BlobId;
+
+    #[test]
+    fn outputs_have_the_encoding_of_a_map_and_no_other() {
+        let [doc, out] = [("doc", 1), ("out", 2)].map(|(name, size)| {
+            let id = BlobId([0; 32]);
+            (name.parse::<OutputName>().unwrap(), BlobRef { id, size })
+        });
+        let map = BTreeMap::from([out.clone(), doc.clone()]);
+        let (outputs, bytes) = (Outputs::from(map.clone()), borsh::to_vec(&map).unwrap());
+        assert_eq!(borsh::to_vec(&outputs).unwrap(), bytes);
+        assert_eq!(borsh::from_slice::<Outputs>(&bytes).unwrap(), outputs);
+        assert_eq!(outputs.get_default(), Some(out.1));
+        for pairs in [vec![&out, &doc], vec![&doc, &doc]] {
+            assert!(borsh::from_slice::<Outputs>(&borsh::to_vec(&pairs).unwrap()).is_err());
+        }
     }
 }

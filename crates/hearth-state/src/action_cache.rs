@@ -11,11 +11,11 @@ use hearth_store::{Key, Store, StoreError};
 use crate::tables::{ActionKey, SpecKey};
 use crate::{Action, RecordSummary, State};
 
-/// About 10,000 actions with a quorum of records each.
+/// About 12,000 actions with a quorum of records each.
 const CACHE_BYTES: usize = 24 << 20;
-/// Upper estimates of the decoded sizes. A map of outputs takes one B-tree node at least.
+/// Upper estimates of the decoded sizes. The bound outputs take one B-tree node at least.
 const ACTION_BYTES: usize = 640;
-const OUTPUT_MAP_BYTES: usize = 640;
+const BOUND_OUTPUTS_BYTES: usize = 768;
 const OUTPUT_BYTES: usize = 128;
 
 struct CachedAction {
@@ -29,12 +29,9 @@ struct CachedAction {
 
 fn estimate_bytes(action: &Action) -> usize {
     let output_count = action.bound_outputs.len() + action.unbound_outputs.len();
-    let map_count = action.outcomes.len()
-        + usize::from(!action.bound_outputs.is_empty())
-        + usize::from(action.speculative_outputs.is_some());
     ACTION_BYTES
-        + output_count * OUTPUT_BYTES
-        + map_count * (OUTPUT_MAP_BYTES + output_count * OUTPUT_BYTES)
+        + usize::from(!action.bound_outputs.is_empty()) * BOUND_OUTPUTS_BYTES
+        + (action.outcomes.len() + 2) * output_count * OUTPUT_BYTES
         + action.records.capacity() * size_of::<RecordSummary>()
 }
 

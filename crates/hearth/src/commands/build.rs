@@ -210,7 +210,7 @@ fn build_target(
     };
     let mut differing_outputs = BTreeMap::new();
     let mut differing_names =
-        (build.recipe.list_output_names()).filter(|name| first.get(*name) != last.get(*name));
+        (build.recipe.list_output_names()).filter(|name| first.get(name) != last.get(name));
     for name in differing_names.clone() {
         let (first_path, second_path) = (
             describe_output(first, name)?.path,
