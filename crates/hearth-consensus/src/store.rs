@@ -22,7 +22,7 @@ use crate::types::{Entry, Membership, Payload, Position, Positions, Vote};
 use crate::vote_file::VoteFile;
 
 /// The cache exceeds this only by entries that are not durable yet.
-const CACHE_BYTES: usize = 32 << 20;
+const CACHE_BYTES: usize = 8 << 20;
 /// A read, and a group commit, ends with the entry that reaches this size.
 pub(crate) const BATCH_BYTES: usize = 2 << 20;
 

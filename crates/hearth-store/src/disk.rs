@@ -27,8 +27,6 @@ pub struct DiskStore {
     dirty_rows: RowMap,
     dirty_bytes: usize,
     snapshot: Option<RunningSnapshot>,
-    /// The rows of the last finished snapshot. An action's records arrive close together.
-    recent_rows: Arc<RowMap>,
     last_snapshot_time: Instant,
     reader: RowReader,
     file: Arc<RowFile>,
@@ -46,7 +44,6 @@ impl DiskStore {
             dirty_rows: RowMap::default(),
             dirty_bytes: 0,
             snapshot: None,
-            recent_rows: Arc::default(),
             last_snapshot_time: Instant::now(),
             reader: file.begin_read()?,
             file,
@@ -121,15 +118,12 @@ impl DiskStore {
             }
         }
         // Freeing many rows takes milliseconds.
-        let old_rows = std::mem::replace(&mut self.recent_rows, rows);
-        rayon::spawn(move || drop(old_rows));
+        rayon::spawn(move || drop(rows));
         Ok(())
     }
 
     fn find_changed_row(&self, key: &RowKey) -> Option<&Option<Vec<u8>>> {
-        (self.dirty_rows.get(key))
-            .or_else(|| self.snapshot.as_ref()?.rows.get(key))
-            .or_else(|| self.recent_rows.get(key))
+        (self.dirty_rows.get(key)).or_else(|| self.snapshot.as_ref()?.rows.get(key))
     }
 }
 
