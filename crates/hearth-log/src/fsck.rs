@@ -62,14 +62,18 @@ impl Replay {
 
     fn apply_commands(&mut self) -> anyhow::Result<()> {
         let commands = std::mem::take(&mut self.commands);
-        let mut validity = verify_commands(&self.network, &commands)?.into_iter();
-        for command in &commands {
-            let operations = decode_command(command)?;
-            let results = apply_command(&mut self.machine, &operations, &mut validity)?;
-            let admitted = (operations.iter().zip(results)).filter(|(_, result)| result.is_ok());
-            self.required_blobs
-                .extend(admitted.flat_map(|(operation, _)| list_required_blobs(operation)));
-        }
+        verify_commands(&self.network, &commands, |chunk, validity| {
+            let mut validity = validity.into_iter();
+            for command in chunk {
+                let operations = decode_command(command)?;
+                let results = apply_command(&mut self.machine, &operations, &mut validity)?;
+                let admitted =
+                    (operations.iter().zip(results)).filter(|(_, result)| result.is_ok());
+                self.required_blobs
+                    .extend(admitted.flat_map(|(operation, _)| list_required_blobs(operation)));
+            }
+            Ok(())
+        })?;
         self.command_bytes = 0;
         Ok(self.machine.flush(0).map(drop)?)
     }

@@ -23,15 +23,40 @@ pub(crate) fn decode_command(command: &Command) -> anyhow::Result<Vec<Operation>
 }
 
 /// Returns whether the signature of each operation of `commands` is valid.
-pub(crate) fn verify_commands(
-    network: &NetworkId,
-    commands: &[Command],
-) -> anyhow::Result<Vec<bool>> {
+fn verify_chunk(network: &NetworkId, commands: &[Command]) -> anyhow::Result<Vec<bool>> {
     let mut operations = Vec::new();
     for command in commands {
         operations.append(&mut decode_command(command)?);
     }
     Ok(verify_operations(network, &operations))
+}
+
+/// Passes consecutive chunks of `commands` to `apply`, each with the validity of its operations.
+/// Meanwhile the thread pool verifies the later chunks.
+pub(crate) fn verify_commands(
+    network: &NetworkId,
+    commands: &[Command],
+    mut apply: impl FnMut(&[Command], Vec<bool>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut byte_count = 0;
+    let mut chunks = commands.split_inclusive(|command| {
+        byte_count += command.bytes.len();
+        let is_full = byte_count >= CHUNK_BYTES;
+        if is_full {
+            byte_count = 0;
+        }
+        is_full
+    });
+    let first_chunk = chunks.next().unwrap_or_default();
+    rayon::in_place_scope(|scope| {
+        let later_chunks = Vec::from_iter(chunks.map(|chunk| {
+            let (sender, receiver) = mpsc::channel();
+            scope.spawn(move |_| drop(sender.send(verify_chunk(network, chunk))));
+            (chunk, receiver)
+        }));
+        apply(first_chunk, verify_chunk(network, first_chunk)?)?;
+        (later_chunks.into_iter()).try_for_each(|(chunk, receiver)| apply(chunk, receiver.recv()??))
+    })
 }
 
 /// Takes one item of `validity` for each operation.
@@ -45,16 +70,6 @@ pub(crate) fn apply_command(
         false => Ok(Err(Rejection::InvalidSignature)),
     };
     operations.iter().zip(validity).map(apply).collect()
-}
-
-fn split_commands(commands: &[Command]) -> impl Iterator<Item = &[Command]> {
-    let mut byte_count = 0;
-    commands.split_inclusive(move |command| {
-        byte_count += command.bytes.len();
-        let is_full = byte_count >= CHUNK_BYTES;
-        byte_count *= usize::from(!is_full);
-        is_full
-    })
 }
 
 pub(super) struct Applier(pub Arc<Node>);
@@ -83,9 +98,8 @@ impl StateMachine for Applier {
         self.0.applied_index.load(Relaxed)
     }
 
-    /// Later chunks are verified on the thread pool while earlier ones are applied.
     fn apply(&mut self, commands: &[Command]) -> anyhow::Result<Vec<Bytes>> {
-        let (node, network) = (&self.0, self.0.network);
+        let node = &self.0;
         let is_own = |command: &Command| {
             let hash = blake3::hash(&command.bytes);
             node.verified_commands.lock().contains(&hash)
@@ -93,21 +107,12 @@ impl StateMachine for Applier {
         if commands.iter().all(is_own) {
             return self.apply_chunk(commands, std::iter::repeat(true));
         }
-        let mut chunks = split_commands(commands);
-        let first_chunk = chunks.next().unwrap_or_default();
-        rayon::in_place_scope(|scope| {
-            let later_chunks = Vec::from_iter(chunks.map(|chunk| {
-                let (sender, receiver) = mpsc::channel();
-                scope.spawn(move |_| drop(sender.send(verify_commands(&network, chunk))));
-                (chunk, receiver)
-            }));
-            let validity = verify_commands(&network, first_chunk)?;
-            let mut outputs = self.apply_chunk(first_chunk, validity.into_iter())?;
-            for (chunk, receiver) in later_chunks {
-                outputs.append(&mut self.apply_chunk(chunk, receiver.recv()??.into_iter())?);
-            }
-            Ok(outputs)
-        })
+        let mut outputs = Vec::with_capacity(commands.len());
+        verify_commands(&node.network, commands, |chunk, validity| {
+            outputs.append(&mut self.apply_chunk(chunk, validity.into_iter())?);
+            Ok(())
+        })?;
+        Ok(outputs)
     }
 
     fn get_members(&self) -> Vec<Member> {
@@ -174,5 +179,47 @@ impl Node {
         self.metrics.command_length.observe(operations.len() as f64);
         let applied = self.consensus.propose(command.into()).await?;
         borsh::from_slice(&applied.output).map_err(NodeError::unavailable)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{OperatorId, Revocation, SecretKey, Signed, Submission, encode};
+
+    use super::*;
+
+    #[test]
+    fn every_chunk_gets_the_validity_of_its_own_operations() {
+        let (network, key) = (NetworkId([1; 32]), SecretKey::from_seed([2; 32]));
+        let revocation = Revocation {
+            operator: OperatorId(0),
+            key: key.public_key(),
+        };
+        let [forged, valid] = [NetworkId([0; 32]), network].map(|network| {
+            let signed = Signed::new(&network, &key, revocation.clone());
+            Operation::Submit(Submission::Revocation(signed))
+        });
+        let expected = Vec::from_iter((0..1_000).map(|index| ![0, 399, 400, 999].contains(&index)));
+        let operations = expected.iter().map(|is_valid| match is_valid {
+            true => &valid,
+            false => &forged,
+        });
+        let operations = Vec::from_iter(operations);
+        let commands = (1..)
+            .zip(operations.chunks(100))
+            .map(|(index, operations)| Command {
+                index,
+                bytes: encode(operations).into(),
+            });
+        let (commands, mut chunks) = (Vec::from_iter(commands), Vec::new());
+        verify_commands(&network, &commands, |chunk, validity| {
+            assert_eq!(validity.len(), 100 * chunk.len());
+            chunks.push((chunk.to_vec(), validity));
+            Ok(())
+        })
+        .unwrap();
+        assert!(chunks.len() > 2);
+        let (chunks, validity): (Vec<_>, Vec<_>) = chunks.into_iter().unzip();
+        assert_eq!((chunks.concat(), validity.concat()), (commands, expected));
     }
 }
