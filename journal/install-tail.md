@@ -25,6 +25,11 @@ On `deep` at scale 0.25 on disk, the slowest of 19 installs went from 2.2 and 3.
 - **A closure with a symlink still uses `syncfs`**, and so do most real ones. A symlink cannot be opened for `fsync`, and flushing
   its directory covers it only on some file systems.
 
+The flush during a large download still called `syncfs`, and the process could not exit before it returned. That is the likely cause of installs of
+600 MB that took two minutes beside compilations. It is now skipped while other programs have more dirty data than the install. With
+3 GB of that on a disk of 100 MiB/s, three alternating runs took 31.2, 32.9 and 33.0 s before, and 8.6, 8.6 and 8.3 s after. CPU load
+alone did not reproduce it: at a load of 68 on 8 cores, the install took 4 s.
+
 ## At scale 1, the installs of `run` saturate one disk with their flushes
 
 With the fixes above, `deep` at scale 1 still had an install p99 of 2.8 to 6.4 s, and `flat` had 0.44 s. The closures differ: with

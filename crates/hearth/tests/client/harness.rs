@@ -235,11 +235,11 @@ pub(crate) fn format_recipe(
     )
 }
 
-/// `libc` at `libc_version`, `zlib` and `lua`, which need it, and the independent `data`.
 pub(crate) fn skip_serial(recipe: &str) -> String {
     recipe.replace("[[package]]", "[[package]]\nskip_serial = true")
 }
 
+/// `libc` at `libc_version`, `zlib` and `lua`, which need it, and the independent `data`.
 pub(crate) fn list_sample_recipes(libc_version: &str) -> Vec<String> {
     vec![
         format_recipe("libc", libc_version, &[], ""),
