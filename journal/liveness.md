@@ -43,17 +43,61 @@ action with an impossible need is tried on ordinary machines.
 
 ## Actions whose input is gone
 
-No run can give such an action a verdict. Refusing a speculative output that no record names would not help, because a
-named one can be lost too. The scheduler therefore abandons the action in the log, if no release needs it. It keeps its draw.
+No run can give such an action a verdict.
 
-The first rule abandoned it after any speculative input was unconfirmed for 30 s, or any input was lost. An outage of the
-mirrors then ended the action for good, a restored input did not resume it, and the liveness check took that for a
-verdict. Now the input must be refuted, and either lost or named by no record. The check counts an abandoned action as unfinished.
+| Attempt | What went wrong |
+|---|---|
+| Abandon it in the log after any input was unconfirmed for 30 s | An outage of the mirrors ended it for good, and the liveness check took that for a verdict. |
+| Abandon it only if its input is refuted, and lost or named by no record (c71f90c) | Still an exception to P4: it did not resume when the input returned. |
+| **The log ignores a speculative output that no record names. Any other action waits without a slot** | Chosen. It deletes a status from the log. |
+
+The planner could also schedule an action whose input was already gone. It asked the mirrors only for the direct inputs, while
+eviction takes the oldest outputs, which are the indirect ones. And it trusted a confirmation from before the eviction. It now needs
+the whole closure, confirmed after the release. It remembers confirmed closures, so each costs one visit.
 
 ## Speculation
 
 With the real election in the simulator, one forged speculative output wasted 729 of 2,636 runs. An output whose dependents
 would fill a fifth of the fleet now needs twice the votes. Eight seeds then wasted between 0 and 410.
+
+That was not enough. On 100 operators, the cheapest quorum for the core library is often the ten fast colluders and one other, so they
+won all four leads. Their output then fed dependents for two builds, until a second round refuted it. Now a rival output stops that.
+
+| Dependents use only idle slots after | Most wasted runs outside idle capacity, 48 seeds | Seeds at the test's limit of 20% | Mean duration, against no speculation |
+|---|---|---|---|
+| the refutation | 24% | 7 | 0.88 |
+| one dissenting vote | 12% | 0 | 0.87 |
+| **two that agree** | **12%** | **0** | **0.86** |
+
+Two are needed because a package that mostly reproduces has single dissenters.
+
+## The runs of an action that always differs
+
+It took 30 to 34 runs on 100 or 400 operators, against a limit of 20. The base level went on to 18 runs, so that chance rarely
+escalates a package that mostly reproduces. Each proof takes 9 runs on 100 operators and 10 on 400, and the test's subscriber two more.
+
+| Option | Result |
+|---|---|
+| A cheaper proof | On 400 operators, 8 of the first 9 collude with a chance of 4.3e-8, so only an exact test could use 9 runs. On 1,000 none can. Not built. |
+| Let a serial proof alone make an output local | 8 + 10 + 2 runs, but it changes the judge, the log's admission and the client. Not built. |
+| Probe the serial level with a few runs | Colluders would be 3 of 4 in 0.4% of the draws. Not built. |
+| **Count the 18 runs over both levels** | 20 runs on 100 operators, and 22 on 400. |
+| **End the serial level after a quorum without any agreement, once that makes 18** | 20 on 400, and one round fewer. |
+| Skip no slow machine once a dispute is likely | With noise, 20 to 23 runs on 23 of 24 seeds. But the simulated p99 of `deep` rose from 200 to 219 s over 12 seeds. Rejected. |
+
+Those counts are with exact durations, on 8 of 8 seeds. With noise, 12 seeds take 21 to 24 runs on 100 operators and 22 to 30 on 400,
+because selection buys time with runs there, as it does for any urgent action. Fleets of up to 40 stay within 20 either way.
+
+The cost is in chance. Escalation alone is harmless, so what counts is that both levels fail. For a package whose runs agree 70% of the time:
+
+| Operators | All base runs differ (computed) | The serial level is disputed (150,000 trials) | Local |
+|---|---|---|---|
+| 20 | 4.8e-6 | 0.16 | 8e-7 |
+| 40 | 4.5e-5 | 0.10 | 5e-6 |
+| 100 | 4.1e-4 | 0.027 | 1e-5 |
+| 400 | 1.4e-4 | 0.010 | 1e-6 |
+
+
 
 ## Result
 
@@ -110,17 +154,13 @@ from 178 to 184 s, while p99 fell from 225 to 215 s. An outage of more than 60 s
 A script that killed every builder and restarted it 0.2 s later failed now and then under load. The planner was right: the
 killed processes still held their directories, so their successors exited. A lock is now waited for, for 5 s.
 
-## Exceptions to P4
+## Build times of other channels
 
-`docs/scheduler.md` lists them: a build that never ends, too few online or capable operators, an input that is lost and does not
-reproduce, and an unneeded action whose refuted speculative input is gone. In each, no quorum can finish the build.
+They were learned by package name, with one scale for all. After another publisher's build of an hour, a channel's stalled runs were
+replaced only after four hours. Each trust domain now has its own. Its channels have the same publishers.
 
-## Not solved
+## The loss of every mirror and builder
 
-- With noise, an always-differing action takes 30 to 34 runs on 100 or 400 operators: 19 at one level, and 11 to 15 at the
-  other. On 400, its two dispute proofs alone need 22. On 100, the base level would have to end after about 9 runs, and then
-  one in 2,000 actions whose runs agree 70% of the time would be escalated, instead of one in ten million. The test's limit
-  of 20 counts the whole action up to 8 operators, and each level beyond.
-- Slow forgers on the fastest machines still poison some speculation. On 2 of 12 seeds of the test's workload, they wasted 23%
-  of the runs outside idle capacity, where the test allows a fifth on its seed. No seed took longer than without speculation.
-- Build times are learned by package name across channels, so one channel can distort another's timeouts. That only delays.
+On real processes, with 128 packages in four releases and every mirror's and builder's data deleted, the latest release was back on
+all three mirrors after 17 s, without a request. With a budget that had evicted older releases it took 12 s, and 14 s if only the
+files of running mirrors were deleted. Each was one run.

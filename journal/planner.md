@@ -112,7 +112,8 @@ input. The draw now picks the leads from the faster half of the quorum.
 
 Escalating at the first proof of a dispute is simplest. But a package whose runs agree 70% of the time is then often
 built serially, or becomes local, which costs every user a build. So the base level continues until its leading output
-is 3.75 standard deviations below half of the votes. An always-differing recipe pays 18 runs for that, once.
+is 3.75 standard deviations below half of the votes. An always-differing recipe paid 18 runs for that at the base level alone;
+[liveness.md](liveness.md#the-runs-of-an-action-that-always-differs) has the rule that counts both.
 
 ## Other bugs that simulation found
 

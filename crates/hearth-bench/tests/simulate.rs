@@ -3,6 +3,7 @@
 //! that a subscriber never built.
 
 use hearth_bench::generate::{GenerateOptions, NodeFault, Shape, generate_workload};
+use hearth_bench::ground_truth::GroundTruth;
 use hearth_bench::simulate::{SimulateOptions, SimulationReport, simulate_workload};
 use hearth_bench::workload::{
     Behaviour, Event, EventKind, FaultKind, FaultRole, NondeterminismCause, NondeterminismKind,
@@ -123,28 +124,29 @@ fn the_same_seed_gives_the_same_figures() {
 
 #[test]
 fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
-    for operator_count in [3, 4, 8, 100, 400] {
+    for operator_count in [3, 4, 8, 20, 40, 100, 400] {
         let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
         let core = &mut workload.packages[0];
         (core.nondeterminism_kind, core.nondeterminism_probability) =
             (NondeterminismKind::Unique, 1.0);
-        let report = simulate_with(
-            &workload,
-            &SimulateOptions {
+        for exact_durations in [true, false] {
+            let options = SimulateOptions {
                 subscriber_count: 1,
+                exact_durations,
                 ..SimulateOptions::default()
-            },
-        );
-        assert_eq!(report.rollout.disputed_count, 1);
-        // In a larger fleet, the two dispute proofs alone take more than 20 runs.
-        let run_count = match operator_count {
-            ..=8 => report.details.max_action_run_count,
-            _ => report.details.max_level_run_count,
-        };
-        assert!(
-            run_count <= 20,
-            "a hopeless action took {run_count} runs with {operator_count} operators"
-        );
+            };
+            let report = simulate_with(&workload, &options);
+            assert_eq!(report.rollout.disputed_count, 1);
+            // Where machines seem unequal, a large fleet skips slow ones at the cost of further runs.
+            let run_count = match exact_durations || operator_count <= 40 {
+                true => report.details.max_action_run_count,
+                false => report.details.max_level_run_count,
+            };
+            assert!(
+                run_count <= 20,
+                "a hopeless action took {run_count} runs with {operator_count} operators: {options:?}"
+            );
+        }
     }
 }
 
@@ -196,10 +198,22 @@ fn nondeterminism_of_either_kind_settles_and_disputes_no_other_package() {
                 let report = simulate_workload(&workload, &SimulateOptions::default()).unwrap();
                 let case = format!("{operator_count} operators, package {index}, {kind:?}");
                 // Three or four operators can split so that neither value passes. The workload
-                // still scores the dependents, which then need a local build.
-                let can_split = operator_count <= 4 && kind == NondeterminismKind::TwoValued;
+                // still scores the dependents, and exactly those that install it need a local build.
+                let is_local = report.rollout.disputed_count == 1;
+                let is_two_valued = kind == NondeterminismKind::TwoValued;
+                assert!(
+                    is_local != is_two_valued || (is_two_valued && operator_count <= 4),
+                    "{case}"
+                );
+                let ground_truth = GroundTruth::new(&workload).unwrap();
+                let dependents = (ground_truth.list_scored()).filter(|scored| {
+                    workload
+                        .compute_runtime_closure(&[*scored])
+                        .contains(&index)
+                });
+                let local_count = if is_local { dependents.count() } else { 0 };
                 let violations = &report.rollout.violations;
-                assert!(can_split || violations.violation_count == 0, "{case}");
+                assert_eq!(violations.violation_count, local_count, "{case}");
                 assert_eq!(report.rollout.unfinished_scored_count, 0, "{case}");
                 assert!(
                     violations
@@ -270,6 +284,35 @@ fn a_long_build_finishes_once_although_forgers_answer_at_once() {
     );
 }
 
+/// Poisoned actions are still built to a verdict, on idle capacity, so they must cost no time.
+fn count_poisoned_runs(workload: &Workload, options: &SimulateOptions) -> u64 {
+    let report = simulate_with(workload, options);
+    let (poisoned_run_count, run_count) =
+        (report.details.abandoned_run_count, report.rollout.run_count);
+    assert!(
+        poisoned_run_count < run_count / 3,
+        "{poisoned_run_count} of {run_count}"
+    );
+    let idle_run_count = report.details.idle_abandoned_run_count;
+    assert!(
+        poisoned_run_count - idle_run_count < (run_count - idle_run_count) / 5,
+        "{poisoned_run_count} of {run_count}, {idle_run_count} of them on idle capacity"
+    );
+    let cautious_options = SimulateOptions {
+        settings: vec!["speculation=false".to_owned()],
+        ..options.clone()
+    };
+    let (duration_ms, cautious_ms) = (
+        get_duration_ms(&report),
+        get_duration_ms(&simulate_with(workload, &cautious_options)),
+    );
+    assert!(
+        duration_ms < 1.1 * cautious_ms,
+        "{duration_ms} against {cautious_ms}"
+    );
+    poisoned_run_count
+}
+
 #[test]
 fn colluders_who_start_honest_waste_few_speculative_runs() {
     let mut workload = create_plain_workload(Shape::Deep, 100, 4);
@@ -291,31 +334,16 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
         setup_time_factor: 1.0,
         ..SimulateOptions::default()
     };
-    let report = simulate_with(&workload, &options);
-    // Poisoned actions are still built to a verdict, on idle capacity, so they must cost no time.
-    let (poisoned_run_count, run_count) =
-        (report.details.abandoned_run_count, report.rollout.run_count);
-    assert!(
-        poisoned_run_count > 0 && poisoned_run_count < run_count / 3,
-        "{poisoned_run_count} of {run_count}"
-    );
-    let idle_run_count = report.details.idle_abandoned_run_count;
-    assert!(
-        poisoned_run_count - idle_run_count < (run_count - idle_run_count) / 5,
-        "{poisoned_run_count} of {run_count}, {idle_run_count} of them on idle capacity"
-    );
-    let cautious_options = SimulateOptions {
-        settings: vec!["speculation=false".to_owned()],
-        ..options.clone()
-    };
-    let (duration_ms, cautious_ms) = (
-        get_duration_ms(&report),
-        get_duration_ms(&simulate_with(&workload, &cautious_options)),
-    );
-    assert!(
-        duration_ms < 1.1 * cautious_ms,
-        "{duration_ms} against {cautious_ms}"
-    );
+    // The seed decides which lead runs the forgers win, and they win none on one seed in eight.
+    let results = (1..=3).map(|seed| {
+        let options = SimulateOptions {
+            seed,
+            ..options.clone()
+        };
+        (count_poisoned_runs(&workload, &options), options)
+    });
+    let (poisoned_run_count, options) = results.max_by_key(|result| result.0).unwrap();
+    assert!(poisoned_run_count > 0);
     // A new planner must find the inputs of the poisoned actions in the log, and build them too.
     for at_ms in [1_000.0, 2_000.0, 3_000.0, 5_000.0] {
         let mut workload = workload.clone();

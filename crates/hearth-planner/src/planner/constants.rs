@@ -57,8 +57,8 @@ pub(super) const DRAW_WINDOW_FACTOR: usize = 3;
 /// An estimate reads at most this many of an operator's machines, which bounds its CPU time.
 pub(super) const MAX_SCANNED_MACHINE_COUNT: usize = 32;
 /// A level is given up once its leading output is this many standard deviations below half of the
-/// votes. That takes 18 runs that all differ, which happens to fewer than one in ten million
-/// actions of a package whose runs agree 70% of the time.
+/// votes. If all runs differ, that takes 18 over both levels. A package whose runs agree 70% of the
+/// time then becomes local about once in 100,000 actions, or less often.
 pub(super) const DISPUTE_DEVIATIONS: f32 = 3.75;
 /// Operators that differ without a dispute proof repeat this many runs before the action is
 /// inconclusive. If 30% of the runs differ, three operators miss the proof once in a million times.

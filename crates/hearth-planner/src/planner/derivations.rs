@@ -51,6 +51,9 @@ impl Planner {
                 action: None,
                 requested_action: None,
                 has_output: false,
+                contested_action: None,
+                has_doubtful_output: false,
+                has_doubtful_input: false,
                 forecast: Default::default(),
             };
             self.graph.add_vertex(vertex);
@@ -137,6 +140,9 @@ impl Planner {
         state: &State<impl Store>,
         id: DerivationId,
     ) -> Result {
+        let has_doubtful_input = self.graph.get_vertex(&id).is_some_and(|vertex| {
+            (self.graph.list_vertices(&vertex.dependencies)).any(|each| each.has_doubtful_output)
+        });
         let (Some(derivation), Some(vertex)) = (
             state.get_open_derivation(&id),
             self.graph.get_vertex_mut(&id),
@@ -149,18 +155,28 @@ impl Planner {
         let has_output = row
             .as_ref()
             .is_some_and(|row| row.speculative_outputs.is_some() || !row.bound_outputs.is_empty());
-        if std::mem::replace(&mut vertex.has_output, has_output) != has_output {
+        let is_contested = vertex.contested_action == current
+            && row.as_ref().is_some_and(|row| row.bound_outputs.is_empty());
+        let has_new_doubt = std::mem::replace(&mut vertex.has_doubtful_input, has_doubtful_input)
+            != has_doubtful_input;
+        let output_state = (
+            has_output,
+            has_output && (is_contested || has_doubtful_input),
+        );
+        if (vertex.has_output, vertex.has_doubtful_output) != output_state {
+            (vertex.has_output, vertex.has_doubtful_output) = output_state;
             let dependents = vertex.dependents.clone();
             self.dirty_derivations
                 .extend(self.graph.list_ids(&dependents));
         }
-        if previous != current {
+        if previous != current || has_new_doubt {
             for action in previous.into_iter().chain(current) {
                 self.jobs.reselect_action(action);
             }
         }
         let has_inputs = self.graph.get_vertex(&id).is_some_and(|vertex| {
-            (self.graph.list_vertices(&vertex.dependencies)).all(|each| each.has_output)
+            (self.graph.list_vertices(&vertex.dependencies))
+                .all(|each| each.has_output && !each.has_doubtful_output)
         });
         if !has_inputs {
             // A refuted speculative input may need the budget that this derivation holds.

@@ -51,6 +51,12 @@ pub(super) struct Vertex {
     pub requested_action: Option<ActionId>,
     /// Whether `action` has a bound or a speculative output.
     pub has_output: bool,
+    /// The action whose speculative outputs have a rival.
+    pub contested_action: Option<ActionId>,
+    /// Whether its output is such a one, or was built on one.
+    pub has_doubtful_output: bool,
+    /// Whether a dependency's is. No release counts on its action then.
+    pub has_doubtful_input: bool,
     pub forecast: VertexForecast,
 }
 
@@ -112,7 +118,7 @@ impl Graph {
     /// Notes in `job` what needs it. `ids` are the derivations that resolve to its action.
     pub(super) fn assign_owners(&self, job: &mut Job, ids: &[DerivationId]) {
         let owners = (ids.iter().filter_map(|id| self.get_vertex(id)))
-            .filter(|vertex| vertex.action == Some(job.id.action));
+            .filter(|vertex| vertex.action == Some(job.id.action) && !vertex.has_doubtful_input);
         job.releases = Vec::from_iter(owners.clone().flat_map(|vertex| &vertex.releases).copied());
         job.releases.sort_unstable();
         job.releases.dedup();

@@ -44,6 +44,12 @@ impl Planner {
                     is_open = self.select_runs(now, state, &mut job, &action, &draw)?;
                 }
             }
+            if job.has_rival_outputs(&action, &self.estimates)
+                && let Some(vertex) = self.graph.get_vertex_mut(&job.derivation)
+                && vertex.contested_action.replace(id.action) != Some(id.action)
+            {
+                self.dirty_derivations.insert(vertex.id);
+            }
             let outputs = job.declare_outputs(now, &action, &self.estimates, &mut self.storage);
             (self.schedule.speculative_outputs).extend(outputs.map(|outputs| (id.action, outputs)));
         }
@@ -99,7 +105,10 @@ impl Planner {
             Agreement::Escalated | Agreement::Unreproducible
         ) && tally.get_leader_support() <= 1;
         let has_serial_job = self.jobs.get_job(&JobId { level, ..job.id }).is_some();
-        let run_count = tally.count_tolerated_votes(self.limits.dispute_budget as usize);
+        // A proof leaves out one voucher, and takes one more to make up for it.
+        let proof_size = draw.rule.quorum_size() as usize + 2;
+        let run_count =
+            tally.count_tolerated_votes(self.limits.dispute_budget as usize, proof_size);
         (is_disputed && !is_hopeless && !has_serial_job && run_count > 0)
             .then_some((tally, run_count))
     }
@@ -138,6 +147,14 @@ impl Planner {
             for run in (job.runs.iter_mut()).filter(|run| run.get_state() == RunState::Recorded) {
                 run.reset(&mut self.fleet);
             }
+        }
+        if tally
+            .as_ref()
+            .is_some_and(|(tally, _)| tally.is_exhausted(draw))
+        {
+            self.schedule.abandoned_escalations.push(job.id.action);
+            job.reselect_at = now + GRACE_MS;
+            return Ok(true);
         }
         if job.is_suspended() {
             job.suspend_runs(now, &mut self.fleet);

@@ -4,6 +4,9 @@
 //! from the faster half, so colluders cannot win them with fast machines. A vote counts if the planner
 //! assigned it to a trusted operator and it took a plausible time: a lead's in full, and any other by
 //! a quarter. Votes for other outputs are subtracted. An operator whose outputs lose is no longer trusted.
+//! Once two such votes agree on other outputs, the work on the speculative ones waits for idle slots.
+
+use std::collections::BTreeSet;
 
 use hearth_core::{Level, Outputs};
 use hearth_state::{Action, RecordSummary};
@@ -70,6 +73,22 @@ impl Job {
         for (operator, _) in members {
             self.get_or_add_run(operator).is_lead = true;
         }
+    }
+
+    /// Whether two trusted runs agree on other outputs than the speculative ones.
+    pub(super) fn has_rival_outputs(&self, action: &Action, estimates: &Estimates) -> bool {
+        if action.speculative_outputs.is_none() || action.outcomes.len() < 2 {
+            return false;
+        }
+        let mut outcomes = BTreeSet::new();
+        list_votes(action, Level::Base).any(|vote| {
+            action.get_outcome(vote).get_outputs() != action.speculative_outputs.as_ref()
+                && estimates.is_trusted(vote.operator)
+                && self
+                    .find_run(vote.operator)
+                    .is_some_and(|run| run.is_credible)
+                && !outcomes.insert(vote.outcome_index)
+        })
     }
 
     /// Returns the outputs to declare, once the rule holds and the mirrors have synced them.

@@ -1,5 +1,7 @@
 //! Which outcome a job's further runs are expected to support.
 
+use std::collections::BTreeSet;
+
 use hearth_core::{Content, Level, OperatorId};
 use hearth_state::{Action, Draw, RecordSummary};
 
@@ -27,6 +29,25 @@ pub(super) fn has_local_output(action: &Action) -> bool {
     action.bound_outputs.values().any(Content::is_local)
 }
 
+/// Whether `level` has several successful votes, and no two agree on any unbound output.
+fn has_only_differing_runs(action: &Action, level: Level) -> bool {
+    let runs = list_votes(action, level).filter_map(|vote| action.get_outcome(vote).get_outputs());
+    let run_count = runs.clone().count();
+    run_count > 1
+        && (action.unbound_outputs.iter()).all(|name| {
+            BTreeSet::from_iter(runs.clone().map(|run| run.get_content(name))).len() == run_count
+        })
+}
+
+/// Returns the number of votes at which a leader with `support` is given up.
+fn count_required_votes(support: usize) -> usize {
+    // This solves `support = (n - DISPUTE_DEVIATIONS * sqrt(n)) / 2` for `n`.
+    let discriminant = DISPUTE_DEVIATIONS.powi(2) + 8.0 * support as f32;
+    ((DISPUTE_DEVIATIONS + discriminant.sqrt()) / 2.0)
+        .powi(2)
+        .ceil() as usize
+}
+
 #[derive(Debug, PartialEq)]
 enum Statement {
     /// The contents of the outputs that are still to be decided.
@@ -52,6 +73,8 @@ pub(super) struct Tally {
     /// If the runs pursue a dispute proof and not the leader's statement, the index of the group
     /// without which the other votes must pass.
     excluded_index: Option<usize>,
+    /// Whether the level ends once its voters pass the rule, because no two of them agree.
+    is_last_quorum: bool,
 }
 
 impl Tally {
@@ -97,8 +120,16 @@ impl Tally {
         tally
             .groups
             .sort_by_key(|group| std::cmp::Reverse(group.support));
+        // The serial level needs no proof of its own once the whole action has this many differing runs.
+        let run_count = list_votes(action, Level::Base).count() + draw.rule.quorum_size() as usize;
+        tally.is_last_quorum = level == Level::Serial
+            && run_count >= count_required_votes(1)
+            && has_only_differing_runs(action, level);
         // The score of a statement with at most a third of the votes does not rise.
-        if !is_disputed && (1..=tally.total_support / 3).contains(&tally.get_leader_support()) {
+        if !is_disputed
+            && !tally.is_last_quorum
+            && (1..=tally.total_support / 3).contains(&tally.get_leader_support())
+        {
             tally.excluded_index = Some(tally.find_indispensable_group(draw).unwrap_or(0));
         }
         tally
@@ -127,17 +158,23 @@ impl Tally {
         self.groups.first().map_or(0, |group| group.support)
     }
 
-    /// Returns how many more votes may dissent before the leader is given up.
-    pub(super) fn count_tolerated_votes(&self, budget: usize) -> usize {
-        // This solves `support = (n - DISPUTE_DEVIATIONS * sqrt(n)) / 2` for `n`.
-        let discriminant = DISPUTE_DEVIATIONS.powi(2) + 8.0 * self.get_leader_support() as f32;
-        let vote_count = ((DISPUTE_DEVIATIONS + discriminant.sqrt()) / 2.0)
-            .powi(2)
-            .ceil() as usize;
+    /// Returns how many more votes may dissent before the leader is given up. If all differ, the
+    /// `proof_size` dissenters that the serial level needs for a local build count too.
+    pub(super) fn count_tolerated_votes(&self, budget: usize, proof_size: usize) -> usize {
+        let support = self.get_leader_support();
+        let vote_count =
+            count_required_votes(support).saturating_sub(proof_size * usize::from(support <= 1));
         match self.groups.first().map(|group| &group.statement) {
             Some(Statement::Contradiction | Statement::Failure) => 0,
             _ => vote_count.min(budget).saturating_sub(self.total_support),
         }
+    }
+
+    /// Whether a whole quorum has answered at the serial level without any agreement, so that it ends.
+    pub(super) fn is_exhausted(&self, draw: &Draw) -> bool {
+        let successes = (self.groups.iter()).filter(|group| group.statement != Statement::Failure);
+        let operators = successes.flat_map(|group| group.operators.iter().copied());
+        self.is_last_quorum && draw.create_judge().check_vouchers(operators).is_some()
     }
 
     /// Returns whether the operator's vote helps toward what is pursued, or `None` if it has not voted.
@@ -147,6 +184,7 @@ impl Tally {
             .iter()
             .position(|group| group.operators.contains(&operator))?;
         Some(match self.excluded_index {
+            _ if self.is_last_quorum => self.groups[index].statement != Statement::Failure,
             Some(excluded_index) => {
                 index != excluded_index && self.groups[index].statement != Statement::Failure
             }

@@ -247,3 +247,26 @@ fn dependents_that_reproduce_spend_no_propagation_budget() {
         );
     }
 }
+
+#[test]
+fn the_serial_level_ends_after_one_quorum_only_if_no_two_of_its_runs_agree() {
+    let operators = Vec::from_iter(0..400);
+    // Eight votes pass. The serial runs after the first `differing_count` agree.
+    for (differing_count, expected) in [(6, Installable), (8, NeedsLocalBuild)] {
+        let mut serial_count = 0;
+        let mut network = Network::with_roster(
+            &operators,
+            &[1; 400],
+            DrawPolicy::DEFAULT,
+            move |index, task| {
+                serial_count += u32::from(task.build.level == Level::Serial);
+                Script::with_ending(Ending::Output(
+                    u64::from(serial_count <= differing_count) * (index as u64 + 1),
+                ))
+            },
+        );
+        network.publish("stable", [create_package("library", &[])]);
+        network.wait_for_status("stable", "library", expected, 10_000);
+        assert!(expected == Installable || network.started_runs.len() == 18);
+    }
+}
