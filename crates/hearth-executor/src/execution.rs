@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context as _, anyhow};
 use hearth_blob::BlobError;
@@ -13,7 +15,7 @@ use crate::outputs::split_tree;
 use crate::plan::LocalCopy;
 use crate::read_watch::{IS_OVERLAY_OBSERVABLE, ReadWatch};
 use crate::resolve::{Mounts, ResolvedBuild};
-use crate::root::{ComposedRoot, reduce_to_layer};
+use crate::root::{ComposedRoot, reduce_changes_to_layer, reduce_to_layer};
 use crate::{
     DerivedCache, DerivedTrees, OutputTrees, Plan, TemporaryTree, VerifiedTree, synthetic,
 };
@@ -302,10 +304,7 @@ impl Execution<'_> {
                     cancel: self.options.cancel,
                     console: self.get_background_console(),
                 };
-                let result = mounted.run_verified(|| {
-                    self.run_command(&build, |tree| reduce_to_layer(tree, &root))
-                })?;
-                Ok(result.map(|(trees, _)| trees))
+                mounted.run_verified(|| self.run_root_script(build, &root))
             };
             let key = root.compute_next_key(layer);
             match (self.cache).get_or_build(key, self.options.cancel, run_script)? {
@@ -314,6 +313,56 @@ impl Execution<'_> {
             }
         }
         Ok(Ok(root))
+    }
+
+    /// Tries an overlay on `root`, which needs no copy. What that cannot represent runs again on a copy,
+    /// and so does a failure, so the result is the same whether or not the host supports the overlay.
+    fn run_root_script(
+        &self,
+        build: Build<'_>,
+        root: &ComposedRoot,
+    ) -> anyhow::Result<Result<OutputTrees, Vec<u8>>> {
+        // The second run prints only what the first has not.
+        let (position, printed_bytes) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let print_new_bytes = |bytes: &[u8]| {
+            let start = position.fetch_add(bytes.len(), Relaxed);
+            let end = printed_bytes.fetch_max(start + bytes.len(), Relaxed);
+            if let (Console::Stream(on_log), Some(bytes)) =
+                (build.console, bytes.get(end - start..))
+            {
+                on_log(bytes);
+            }
+        };
+        let console = Console::Stream(&print_new_bytes);
+        if !root.layers.is_empty() {
+            let target = Target::RootChanges;
+            match run_build(&Build {
+                target,
+                console,
+                ..build
+            }) {
+                Ok(Outcome::Success {
+                    output_directory, ..
+                }) => match reduce_changes_to_layer(self.take_tree(&output_directory)?, root) {
+                    Ok(Some(trees)) => return Ok(Ok(trees)),
+                    Ok(None) | Err(BlobError::Unarchivable { .. }) => {}
+                    Err(error) => return Err(error.into()),
+                },
+                Ok(Outcome::Failure { .. }) | Err(HostError::Unsupported(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+            position.store(0, Relaxed);
+        }
+        let result = self.run_command(&Build { console, ..build }, |tree| {
+            reduce_to_layer(tree, root)
+        })?;
+        Ok(result.map(|(trees, _)| trees))
+    }
+
+    /// Moves `directory` out of a build's scratch directory.
+    fn take_tree(&self, directory: &Path) -> std::io::Result<TemporaryTree> {
+        let tree = TemporaryTree::new(&self.cache.scratch_directory);
+        fs_err::rename(directory, &*tree).map(|()| tree)
     }
 
     fn run_build(
@@ -403,7 +452,7 @@ impl Execution<'_> {
         let (mut log, reason) = match run_build(build)? {
             Outcome::Failure { exit_code, log } => {
                 let subject = match build.target {
-                    Target::Root => "a root script",
+                    Target::Root | Target::RootChanges => "a root script",
                     Target::Package(_) => "the build",
                 };
                 (log, format!("{subject} exited with code {exit_code}"))
@@ -411,17 +460,13 @@ impl Execution<'_> {
             Outcome::Success {
                 output_directory,
                 log,
-            } => {
-                let tree = TemporaryTree::new(&self.cache.scratch_directory);
-                fs_err::rename(output_directory, &*tree)?;
-                match create_outputs(tree) {
-                    Ok(trees) => return Ok(Ok((trees, log))),
-                    Err(BlobError::Unarchivable { reason, .. }) => {
-                        (log, format!("invalid output: {reason}"))
-                    }
-                    Err(error) => return Err(error.into()),
+            } => match create_outputs(self.take_tree(&output_directory)?) {
+                Ok(trees) => return Ok(Ok((trees, log))),
+                Err(BlobError::Unarchivable { reason, .. }) => {
+                    (log, format!("invalid output: {reason}"))
                 }
-            }
+                Err(error) => return Err(error.into()),
+            },
         };
         if let Some(directory) = self.failure_directory
             && build.scratch_directory.exists()

@@ -72,14 +72,31 @@ pub(crate) fn reduce_to_layer(
     tree: TemporaryTree,
     previous: &ComposedRoot,
 ) -> Result<OutputTrees, BlobError> {
-    let old_trees = previous.list_trees();
-    let common_entries = match old_trees.is_empty() {
+    let common_entries = match previous.layers.is_empty() {
         true => None,
-        false => list_common_entries(&tree, old_trees)?,
+        false => list_common_entries(&tree, previous.list_trees(), false)?,
     };
-    let Some(CommonEntries { directories, files }) = common_entries else {
-        return hash_trees([(OutputName::get_default(), tree)]);
-    };
+    match common_entries {
+        Some(entries) => remove_unchanged_entries(tree, entries),
+        None => hash_trees([(OutputName::get_default(), tree)]),
+    }
+}
+
+/// Does the same for the upper directory of an overlay on `previous`. Returns `None` if the layer
+/// would be complete.
+pub(crate) fn reduce_changes_to_layer(
+    tree: TemporaryTree,
+    previous: &ComposedRoot,
+) -> Result<Option<OutputTrees>, BlobError> {
+    (list_common_entries(&tree, previous.list_trees(), true)?)
+        .map(|entries| remove_unchanged_entries(tree, entries))
+        .transpose()
+}
+
+fn remove_unchanged_entries(
+    tree: TemporaryTree,
+    CommonEntries { directories, files }: CommonEntries,
+) -> Result<OutputTrees, BlobError> {
     files.par_iter().try_for_each(|(path, old_path)| {
         if is_unchanged(path, old_path)? {
             fs_err::remove_file(path)?;
@@ -101,13 +118,24 @@ struct CommonEntries {
     files: Vec<(PathBuf, PathBuf)>,
 }
 
-/// Returns `None` if `tree` lacks a path or a directory of the union of `old_trees`.
-fn list_common_entries(tree: &Path, old_trees: Vec<PathBuf>) -> io::Result<Option<CommonEntries>> {
+/// Returns `None` if `tree` lacks a path or a directory of the union of `old_trees`. With
+/// `is_upper_layer`, an absent path is unchanged unless its directory is opaque.
+fn list_common_entries(
+    tree: &Path,
+    old_trees: Vec<PathBuf>,
+    is_upper_layer: bool,
+) -> io::Result<Option<CommonEntries>> {
     let (mut entries, mut stack) = (CommonEntries::default(), vec![(tree.to_owned(), old_trees)]);
     while let Some((directory, old_directories)) = stack.pop() {
+        if is_upper_layer && is_opaque(&directory)? {
+            return Ok(None);
+        }
         for (name, mut old_paths) in group_children(&old_directories)? {
             let path = directory.join(name);
             let Some(metadata) = ignore_not_found(symlink_metadata(&path))? else {
+                if is_upper_layer {
+                    continue;
+                }
                 return Ok(None);
             };
             if !symlink_metadata(&old_paths[0])?.is_dir() {
@@ -121,6 +149,14 @@ fn list_common_entries(tree: &Path, old_trees: Vec<PathBuf>) -> io::Result<Optio
         }
     }
     Ok(Some(entries))
+}
+
+/// Whether overlayfs has marked `directory` as a replacement of those below it.
+fn is_opaque(directory: &Path) -> io::Result<bool> {
+    match rustix::fs::lgetxattr(directory, "user.overlay.opaque", &mut [0; 1]) {
+        Err(rustix::io::Errno::NODATA) => Ok(false),
+        result => Ok(result.map(|_| true)?),
+    }
 }
 
 /// `old_path` is a file or a symbolic link.

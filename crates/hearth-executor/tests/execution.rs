@@ -31,7 +31,7 @@ impl Fixture {
     fn new() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let root = directory.path().join("root");
-        let script = "mkdir -p $0/bin; for name in sh cat chmod date id ln ls mkdir rm; do path=$(command -v $name)
+        let script = "mkdir -p $0/bin; for name in sh cat chmod date id ln ls mkdir mv perl rm; do path=$(command -v $name)
             cp $path $0/bin; ldd $path | grep -o '/[^ ]*' | xargs cp -Lu --parents -t $0; done";
         assert!(
             Command::new("sh")
@@ -370,6 +370,12 @@ fn layered_root_shows_what_its_last_script_left() {
         ("rm -r empty", true),
         ("rm -r directory; echo 2 > directory", true),
         ("rm -r empty; ln -s file empty", true),
+        ("rm -r directory; mkdir directory", true),
+        ("rm -r empty; mkdir empty; echo 3 > file", false),
+        ("rm file; echo 4 > file; : >> unchanged", false),
+        ("mkdir new; echo 2 > new/file; mv new moved", false),
+        // Unlike `mv`, this ignores the error that an overlay returns.
+        ("perl -e 'rename q(directory), q(moved)'", true),
     ] {
         let previous_count = fixture.find_stored_files("unchanged").len().max(1);
         let second_script = format!("cd /opt; {change}; {print_tree}");
@@ -488,7 +494,7 @@ fn scheduler_cannot_add_swap_or_mix_inputs() {
     swapped.build.inputs.reverse();
     for (task, expected) in [
         (incomplete, "omits"),
-        (swapped, "not the recipe's"),
+        (swapped, "not the 3 dependencies of app"),
         (fixture.create_task(&recipe), "two builds"),
     ] {
         let error = fixture.run_task(&task).unwrap_err().to_string();

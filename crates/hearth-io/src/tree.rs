@@ -41,6 +41,15 @@ pub fn open_directory(parent: impl AsFd, name: &CStr) -> rustix::io::Result<Owne
 /// disappeared, and fails rather than leave the tree if a directory is moved meanwhile.
 pub fn visit_tree(
     path: &Path,
+    visit: impl FnMut(BorrowedFd<'_>, &CStr, &Stat) -> io::Result<()>,
+) -> io::Result<()> {
+    visit_tree_with_suffix(path, b"", visit)
+}
+
+/// Like [`visit_tree`], but may skip a file whose name lacks `suffix`, which saves its lookup.
+pub fn visit_tree_with_suffix(
+    path: &Path,
+    suffix: &[u8],
     mut visit: impl FnMut(BorrowedFd<'_>, &CStr, &Stat) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut directory: Option<OwnedFd> = None;
@@ -61,7 +70,8 @@ pub fn visit_tree(
                 fs::chmodat(parent, &name, Mode::from_raw_mode(0o755), AtFlags::empty())?;
             }
             let child = open_directory(parent, &name)?;
-            let sibling_names = std::mem::replace(&mut remaining_names, list_names(&child)?);
+            let sibling_names =
+                std::mem::replace(&mut remaining_names, list_names(&child, suffix)?);
             ancestors.push((name, status, sibling_names));
             directory = Some(child);
         } else if let Some((name, status, sibling_names)) = ancestors.pop() {
@@ -76,12 +86,14 @@ pub fn visit_tree(
     }
 }
 
-fn list_names(directory: &OwnedFd) -> io::Result<Vec<CString>> {
+fn list_names(directory: &OwnedFd, suffix: &[u8]) -> io::Result<Vec<CString>> {
     let mut names = Vec::new();
     for entry in Dir::read_from(directory)? {
-        let name = entry?.file_name().to_owned();
-        if !matches!(name.to_bytes(), b"." | b"..") {
-            names.push(name);
+        let entry = entry?;
+        let name = entry.file_name().to_bytes();
+        let may_be_directory = matches!(entry.file_type(), FileType::Directory | FileType::Unknown);
+        if !matches!(name, b"." | b"..") && (may_be_directory || name.ends_with(suffix)) {
+            names.push(entry.file_name().to_owned());
         }
     }
     Ok(names)

@@ -54,6 +54,11 @@ pub enum Target<'a> {
     Package(&'a str),
     /// A new root. The script runs as user 0, with only `CAP_DAC_OVERRIDE`, on a writable copy of the old one.
     Root,
+    /// The same on an overlayfs mount, which needs no copy. The output is its upper directory.
+    ///
+    /// Only a success is a result. The run fails or is [`HostError::Unsupported`] if the script removes
+    /// a path or moves a directory of the old root, or if the file system cannot be an upper layer.
+    RootChanges,
 }
 
 #[derive(Clone, Copy)]
@@ -78,11 +83,15 @@ pub struct Build<'a> {
 }
 
 impl Build<'_> {
+    pub(crate) fn is_root_writable(&self) -> bool {
+        !matches!(self.target, Target::Package(_))
+    }
+
     /// Returns the name of the output under `/pkg`.
     pub(crate) fn get_output_name(&self) -> &str {
         match self.target {
             Target::Package(name) => name,
-            Target::Root => self.root,
+            Target::Root | Target::RootChanges => self.root,
         }
     }
 }
@@ -144,7 +153,7 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
     let defects = match normalize_tree(&output_directory)
         .and_then(|()| check_path_lengths(&output_directory))
     {
-        Ok(()) if build.target == Target::Root => Vec::new(),
+        Ok(()) if build.is_root_writable() => Vec::new(),
         Ok(()) => list_missing_dependencies(build, &output_directory)?,
         Err(error) if error.kind() == io::ErrorKind::InvalidData => vec![error.to_string()],
         Err(error) => return Err(error.into()),

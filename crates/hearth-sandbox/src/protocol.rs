@@ -27,6 +27,7 @@ pub(crate) const SANDBOX_DIRECTORIES: [&str; 6] = ["build", "dev", "pkg", "proc"
 pub(crate) const OUTPUT_DIRECTORY: &str = "output";
 pub(crate) const ROOT_DIRECTORY: &str = "root";
 pub(crate) const OVERLAY_DIRECTORY: &str = "overlay";
+pub(crate) const OVERLAY_WORK_DIRECTORY: &str = "overlay-work";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Request {
@@ -38,7 +39,8 @@ pub(crate) struct Request {
     pub root: Vec<HostPath>,
     /// If there are any, init first mounts their union on [`OVERLAY_DIRECTORY`].
     pub overlay_layers: Vec<HostPath>,
-    /// If set, the output directory holds a copy of `root` and is mounted at `/`.
+    /// If set, the output directory is mounted at `/`. It holds a copy of `root`, or else is the upper
+    /// layer of `overlay_layers`.
     pub is_root_writable: bool,
     pub inputs: BTreeMap<String, Vec<HostPath>>,
     pub sources: BTreeMap<String, Vec<HostPath>>,

@@ -53,7 +53,7 @@ pub(crate) fn validate_build<'a>(build: &Build<'a>) -> io::Result<Result<&'a Inp
             Some(root) if !root.has_directory("")? => {
                 Err(format!("the root {:?} is not a directory", build.root))
             }
-            Some(root) if build.target != Target::Root => Ok(root),
+            Some(root) if root.is_layered || !build.is_root_writable() => Ok(root),
             Some(root) => match (root.trees.iter()).try_for_each(|tree| check_path_lengths(tree)) {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(format!(
                     "the root {:?} cannot be copied: {error}",
@@ -88,9 +88,11 @@ pub(crate) fn prepare_request(
     for input in build.inputs {
         inputs.insert(input.name.clone(), convert_paths(&input.trees)?);
     }
-    let is_root_writable = build.target == Target::Root;
+    let is_root_writable = build.is_root_writable();
     let (mut root_trees, mut overlay_layers) = (root.trees.clone(), Vec::new());
-    if root.is_layered && root_trees.len() > 1 && !is_root_writable {
+    if build.target == Target::RootChanges {
+        overlay_layers = convert_paths(&std::mem::take(&mut root_trees))?;
+    } else if root.is_layered && root_trees.len() > 1 && !is_root_writable {
         overlay_layers = convert_paths(&root_trees)?;
         root_trees = vec![build.scratch_directory.join(protocol::OVERLAY_DIRECTORY)];
         inputs.insert(root.name.clone(), convert_paths(&root_trees)?);

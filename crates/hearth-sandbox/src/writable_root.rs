@@ -1,6 +1,6 @@
 //! The copy of the root that a root script changes.
 
-use std::fs::{Metadata, Permissions};
+use std::fs::Permissions;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -12,7 +12,7 @@ use crate::group_children;
 use crate::protocol::SANDBOX_DIRECTORIES;
 use crate::tree::set_input_times;
 
-/// Fills the empty `destination` with the union of `trees`, writable by its owner, and with an empty
+/// Fills the empty `destination` with the union of `trees`, and with an empty
 /// directory for each of the sandbox's own mounts. The first tree takes precedence.
 pub(crate) fn copy_root(trees: &[PathBuf], destination: &Path) -> io::Result<()> {
     let (mut directories, mut files) = (Vec::new(), Vec::new());
@@ -22,7 +22,7 @@ pub(crate) fn copy_root(trees: &[PathBuf], destination: &Path) -> io::Result<()>
             let (metadata, target) = (fs_err::symlink_metadata(&sources[0])?, directory.join(name));
             if metadata.is_dir() {
                 fs_err::create_dir(&target)?;
-                directories.push((target.clone(), metadata));
+                directories.push(target.clone());
                 stack.push((sources, target));
             } else {
                 files.push((sources.swap_remove(0), target, metadata));
@@ -36,22 +36,15 @@ pub(crate) fn copy_root(trees: &[PathBuf], destination: &Path) -> io::Result<()>
                 true => fs_err::os::unix::fs::symlink(fs_err::read_link(source)?, target)?,
                 false => drop(fs_err::copy(source, target)?),
             }
-            set_mode_and_times(target, metadata)
+            set_input_times(target)
         })?;
-    for (directory, metadata) in &directories {
-        set_mode_and_times(directory, metadata)?;
+    for directory in &directories {
+        fs_err::set_permissions(directory, Permissions::from_mode(0o755))?;
+        set_input_times(directory)?;
     }
     for name in SANDBOX_DIRECTORIES {
         remove_tree(&destination.join(name))?;
         fs_err::create_dir(destination.join(name))?;
     }
     set_input_times(destination)
-}
-
-fn set_mode_and_times(target: &Path, source_metadata: &Metadata) -> io::Result<()> {
-    if !source_metadata.is_symlink() {
-        let mode = source_metadata.permissions().mode() | 0o200;
-        fs_err::set_permissions(target, Permissions::from_mode(mode))?;
-    }
-    set_input_times(target)
 }

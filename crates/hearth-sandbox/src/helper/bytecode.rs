@@ -11,7 +11,7 @@ use std::os::fd::BorrowedFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use hearth_io::tree::visit_tree;
+use hearth_io::tree::visit_tree_with_suffix;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 
 use crate::error::Context;
@@ -36,7 +36,7 @@ pub(super) fn update_bytecode_times(
         return Ok(());
     }
     let mut visited_inodes = HashSet::new();
-    visit_tree(output_directory, |parent, name, status| {
+    visit_tree_with_suffix(output_directory, b".pyc", |parent, name, status| {
         let is_bytecode = name.to_bytes().ends_with(b".pyc")
             && FileType::from_raw_mode(status.st_mode).is_file()
             && status.st_size >= HEADER_BYTES as i64;
@@ -57,19 +57,22 @@ pub(super) fn update_bytecode_times(
 }
 
 fn update_header(parent: BorrowedFd<'_>, name: &CStr, source_time: u32) -> io::Result<()> {
-    let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let file = File::from(rustix::fs::openat(parent, name, flags, Mode::empty())?);
+    // On an overlay, opening a file for writing copies it.
+    let open_file = |access: OFlags| {
+        let flags = access | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        rustix::fs::openat(parent, name, flags, Mode::empty()).map(File::from)
+    };
     let mut header = [0; HEADER_BYTES];
-    file.read_exact_at(&mut header, 0)?;
+    open_file(OFlags::RDONLY)?.read_exact_at(&mut header, 0)?;
     let has_time = |time: u32| {
         header[..TIME_OFFSET].ends_with(TIMESTAMP_FORMAT)
             && header[TIME_OFFSET..].starts_with(&time.to_le_bytes())
     };
     let input_time = INPUT_TIMESTAMPS.last_modification.tv_sec as u32;
     let time = match (has_time(source_time), has_time(input_time)) {
-        (true, _) => input_time,
+        (true, false) => input_time,
         (false, true) => 0,
-        (false, false) => return Ok(()),
+        _ => return Ok(()),
     };
-    file.write_all_at(&time.to_le_bytes(), TIME_OFFSET as u64)
+    open_file(OFlags::WRONLY)?.write_all_at(&time.to_le_bytes(), TIME_OFFSET as u64)
 }

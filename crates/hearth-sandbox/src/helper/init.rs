@@ -15,7 +15,7 @@ use rustix::thread::{CapabilitiesSecureBits, CapabilitySet};
 use super::bytecode::update_bytecode_times;
 use super::monitor::fork_process;
 use super::seal::signal_watch::{SignalWatch, install_listener, open_child_signals};
-use super::usage::UsageMeter;
+use super::usage::{DiskMeter, UsageMeter};
 use super::{binary_formats, exit_process, filter, mounts, namespaces, resources, seal};
 use crate::error::{Context, check_errno};
 use crate::host::HostMemory;
@@ -24,8 +24,13 @@ use crate::protocol::{ROOT_DIRECTORY, Report, Request, send_message};
 pub(super) const HOST_NAME: &str = "localhost";
 pub(super) const DOMAIN_NAME: &str = "(none)";
 
-pub(super) fn run_init(request: &Request, host_memory: HostMemory, reports: &PipeWriter) {
-    let report = run_shell(request, host_memory, reports)
+pub(super) fn run_init(
+    request: &Request,
+    host_memory: HostMemory,
+    disk_meter: DiskMeter,
+    reports: &PipeWriter,
+) {
+    let report = run_shell(request, host_memory, disk_meter, reports)
         .unwrap_or_else(|error| Some(Report::Failed(error.to_string())));
     if let Some(report) = report {
         // A monitor that has died needs no report.
@@ -37,6 +42,7 @@ pub(super) fn run_init(request: &Request, host_memory: HostMemory, reports: &Pip
 fn run_shell(
     request: &Request,
     host_memory: HostMemory,
+    disk_meter: DiskMeter,
     reports: &PipeWriter,
 ) -> io::Result<Option<Report>> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -53,6 +59,9 @@ fn run_shell(
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
             return Ok(Some(Report::NamespacesRestricted(error.to_string())));
         }
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+            return Ok(Some(Report::Unsupported(error.to_string())));
+        }
         result => result?,
     };
     if let Some(interpreter) = handlers.find_usable_interpreter() {
@@ -62,7 +71,7 @@ fn run_shell(
     }
     namespaces::hide_mount_table()?;
     let total_memory_bytes = host_memory.total_bytes;
-    let meter = UsageMeter::new(request, host_memory, &supervisor_mounts.procfs)?;
+    let meter = UsageMeter::new(request, host_memory, disk_meter, &supervisor_mounts.procfs)?;
     rustix::system::sethostname(HOST_NAME.as_bytes()).context("sethostname")?;
     rustix::system::setdomainname(DOMAIN_NAME.as_bytes()).context("setdomainname")?;
     enable_loopback().context("enable the loopback interface")?;

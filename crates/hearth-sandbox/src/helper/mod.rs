@@ -21,6 +21,7 @@ mod monitor;
 #[cfg(target_arch = "x86_64")]
 mod mounts;
 #[cfg(target_arch = "x86_64")]
+mod overlay;
 mod procfs;
 #[cfg(target_arch = "x86_64")]
 mod resources;

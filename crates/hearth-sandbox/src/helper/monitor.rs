@@ -11,6 +11,7 @@ use rustix::mount::MountPropagationFlags;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use rustix::thread::UnshareFlags;
 
+use super::overlay::open_upper_layer;
 use super::usage::DiskMeter;
 use super::{exit_process, init, namespaces, resources, take_control_socket};
 use crate::Resource;
@@ -50,10 +51,11 @@ fn supervise_build(control: &File) -> io::Result<Report> {
         .map(|_| resources::watch_large_allocations(host_memory.total_bytes))
         .transpose()?;
 
+    let mut disk_meter = DiskMeter::new(&request, open_upper_layer(&request)?);
     let (report_reader, report_writer) = io::pipe()?;
     let Some(init_pid) = fork_process()? else {
         drop(report_reader);
-        init::run_init(&request, host_memory, &report_writer);
+        init::run_init(&request, host_memory, disk_meter, &report_writer);
         exit_process(0);
     };
     drop(report_writer);
@@ -62,7 +64,7 @@ fn supervise_build(control: &File) -> io::Result<Report> {
     // The kernel reports init's exit only after every other process of its namespace is gone.
     waitpid(Some(init_pid), WaitOptions::empty()).context("wait for init")?;
     Ok(match report? {
-        Report::Exited(exit_code) => match DiskMeter::new(&request).advance_scan(usize::MAX) {
+        Report::Exited(exit_code) => match disk_meter.advance_scan(usize::MAX) {
             None => Report::from_excess_depth(),
             Some(usage) if usage.bytes > request.limits.disk_bytes => {
                 Report::LimitExceeded(Resource::Disk)

@@ -1,6 +1,6 @@
 //! The sandbox's root file system. It holds nothing of the host but inputs and six devices.
 
-use std::ffi::{CString, OsStr};
+use std::ffi::OsStr;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 use fs_err::os::unix::fs::symlink;
 use hearth_core::SandboxProfile;
 use libc::{MOUNT_ATTR_NODEV, MOUNT_ATTR_NOSUID, MOUNT_ATTR_RDONLY};
-use rustix::fs::CWD;
-use rustix::mount::{MountFlags, OpenTreeFlags, mount, open_tree};
+use rustix::mount::{MountFlags, mount};
 
 use super::namespaces::{
-    bind_mount, expose_merged, expose_path, mount_tmpfs, restrict_mounts, switch_root,
+    bind_mount, clone_mount, expose_merged, expose_path, mount_tmpfs, restrict_mounts, switch_root,
 };
+use super::overlay::{WritableOverlay, mount_read_only_overlay};
 use super::procfs::mount_procfs;
 use crate::error::Context;
 use crate::group_children;
@@ -50,18 +50,21 @@ const PSEUDO_TERMINAL_OPTIONS: &std::ffi::CStr = c"newinstance,ptmxmode=0666,mod
 pub(super) struct SupervisorMounts {
     pub procfs: OwnedFd,
     pub substitute_directory: OwnedFd,
+    pub overlay: Option<WritableOverlay>,
 }
 
 /// Builds the root and switches to it.
 pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     let scratch_directory = request.scratch_directory.as_path();
     let root = scratch_directory.join(protocol::ROOT_DIRECTORY);
-    if !request.overlay_layers.is_empty() {
-        let layers = convert_paths(&request.overlay_layers);
-        mount_overlay(
-            &layers,
-            &scratch_directory.join(protocol::OVERLAY_DIRECTORY),
-        )?;
+    let (mut overlay, mut output_directory) = (None, protocol::OUTPUT_DIRECTORY);
+    match &convert_paths(&request.overlay_layers)[..] {
+        [] => {}
+        layers if request.is_root_writable => {
+            overlay = Some(WritableOverlay::mount(layers, scratch_directory)?);
+            output_directory = protocol::OVERLAY_DIRECTORY;
+        }
+        layers => mount_read_only_overlay(layers, scratch_directory)?,
     }
     mount_tmpfs(&root)?;
     // Relative targets keep each of the thousands of path lookups below short.
@@ -86,11 +89,10 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     {
         set_input_times(Path::new(directory))?;
     }
-    let clone_flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
-    let clone_mount = |path| open_tree(CWD, path, clone_flags).context("open_tree");
     let supervisor_mounts = SupervisorMounts {
-        procfs: clone_mount("proc")?,
-        substitute_directory: clone_mount(SUBSTITUTE_DIRECTORY)?,
+        procfs: clone_mount(Path::new("proc"))?,
+        substitute_directory: clone_mount(Path::new(SUBSTITUTE_DIRECTORY))?,
+        overlay,
     };
     // Read-only devices and `/proc` matter when the builder is root, which owns them on the host.
     restrict_mounts(Path::new("."), MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID)?;
@@ -107,7 +109,7 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     let work_directories = protocol::WORK_DIRECTORIES.map(|(name, target, _)| (name, target));
     for (name, target) in work_directories
         .into_iter()
-        .chain([(protocol::OUTPUT_DIRECTORY, &*output)])
+        .chain([(output_directory, &*output)])
     {
         bind_mount(&scratch_directory.join(name), Path::new(target))?;
         restrict_mounts(Path::new(target), MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV)?;
@@ -127,20 +129,6 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
 
 fn convert_paths(paths: &[HostPath]) -> Vec<PathBuf> {
     paths.iter().map(|path| path.as_path().to_owned()).collect()
-}
-
-/// Mounts the read-only union of `layers` on the new directory `target`. The first takes precedence.
-fn mount_overlay(layers: &[PathBuf], target: &Path) -> io::Result<()> {
-    fs_err::create_dir(target)?;
-    // Short links keep the options within one page, and free of the host's `:` and `,`.
-    std::env::set_current_dir(target)?;
-    let names = Vec::from_iter((0..layers.len()).map(|index| index.to_string()));
-    for (layer, name) in layers.iter().zip(&names) {
-        symlink(layer, name)?;
-    }
-    let options = CString::new(format!("userxattr,lowerdir={}", names.join(":")))?;
-    mount("overlay", target, "overlay", MountFlags::RDONLY, &*options)
-        .context("mount the root's layers with overlayfs")
 }
 
 fn expose_root_entries(trees: &[PathBuf]) -> io::Result<()> {

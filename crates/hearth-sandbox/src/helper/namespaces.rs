@@ -2,10 +2,11 @@
 
 use std::ffi::CString;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
+use rustix::mount::{self, MountFlags, MountPropagationFlags, OpenTreeFlags, UnmountFlags};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::UnshareFlags;
 
@@ -49,6 +50,12 @@ pub(super) fn bind_mount(source: &Path, target: &Path) -> io::Result<()> {
         source.display(),
         target.display()
     ))
+}
+
+/// Returns a detached mount of `path`, from which `..` leads nowhere.
+pub(super) fn clone_mount(path: &Path) -> io::Result<OwnedFd> {
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+    mount::open_tree(rustix::fs::CWD, path, flags).context("open_tree")
 }
 
 /// Makes `source` appear at the new path `target`. A symbolic link is copied, never followed.

@@ -73,6 +73,9 @@ struct Shared<'a> {
     has_socket_timestamps: bool,
     /// The host has refused a write for lack of space.
     is_disk_full: bool,
+    output_name: &'a str,
+    /// The build has tried to rename a directory of a lower layer of its writable root.
+    has_moved_lower_directory: bool,
     own_kills: OwnKills,
     directories: DirectorySnapshots,
     call_sites: CallSiteCache,
@@ -115,6 +118,8 @@ impl<'a> Supervisor<'a> {
             writes: WriteHistory::default(),
             has_socket_timestamps: false,
             is_disk_full: false,
+            output_name: &request.name,
+            has_moved_lower_directory: false,
             own_kills: OwnKills::default(),
             directories: DirectorySnapshots::default(),
             call_sites: CallSiteCache::default(),
@@ -160,6 +165,10 @@ impl<'a> Supervisor<'a> {
             }
             if self.shared.is_disk_full {
                 return Ok(Report::Exhausted(Resource::Disk));
+            }
+            if self.shared.has_moved_lower_directory {
+                let cause = "overlayfs cannot rename a directory of a lower layer";
+                return Ok(Report::Unsupported(cause.into()));
             }
             if self.tasks.len() as u64 > self.limits.process_count {
                 return Ok(Report::LimitExceeded(Resource::Processes));

@@ -237,6 +237,12 @@ impl Call<'_, '_> {
         let [Some(source), Some(target)] = paths else {
             return Ok(());
         };
+        if let Some(overlay) = &self.shared.mounts.overlay {
+            // `RENAME_EXCHANGE` moves the target too.
+            self.shared.has_moved_lower_directory |= [&source, &target]
+                .iter()
+                .any(|path| overlay.is_lower_directory(path, self.shared.output_name));
+        }
         let read_status = |path| {
             let status = rustix::fs::lstat(path).ok();
             status.filter(|status| get_type(status).is_file())

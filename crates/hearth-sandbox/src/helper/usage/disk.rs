@@ -1,6 +1,7 @@
 //! A resumable walk that adds up the sizes in a build's writable directories.
 
 use std::ffi::CString;
+use std::os::fd::{AsFd, OwnedFd};
 
 use hearth_io::tree::{is_directory, open_directory};
 use rustix::fs::{AtFlags, CWD, Dir, statat};
@@ -20,6 +21,8 @@ pub(in crate::helper) struct DiskUsage {
 pub(in crate::helper) struct DiskMeter {
     /// The output comes first.
     roots: Vec<CString>,
+    /// If the output is an overlay, the directory that holds its changes. Only that root is relative.
+    upper_layer: Option<OwnedFd>,
     /// The number of roots that the current scan has opened.
     opened_count: usize,
     open_directories: Vec<Dir>,
@@ -28,13 +31,18 @@ pub(in crate::helper) struct DiskMeter {
 }
 
 impl DiskMeter {
-    pub(in crate::helper) fn new(request: &Request) -> Self {
+    pub(in crate::helper) fn new(request: &Request, upper_layer: Option<OwnedFd>) -> Self {
         let work_paths = WORK_DIRECTORIES
             .iter()
             .map(|(_, path, _)| format!("/{path}"));
-        let paths = std::iter::once(format!("/pkg/{}", request.name)).chain(work_paths);
+        let output_path = match upper_layer {
+            Some(_) => ".".to_owned(),
+            None => format!("/pkg/{}", request.name),
+        };
+        let paths = std::iter::once(output_path).chain(work_paths);
         Self {
             roots: paths.flat_map(CString::new).collect(),
+            upper_layer,
             opened_count: 0,
             open_directories: Vec::new(),
             current: DiskUsage::default(),
@@ -51,8 +59,9 @@ impl DiskMeter {
             } else if !self.open_directories.is_empty() {
                 self.read_entry();
             } else if let Some(root) = self.roots.get(self.opened_count) {
+                let parent = self.upper_layer.as_ref().map_or(CWD, AsFd::as_fd);
                 self.open_directories
-                    .extend(open_directory(CWD, root).and_then(Dir::new));
+                    .extend(open_directory(parent, root).and_then(Dir::new));
                 self.opened_count += 1;
             } else {
                 self.completed = std::mem::take(&mut self.current);

@@ -53,6 +53,7 @@ impl UsageMeter {
     pub(super) fn new(
         request: &Request,
         host_memory: HostMemory,
+        disk: DiskMeter,
         procfs: &OwnedFd,
     ) -> io::Result<Self> {
         let open_file = |path: &str| {
@@ -66,7 +67,7 @@ impl UsageMeter {
         Ok(Self {
             limits: request.limits.clone(),
             host_memory,
-            disk: DiskMeter::new(request),
+            disk,
             load: open_file("loadavg")?,
             ipc_tables,
             previous_tasks: (0, 0),
