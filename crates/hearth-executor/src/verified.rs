@@ -11,6 +11,7 @@ use hearth_blob::hash_path;
 use hearth_core::BlobRef;
 use hearth_sandbox::{HostError, TreeSnapshot, normalize_tree};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 
 use crate::read_watch::{ReadFile, ReadWatch};
 
@@ -25,7 +26,7 @@ pub struct VerifiedTree(Arc<TreeState>);
 struct TreeState {
     snapshot: TreeSnapshot,
     blob: BlobRef,
-    /// Computed when a build first reads one of the files.
+    /// Computed with the hash of the tree, or else when a build first reads one of the files.
     file_hashes: Mutex<Option<Arc<FileHashes>>>,
     is_corrupt: AtomicBool,
 }
@@ -55,7 +56,8 @@ impl VerifiedTree {
             normalize_tree(path).ok()?;
             // The snapshot comes first, so that it also covers a change during the hashing.
             let tree = Self::new(path.to_owned(), blob).ok()?;
-            tree.is_intact().then_some(tree)
+            *tree.0.file_hashes.lock() = Some(tree.hash_files()?);
+            Some(tree)
         })
     }
 
@@ -88,19 +90,23 @@ impl VerifiedTree {
         hash_path(self.get_path()).is_ok_and(|blob| blob == self.0.blob)
     }
 
+    /// Returns `None` if the tree is not its blob.
+    fn hash_files(&self) -> Option<Arc<FileHashes>> {
+        let entries = walkdir::WalkDir::new(self.get_path()).follow_root_links(false);
+        let entries: Vec<_> = entries.into_iter().collect::<Result<_, _>>().ok()?;
+        let hashes: io::Result<_> = (entries.par_iter())
+            .filter(|entry| entry.file_type().is_file())
+            .map(|entry| hash_file(entry.path()))
+            .collect();
+        // The archive is hashed last, so that it also covers a corruption of the files of `hashes`.
+        hashes.ok().filter(|_| self.is_intact()).map(Arc::new)
+    }
+
     /// Returns `None` if one of `files` is corrupt.
     fn verify_files(&self, files: &[ReadFile<'_>]) -> Option<()> {
         let mut guard = self.0.file_hashes.lock();
         let Some(expected) = guard.clone() else {
-            let mut hashes = FileHashes::new();
-            for entry in walkdir::WalkDir::new(self.get_path()).follow_root_links(false) {
-                let entry = entry.ok()?;
-                if entry.file_type().is_file() {
-                    hashes.extend([hash_file(entry.path()).ok()?]);
-                }
-            }
-            // The archive is hashed last, so that it also covers a corruption of `hashes`' files.
-            return self.is_intact().then(|| *guard = Some(Arc::new(hashes)));
+            return self.hash_files().map(|hashes| *guard = Some(hashes));
         };
         drop(guard);
         files.iter().try_for_each(|file| {
