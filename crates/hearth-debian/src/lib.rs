@@ -17,6 +17,7 @@ mod plan;
 mod recipe;
 mod release;
 mod resolve;
+mod shared_layer;
 #[cfg(test)]
 mod tests;
 mod version;

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use crate::ARCHITECTURE;
 use crate::index::Source;
 use crate::resolve::Resolver;
+use crate::shared_layer::SharedLayers;
 
 /// With the essential binaries, these make the layer that all roots share.
 const BASE_NAMES: [&str; 3] = ["build-essential", "debhelper", "fakeroot"];
@@ -23,13 +24,16 @@ pub struct Selection {
     pub includes_all: bool,
 }
 
+/// The binaries that one script installs, with the source that rebuilds each.
+pub(crate) type Layer = BTreeMap<usize, Option<usize>>;
+
 /// Sources and binaries are indexes into the resolver's [`crate::index::Index`].
 pub(crate) struct Plan {
     pub essential: BTreeSet<usize>,
     /// Includes `essential`.
     pub base: BTreeSet<usize>,
-    /// For each source, the binaries to install on the base, with the source that rebuilds each.
-    pub layers: BTreeMap<usize, BTreeMap<usize, Option<usize>>>,
+    /// For each source, the layers above the base, from the bottom. None is empty.
+    pub layers: BTreeMap<usize, Vec<Layer>>,
     /// The reason, by the source's name.
     pub unresolved: BTreeMap<String, String>,
 }
@@ -81,7 +85,7 @@ impl Plan {
     /// Returns the archive's binaries that some root installs.
     pub(crate) fn list_pinned_binaries(&self) -> BTreeSet<usize> {
         let mut binaries = self.base.clone();
-        let inputs = self.layers.values().flatten();
+        let inputs = self.layers.values().flatten().flatten();
         binaries.extend(
             inputs
                 .filter(|(_, source)| source.is_none())
@@ -159,7 +163,7 @@ fn link_sources(
     resolver: &Resolver<'_>,
     base: &BTreeSet<usize>,
     roots: &BTreeMap<usize, BTreeSet<usize>>,
-) -> BTreeMap<usize, BTreeMap<usize, Option<usize>>> {
+) -> BTreeMap<usize, Vec<Layer>> {
     let index = resolver.index;
     let mut producers = vec![None; index.binaries.len()];
     for source in roots.keys() {
@@ -185,21 +189,28 @@ fn link_sources(
             .iter()
             .for_each(|node| components[node.index()] = component);
     }
+    let shared_layers = SharedLayers::new(resolver, base);
     let link_source = |(source, root): (&usize, &BTreeSet<usize>)| {
         let find_producer = |binary: usize| {
             producers[binary].filter(|other| components[*other] != components[*source])
         };
-        let mut layer =
-            BTreeMap::from_iter(root.iter().map(|binary| (*binary, find_producer(*binary))));
-        // Binaries of one source require each other's exact version, so those in the base follow.
-        for producer in BTreeSet::from_iter(layer.values().flatten().copied()) {
-            let siblings = index.sources[producer]
-                .binaries
-                .iter()
-                .filter(|each| base.contains(each));
-            layer.extend(siblings.map(|binary| (*binary, Some(producer))));
+        let no_binaries = BTreeSet::new();
+        let shared = shared_layers.find_largest(root).unwrap_or(&no_binaries);
+        let (mut layers, mut known_producers) = (Vec::new(), BTreeSet::new());
+        for binaries in [shared, &(root - shared)] {
+            let mut layer =
+                Layer::from_iter(binaries.iter().map(|each| (*each, find_producer(*each))));
+            // Binaries of one source require each other's exact version, so those in the base follow.
+            for producer in Vec::from_iter(layer.values().flatten().copied()) {
+                if known_producers.insert(producer) {
+                    let siblings = index.sources[producer].binaries.iter();
+                    let siblings = siblings.filter(|each| base.contains(each));
+                    layer.extend(siblings.map(|binary| (*binary, Some(producer))));
+                }
+            }
+            layers.extend((!layer.is_empty()).then_some(layer));
         }
-        (*source, layer)
+        (*source, layers)
     };
     roots.par_iter().map(link_source).collect()
 }

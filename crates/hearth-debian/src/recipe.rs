@@ -12,18 +12,16 @@ use crate::patch::{PATCH_MARKER, Patch};
 use crate::plan::Plan;
 use crate::resolve::Resolver;
 
-const BASE_SCRIPT: &str = include_str!("scripts/base.sh");
-/// Without the comments, which would count against each recipe's size limit.
+static BASE_SCRIPT: LazyLock<String> =
+    LazyLock::new(|| remove_comments(include_str!("scripts/base.sh")));
 static BUILD_SCRIPT: LazyLock<String> = LazyLock::new(|| {
-    let text = concat!(
+    remove_comments(concat!(
         include_str!("scripts/patch.sh"),
         include_str!("scripts/build.sh")
-    );
-    text.split_inclusive('\n')
-        .filter(|line| !line.trim_start().starts_with('#'))
-        .collect()
+    ))
 });
-const INSTALL_SCRIPT: &str = include_str!("scripts/install.sh");
+static INSTALL_SCRIPT: LazyLock<String> =
+    LazyLock::new(|| remove_comments(include_str!("scripts/install.sh")));
 /// Where the base layer leaves [`INSTALL_SCRIPT`] for the next one.
 const INSTALL_SCRIPT_PATH: &str = "/var/install-packages";
 /// Debian's names have no `_`, so generated names cannot collide with a source's.
@@ -31,6 +29,13 @@ const PINNED_SUFFIX: &str = "_archive";
 pub(crate) const BOOTSTRAP_NAME: &str = "debian_bootstrap";
 /// A bound on the encoded size of the metadata and the other small fields.
 const FIXED_RECIPE_BYTES: usize = 4096;
+
+/// Comments would count against each recipe's size limit.
+fn remove_comments(script: &str) -> String {
+    (script.split_inclusive('\n'))
+        .filter(|line| !line.trim_start().starts_with('#'))
+        .collect()
+}
 
 /// Fails if the recipe may exceed the format's limit, which would make the whole collection invalid.
 pub(crate) fn check_size(
@@ -136,8 +141,10 @@ impl Formatter<'_> {
             essential, base, ..
         } = self.plan;
         let base_script = format!(
-            "essential='{}'\n{BASE_SCRIPT}cat >{INSTALL_SCRIPT_PATH} <<'END'\n{INSTALL_SCRIPT}END\ninstalled=$essential {}\n",
+            "essential='{}'\n{}cat >{INSTALL_SCRIPT_PATH} <<'END'\n{}END\ninstalled=$essential {}\n",
             self.format_names(essential),
+            *BASE_SCRIPT,
+            *INSTALL_SCRIPT,
             self.format_install_command(&(base - essential)),
         );
         format!(
@@ -171,7 +178,7 @@ impl Formatter<'_> {
     }
 
     pub(crate) fn format_source(&self, source: usize, epoch: u64, patch: Option<&Patch>) -> String {
-        let (layer, source) = (
+        let (layers, source) = (
             &self.plan.layers[&source],
             &self.resolver.index.sources[source],
         );
@@ -258,7 +265,7 @@ impl Formatter<'_> {
                 text += &format!("arguments.changelog_version = {}\n", quote_text(version));
             }
         }
-        if !layer.is_empty() {
+        for layer in layers {
             text += &format!(
                 "\n[[package.command.root_layers]]\nscript = \"{}\"\n{}",
                 self.format_install_command(&layer.keys().copied().collect()),

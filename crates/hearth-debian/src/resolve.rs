@@ -84,6 +84,17 @@ impl<'a> Resolver<'a> {
         search.choose_alternatives()
     }
 
+    /// Returns what `binary` adds to `base`.
+    pub(crate) fn resolve_addition(
+        &self,
+        base: &BTreeSet<usize>,
+        binary: usize,
+    ) -> anyhow::Result<BTreeSet<usize>> {
+        let mut search = Search::new(self, base, Vec::new());
+        search.add_binary(binary)?;
+        search.choose_alternatives()
+    }
+
     /// Returns what the build of `source` needs besides `base`.
     pub(crate) fn resolve_root(
         &self,

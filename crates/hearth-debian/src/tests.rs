@@ -8,6 +8,7 @@ use crate::index::{Index, SuiteIndex};
 use crate::plan::Plan;
 use crate::recipe::Formatter;
 use crate::resolve::Resolver;
+use crate::shared_layer::{MIN_DEPENDENT_COUNT, MIN_DOWNLOAD_BYTES};
 use crate::{ImportReport, Selection, check_patches, serve_apt_method};
 
 struct Fixture {
@@ -179,6 +180,51 @@ fn only_inputs_within_a_cycle_are_pinned() {
     );
     assert_eq!(fixture.list_inputs("right"), ["left_archive"]);
     assert_eq!(fixture.list_inputs("app"), ["app_archive", "left:left"]);
+}
+
+#[test]
+fn largest_common_dependency_is_a_layer_whatever_is_imported() {
+    let mut fixture = Fixture::new();
+    let size = format!("Size: {MIN_DOWNLOAD_BYTES}");
+    fixture.add_binary("runtime", &size);
+    fixture.add_binary("compiler", &format!("Depends: runtime, xml\n{size}"));
+    fixture.add_binary("rare", &format!("Depends: compiler\n{size}"));
+    fixture.add_binary("small", "");
+    fixture.add_source("xml", "");
+    for index in 0..MIN_DEPENDENT_COUNT {
+        fixture.add_source(&format!("other{index}"), "compiler, runtime, small");
+    }
+    let compiler_layer = "compiler_archive xml:libxml runtime_archive xml:xml";
+    let cases = [
+        ("app", "rare", vec![compiler_layer, "rare_archive"]),
+        ("plain", "compiler", vec![compiler_layer]),
+        (
+            "script",
+            "runtime, small",
+            vec!["runtime_archive", "small_archive"],
+        ),
+        (
+            "tool",
+            "small, xml",
+            vec!["xml:libxml small_archive xml:xml"],
+        ),
+    ];
+    let mut selection = Selection::default();
+    selection.sources.push("xml".into());
+    for (name, build_depends, _) in &cases {
+        fixture.add_source(name, build_depends);
+        selection.sources.push((*name).into());
+    }
+    fixture.import_selection(&selection).unwrap();
+    for (name, _, expected) in cases {
+        let package = fixture.read_package(name);
+        let layers = package["command"]["root_layers"].as_array().unwrap().iter();
+        let format_layer = |layer: &toml::Value| {
+            let inputs: Vec<String> = layer["dependencies"].clone().try_into().unwrap();
+            inputs.join(" ")
+        };
+        assert_eq!(Vec::from_iter(layers.map(format_layer)), expected);
+    }
 }
 
 #[test]
