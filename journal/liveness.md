@@ -97,7 +97,15 @@ The cost is in chance. Escalation alone is harmless, so what counts is that both
 | 100 | 4.1e-4 | 0.027 | 1e-5 |
 | 400 | 1.4e-4 | 0.010 | 1e-6 |
 
+The main job gains little, because the planner already spared recipes that were known to differ. These are simulated means of
+`deep --scale 0.25 --operator-count 400 --unlimited-links` on 12 workloads. The times vary by about 5% between such samples.
 
+| Rules | Simulations | Runs | Demand-weighted p90, s | p99, s | p100, s |
+|---|---|---|---|---|---|
+| Before | 36 | 143,100 | 123 | 207 | 456 |
+| 18 runs over both levels | 12 | 142,700 | 122 | 211 | 436 |
+| And the serial level's one quorum | 12 | 142,300 | 121 | 201 | 429 |
+| And the rival speculative output | 36 | 142,700 | 122 | 206 | 423 |
 
 ## Result
 

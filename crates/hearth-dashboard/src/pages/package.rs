@@ -233,7 +233,7 @@ fn explain_status(snapshot: &Snapshot, member: &Member, status: PackageStatus) -
             PackageStatus::Unbuildable => { "This package cannot be built now" (reason) " The scheduler keeps trying." }
             PackageStatus::Lost => { "This package stays accepted, but no mirror has its output" (reason) }
             PackageStatus::Waiting => "This package is built once its dependencies are.",
-            PackageStatus::Abandoned => "The scheduler no longer works on this package, because its release was superseded or has an older format. A build whose operators are already drawn may still finish.",
+            PackageStatus::Abandoned => "This package gets no further draw, because its release was superseded or has an older format. A build whose operators are already drawn goes on in the background.",
             PackageStatus::Blocked => "This package cannot be installed, because one that it is built from has no accepted output.",
             PackageStatus::Disputed => "Operators built different outputs, so none is accepted.",
             PackageStatus::Failed => "The build fails. Each record below links to its log.",
