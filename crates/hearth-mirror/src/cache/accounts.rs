@@ -3,7 +3,7 @@
 //!
 //! A request of a hundred bytes can start a fill of gigabytes. So a fill is paid with its operator's
 //! credit, which is earned by receiving bytes. An operator then takes no more from the mirrors through
-//! the cache than it could take directly, apart from a daily allowance and one blob.
+//! the cache than it could take directly, apart from a daily allowance, one blob and a shared overdraft.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -160,10 +160,22 @@ impl Accounts {
         Ok(())
     }
 
-    /// Takes up to `max_bytes` from the credit of [`READER`], or returns `None` if it has none.
+    /// An honest operator is in debt while a large fill runs, and after a cancelled run. Together
+    /// the operators may owe as much as the cache's disk space.
+    fn has_overdraft(&self) -> bool {
+        let (mut credits, day) = (self.credits.lock(), get_current_day());
+        let read_debt = |credit: &mut Credit| {
+            credit.add_bytes(self.limits.max_bytes, day, 0);
+            -credit.bytes.min(0)
+        };
+        credits.values_mut().map(read_debt).sum::<i128>() < self.limits.max_bytes.into()
+    }
+
+    /// Takes up to `max_bytes` from the credit of [`READER`]. Returns `None` if it has none, and the
+    /// overdraft is used up.
     pub(super) fn reserve_fill(self: &Arc<Self>, max_bytes: u64) -> Option<FillReservation> {
         let operator = READER.try_get().ok()?;
-        if self.add_credit(operator, 0) <= 0 {
+        if self.add_credit(operator, 0) <= 0 && !self.has_overdraft() {
             tracing::debug!(
                 operator = operator.0,
                 max_bytes,

@@ -425,11 +425,11 @@ async fn send_request(cache: &Arc<VolunteerCache>, blob: BlobRef, authorization:
 #[tokio::test]
 async fn a_cache_fills_only_for_operators_that_receive_what_they_request() {
     let fleet = Fleet::start(&[]);
-    let blobs = Vec::from_iter((0..20).map(|index| fleet.insert_blob(100_000 + index)));
+    let blobs = Vec::from_iter((0..30).map(|index| fleet.insert_blob(100_000 + index)));
     let open_cache = |name, max_monthly_bytes| {
-        // The daily allowance is 250 kB.
+        // The daily allowance is 25 kB, and the overdraft is 1.6 MB.
         let limits = VolunteerLimits {
-            max_bytes: 16_000_000,
+            max_bytes: 1_600_000,
             max_monthly_bytes,
             ..LIMITS
         };
@@ -459,14 +459,14 @@ async fn a_cache_fills_only_for_operators_that_receive_what_they_request() {
 
     for (index, &blob) in blobs.iter().enumerate() {
         let status = wait_for_response(&cache, blob, 1).await.status();
-        assert_eq!(status.as_u16(), if index < 3 { 200 } else { 429 });
+        assert_eq!(status.as_u16(), if index < 17 { 200 } else { 429 });
     }
-    assert_eq!(count_mirror_copies(), 3);
-    for &blob in &blobs {
+    assert_eq!(count_mirror_copies(), 17);
+    for &blob in &blobs[17..] {
         let body = wait_for_response(&cache, blob, 2).await.into_body();
         assert!(axum::body::to_bytes(body, usize::MAX).await.unwrap().len() > 100_000);
     }
-    assert_eq!(count_mirror_copies(), 20);
+    assert_eq!(count_mirror_copies(), 30);
 
     let limited_cache = open_cache("limited", 100_000);
     wait_for_response(&limited_cache, blobs[0], 1).await;
