@@ -415,11 +415,18 @@ impl InputCache {
     ) -> Result<(), RunError> {
         let path = locked.input.path.clone();
         if let Some(download) = download_path {
-            let download =
-                run_tree_step(move || normalize_tree(&download).map(|()| download)).await?;
-            match fs_err::rename(download, &path) {
-                Err(_) if self.is_deduplicated && path.exists() => {}
-                result => result?,
+            let shared_path = self.is_deduplicated.then(|| path.clone());
+            let finish_download = move || {
+                normalize_tree(&download)?;
+                // A shared tree is never replaced, so this step may outlive a cancelled call.
+                match shared_path.map(|path| (fs_err::rename(&download, &path), path)) {
+                    None => Ok(Some(download)),
+                    Some((Err(_), path)) if path.exists() => remove_tree(&download).map(|()| None),
+                    Some((result, _)) => result.map(|()| None),
+                }
+            };
+            if let Some(download) = run_tree_step(finish_download).await? {
+                fs_err::rename(download, &path)?;
             }
         }
         if !self.is_deduplicated {
