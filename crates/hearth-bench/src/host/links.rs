@@ -185,7 +185,9 @@ impl TrafficShaper {
             socket.set_recv_buffer_size(MAX_CHUNK_BYTES)?;
             socket2::SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES)?;
         }
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        // A fleet's proxies and connections would exhaust the ephemeral ports of one address.
+        let address = Ipv4Addr::new(127, 1, rand::random(), rand::random_range(1..u8::MAX));
+        socket.bind((address, 0).into())?;
         socket.listen(LISTEN_BACKLOG)
     }
 
