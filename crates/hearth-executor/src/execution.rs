@@ -236,15 +236,19 @@ impl Execution<'_> {
     fn mount_packages(&self, mounts: &Mounts) -> anyhow::Result<MountedInputs> {
         let (mut inputs, mut trees, mut pins) = (Vec::new(), Vec::new(), Vec::new());
         for (name, package) in mounts {
-            let find_copy = |action| {
-                let copy = LocalCopy {
-                    action,
-                    outputs: package.outputs.clone(),
-                };
+            let local_copy = package.find_local_action().map(|action| LocalCopy {
+                action,
+                outputs: package.outputs.clone(),
+            });
+            let cached_copy =
+                (local_copy.as_ref()).and_then(|key| self.plan.cached_copies.get(key));
+            let find_copy = |copy: LocalCopy| {
                 (copy.find_trees(self.cache)?)
                     .with_context(|| format!("the local copy of {name} is damaged"))
             };
-            let copy = package.find_local_action().map(find_copy).transpose()?;
+            let new_copy = local_copy.filter(|_| cached_copy.is_none());
+            let new_copy = new_copy.map(find_copy).transpose()?;
+            let copy = cached_copy.or(new_copy.as_ref());
             let blobs = package.outputs.values().filter_map(Content::get_blob);
             for blob in blobs.filter(|_| copy.is_none()) {
                 // The plan omits the inputs of a root that was cached.
@@ -270,7 +274,7 @@ impl Execution<'_> {
                 distance: package.distance,
             });
             trees.extend(copy.iter().flat_map(|copy| copy.trees.values().cloned()));
-            pins.extend(copy);
+            pins.extend(new_copy);
         }
         Ok(MountedInputs {
             inputs,

@@ -45,7 +45,9 @@ pub struct Plan {
     pub(crate) missing_copies: Vec<LocalCopy>,
     blobs: BTreeSet<BlobRef>,
     needs: Resources,
-    /// Keeps the cached trees on which the plan relies from being evicted.
+    /// The copies that were cached and intact when the plan was made. They are not evicted.
+    pub(crate) cached_copies: HashMap<LocalCopy, DerivedTrees>,
+    /// Keeps the cached root layers from being evicted.
     pins: Vec<DerivedTrees>,
 }
 
@@ -83,6 +85,7 @@ impl Plan {
             missing_copies: Vec::new(),
             blobs: BTreeSet::new(),
             needs: Resources::default(),
+            cached_copies: HashMap::new(),
             pins: Vec::new(),
         };
         let copies = plan.add_build(plan.action, &task.build, &closures, cache)?;
@@ -95,7 +98,7 @@ impl Plan {
             } else if skipped_actions.contains(&copy.action) || !visited.insert(copy.clone()) {
                 continue;
             } else if let Some(trees) = copy.find_trees(cache)? {
-                plan.pins.push(trees);
+                plan.cached_copies.insert(copy, trees);
             } else {
                 let build = (local_builds.get(&copy.action)).ok_or_else(|| {
                     InvalidTask(format!(
