@@ -1,7 +1,6 @@
 //! Which volunteer cache is asked for a blob. These are pure functions, which the simulator calls too.
 
-use std::collections::HashSet;
-
+use foldhash::{HashSet, HashSetExt};
 use hearth_core::{BlobId, OperatorId, OutputRef, PublicKey};
 
 /// After this many failed requests to caches, a blob is requested from a mirror.
