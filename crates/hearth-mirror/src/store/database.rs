@@ -204,7 +204,7 @@ impl Database {
         self.record_errors(|| read(&Reader::new(self.rows.read().as_ref())?))
     }
 
-    /// Runs `write` atomically, and excludes other writers meanwhile.
+    /// Runs `write` atomically, and excludes other writers meanwhile. It must not call [`Self::read`].
     pub(crate) fn write<T>(
         &self,
         write: impl FnOnce(&mut Writer) -> io::Result<T>,
@@ -290,6 +290,15 @@ impl Database {
     }
 }
 
+impl Drop for Database {
+    fn drop(&mut self) {
+        // After a failure, the next process derives the lost rows again.
+        if self.needs_flush.load(Relaxed) {
+            let _ = self.record_errors(|| self.commit_changes(self.file.lock().as_ref()));
+        }
+    }
+}
+
 fn create_closed_error() -> io::Error {
     io::Error::other("the file is not open")
 }
@@ -328,7 +337,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let open_database = || Database::open(directory.path().join("table"));
         let (mut database, mut rng) = (open_database(), rand::rngs::StdRng::seed_from_u64(1));
-        let (mut model, mut flushed_model) = (BTreeMap::new(), BTreeMap::new());
+        let mut model = BTreeMap::new();
         let check_rows = |reader: &Reader, model: &BTreeMap<u8, u32>, start: u8| {
             assert_eq!(reader.get(ROWS, &start)?, model.get(&start).copied());
             let rows = reader.iter_after(ROWS, Some(start))?.map(Result::unwrap);
@@ -357,10 +366,9 @@ mod tests {
             model = result.map_or(model, |()| next_model);
             if step % 20 == 0 {
                 database.flush().unwrap();
-                flushed_model = model.clone();
             } else if step % 90 == 0 {
                 drop(database);
-                (database, model) = (open_database(), flushed_model.clone());
+                database = open_database();
             }
             (database.read(|reader| check_rows(reader, &model, 0))).unwrap();
         }
