@@ -18,15 +18,12 @@ const SNAPSHOT_BYTES: usize = 16 << 20;
 const MAX_DIRTY_BYTES: usize = 64 << 20;
 const ROW_OVERHEAD_BYTES: usize = 100;
 
-struct RunningSnapshot {
-    rows: Arc<RowMap>,
-    thread: JoinHandle<Result<RowReader, StoreError>>,
-}
-
 pub struct DiskStore {
     dirty_rows: RowMap,
     dirty_bytes: usize,
-    snapshot: Option<RunningSnapshot>,
+    /// The rows of the latest snapshot, running or finished. Recent rows are the most often read.
+    snapshot_rows: Arc<RowMap>,
+    snapshot_thread: Option<JoinHandle<Result<RowReader, StoreError>>>,
     last_snapshot_time: Instant,
     reader: RowReader,
     file: Arc<RowFile>,
@@ -43,7 +40,8 @@ impl DiskStore {
         Ok(Self {
             dirty_rows: RowMap::default(),
             dirty_bytes: 0,
-            snapshot: None,
+            snapshot_rows: Arc::default(),
+            snapshot_thread: None,
             last_snapshot_time: Instant::now(),
             reader: file.begin_read()?,
             file,
@@ -72,12 +70,11 @@ impl DiskStore {
     /// Waits for the running snapshot if too many rows have changed since it started.
     pub fn is_snapshot_due(&mut self) -> Result<bool, StoreError> {
         let is_full = self.dirty_bytes > MAX_DIRTY_BYTES;
-        if is_full || (self.snapshot.as_ref()).is_some_and(|snapshot| snapshot.thread.is_finished())
-        {
+        if is_full || (self.snapshot_thread.as_ref()).is_some_and(JoinHandle::is_finished) {
             self.finish_snapshot()?;
         }
         let is_old = self.last_snapshot_time.elapsed() > SNAPSHOT_INTERVAL;
-        Ok(self.snapshot.is_none() && (self.dirty_bytes > SNAPSHOT_BYTES || is_old))
+        Ok(self.snapshot_thread.is_none() && (self.dirty_bytes > SNAPSHOT_BYTES || is_old))
     }
 
     /// Commits the rows in the background, after `sync_files` has made durable what they refer to.
@@ -87,43 +84,44 @@ impl DiskStore {
     ) -> Result<(), StoreError> {
         self.finish_snapshot()?;
         let rows = Arc::new(std::mem::take(&mut self.dirty_rows));
+        let old_rows = std::mem::replace(&mut self.snapshot_rows, rows.clone());
         (self.dirty_bytes, self.last_snapshot_time) = (0, Instant::now());
-        let (file, written_rows) = (self.file.clone(), rows.clone());
+        let file = self.file.clone();
         let commit = move || {
+            // Freeing many rows takes milliseconds.
+            drop(old_rows);
             sync_files()?;
-            file.commit(&written_rows)?;
+            file.commit(&rows)?;
             file.begin_read()
         };
-        let thread = std::thread::Builder::new()
-            .name("snapshot".into())
-            .spawn(commit)?;
-        self.snapshot = Some(RunningSnapshot { rows, thread });
+        let builder = std::thread::Builder::new().name("snapshot".into());
+        let thread = builder
+            .spawn(commit)
+            .inspect_err(|_| self.restore_dirty_rows())?;
+        self.snapshot_thread = Some(thread);
         Ok(())
     }
 
     /// Waits until the running snapshot, if any, is durable.
     pub fn finish_snapshot(&mut self) -> Result<(), StoreError> {
-        let Some(RunningSnapshot { rows, thread }) = self.snapshot.take() else {
+        let Some(thread) = self.snapshot_thread.take() else {
             return Ok(());
         };
         let panic_error = |_| Err(std::io::Error::other("the snapshot thread panicked").into());
-        match thread.join().unwrap_or_else(panic_error) {
-            Ok(reader) => self.reader = reader,
-            Err(error) => {
-                // Reads stay correct until the owner has stopped.
-                for (key, value) in Arc::unwrap_or_clone(rows) {
-                    self.dirty_rows.entry(key).or_insert(value);
-                }
-                return Err(error);
-            }
-        }
-        // Freeing many rows takes milliseconds.
-        rayon::spawn(move || drop(rows));
+        let result = thread.join().unwrap_or_else(panic_error);
+        self.reader = result.inspect_err(|_| self.restore_dirty_rows())?;
         Ok(())
     }
 
+    /// Follows a failed snapshot, so that no later one omits its rows.
+    fn restore_dirty_rows(&mut self) {
+        for (key, value) in Arc::unwrap_or_clone(std::mem::take(&mut self.snapshot_rows)) {
+            self.dirty_rows.entry(key).or_insert(value);
+        }
+    }
+
     fn find_changed_row(&self, key: &RowKey) -> Option<&Option<Vec<u8>>> {
-        (self.dirty_rows.get(key)).or_else(|| self.snapshot.as_ref()?.rows.get(key))
+        (self.dirty_rows.get(key)).or_else(|| self.snapshot_rows.get(key))
     }
 }
 
@@ -156,15 +154,8 @@ impl Store for DiskStore {
 
     fn list_keys(&self, table: u8) -> Result<Vec<RowKey>, StoreError> {
         let mut keys = BTreeSet::from_iter(self.reader.list_keys(table)?);
-        let committing = self
-            .snapshot
-            .iter()
-            .flat_map(|snapshot| snapshot.rows.keys());
-        keys.extend(
-            committing
-                .chain(self.dirty_rows.keys())
-                .filter(|key| key[0] == table),
-        );
+        let changed_keys = self.snapshot_rows.keys().chain(self.dirty_rows.keys());
+        keys.extend(changed_keys.filter(|key| key[0] == table));
         keys.retain(|key| self.find_changed_row(key) != Some(&None));
         Ok(keys.into_iter().collect())
     }
