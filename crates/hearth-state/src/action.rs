@@ -254,11 +254,16 @@ impl<S: Store> State<S> {
         let get_rule = |sequence| {
             (self.registry).get_rule(charter, sequence, &action.platform, action.get_format())
         };
+        let rule = get_rule(action.roster_sequence);
+        let latest_rule = match self.registry.get_roster_sequence_at(log_size) {
+            sequence if sequence == action.roster_sequence => rule.clone(),
+            sequence => get_rule(sequence),
+        };
         Some(Draw {
             action: *id,
             seed,
-            rule: get_rule(action.roster_sequence),
-            latest_rule: get_rule(self.registry.get_roster_sequence_at(log_size)),
+            rule,
+            latest_rule,
         })
     }
 }
