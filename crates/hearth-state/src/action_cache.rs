@@ -1,5 +1,6 @@
 //! The decoded rows of the actions that entries arrive for. A changed row goes to the store when it
-//! is evicted or the state is saved, so the cache changes no result (journal/log-speed.md).
+//! needs no more votes, is evicted or the state is saved, so the cache changes no result
+//! (journal/log-speed.md).
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -9,7 +10,7 @@ use hearth_core::{ActionId, ActionSpec};
 use hearth_store::{Key, Store, StoreError};
 
 use crate::tables::{ActionKey, SpecKey};
-use crate::{Action, RecordSummary, State};
+use crate::{Action, ActionStatus, RecordSummary, State};
 
 /// About 12,000 actions with a quorum of records each.
 const CACHE_BYTES: usize = 24 << 20;
@@ -40,7 +41,7 @@ fn estimate_bytes(action: &Action) -> usize {
 pub(crate) struct ActionCache {
     entries: HashMap<ActionId, Box<CachedAction>>,
     eviction_queue: VecDeque<ActionId>,
-    /// Holds every dirty entry, and evicted ones.
+    /// Holds every dirty entry, and some that were written since.
     dirty_ids: Vec<ActionId>,
     byte_count: usize,
 }
@@ -90,7 +91,11 @@ impl ActionCache {
         entry.byte_count = estimate_bytes(&entry.action);
         self.byte_count += entry.byte_count;
         entry.is_referenced = true;
-        if !std::mem::replace(&mut entry.is_dirty, true) {
+        if !matches!(entry.action.status, ActionStatus::Building(_)) {
+            // Few changes follow, and a save would stall on the accumulated rows.
+            ActionKey(id).write_row(store, &entry.action);
+            entry.is_dirty = false;
+        } else if !std::mem::replace(&mut entry.is_dirty, true) {
             self.dirty_ids.push(id);
         }
         // An owner that never saves must not accumulate the ids of evicted entries.

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMapExt;
+
 use crate::file::{RowFile, RowMap, RowReader};
 use crate::{RowKey, Store, StoreError};
 
@@ -83,7 +85,9 @@ impl DiskStore {
         sync_files: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
     ) -> Result<(), StoreError> {
         self.finish_snapshot()?;
-        let rows = Arc::new(std::mem::take(&mut self.dirty_rows));
+        // Growing a large map stalls the writer.
+        let empty_rows = RowMap::with_capacity(self.dirty_rows.len());
+        let rows = Arc::new(std::mem::replace(&mut self.dirty_rows, empty_rows));
         let old_rows = std::mem::replace(&mut self.snapshot_rows, rows.clone());
         (self.dirty_bytes, self.last_snapshot_time) = (0, Instant::now());
         let file = self.file.clone();
