@@ -2,6 +2,7 @@
 //! After a crash it holds the last snapshot.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -16,6 +17,7 @@ use crate::{RowKey, Store, StoreError};
 /// the work that a restart repeats. Keys are hashes, so small snapshots write a page for each row.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(10);
 const SNAPSHOT_BYTES: usize = 16 << 20;
+const LIMIT_FACTORS: Range<f64> = 0.5..1.0;
 /// Changed rows above this size make the writer wait for the running snapshot.
 const MAX_DIRTY_BYTES: usize = 64 << 20;
 const ROW_OVERHEAD_BYTES: usize = 100;
@@ -27,6 +29,9 @@ pub struct DiskStore {
     snapshot_rows: Arc<RowMap>,
     snapshot_thread: Option<JoinHandle<Result<RowReader, StoreError>>>,
     last_snapshot_time: Instant,
+    /// Scales both limits of the next snapshot. Replicas hold the same rows, and would otherwise
+    /// all pause and load their disks at the same moment.
+    limit_factor: f64,
     reader: RowReader,
     file: Arc<RowFile>,
 }
@@ -45,6 +50,7 @@ impl DiskStore {
             snapshot_rows: Arc::default(),
             snapshot_thread: None,
             last_snapshot_time: Instant::now(),
+            limit_factor: rand::random_range(LIMIT_FACTORS),
             reader: file.begin_read()?,
             file,
         })
@@ -75,8 +81,10 @@ impl DiskStore {
         if is_full || (self.snapshot_thread.as_ref()).is_some_and(JoinHandle::is_finished) {
             self.finish_snapshot()?;
         }
-        let is_old = self.last_snapshot_time.elapsed() > SNAPSHOT_INTERVAL;
-        Ok(self.snapshot_thread.is_none() && (self.dirty_bytes > SNAPSHOT_BYTES || is_old))
+        let is_old =
+            self.last_snapshot_time.elapsed() > SNAPSHOT_INTERVAL.mul_f64(self.limit_factor);
+        let is_large = self.dirty_bytes as f64 > SNAPSHOT_BYTES as f64 * self.limit_factor;
+        Ok(self.snapshot_thread.is_none() && (is_large || is_old))
     }
 
     /// Commits the rows in the background, after `sync_files` has made durable what they refer to.
@@ -90,6 +98,7 @@ impl DiskStore {
         let rows = Arc::new(std::mem::replace(&mut self.dirty_rows, empty_rows));
         let old_rows = std::mem::replace(&mut self.snapshot_rows, rows.clone());
         (self.dirty_bytes, self.last_snapshot_time) = (0, Instant::now());
+        self.limit_factor = rand::random_range(LIMIT_FACTORS);
         let file = self.file.clone();
         let commit = move || {
             // Freeing many rows takes milliseconds.
