@@ -2,11 +2,11 @@
 
 use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use redb::{Database, ReadOnlyTable, ReadableDatabase, TableDefinition};
 
-use crate::{RowKey, StoreError};
+use crate::{RowKey, StoreError, write_back_file};
 
 const TABLE: TableDefinition<&RowKey, &[u8]> = TableDefinition::new("rows");
 /// redb fills its cache with every page that it writes. The kernel caches the other pages, and can
@@ -47,7 +47,10 @@ fn compute_checksum(key: &RowKey, value: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-pub(crate) struct RowFile(Database);
+pub(crate) struct RowFile {
+    database: Database,
+    path: PathBuf,
+}
 
 impl RowFile {
     pub(crate) fn open(path: &Path) -> Result<Self, StoreError> {
@@ -65,7 +68,10 @@ impl RowFile {
                 path.display()
             )));
         }
-        let file = Self(database);
+        let file = Self {
+            database,
+            path: path.to_owned(),
+        };
         file.commit(&RowMap::default())?;
         Ok(file)
     }
@@ -75,7 +81,7 @@ impl RowFile {
         let mut rows: Vec<_> = rows.iter().collect();
         rows.sort_unstable_by_key(|(key, _)| *key);
         run_redb_operation(|| {
-            let mut transaction = self.0.begin_write()?;
+            let mut transaction = self.database.begin_write()?;
             // Without the saved allocator state, a restart after a crash reads the whole file.
             transaction.set_quick_repair(true);
             let mut table = transaction.open_table(TABLE)?;
@@ -91,12 +97,13 @@ impl RowFile {
                 table.insert(key, stored.as_slice())?;
             }
             drop(table);
+            write_back_file(&self.path, u64::MAX);
             Ok(transaction.commit()?)
         })
     }
 
     pub(crate) fn begin_read(&self) -> Result<RowReader, StoreError> {
-        run_redb_operation(|| Ok(RowReader(self.0.begin_read()?.open_table(TABLE)?)))
+        run_redb_operation(|| Ok(RowReader(self.database.begin_read()?.open_table(TABLE)?)))
     }
 }
 

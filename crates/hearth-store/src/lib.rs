@@ -3,11 +3,13 @@
 mod disk;
 mod file;
 mod key;
+mod writeback;
 
 use std::collections::HashMap;
 
 pub use disk::DiskStore;
 pub use key::Key;
+pub use writeback::write_back_file;
 
 /// A table tag followed by a 32-byte key.
 pub type RowKey = [u8; 33];

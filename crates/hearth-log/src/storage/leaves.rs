@@ -22,6 +22,9 @@ const HASH_BYTES: u64 = 32;
 /// Enough tile levels for 2^48 leaves.
 const LEVEL_COUNT: usize = 6;
 
+/// Exceeds what a file usually gains between two snapshots.
+const WRITEBACK_BYTES: u64 = 64 << 20;
+
 /// Read access to the files. Callers stay below a size that [`LeafWriter::flush`] has returned.
 pub(crate) struct LeafFiles {
     leaves: File,
@@ -150,7 +153,10 @@ impl LeafFiles {
         [&self.leaves, &self.offsets]
             .into_iter()
             .chain(&self.hashes)
-            .try_for_each(File::sync_data)
+            .try_for_each(|file| {
+                hearth_store::write_back_file(file.path(), WRITEBACK_BYTES);
+                file.sync_data()
+            })
     }
 }
 
