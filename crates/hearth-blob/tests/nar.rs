@@ -203,7 +203,7 @@ fn only_large_files_with_equal_contents_and_mode_become_hard_links() {
     .to_nar();
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path().join("tree");
-    let mut parser = hearth_blob::Unpacker::create_with_links(&root);
+    let mut parser = hearth_blob::Unpacker::create_with_links(&root, true);
     parser.push(&nar).unwrap();
     parser.finish().unwrap();
     assert_eq!(

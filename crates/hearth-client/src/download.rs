@@ -193,7 +193,7 @@ impl<'a> Downloader<'a> {
         let create_job = |blob: &BlobRef| {
             (
                 *blob,
-                Destination::Path(self.writer.get_staging_path(blob.id)),
+                Destination::PathToSync(self.writer.get_staging_path(blob.id)),
             )
         };
         let jobs = blobs.iter().map(create_job).collect();

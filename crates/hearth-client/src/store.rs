@@ -10,7 +10,7 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hearth_blob::hash_path;
 use hearth_core::BlobId;
@@ -158,11 +158,13 @@ impl StoreWriter {
     pub(crate) fn start_writeback(&self, total_bytes: u64) -> mpsc::Sender<()> {
         let ((sender, receiver), directory) = (mpsc::channel(), self.get_staging_directory());
         std::thread::spawn(move || {
-            while receiver.recv_timeout(WRITEBACK_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout)
-            {
+            let mut delay = WRITEBACK_INTERVAL;
+            while receiver.recv_timeout(delay) == Err(mpsc::RecvTimeoutError::Timeout) {
+                let started_at = Instant::now();
                 if is_syncfs_short(total_bytes) {
                     let _ = sync_file_system(&directory);
                 }
+                delay = WRITEBACK_INTERVAL.saturating_sub(started_at.elapsed());
             }
         });
         sender

@@ -19,6 +19,7 @@ use reqwest::RequestBuilder;
 use tokio::time::Instant;
 
 use crate::Failure;
+use crate::progress::ByteCounts;
 use crate::segments::SEGMENT_FRAME_COUNT;
 
 pub const BASE_HEADER: &str = "hearth-delta-base";
@@ -81,7 +82,11 @@ pub(crate) struct BaseState {
 enum BaseContent {
     Tree(BaseTree),
     /// The repeated frames of the blob that is being fetched.
-    Frames(PartialNar),
+    Frames {
+        frames: PartialNar,
+        /// The counts before they were requested.
+        initial_counts: ByteCounts,
+    },
 }
 
 struct BaseTree {
@@ -136,24 +141,46 @@ impl BaseState {
         }
     }
 
-    pub(crate) fn from_frames(blob: BlobRef, frames: PartialNar) -> Self {
+    pub(crate) fn from_frames(
+        blob: BlobRef,
+        frames: PartialNar,
+        initial_counts: ByteCounts,
+    ) -> Self {
         Self {
             blob,
-            content: BaseContent::Frames(frames),
+            content: BaseContent::Frames {
+                frames,
+                initial_counts,
+            },
             is_disabled: AtomicBool::new(false),
             started_at: None,
         }
     }
 
     /// Describes a request for `frames`. Returns `None` after [`Self::disable_deltas`].
-    pub(crate) fn create_request(&self, frames: &Range<usize>) -> Option<DeltaRequest> {
+    pub(crate) fn create_request(
+        &self,
+        frames: &Range<usize>,
+        counts: ByteCounts,
+    ) -> Option<DeltaRequest> {
         let encoder_seconds = frames.start as f64 * FRAME_BYTES as f64 / ENCODER_BYTES_PER_SECOND;
         let encoder_time = ENCODER_STARTUP_TIME + Duration::from_secs_f64(encoder_seconds);
+        let is_slower_than_encoder = match &self.content {
+            BaseContent::Tree(_) => {
+                (self.started_at).is_none_or(|start| start.elapsed() > encoder_time)
+            }
+            // The other blobs of an install show how fast the link is.
+            BaseContent::Frames { initial_counts, .. } => {
+                let seconds = (counts.time - initial_counts.time).as_secs_f64();
+                let byte_count = counts.total_bytes - initial_counts.total_bytes;
+                byte_count as f64
+                    <= ENCODER_BYTES_PER_SECOND * seconds.max(ENCODER_STARTUP_TIME.as_secs_f64())
+            }
+        };
         (!self.is_disabled.load(Relaxed)).then(|| DeltaRequest {
             base_id: self.blob.id,
             // After a longer request there may be no other in which to correct the choice.
-            allows_wait: frames.len() > SEGMENT_FRAME_COUNT
-                || (self.started_at).is_none_or(|start| start.elapsed() > encoder_time),
+            allows_wait: frames.len() > SEGMENT_FRAME_COUNT || is_slower_than_encoder,
         })
     }
 
@@ -185,7 +212,7 @@ impl BaseState {
                     })
             }
             // Another source may have listed the wrong frames, so this one is not blamed.
-            BaseContent::Frames(frames) => (index.verify_delta(frame_index, delta, frames))
+            BaseContent::Frames { frames, .. } => (index.verify_delta(frame_index, delta, frames))
                 .map_err(|_| FrameError::Delta(None)),
         }
     }
@@ -194,6 +221,28 @@ impl BaseState {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn repeats_are_not_waited_for_on_a_link_that_is_faster_than_the_encoder() {
+        let (blob, start) = (BlobRef::from_nar(b""), ByteCounts::default());
+        let frames = PartialNar {
+            nar_size: blob.size,
+            frames: Default::default(),
+        };
+        let state = BaseState::from_frames(blob, frames, start);
+        for (total_bytes, expected) in [(10_000_000, true), (300_000_000, false)] {
+            let time = start.time + Duration::from_secs(1);
+            let counts = ByteCounts {
+                time,
+                total_bytes,
+                ..start
+            };
+            assert_eq!(
+                state.create_request(&(0..16), counts).unwrap().allows_wait,
+                expected
+            );
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn large_blob_waits_for_deltas_only_while_it_is_slower_than_the_encoder() {
@@ -212,14 +261,19 @@ mod tests {
         };
         let allows_wait = |state: &BaseState, index| {
             state
-                .create_request(&(index..index + 16))
+                .create_request(&(index..index + 16), ByteCounts::default())
                 .unwrap()
                 .allows_wait
         };
         assert!(allows_wait(&create_state(40 << 20), 0));
         let state = create_state(1 << 30);
         assert!(!allows_wait(&state, 0));
-        assert!(state.create_request(&(0..2048)).unwrap().allows_wait);
+        assert!(
+            state
+                .create_request(&(0..2048), ByteCounts::default())
+                .unwrap()
+                .allows_wait
+        );
         tokio::time::advance(Duration::from_secs(1)).await;
         assert!(allows_wait(&state, 16));
         assert!(!allows_wait(&state, 1000));

@@ -105,7 +105,8 @@ impl FrameReader {
         frames: Range<usize>,
     ) -> Result<Self, Failure> {
         let blob = blob_context.blob;
-        let delta = (blob_context.base.get()).and_then(|base| base.create_request(&frames));
+        let delta = (blob_context.base.get())
+            .and_then(|base| base.create_request(&frames, context.read_byte_counts()));
         // Without the base, a request for the header would make a caching proxy fetch the whole blob.
         let open_stream =
             |range| ByteStream::open(context.clone(), &lease.state, blob, range, delta);

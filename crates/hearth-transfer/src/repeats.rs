@@ -10,6 +10,7 @@ use crate::delta::BaseState;
 use crate::fetcher::Engine;
 use crate::frame_reader::BlobContext;
 use crate::progress::MIN_CONCURRENCY;
+use crate::stream::RequestContext;
 use crate::transfer::Transfer;
 
 /// A response header with the comma-separated indexes of the frames that the blob repeats.
@@ -31,6 +32,7 @@ pub(crate) async fn fetch_repeated_frames(
     context: &Arc<BlobContext>,
     frame_indexes: Vec<usize>,
 ) -> Result<(), FetchError> {
+    let initial_counts = RequestContext::new(engine.clone()).read_byte_counts();
     let fetch_frame = |index| async move {
         let mut transfer = Transfer::new(engine.clone(), context.clone(), index..index + 1);
         let frame = transfer.fetch_frame().await?;
@@ -45,7 +47,7 @@ pub(crate) async fn fetch_repeated_frames(
             .try_collect()
             .await?,
     };
-    context.set_base(BaseState::from_frames(context.blob, nar));
+    context.set_base(BaseState::from_frames(context.blob, nar, initial_counts));
     Ok(())
 }
 

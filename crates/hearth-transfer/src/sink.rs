@@ -18,6 +18,8 @@ pub enum Destination {
     /// synced. A killed process leaves a name that starts with [`TEMPORARY_PREFIX`]. Identical large
     /// files become hard links.
     Path(PathBuf),
+    /// As `Path`, for a caller that will sync the tree. The writeback of large files starts at once.
+    PathToSync(PathBuf),
     /// Insert the stored form.
     Directory(BlobDirectory),
     /// Verify the blob and drop it.
@@ -73,6 +75,14 @@ pub(crate) enum DestinationSink {
     Copying(PendingCopy),
 }
 
+impl DestinationSink {
+    fn start_unpacking(destination: &Path, starts_writeback: bool) -> Self {
+        let tree = TemporaryTree::new(destination);
+        let parser = Unpacker::create_with_links(&tree.path, starts_writeback);
+        Self::Unpacking(Box::new(parser), tree)
+    }
+}
+
 impl Sink for DestinationSink {
     type Output = ();
 
@@ -91,10 +101,8 @@ impl Sink for DestinationSink {
             Self::Unopened(blob, Destination::Directory(directory)) => {
                 Self::Copying(directory.begin_copy(*blob)?)
             }
-            Self::Unopened(_, Destination::Path(destination)) => {
-                let tree = TemporaryTree::new(destination);
-                Self::Unpacking(Box::new(Unpacker::create_with_links(&tree.path)), tree)
-            }
+            Self::Unopened(_, Destination::Path(path)) => Self::start_unpacking(path, false),
+            Self::Unopened(_, Destination::PathToSync(path)) => Self::start_unpacking(path, true),
         };
         self.write_frame(frame)
     }

@@ -13,14 +13,15 @@ use serde::Serialize;
 use crate::GlobalArguments;
 use crate::progress::ProgressBar;
 
-/// A command's workers only move bytes. Starting more of them costs more than they gain.
-const MAX_COMMAND_WORKER_COUNT: usize = 8;
+/// A command's workers only move bytes. More of them wake each other and preempt the unpacking.
+const CORES_PER_WORKER: usize = 4;
+const MIN_WORKER_COUNT: usize = 2;
+const MAX_WORKER_COUNT: usize = 8;
 
-/// Creates a runtime with one worker for each core, up to `max_worker_count`.
 fn create_runtime() -> anyhow::Result<tokio::runtime::Runtime> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(core_count.min(MAX_COMMAND_WORKER_COUNT))
+        .worker_threads((core_count / CORES_PER_WORKER).clamp(MIN_WORKER_COUNT, MAX_WORKER_COUNT))
         .enable_all()
         .build()
         .context("cannot start the async runtime")

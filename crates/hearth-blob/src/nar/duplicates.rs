@@ -28,8 +28,8 @@ pub(super) struct DuplicateLinker {
 
 impl DuplicateLinker {
     /// Replaces the complete file at `path` with a link to an identical earlier one, if the file
-    /// system allows that.
-    pub(super) fn add_file(&mut self, path: PathBuf, metadata: FileMetadata) -> io::Result<()> {
+    /// system allows that. Returns whether it did.
+    pub(super) fn add_file(&mut self, path: PathBuf, metadata: FileMetadata) -> io::Result<bool> {
         match self.unhashed_paths.entry(metadata) {
             Entry::Vacant(entry) => drop(entry.insert(Some(path))),
             Entry::Occupied(mut entry) => {
@@ -40,11 +40,11 @@ impl DuplicateLinker {
                 if let Some(original) = self.find_original(&path, metadata)
                     && std::fs::hard_link(original, &link).is_ok()
                 {
-                    fs_err::rename(link, path)?;
+                    return fs_err::rename(link, path).map(|()| true);
                 }
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Returns an earlier file with the contents of `path`, or records `path` as the first one.

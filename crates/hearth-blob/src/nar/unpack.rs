@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -16,6 +16,9 @@ use crate::BlobError;
 const DIRECTORY_MODE: Mode = Mode::from_raw_mode(0o755);
 const EXECUTABLE_MODE: Mode = Mode::from_raw_mode(0o555);
 const FILE_MODE: Mode = Mode::from_raw_mode(0o444);
+/// A smaller file is left to the kernel's flusher, which merges the writes of many.
+const MIN_WRITEBACK_FILE_BYTES: u64 = 32 << 10;
+const WRITEBACK_STEP_BYTES: u64 = 8 << 20;
 const FIXED_TIME: Timespec = Timespec {
     tv_sec: hearth_core::STORED_FILE_TIME,
     tv_nsec: 0,
@@ -40,20 +43,33 @@ pub struct Unpacker {
     duplicates: Option<DuplicateLinker>,
     /// False once the root directory has shown that the umask does not change these modes.
     needs_chmod: bool,
+    starts_writeback: bool,
 }
 
 impl Unpacker {
     /// Returns a parser that unpacks the bytes pushed into it to `destination`.
     pub fn create(destination: impl Into<PathBuf>) -> NarParser<Self> {
-        Self::create_parser(destination.into(), None)
+        Self::create_parser(destination.into(), None, false)
     }
 
-    /// As [`Self::create`], but identical large files become hard links.
-    pub fn create_with_links(destination: impl Into<PathBuf>) -> NarParser<Self> {
-        Self::create_parser(destination.into(), Some(DuplicateLinker::default()))
+    /// As [`Self::create`], but identical large files become hard links. A caller that will sync
+    /// the tree sets `starts_writeback`, because one kernel thread flushes a whole file system.
+    pub fn create_with_links(
+        destination: impl Into<PathBuf>,
+        starts_writeback: bool,
+    ) -> NarParser<Self> {
+        Self::create_parser(
+            destination.into(),
+            Some(DuplicateLinker::default()),
+            starts_writeback,
+        )
     }
 
-    fn create_parser(destination: PathBuf, duplicates: Option<DuplicateLinker>) -> NarParser<Self> {
+    fn create_parser(
+        destination: PathBuf,
+        duplicates: Option<DuplicateLinker>,
+        starts_writeback: bool,
+    ) -> NarParser<Self> {
         NarParser::new(Self {
             node_path: destination.clone(),
             destination,
@@ -62,6 +78,7 @@ impl Unpacker {
             directories: Vec::new(),
             file: None,
             needs_chmod: true,
+            starts_writeback,
         })
     }
 
@@ -140,19 +157,30 @@ impl NarVisitor for Unpacker {
     }
 
     fn write_contents(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let previous_step = self.file_metadata.size / WRITEBACK_STEP_BYTES;
         self.file_metadata.size += bytes.len() as u64;
         let mut file = self.file.as_ref().ok_or(io::ErrorKind::InvalidInput)?;
         file.write_all(bytes)
-            .map_err(|error| self.add_context(error))
+            .map_err(|error| self.add_context(error))?;
+        let step = self.file_metadata.size / WRITEBACK_STEP_BYTES;
+        if self.starts_writeback && step > previous_step {
+            start_writeback(file, step * WRITEBACK_STEP_BYTES);
+        }
+        Ok(())
     }
 
     fn end_file(&mut self) -> io::Result<()> {
         if let Some(file) = self.file.take() {
-            rustix::fs::futimens(file, &FIXED_TIMES)?;
+            rustix::fs::futimens(&file, &FIXED_TIMES)?;
+            let mut is_linked = false;
             if self.file_metadata.size >= MIN_LINKED_FILE_BYTES
                 && let Some(duplicates) = &mut self.duplicates
             {
-                duplicates.add_file(self.node_path.clone(), self.file_metadata)?;
+                is_linked = duplicates.add_file(self.node_path.clone(), self.file_metadata)?;
+            }
+            let size = self.file_metadata.size;
+            if self.starts_writeback && size >= MIN_WRITEBACK_FILE_BYTES && !is_linked {
+                start_writeback(&file, size);
             }
             self.node_path.pop();
         }
@@ -165,6 +193,19 @@ impl NarVisitor for Unpacker {
             rustix::fs::utimensat(parent, path, &FIXED_TIMES, AtFlags::SYMLINK_NOFOLLOW)
         })
     }
+}
+
+/// Submits the first `length` bytes of `file` to the disk, and does not wait for them.
+fn start_writeback(file: &File, length: u64) {
+    // SAFETY: the call takes no pointer. The later sync reports a write that failed.
+    unsafe {
+        libc::sync_file_range(
+            file.as_raw_fd(),
+            0,
+            length as i64,
+            libc::SYNC_FILE_RANGE_WRITE,
+        )
+    };
 }
 
 /// Unpacks an archive held in memory to `destination`, which must not exist.
