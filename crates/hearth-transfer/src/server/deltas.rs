@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use hearth_blob::{BaseIndex, BlobError};
 use hearth_core::BlobId;
 use quick_cache::Weighter;
@@ -156,7 +156,7 @@ impl DeltaEncoder {
             let delta = base_index.encode_delta(&pair.base, frame_index, &nar)?;
             Ok(delta
                 .filter(|delta| delta.len() < pair.target.index.get_frame_size(frame_index))
-                .map(|delta| encode_entry(&[], &delta)))
+                .map(|delta| encode_entry(&delta)))
         })
         .await
     }
@@ -167,10 +167,9 @@ impl DeltaEncoder {
     }
 }
 
-/// Returns the length of `header` and `body`, followed by both.
-fn encode_entry(header: &[u8], body: &[u8]) -> Bytes {
-    let length = (header.len() + body.len()) as u32;
-    [&length.to_le_bytes(), header, body].concat().into()
+/// Returns the length of `delta`, followed by it.
+fn encode_entry(delta: &[u8]) -> Bytes {
+    [&(delta.len() as u32).to_le_bytes(), delta].concat().into()
 }
 
 impl BlobServer {
@@ -220,23 +219,28 @@ impl BlobServer {
                 let (frame_index, stored_size) = (part.frame_index, part.range.len());
                 let target = pair.target.clone();
                 let read_stored = (server.clone()).read_part(target.get_blob().id, target, part);
-                let bytes = match frame_index {
-                    None => read_stored.await?,
+                let chunks = match frame_index {
+                    None => vec![read_stored.await?],
                     Some(frame_index) => {
                         match encoder.find_entry(pair, frame_index, allows_wait).await {
-                            Some(entry) => entry,
+                            Some(entry) => vec![entry],
                             // A stored frame is a delta with zero blocks.
-                            None => encode_entry(&[0], &read_stored.await?),
+                            None => {
+                                let stored = read_stored.await?;
+                                let length = (1 + stored.len() as u32).to_le_bytes();
+                                vec![[&length[..], &[0]].concat().into(), stored]
+                            }
                         }
                     }
                 };
-                server.served_bytes.inc_by(bytes.len() as u64);
-                (server.delta_saved_bytes).inc_by(stored_size.saturating_sub(bytes.len()) as u64);
-                Ok::<_, BlobError>(bytes)
+                let size: usize = chunks.iter().map(Bytes::len).sum();
+                server.served_bytes.inc_by(size as u64);
+                (server.delta_saved_bytes).inc_by(stored_size.saturating_sub(size) as u64);
+                Ok::<_, BlobError>(futures::stream::iter(chunks).map(Ok::<_, BlobError>))
             }
         };
         let parts = futures::stream::iter(parts).map(read_part);
-        Body::from_stream(parts.buffered(READ_AHEAD_FRAME_COUNT))
+        Body::from_stream(parts.buffered(READ_AHEAD_FRAME_COUNT).try_flatten())
     }
 }
 
