@@ -18,7 +18,7 @@ use crate::{Client, ClientError, Manifest, Reporter, Store};
 /// the rebuild of a typical package.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long an install waits if every source stalls.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(9);
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(8);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// From this size on, the disk writes while the download runs.
 const MIN_WRITEBACK_BYTES: u64 = 64 << 20;

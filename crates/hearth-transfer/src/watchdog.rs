@@ -5,8 +5,11 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::fetcher::Engine;
-use crate::progress::ByteCounts;
+use crate::progress::{ByteCounts, MIN_CONCURRENCY};
 use crate::stream::MIN_BYTES_PER_SECOND;
+
+/// More requests do not raise the minimum rate, because hedges may have divided an honest slow link.
+const MAX_REQUEST_COUNT: usize = MIN_CONCURRENCY + 1;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -22,6 +25,8 @@ pub(crate) struct Watchdog {
     asked_indexes: Vec<usize>,
     /// The counts when a source was first asked, or bytes last arrived at the minimum rate.
     latest_activity: ByteCounts,
+    /// The most requests that the fetcher has had at once, up to [`MAX_REQUEST_COUNT`].
+    request_count: usize,
 }
 
 impl Watchdog {
@@ -29,6 +34,7 @@ impl Watchdog {
         Self {
             asked_indexes: Vec::new(),
             latest_activity: counts,
+            request_count: 0,
         }
     }
 
@@ -42,7 +48,9 @@ impl Watchdog {
         has_every_source_failed: bool,
     ) -> Verdict {
         let timeout = engine.options.refusal_timeout;
-        let min_rate = MIN_BYTES_PER_SECOND * engine.get_sources().count_requests() as f64;
+        let request_count = engine.get_sources().count_requests();
+        self.request_count = self.request_count.max(request_count.min(MAX_REQUEST_COUNT));
+        let min_rate = MIN_BYTES_PER_SECOND * self.request_count as f64;
         let is_starved_since = |start: ByteCounts| {
             let byte_count = counts.total_bytes.saturating_sub(start.total_bytes);
             byte_count as f64 <= min_rate * get_age(start, counts.time).as_secs_f64()
