@@ -89,6 +89,41 @@ the threads. Four alternating runs on tmpfs, with 16 cores, at a load of over 10
 | 4 | 1.99 to 3.10 | 7.2 to 8.0 | 12,800 to 13,300 |
 | 16 | 2.21 to 2.65 | 6.8 to 7.4 | 11,900 to 13,300 |
 
-That is within the noise. Two ideas aim at the disk, which is the limit, and need an idle machine to judge: starting the next `syncfs`
-at once if the previous one took over 50 ms, and `sync_file_range` after each large write, which would spread writeback over the
-unpacking threads.
+That is within the noise.
+
+## The roofline on 8 cores
+
+An idle 8-core AMD EPYC virtual machine with ext4 ran the client and the whole network, with a closure of 70,404 files. One install
+costs 12.5 CPU-s there: 3.6 in the client, of which 2 are zstd; 5.7 in its system calls; 2.0 in the kernel's flusher and its conversion of
+extents; and about 1 in the mirrors. About 0.12 s pass before the first blob request and 0.15 s after the last flush. So the floor is about
+1.85 s, and Nix took 3.9 to 4.8 s: 2.5 times Nix is at or beyond the floor. With more cores the limit is the flusher, one kernel thread for
+each file system. With no early flush, the final one alone takes 0.8 to 1.1 s, nearly all of it for small files.
+
+Medians of repeated installs from warm mirrors, alternating, each against the same build without the change. Runs vary by 0.15 s.
+
+| Change | Without, s | With, s | Verdict |
+|---|---|---|---|
+| `sync_file_range` for files of 32 KiB or more | 2.47 | 2.44 | Kept: the kernel's threads need 1.84 instead of 2.04 CPU-s |
+| The same for every file; in bursts of 32 | 2.26 | 3.32; 3.95 | Rejected: the writes of small files no longer merge |
+| No pause between early flushes | 2.44 | 2.43 | Kept for a flusher that is the limit, which it is not here |
+| 250 ms between them | 2.41 | 2.69 | Rejected |
+| 2 runtime workers instead of 8, in two series | 2.39; 2.43 | 2.23; 2.35 | Kept, as one for every four cores |
+| `O_DIRECT` from 256 KiB; from 64 KiB | 2.41 | 2.53; 2.62 | Rejected: the system time is that of small files |
+| `fallocate` from 256 KiB; for every file | 2.41; 2.26 | 2.43; 2.55 | Rejected |
+| A pool of 200 frame buffers | 2.41 | 2.45 | Rejected |
+| 14 and 8 more compute slots | 2.48; 2.35 | 2.39; 2.29 | Not kept: mirrors and builders share the limit |
+| The longest blob first, and 8 frames in a write | 2.58; 2.29 | 2.48; 2.22 | Not kept: 80 lines and more buffers for 3% |
+
+A timeline of one install from new mirrors showed 0.7 s at the end in which only one blob advanced, at 200 MB/s, and a profile showed the
+mirrors computing the deltas of a blob's repeated files. An install whose link is faster than the encoder now takes only those that are cached.
+With warm mirrors that changes nothing (2.46 and 2.47 s).
+
+`benchmarks/compare_nix.sh` on that machine, with new mirrors for every two installs, alternating:
+
+| | Hearth, s | Nix 2.26.3, s | Ratio of the medians |
+|---|---|---|---|
+| Reference (3140615) | 3.81, 2.98, 3.20, 3.14, 3.27, 3.35 | 4.01 to 4.77 | 1.38 |
+| Before these changes | 3.65, 2.82, 3.51, 3.21, 2.84, 3.32 | 4.22 to 4.80 | 1.32 |
+| With the kept ones | 2.36, 2.98, 2.49, 3.31, 2.80, 2.52 | 3.87 to 4.35 | 1.57 |
+
+Peak memory fell from 268 to 301 MB to 244 to 265 MB. **The target is missed on 8 cores.** The comparison does not separate the changes.

@@ -116,4 +116,17 @@ while the request is silent. A bad source can imitate each, and then takes as lo
 
 `hearth-bench install --scenario all-bad`, with 20 operators and one mirror, then gave 8,295, 8,303 and 8,367 ms.
 
-The timeouts of blobs are unchanged. By their constants, sources that send valid evidence and then stall are refused after 12 to 15 s.
+Sources that send valid evidence and then stall on blobs still used their timeouts in turn. Shorter ones would fail slow links, so a
+watchdog now refuses after 8 s without a verified frame, if every source has been asked and the whole fetch receives less than 2 KiB/s for each
+request. Builders do not use it. Three installs each of a 20 MB output from three static hosts, in ms:
+
+| The hosts | Reference | With the watchdog |
+|---|---|---|
+| send nothing | 13,474 to 13,486 | 8,489 to 8,490 |
+| send 1 kB/s | 14,294 to 14,316 | 8,532 to 8,868 |
+| stall in mid-response | 13,716 to 14,268 | **10,720 to 10,812** |
+
+The last row is an honest link with a pause until each source has failed once and its retry has stalled too. The first version scaled the
+minimum rate by the current number of requests, so the refusal of one range raised the others above it. The count is now the largest seen,
+and at most five, because hedges multiply the requests on a slow link. So dozens of trickling requests look like a slow link, and end by their own
+timeouts. Behind `tc tbf` at 256 and 128 kbit/s, honest hosts were not refused in 90 and 50 s.
