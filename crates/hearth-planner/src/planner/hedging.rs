@@ -88,6 +88,8 @@ impl Job {
     pub(super) fn update_work(&mut self, now: Millis, estimates: &Estimates) {
         let expected_ms = self.get_expected_work(estimates);
         let works = self.runs.iter().filter_map(|run| match run.get_state() {
+            // Others have finished, perhaps under an earlier planner, so this one may hang.
+            RunState::Running if run.is_overdue && self.hedging.answer_count > 0 => None,
             RunState::Running => Some(expected_ms.max(run.times.get_build_ms(now) * run.speed)),
             _ => run.get_measured_work(),
         });

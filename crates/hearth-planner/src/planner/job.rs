@@ -80,6 +80,8 @@ pub(super) struct Job {
     /// Whether that selection found no quorum. Overdue runs do not count toward one.
     pub is_short_of_operators: bool,
     pub has_new_vote: bool,
+    /// When a run was queued that has since been withdrawn from an offline operator.
+    pub stranded_queued_at: Option<Millis>,
     /// Whether an earlier planner may have assigned runs.
     pub is_inherited: bool,
     pub speculation: Speculation,
@@ -125,6 +127,7 @@ impl Job {
             is_repeating: false,
             is_short_of_operators: false,
             has_new_vote: false,
+            stranded_queued_at: None,
             is_inherited: false,
             speculation: Speculation::Useless,
             is_dirty: false,

@@ -59,6 +59,12 @@ impl Planner {
             job.stop_runs(&mut self.fleet, |_| true);
         }
         let review_at = job.review_runs(now, &self.estimates, &mut self.fleet, &self.limits);
+        // Its runs go on while it waits for admission or an input, and may hold the slots that those need.
+        if matches!(job.stage, Stage::Waiting | Stage::MissingInput) {
+            for run in &job.runs {
+                job.update_occupant(run, &mut self.fleet);
+            }
+        }
         let expiry_at = self.reservations.expire_grant(now, &mut job);
         self.admission.charge_flow(&mut job, None);
         if is_open {
@@ -255,10 +261,9 @@ impl Planner {
         draw: &Draw,
         quorum: &Quorum,
     ) -> Result {
-        // The serial level needs no further base vote, so it waits for no operator that keeps failing.
-        let needs_failing_operator = job.has_run(|run| {
-            run.failure_count >= HEDGES_PER_DOUBLING && quorum.contains(run.operator)
-        });
+        // The serial level needs no further base vote, so it waits for no operator that has failed.
+        let needs_failing_operator = job.count_failures() >= HEDGES_PER_DOUBLING
+            && job.has_run(|run| run.failure_count > 0 && quorum.contains(run.operator));
         if job.id.level == Level::Base && (job.is_short_of_operators || needs_failing_operator) {
             self.open_job(state, JobId::new(job.id.action, Level::Serial))?;
             job.reselect_at = now;

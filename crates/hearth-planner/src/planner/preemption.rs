@@ -76,7 +76,8 @@ impl Pool {
                 let is_same_release = release.is_some() && tenure.release == release;
                 let is_victim = match class {
                     Class::Idle => tenure.is_overdue || own_class != Class::Idle,
-                    _ => tenure.is_overdue && !is_same_release,
+                    _ if tenure.is_overdue && is_same_release => continue,
+                    _ => tenure.is_overdue,
                 };
                 if !is_victim {
                     return None;
@@ -123,7 +124,8 @@ impl Job {
     /// Whether a queued run of `class` takes the slot of a blocking run. In the idle class, the job
     /// must be expected to finish, or hung builds would preempt each other.
     pub(super) fn can_unblock(&self, class: Class, estimates: &Estimates) -> bool {
-        class != Class::Idle || (!self.is_demoted() && self.has_known_duration(estimates))
+        let can_finish = self.hedging.answer_count > 0 || self.has_known_duration(estimates);
+        class != Class::Idle || (!self.is_demoted() && can_finish)
     }
 
     /// Whether the job may hang and no release needs it. It then runs only in its reservations.

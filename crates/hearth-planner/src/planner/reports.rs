@@ -14,7 +14,7 @@ use super::hedging::compute_backoff_ms;
 use super::job_table::JobTable;
 use super::pool::Machine;
 use super::restoration::Restoration;
-use super::run::{Listing, Run};
+use super::run::{Listing, Run, RunState};
 use super::storage::Storage;
 use crate::protocol::{JobId, ListedRun, MachineState, NodeIndex, Order, Report, Version};
 use crate::{Millis, TICK_INTERVAL_MS};
@@ -90,7 +90,12 @@ impl JobTable {
         for operator in fleet.refresh_pools(now) {
             for id in fleet.list_queue_entries(operator).into_keys() {
                 if let Some(job) = self.reselect_job(id) {
-                    job.get_or_add_run(operator).stop(fleet);
+                    let run = job.get_or_add_run(operator);
+                    let state = run.get_state();
+                    run.stop(fleet);
+                    if let RunState::Queued(entry) = state {
+                        job.stranded_queued_at.get_or_insert(entry.queued_at);
+                    }
                 }
             }
         }

@@ -135,19 +135,18 @@ impl Reservations {
         else {
             return;
         };
-        let mut used_ms = 0;
+        let (mut used_ms, mut has_vote) = (0, false);
         for run in job.runs.iter_mut().filter(|run| run.is_reserved) {
             if run.is_queued() {
                 run.protected_ms = 0;
             } else {
                 used_ms = paid_ms.min(now - granted_at.max(run.times.leased_at));
             }
-            if !matches!(run.get_state(), RunState::Completed(_) | RunState::Recorded) {
-                job.reservation.finish_tag = None;
-            }
+            has_vote |= matches!(run.get_state(), RunState::Completed(_) | RunState::Recorded);
             (run.is_reserved, run.class) = (false, Class::Idle);
         }
         self.get_account(job).debt_ms -= (paid_ms - used_ms) as f64;
+        job.reservation.finish_tag.take_if(|_| !has_vote);
         job.reservation.status = Status::Unrequested;
     }
 

@@ -67,7 +67,10 @@ impl TicketIssuer<'_> {
             RunState::Queued(entry) if !operators.contains(&run.operator) => Some(entry.queued_at),
             _ => None,
         });
-        let queued_at = queue_times.min().unwrap_or(now);
+        let queued_at = queue_times
+            .chain(job.stranded_queued_at.take())
+            .min()
+            .unwrap_or(now);
         let is_decided = job.stage == Stage::Decided;
         job.stop_runs(self.fleet, |run| {
             (run.is_queued() || is_decided) && !operators.contains(&run.operator)
