@@ -23,7 +23,7 @@ Counts are from the nodes' metrics during the setup phase of 3140615, and from t
 **Roofline (estimated).** Five HTTP exchanges at about 60 µs for both ends, three signatures at 20 µs and their checks at 50 µs,
 one synced file at 200 µs, and a record applied by six followers at 20 µs each, come to about 0.8 ms outside the log.
 
-## Changes
+## First round
 
 **Closures.** `full-scale-version-2.md` rejected a table for each builder for its memory and its protocol. Both were smaller than
 estimated. A scheduler numbers the nodes once for all builders, so a builder costs it one bit for each node, 16 kB at most.
@@ -58,7 +58,7 @@ runtime dependencies. Each also verified every indirect local input, and listed 
 A chain of runtime dependencies stays quadratic, here and on builders, because build n mounts n trees and checks each of them.
 Mounting only the direct inputs of synthetic jobs would make the benchmark linear and no real build faster, so it was not done.
 
-## Result
+### Result
 
 Microseconds of CPU for each run, on a machine with a load average of 100 to 200 and the nodes' files in memory, one run each.
 Its delays cause hedged runs, so the counts differ and the rates mean nothing. The changes were not timed one by one, and the later
@@ -73,14 +73,111 @@ rows include the batched downloads that came with volunteers' caches.
 None of these changes touches the log, whose figure fell by 42% too, so the load may explain much of each difference. The last
 row shows no gain beyond the noise. The target is missed by a factor of 2.7.
 
-## What remains
+## Second round
 
-Shares of each role's samples during a rebuild on a saturated machine, with its files in memory:
+All figures are from one idle 8-core virtual machine, with the nodes' files on ext4 without a journal. The same binary took
+7.7 to 11.1 ms a run there within an hour, so only alternating runs are compared. The binaries had frame pointers.
 
-| Role | Largest parts |
+```sh
+hearth-bench generate noop --scale 0.2 --unlimited-links --output-directory noop
+hearth-bench run noop --policy three
+```
+
+### What limits the rate
+
+The graph keeps about 400 actions open, so the rate is 1,200 runs over the time from an action's inputs to its binding. 5,000 runs/s
+need 240 ms. Depth is no limit: 40 levels of an idle chain take 1 s. Eight cores are saturated, so the limits below are computed
+from the busy time of each serial resource. None was observed on a larger machine.
+
+| Serial resource | c2c617e | Now | Runs/s that it allows now |
+|---|---|---|---|
+| The async thread of each of 7 builder hosts, with 80 machines each | 8.6 s | 5.2 s | 4,700 |
+| The planner's thread | 5.6 s | 4.5 s | 5,400 |
+| One disk for three mirrors: a synced file for each run | | | 3,500 with 8 writers; 5,600 with 32 |
+
+The last row is the rate of a script that writes, syncs and renames small files and syncs their directories.
+
+Three resources near the target, each fed in bursts, cannot reach it together. At c2c617e a host's thread also blocked in `mkdir` and
+`rmdir`. In one run the mirrors shed 554 requests, and 2,095 uploads went to a second mirror. With its files on tmpfs, that commit took 8.4 ms a run
+directly after 11.1 ms on disk.
+
+### Changes
+
+Microseconds for each run in the functions that a change affects, from two consecutive `perf record -a -g` profiles of the rebuild. Signing
+a record, which did not change, took 39 in both. No change was timed in a binary of its own.
+
+| Change | Functions | Before | After |
+|---|---|---|---|
+| A builder reuses its download directories | creating and removing them | 230 | 0 |
+| It pins a closure under one lock, and names only the inputs that it checks | the rest of its executor | 901 | 516 |
+| The table of blobs keeps changes in memory until its flush | the table | 383 | 152 |
+| Mirrors copy small outputs 16 to a request, from the mirror that got the upload | the client's side of copies | 100 | 18 |
+| The same; requests for a missing blob fell from 16,007 to 285 | a mirror's HTTP serving | 361 | 227 |
+| Both of those | a mirror's futex calls | 172 | 61 |
+| A cache of final derivations, in all 11 followers | reading those rows | 221 | 75 |
+| The read buffer of a blob has the blob's size | the scrubber | 31 | 8 |
+| Evidence heads come every 50 ms under sustained load | the follower's rounds | 53 | 51 |
+| Snapshots every 10 s or 16 MiB, a change made for the log | snapshots of 11 states | 743 | 232 |
+
+Pacing the heads gains nothing here, because a busy log already spaces its checkpoints. It matters for a chain, below.
+
+One cost rose: unpacking in the benchmark's hosts, from 303 to 765 (406 in an earlier profile). Hosts that race to unpack one tree
+delete the duplicates, and ext4 without a journal scans recently deleted inodes at each creation, for 444 of that. Reused directories
+probably keep those inodes in one group. A real builder unpacks no duplicates.
+
+### Result
+
+Three alternating runs, each checked with no violation. *Now* is afe8477 or just before it, with that hour's changes to the log and the planner.
+
+| | Runs/s | All roles, µs | Builders | Mirrors | Schedulers | Log |
+|---|---|---|---|---|---|---|
+| c2c617e | 769 to 839 | 7,660 to 8,371 | 2,497 to 2,903 | 2,262 to 2,312 | 1,142 to 1,232 | 1,727 to 1,923 |
+| Now | 1,236 to 1,492 | 4,677 to 5,576 | 1,707 to 2,179 | 1,272 to 1,523 | 698 to 787 | 999 to 1,169 |
+
+Both targets are missed. Of 5,670 µs in the last profile, signatures take 590, inode searches in the hosts 510, the mirrors' files 350,
+applying entries 320, TCP 305, whole closures 270 and snapshots 230. A run downloads 17 blobs and sends 1.4 polls.
+
+### Options that were not built
+
+**Bundles from `hearth-state`.** The index, its readers and the assembler are about 2,000 lines, but a client runs the same lines against a
+static host. Deleting them leaves such a client only the whole log.
+
+| | With the index | From the state |
+|---|---|---|
+| Mirrors' CPU to append and index leaves | 17 µs of 8,355 a run | at best 0; the state holds neither the leaves nor their hashes |
+| A static install of 1,513 actions | 10 MB ([evidence-files.md](evidence-files.md)) | every leaf, about 200 MB there and growing with history |
+| That client's CPU | a few lookups for each action | a replay: 105 µs for each action ever built at three witnesses, so 6 s for one collection (computed) |
+| Disk, after 5,000 actions | 7.8 MB for all evidence files | `state.redb` is the large copy, at 17.4 MB |
+
+Keeping the index for static hosts and assembling from the state too would add a second assembler and delete nothing.
+
+| Option | Why not |
 |---|---|
-| Mirror | HTTP serving 26%, snapshots of the log's state 11%, applying entries to it 10%, applying them to the table of blobs 9%, copies 5% |
-| Scheduler | polls 27% with 8% for signatures, applying entries 15%, planning 12%, snapshots 8% |
-| Builder | pinning and fetching the closure 30%, polls 12%, the benchmark's proxies 6%, signatures 5% |
+| A write-ahead file for small blobs, with one sync for many | It would lift the disk's limit, and save at most 350 µs. A power loss could then leave an empty file under a blob's name until the mirror restarts, which [mirror-durability.md](mirror-durability.md) rules out. |
+| Tasks as linked graphs | At most 270 µs. A real build checks and mounts its whole closure anyway. |
+| Longer idle connections to volunteers' caches | It would help only at the benchmark's time factor. Real runs are minutes apart. |
+| mimalloc without purging | Tried once: 10.7 ms after 9.7 ms, which is within the noise. |
 
-Three mirrors and three schedulers each apply the whole log, and the planner does so on its only thread.
+### Chains
+
+`generate chain --scale 0.2 --unlimited-links --chain-length N`, with `--policy three`:
+
+| Time to installable | 250 packages | 1,000 packages |
+|---|---|---|
+| c2c617e, one run | 6.5 s | 33.4 s, under the profiler |
+| Now, three runs | 5.2 to 6.3 s | 19.6 to 20.4 s |
+
+The largest cost in the old profile of 1,000 was no closure. Each mirror replaced `head` every 10 ms, and creating the next one scanned the
+inodes of the earlier ones: 2.9 ms a run. With this round's first changes, which included paced heads, 1,000 packages took 26.6 s.
+
+Local builds, in CPU seconds of `cargo run --release -p hearth-executor --example measure_chain LENGTH KIND [ROOT]` on tmpfs, two runs each. A build
+now mounts the copies that its plan verified, and does not look each up again.
+
+| Jobs | Dependencies | Before: 50; 400 | Now: 50; 400 | Ratio now, where 8 is linear |
+|---|---|---|---|---|
+| Commands in the sandbox | build | 1.3 to 1.6; 10.5 to 12.5 | 1.6 to 1.7; 12.9 to 13.2 | 8 |
+| | runtime | 1.8 to 1.9; 30.8 to 31.8 | 1.8; 28.9 to 29.2 | 16 |
+| Synthetic | build | 0.03; 0.43 to 0.45 | 0.03; 0.34 to 0.35 | 10 |
+| | runtime | 0.11; 5.4 to 6.7 | 0.08; 2.9 to 3.8 | 43 |
+
+A runtime chain stays quadratic. Build n has n packages under `/pkg`, and each costs a command about 200 µs to check, watch and mount.
