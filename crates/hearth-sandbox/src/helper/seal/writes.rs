@@ -237,17 +237,16 @@ impl Call<'_, '_> {
         let [Some(source), Some(target)] = paths else {
             return Ok(());
         };
+        let source_status = rustix::fs::lstat(&source).ok();
         if let Some(overlay) = &self.shared.mounts.overlay {
+            let is_lower = |path| overlay.is_lower_directory(path, self.shared.output_name);
             // `RENAME_EXCHANGE` moves the target too.
-            self.shared.has_moved_lower_directory |= [&source, &target]
-                .iter()
-                .any(|path| overlay.is_lower_directory(path, self.shared.output_name));
+            self.shared.has_moved_lower_directory |=
+                source_status.is_some_and(|status| get_type(&status).is_dir()) && is_lower(&source)
+                    || self.number == libc::SYS_renameat2 && is_lower(&target);
         }
-        let read_status = |path| {
-            let status = rustix::fs::lstat(path).ok();
-            status.filter(|status| get_type(status).is_file())
-        };
-        let Some(new_status) = read_status(&source) else {
+        let is_file = |status: &Stat| get_type(status).is_file();
+        let Some(new_status) = source_status.filter(is_file) else {
             return self.advance_file_clock(0);
         };
         let was_written = self.shared.writes.add_path(&target);
@@ -255,7 +254,7 @@ impl Call<'_, '_> {
         let signature = get_signature(clock, &new_status);
         let is_recent = signature.1 == clock.get_time() / SECOND;
         let needs_new_second = clock.has_kernel_stamp(&new_status)
-            && match read_status(&target) {
+            && match rustix::fs::lstat(&target).ok().filter(is_file) {
                 Some(status) if get_signature(clock, &status) == signature => {
                     hash_file(&source) != hash_file(&target)
                 }
