@@ -123,6 +123,19 @@ bound. That was a mistake, and is reverted: of 10,000 seeds, 23 failed the origi
 The three were measured only together: seeds 1 to 10,002 pass, at a median of 0.017 of the bound and at most 0.79. Letting
 suspended jobs use idle slots was rejected, because a superseded hung build would then occupy volunteers for 48 hours.
 
+Seeds beyond 10,000 kept finding faults, about one in 7,000.
+
+| Fault | Seeds | Fix |
+|---|---|---|
+| Hung runs of a job that waited for a lost input never counted as overdue, and held the slots of its rebuild: a deadlock | 15700, 25006 | A waiting job updates its runs' slots too. |
+| After a failover, one hung run set the cost of a job whose other runs had finished | 2095 | An overdue run counts only until one has succeeded. |
+| A disputed base level tried each failing operator three times, for a minute each | 15204 | Three failures in all suffice. |
+| One overdue run of a job's own release protected those of other releases | 18277 | It is skipped. |
+| A run's wait began anew whenever its operator went offline | 29248 | The job keeps the time. |
+| Short reservations waited behind every long one, whose grants moved the virtual time in steps | 7631, 18277 | It advances with the credit, and a kept position counts the new interval. The first fix dropped the position of an unused grant, which starved long builds. |
+| A run that started as its ticket was withdrawn kept an hours-old clock, and so got a huge interval | 3858, 17637 | Each ticket starts a new clock. |
+| The one operator that could not complete a proof used all 60 repeats, so the action was inconclusive | 43530 | Each has 20. |
+
 Simulated p99 in seconds, of `deep --scale 0.25 --unlimited-links`, from one run each. The second row also has the odds rule
 and the corrected simulator, so it does not show this change by itself.
 

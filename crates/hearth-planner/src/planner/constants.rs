@@ -60,9 +60,9 @@ pub(super) const MAX_SCANNED_MACHINE_COUNT: usize = 32;
 /// votes. If all runs differ, that takes 18 over both levels. A package whose runs agree 70% of the
 /// time then becomes local about once in 100,000 actions, or less often.
 pub(super) const DISPUTE_DEVIATIONS: f32 = 3.75;
-/// Operators that differ without a dispute proof repeat this many runs before the action is
+/// Operators that differ without a dispute proof each repeat this many runs before the action is
 /// inconclusive. If 30% of the runs differ, three operators miss the proof once in a million times.
-pub(super) const MAX_REPEAT_COUNT: u32 = 60;
+pub(super) const MAX_REPEAT_COUNT: u32 = 20;
 
 // Hedging
 

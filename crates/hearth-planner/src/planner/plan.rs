@@ -147,11 +147,18 @@ impl Planner {
                 return self.plan_extra_runs(now, state, job, action);
             }
             // A repeat that agrees with its operator's vote adds no record, so it counts as lost.
-            if needs_repeats && job.count_failures() >= MAX_REPEAT_COUNT {
+            // Only certain operators can complete a proof, so each has its own limit.
+            let is_exhausted = |run: &Run| needs_repeats && run.failure_count >= MAX_REPEAT_COUNT;
+            if job.count_runs(is_exhausted) >= HEDGES_PER_DOUBLING as usize {
                 self.schedule.abandoned_escalations.push(job.id.action);
+                job.reselect_at = now + GRACE_MS;
             }
-            for run in (job.runs.iter_mut()).filter(|run| run.get_state() == RunState::Recorded) {
-                run.reset(&mut self.fleet);
+            for run in &mut job.runs {
+                if is_exhausted(run) {
+                    run.record(&mut self.fleet);
+                } else if run.get_state() == RunState::Recorded {
+                    run.reset(&mut self.fleet);
+                }
             }
         }
         if tally

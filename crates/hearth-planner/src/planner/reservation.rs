@@ -3,7 +3,7 @@
 //! A job that waits, or whose runs would be preempted again, requests a *reservation*: one run that goes
 //! ahead of every queue and is protected for the job's interval. Its flow earns credit at the rate of
 //! its share and pays in advance, so a hung build holds no more than that share. Requests are served by
-//! self-clocked fair queueing, so a long interval neither starves nor delays the short ones.
+//! fair queueing, so a long interval neither starves nor delays the short ones.
 
 use std::collections::BTreeMap;
 
@@ -37,9 +37,9 @@ enum Status {
 pub(super) struct Reservation {
     status: Status,
     flow: Flow,
-    /// Its position among the requests. It is kept while its reservations end in votes, so that the
-    /// job gets a whole quorum before the next one starts.
-    finish_tag: Option<u64>,
+    /// This plus its interval is its position among the requests. It is kept while its reservations
+    /// are unused or end in votes, so that the job gets a whole quorum before the next one starts.
+    start_tag: Option<u64>,
 }
 
 impl Reservation {
@@ -54,8 +54,9 @@ struct Account {
     /// A negative value is saved for the first request. Without a request it returns to 0 gradually, so
     /// one that is withdrawn for a moment loses little.
     debt_ms: f64,
-    virtual_time: u64,
-    /// The interval of each request, by its finish tag.
+    /// The credit that each request would have had, with an equal part of every moment's.
+    virtual_time_ms: f64,
+    /// The interval of each request, by its position.
     requests: BTreeMap<(u64, JobId), Millis>,
 }
 
@@ -80,13 +81,13 @@ impl Reservations {
                 return account.debt_ms != 0.0;
             }
             account.debt_ms -= credit_ms;
-            while let Some((&(finish_tag, id), &paid_ms)) = account.requests.first_key_value() {
+            account.virtual_time_ms += credit_ms / account.requests.len() as f64;
+            while let Some((&(_, id), &paid_ms)) = account.requests.first_key_value() {
                 if account.debt_ms + paid_ms as f64 > MAX_BACKOFF_MS as f64 {
                     break;
                 }
                 account.requests.pop_first();
                 account.debt_ms += paid_ms as f64;
-                account.virtual_time = account.virtual_time.max(finish_tag);
                 if let Some(job) = jobs.reselect_job(id) {
                     job.reservation.status = Status::Granted {
                         granted_at: now,
@@ -101,28 +102,32 @@ impl Reservations {
     /// Makes or withdraws the job's request.
     pub(super) fn set_request(&mut self, job: &mut Job, is_requested: bool) {
         let is_same_flow = job.reservation.flow == *job.get_flow();
-        match (job.reservation.status, job.reservation.finish_tag) {
+        match (job.reservation.status, job.reservation.start_tag) {
             (Status::Granted { .. }, _) => return,
             (Status::Requested { interval_ms }, _)
                 if is_requested && is_same_flow && interval_ms >= job.interval_ms =>
             {
                 return;
             }
-            (Status::Requested { .. }, Some(tag)) => {
-                job.reservation.finish_tag = None;
-                self.get_account(job).requests.remove(&(tag, job.id));
+            (Status::Requested { interval_ms }, Some(tag)) => {
+                job.reservation.start_tag = None;
+                self.get_account(job)
+                    .requests
+                    .remove(&(tag.saturating_add(interval_ms), job.id));
             }
             _ => {}
         }
         job.reservation.status = Status::Unrequested;
         if is_requested {
-            let kept_tag = job.reservation.finish_tag.filter(|_| is_same_flow);
+            let kept_tag = job.reservation.start_tag.filter(|_| is_same_flow);
             job.reservation.flow = job.get_flow().clone();
             let (account, interval_ms) = (self.get_account(job), job.compute_interval_ms(0));
-            let tag = kept_tag.unwrap_or(account.virtual_time.saturating_add(interval_ms));
-            account.requests.insert((tag, job.id), interval_ms);
+            let tag = (account.virtual_time_ms as u64).min(kept_tag.unwrap_or(u64::MAX));
+            account
+                .requests
+                .insert((tag.saturating_add(interval_ms), job.id), interval_ms);
             job.reservation.status = Status::Requested { interval_ms };
-            job.reservation.finish_tag = Some(tag);
+            job.reservation.start_tag = Some(tag);
         }
     }
 
@@ -135,18 +140,20 @@ impl Reservations {
         else {
             return;
         };
-        let (mut used_ms, mut has_vote) = (0, false);
+        let mut used_ms = 0;
         for run in job.runs.iter_mut().filter(|run| run.is_reserved) {
             if run.is_queued() {
                 run.protected_ms = 0;
             } else {
                 used_ms = paid_ms.min(now - granted_at.max(run.times.leased_at));
             }
-            has_vote |= matches!(run.get_state(), RunState::Completed(_) | RunState::Recorded);
+            let has_vote = matches!(run.get_state(), RunState::Completed(_) | RunState::Recorded);
+            if !has_vote && !run.is_queued() {
+                job.reservation.start_tag = None;
+            }
             (run.is_reserved, run.class) = (false, Class::Idle);
         }
         self.get_account(job).debt_ms -= (paid_ms - used_ms) as f64;
-        job.reservation.finish_tag.take_if(|_| !has_vote);
         job.reservation.status = Status::Unrequested;
     }
 

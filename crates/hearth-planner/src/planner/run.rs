@@ -153,8 +153,9 @@ impl Run {
     }
 
     pub(super) fn enqueue(&mut self, fleet: &mut Fleet, entry: QueueEntry) {
-        self.class = entry.class;
         self.set_state(fleet, RunState::Queued(entry));
+        // The next attempt has its own clock, also if it starts just as the ticket is withdrawn.
+        (self.class, self.lease) = (entry.class, None);
     }
 
     pub(super) fn is_attempt(&self, listed: &ListedRun) -> bool {

@@ -6,7 +6,7 @@ use hearth_core::{
     CommandJob, DependencyKind, DrawPolicy, Job, Level, OperatorId, Package, hash_in_domain,
 };
 use hearth_planner::WaitKind;
-use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
+use hearth_state::PackageStatus::{Inconclusive, Installable, NeedsLocalBuild};
 
 use crate::network::{Ending, Network, Script, create_package, get_name};
 
@@ -268,5 +268,25 @@ fn the_serial_level_ends_after_one_quorum_only_if_no_two_of_its_runs_agree() {
         network.publish("stable", [create_package("library", &[])]);
         network.wait_for_status("stable", "library", expected, 10_000);
         assert!(expected == Installable || network.started_runs.len() == 18);
+    }
+}
+
+#[test]
+fn a_fast_dissenter_does_not_use_up_the_repeats_of_the_others() {
+    // Operator 0 always dissents. Operator 1 differs from itself in its run `differing_run`.
+    for (differing_run, expected) in [(15, Installable), (0, Inconclusive)] {
+        let mut run_count = 0;
+        let mut network = Network::new(3, move |index, task| {
+            run_count += u64::from(index == 1);
+            let differs = index == 0 || (index == 1 && run_count == differing_run);
+            let variant = u64::from(differs && task.build.level == Level::Base);
+            Script {
+                build_ms: if index == 0 { 100 } else { 20_000 },
+                ..Script::with_ending(Ending::Output(variant))
+            }
+        });
+        network.publish("stable", [create_package("library", &[])]);
+        network.wait_for_status("stable", "library", expected, 900_000);
+        network.wait_until_idle(5_000);
     }
 }
