@@ -67,6 +67,10 @@ now in every request, and the range is repeated in a header of its own. An upgra
 We rejected the base and the range in the URL, which would also pass a cache that ignores `Vary`: a server that lacks the base answers
 with the whole blob, and the proxy would fetch and store that once for each range.
 
+The 32 updates in one `hearth upgrade` behind that proxy, with the whole network on four cores of a loaded machine, took 35.0 to 38.0 of
+76.8 MB with the reference commit. With the fixes above they took 7.4 to 13.9 MB, and 7.4 MB on eight cores: one client asks for more frames at
+once than a queue of 16 for each of two threads holds, and got the rest whole. With 40 for each thread, three runs took 7.42 MB (9.7%).
+
 ## Fast links
 
 The first upgrade of a 1 GB output on loopback took six times a cold install, because it waited for the encoder. These were
@@ -86,7 +90,14 @@ considered, and only the last was built:
 | After, three runs | 1,618; 1,277; 1,340 | 1,442; 1,499; 1,409 | all 381 MB |
 
 The second upgrade, which followed at once, also got no deltas, presumably because the base's index is built on one thread and was not
-ready. The queue holds at most 256 frames, so fast receivers fill the cache only over several downloads.
+ready. The queue is short, so fast receivers fill the cache only over several downloads.
+
+On an idle 8-core machine that ran both sides, alternating, before the queue grew to 40 frames for each thread:
+
+| | Whole, ms | First upgrade, ms |
+|---|---|---|
+| Reference (3140615) | 869; 947; 988 | 9,625; 9,779; 9,228 |
+| Now | 969; 835; 992 | 1,104; 881; 948 |
 
 ## Identical files
 

@@ -24,7 +24,8 @@ const MAX_BASE_BYTES: u64 = 4 << 30;
 const BASE_INDEX_CACHE_BYTES: u64 = 128 << 20;
 /// Each thread needs about 20 MiB.
 const MAX_THREAD_COUNT: usize = 16;
-const QUEUED_FRAMES_PER_THREAD: usize = 16;
+/// A thread computes this many in about half of [`COMPUTE_TIMEOUT`].
+const QUEUED_FRAMES_PER_THREAD: usize = 40;
 /// After this the stored frame is sent, well before the client's stall timeout. The computation
 /// continues for later requests.
 const COMPUTE_TIMEOUT: Duration = Duration::from_secs(2);
