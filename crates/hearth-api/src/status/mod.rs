@@ -33,7 +33,7 @@ pub const MAX_UNBUILDABLE_COUNT: usize = 100_000;
 pub const MAX_LOST_COUNT: usize = 1000;
 pub const MAX_LISTED_REGRESSION_COUNT: usize = 1000;
 /// The longest that a watcher waits between two polls.
-pub const MAX_POLL_DELAY: Duration = Duration::from_secs(30);
+pub const MAX_POLL_DELAY: Duration = Duration::from_secs(60);
 /// The maximum size of a response.
 pub const MAX_STATUS_BYTES: usize = 16 << 20;
 

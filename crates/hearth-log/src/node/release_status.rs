@@ -24,7 +24,7 @@ use crate::StoreError;
 /// The reports on one channel take at most a fifth of a thread.
 const REPORT_CHARGE_FACTOR: u32 = 5;
 /// The watchers of one channel are told to poll this far apart from each other.
-const POLL_SPACING: Duration = Duration::from_millis(10);
+const POLL_SPACING: Duration = Duration::from_millis(30);
 const MIN_POLL_DELAY: Duration = Duration::from_millis(200);
 
 struct EncodedStatus {
@@ -196,6 +196,6 @@ mod tests {
             }
             poll_count
         };
-        assert_eq!([1, 100, 2_000].map(count_polls), [500, 9_981, 9_981]);
+        assert_eq!([1, 100, 1_500].map(count_polls), [500, 3_327, 3_327]);
     }
 }
