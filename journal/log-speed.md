@@ -3,7 +3,8 @@
 ## Problem
 
 The log took 35,000 to 39,000 records/s with an acknowledgement p99 of 220 to 270 ms at 25,000/s, against targets of 80,000 and
-50 ms. It also cost 6 ms of CPU for each no-op run, against about 1 ms. **All three targets are still missed.**
+50 ms. It also cost 6 ms of CPU for each no-op run, against about 1 ms. **All three targets were still missed** by the changes here.
+[log-state-thread.md](log-state-thread.md) continues, and replaces the prefetch.
 
 Wall times below are from an idle 32-core EPYC with five replicas on one disk. Profiles are from one at a load of 180 to 350,
 and give proportions only. The reference, 3140615, predates the odds rule and trust domains, so every other row also

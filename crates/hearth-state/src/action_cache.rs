@@ -1,6 +1,6 @@
 //! The decoded rows of the actions that entries arrive for. A changed row goes to the store when it
 //! needs no more votes, is evicted or the state is saved, so the cache changes no result
-//! (journal/log-speed.md).
+//! (journal/log-state-thread.md).
 
 use std::borrow::Cow;
 use std::collections::VecDeque;

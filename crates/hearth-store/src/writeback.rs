@@ -1,5 +1,5 @@
 //! Writes a file's dirty pages in steps. One `fdatasync` of them all would delay every other
-//! `fdatasync` on the disk for as long (journal/log-speed.md).
+//! `fdatasync` on the disk for as long (journal/log-state-thread.md).
 
 use std::fs::File;
 use std::os::fd::AsRawFd;

@@ -1,7 +1,7 @@
 //! The one thread that screens and applies records.
 //!
 //! Both read the same rows and exclude each other. On one thread the rows stay in one core's cache
-//! and one allocator heap, and no lock changes hands (journal/log-speed.md).
+//! and one allocator heap, and no lock changes hands (journal/log-state-thread.md).
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::mpsc;
