@@ -14,6 +14,7 @@ const DEFAULT: DrawPolicy = DrawPolicy::DEFAULT;
 const THREE: DrawPolicy = DrawPolicy::THREE;
 /// This format derives a threshold from the whole risk.
 const V1: Format = Format::V1;
+const FORMATS: [Format; 3] = [V1, Format::V2, Format::V3];
 const SEED: Seed = Seed([7; 32]);
 
 fn create_action(number: u32) -> ActionId {
@@ -144,60 +145,66 @@ fn first_drawn_operator_is_proportional_to_weight() {
 
 #[test]
 fn many_votes_of_one_operator_count_once() {
-    let rule = DrawRule::new(vec![1; 4], &DEFAULT, V1);
-    let judge = rule.create_judge(SEED, create_action(0));
-    let mut votes = create_votes(&[OperatorId(0); 1_000], Some(1));
-    votes.extend(create_votes(&[OperatorId(1), OperatorId(77)], Some(1)));
-    assert_eq!(judge_votes(judge, &votes), Verdict::Pending);
-    votes.extend(create_votes(&[OperatorId(2)], Some(1)));
-    assert!(matches!(
-        judge_votes(judge, &votes),
-        Verdict::Accepted { .. }
-    ));
+    for format in FORMATS {
+        let rule = DrawRule::new(vec![1; 4], &DEFAULT, format);
+        let judge = rule.create_judge(SEED, create_action(0));
+        let mut votes = create_votes(&[OperatorId(0); 1_000], Some(1));
+        votes.extend(create_votes(&[OperatorId(1), OperatorId(77)], Some(1)));
+        assert_eq!(judge_votes(judge, &votes), Verdict::Pending);
+        votes.extend(create_votes(&[OperatorId(2)], Some(1)));
+        assert!(matches!(
+            judge_votes(judge, &votes),
+            Verdict::Accepted { .. }
+        ));
+    }
 }
 
 #[test]
 fn a_later_vote_does_not_replace_the_first() {
-    let rule = DrawRule::new(vec![1; 4], &DEFAULT, V1);
-    let mut votes = create_votes(&[OperatorId(0)], Some(2));
-    votes.extend(create_votes(&list_operators(0..3), Some(1)));
-    assert_eq!(
-        judge_votes(rule.create_judge(SEED, create_action(0)), &votes),
-        Verdict::Pending
-    );
+    for format in FORMATS {
+        let rule = DrawRule::new(vec![1; 4], &DEFAULT, format);
+        let mut votes = create_votes(&[OperatorId(0)], Some(2));
+        votes.extend(create_votes(&list_operators(0..3), Some(1)));
+        assert_eq!(
+            judge_votes(rule.create_judge(SEED, create_action(0)), &votes),
+            Verdict::Pending
+        );
+    }
 }
 
 #[test]
 fn colluders_who_answer_first_and_unasked_prove_nothing() {
-    let rule = DrawRule::new(vec![1; 400], &DEFAULT, V1);
-    let colluders = list_operators(0..40);
-    for number in 0..1_000 {
-        let action = create_action(number);
-        let judge = rule.create_judge(SEED, action);
-        let distinct_outputs = colluders
-            .iter()
-            .map(|&operator| create_vote(operator, Some(operator.0 as u8)));
-        assert_eq!(
-            judge_votes(judge, &distinct_outputs.collect::<Vec<_>>()),
-            Verdict::Pending
-        );
-        assert_eq!(
-            judge_votes(judge, &create_votes(&colluders, None)),
-            Verdict::Pending
-        );
-        let mut votes = create_votes(&colluders, Some(66));
-        assert_eq!(judge_votes(judge, &votes), Verdict::Pending);
+    for format in FORMATS {
+        let rule = DrawRule::new(vec![1; 400], &DEFAULT, format);
+        let colluders = list_operators(0..40);
+        for number in 0..1_000 {
+            let action = create_action(number);
+            let judge = rule.create_judge(SEED, action);
+            let distinct_outputs = colluders
+                .iter()
+                .map(|&operator| create_vote(operator, Some(operator.0 as u8)));
+            assert_eq!(
+                judge_votes(judge, &distinct_outputs.collect::<Vec<_>>()),
+                Verdict::Pending
+            );
+            assert_eq!(
+                judge_votes(judge, &create_votes(&colluders, None)),
+                Verdict::Pending
+            );
+            let mut votes = create_votes(&colluders, Some(66));
+            assert_eq!(judge_votes(judge, &votes), Verdict::Pending);
 
-        let honest: Vec<_> = rule
-            .draw(&SEED, &action)
-            .filter(|id| id.0 >= 40)
-            .take(30)
-            .collect();
-        votes.extend(create_votes(&honest, Some(1)));
-        let verdict = judge_votes(judge, &votes);
-        assert!(
-            matches!(verdict, Verdict::Accepted { content, .. } if content == Content::Blob(create_output(1)))
-        );
+            let honest: Vec<_> = rule
+                .draw(&SEED, &action)
+                .filter(|id| id.0 >= 40)
+                .take(30)
+                .collect();
+            votes.extend(create_votes(&honest, Some(1)));
+            let verdict = judge_votes(judge, &votes);
+            assert!(
+                matches!(verdict, Verdict::Accepted { content, .. } if content == Content::Blob(create_output(1)))
+            );
+        }
     }
 }
 
@@ -230,18 +237,20 @@ fn disputes_failures_and_inconclusive_actions_are_distinguished() {
 
 #[test]
 fn count_clause_of_a_later_roster_uses_the_larger_colluder_count() {
-    let old_rule = DrawRule::new(vec![1; 50], &DEFAULT, V1);
-    let later_rule = DrawRule::new([vec![0; 50], vec![1; 10]].concat(), &DEFAULT, V1);
-    let judge = old_rule.create_judge(SEED, create_action(0));
-    assert_eq!(judge.check_vouchers(list_operators(50..60)), None);
-    let judge = judge.with_later_rule(&later_rule);
-    assert_eq!(judge.check_vouchers(list_operators(50..55)), None);
-    assert_eq!(
-        judge.check_vouchers(list_operators(50..56)),
-        Some(Passage::LaterCount)
-    );
-    // Vouchers of the two rosters do not add up.
-    assert_eq!(judge.check_vouchers(list_operators(47..53)), None);
+    for format in FORMATS {
+        let old_rule = DrawRule::new(vec![1; 50], &DEFAULT, format);
+        let later_rule = DrawRule::new([vec![0; 50], vec![1; 10]].concat(), &DEFAULT, format);
+        let judge = old_rule.create_judge(SEED, create_action(0));
+        assert_eq!(judge.check_vouchers(list_operators(50..60)), None);
+        let judge = judge.with_later_rule(&later_rule);
+        assert_eq!(judge.check_vouchers(list_operators(50..55)), None);
+        assert_eq!(
+            judge.check_vouchers(list_operators(50..56)),
+            Some(Passage::LaterCount)
+        );
+        // Vouchers of the two rosters do not add up.
+        assert_eq!(judge.check_vouchers(list_operators(47..53)), None);
+    }
 }
 
 /// The exact forgery probability for one colluder set, by enumerating all orders.
@@ -313,17 +322,19 @@ proptest! {
         records in prop::collection::vec((0u32..40, prop::option::weighted(0.8, 0u8..3)), 0..80),
         number: u32,
     ) {
-        let rule = DrawRule::new((0..40).map(|id| id % 5).collect(), &DEFAULT, V1);
-        let judge = rule.create_judge(SEED, create_action(number));
         let votes: Vec<_> = records
             .iter()
             .map(|&(id, tag)| create_vote(OperatorId(id), tag))
             .collect();
-        let mut was_accepted = false;
-        for length in 0..=votes.len() {
-            let is_accepted = matches!(judge_votes(judge, &votes[..length]), Verdict::Accepted { .. });
-            prop_assert!(is_accepted || !was_accepted);
-            was_accepted = is_accepted;
+        for format in FORMATS {
+            let rule = DrawRule::new((0..40).map(|id| id % 5).collect(), &DEFAULT, format);
+            let judge = rule.create_judge(SEED, create_action(number));
+            let mut was_accepted = false;
+            for length in 0..=votes.len() {
+                let is_accepted = matches!(judge_votes(judge, &votes[..length]), Verdict::Accepted { .. });
+                prop_assert!(is_accepted || !was_accepted);
+                was_accepted = is_accepted;
+            }
         }
     }
 }
