@@ -146,7 +146,8 @@ impl Selector<'_> {
             if can_wait && let Some(wait_ms) = self.fleet.get_outage_wait_ms(now, operator) {
                 return Some(Candidate::Available {
                     cost: ABSENT_RUN_COST,
-                    finish_ms: wait_ms as f32 + job.work_ms,
+                    // The action is not urgent, so the wait delays only itself and not its release.
+                    finish_ms: (wait_ms as f32 + job.work_ms).min(priority.due_ms),
                 });
             }
             let timing = self.estimate_run(now, job, operator, class)?;
