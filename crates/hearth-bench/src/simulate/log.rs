@@ -84,7 +84,7 @@ impl World<'_> {
     }
 
     pub(super) fn deliver_log_events(&mut self, events: &[LogEvent]) -> Result<()> {
-        let mut keeps_entries = self.options.setup_file.is_some() && !self.is_restored;
+        let mut keeps_entries = false;
         for index in 0..self.options.scheduler_count {
             if self.nodes[usize::from(index)].own_state.is_some() {
                 keeps_entries = true;
@@ -95,7 +95,11 @@ impl World<'_> {
             }
         }
         if !keeps_entries {
-            self.log.entries.clear();
+            for entry in self.log.entries.drain(..) {
+                if self.options.setup_file.is_some() && !self.is_restored {
+                    self.encoded_entries.push(borsh::to_vec(&entry)?.into());
+                }
+            }
         }
         for event in events {
             if let LogEvent::Bound(id) = event

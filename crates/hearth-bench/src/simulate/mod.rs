@@ -160,6 +160,7 @@ pub fn simulate_workload(
         if !path.exists() {
             script::run_setup(&mut world, bound_ms)?;
             world.save_setup(path)?;
+            drop(world);
             world = create_world()?;
         }
         world.restore_setup(path)?;

@@ -40,7 +40,7 @@ impl World<'_> {
         let mut writer = BufWriter::new(file);
         self.compute_setup_hash().serialize(&mut writer)?;
         (
-            &self.log.entries,
+            &self.encoded_entries,
             planner.get_estimates(),
             &self.mirrors.stored_blobs,
         )
@@ -62,7 +62,7 @@ impl World<'_> {
             path.display()
         );
         for index in 0..u32::deserialize_reader(reader)? {
-            let entry = BorshDeserialize::deserialize_reader(reader)?;
+            let entry = borsh::from_slice(&Vec::deserialize_reader(reader)?)?;
             if u64::from(index) == self.log.state.get_size() {
                 self.log.state.apply_entry(&entry)?;
             }

@@ -54,23 +54,32 @@ impl PendingInput {
     }
 }
 
-/// Blobs are keyed by [`truncate_id`].
-/// It evicts the least recently used. A lookup writes only a use
-/// count, because relinking a list for each blob of each closure would dominate the simulation.
+/// Returns a blob's key in an [`InputCache`]. The caches are most of the simulator's memory, and a
+/// collision within one of them saves only one download in 100,000.
+fn compute_cache_key(blob: &BlobRef) -> u32 {
+    FixedState::default().hash_one(truncate_id(&blob.id)) as u32
+}
+
+fn truncate_size(blob: &BlobRef) -> u32 {
+    blob.size.try_into().unwrap_or(u32::MAX)
+}
+
+/// It evicts the least recently used blob. A lookup writes only a use count, because relinking a
+/// list for each blob of each closure would dominate the simulation.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct InputCache {
     /// The size of each blob, and `use_count` at its last use.
-    blobs: HashMap<u64, (u64, u64)>,
-    use_count: u64,
+    blobs: HashMap<u32, (u32, u32)>,
+    use_count: u32,
     /// Blobs by their last use at some earlier time, the oldest last.
     #[borsh(skip)]
-    eviction_order: Vec<Reverse<(u64, u64)>>,
+    eviction_order: Vec<Reverse<(u32, u32)>>,
     total_bytes: u64,
     /// The remaining bytes of each incomplete download. The runs of one machine share it.
     #[borsh(skip)]
-    partial_downloads: HashMap<u64, u64>,
+    partial_downloads: HashMap<u32, u64>,
     /// The latest download for each [`PendingInput::name_hash`].
-    bases: HashMap<u64, u64>,
+    bases: HashMap<u32, u32>,
 }
 
 impl InputCache {
@@ -78,20 +87,17 @@ impl InputCache {
     fn use_blob(&mut self, blob: &BlobRef) -> bool {
         self.use_count += 1;
         self.blobs
-            .get_mut(&truncate_id(&blob.id))
+            .get_mut(&compute_cache_key(blob))
             .map(|entry| entry.1 = self.use_count)
             .is_some()
     }
 
     pub(super) fn insert_blob(&mut self, blob: BlobRef) {
         self.use_count += 1;
-        if self
-            .blobs
-            .insert(truncate_id(&blob.id), (blob.size, self.use_count))
-            .is_none()
-        {
-            self.total_bytes += blob.size;
-        }
+        let entry = (truncate_size(&blob), self.use_count);
+        let previous = self.blobs.insert(compute_cache_key(&blob), entry);
+        self.total_bytes += u64::from(entry.0);
+        self.total_bytes -= previous.map_or(0, |previous| u64::from(previous.0));
     }
 
     /// Discards the incomplete blobs that none of `fetches` is downloading.
@@ -103,7 +109,7 @@ impl InputCache {
         self.partial_downloads.retain(|id, _| {
             inputs
                 .clone()
-                .any(|input| truncate_id(&input.blob.id) == *id)
+                .any(|input| compute_cache_key(&input.blob) == *id)
         });
     }
 
@@ -111,8 +117,10 @@ impl InputCache {
     /// base of another size is a forgery, which shares no content.
     fn compute_download_size(&self, input: PendingInput) -> u64 {
         let size = input.blob.size;
-        let base = (self.bases.get(&input.name_hash)).and_then(|id| self.blobs.get(id));
-        if size >= MIN_DELTA_BLOB_BYTES && base.is_some_and(|base| base.0 == size) {
+        let base = (self.bases.get(&(input.name_hash as u32))).and_then(|id| self.blobs.get(id));
+        if size >= MIN_DELTA_BLOB_BYTES
+            && base.is_some_and(|base| base.0 == truncate_size(&input.blob))
+        {
             size * CHANGED_PERCENT as u64 / 100 + DELTA_OVERHEAD_BYTES
         } else {
             size
@@ -121,13 +129,13 @@ impl InputCache {
 
     /// Receives up to `max_bytes` more of `input`, and returns their number.
     fn receive_bytes(&mut self, input: PendingInput, max_bytes: u64) -> u64 {
-        let id = truncate_id(&input.blob.id);
+        let id = compute_cache_key(&input.blob);
         let remaining_bytes = (self.partial_downloads.remove(&id))
             .unwrap_or_else(|| self.compute_download_size(input));
         let byte_count = max_bytes.min(remaining_bytes);
         if byte_count == remaining_bytes {
             self.insert_blob(input.blob);
-            self.bases.insert(input.name_hash, id);
+            self.bases.insert(input.name_hash as u32, id);
         } else {
             self.partial_downloads
                 .insert(id, remaining_bytes - byte_count);
@@ -141,10 +149,11 @@ impl InputCache {
                 self.eviction_order
                     .extend(self.blobs.iter().map(|(id, blob)| Reverse((blob.1, *id))));
                 self.eviction_order.sort_unstable();
+                self.bases.retain(|_, id| self.blobs.contains_key(id));
                 continue;
             };
             if self.blobs[&id].1 == last_use {
-                self.total_bytes -= self.blobs.remove(&id).map_or(0, |blob| blob.0);
+                self.total_bytes -= self.blobs.remove(&id).map_or(0, |blob| u64::from(blob.0));
             }
         }
     }
@@ -281,7 +290,7 @@ impl World<'_> {
             };
             let (fetch, cache, mut byte_count) = (&mut run.fetch, &mut builder.cache, 0);
             while let Some(&input) = fetch.pending_inputs.last() {
-                let id = truncate_id(&input.blob.id);
+                let id = compute_cache_key(&input.blob);
                 if cache.blobs.contains_key(&id) {
                     fetch.pending_inputs.pop();
                     fetch.retry_ms = 0;

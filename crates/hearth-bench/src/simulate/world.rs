@@ -102,6 +102,8 @@ pub(super) struct World<'a> {
     events: BTreeMap<Millis, Vec<Event>>,
     pub rng: Xoshiro256PlusPlus,
     pub log: UnsignedLog,
+    /// The log's entries, while a setup file is being built. They take a fraction of the decoded size.
+    pub encoded_entries: Vec<Box<[u8]>>,
     /// The log has no leader before this time.
     pub log_available_at: Millis,
     pub mirrors: Mirrors,
@@ -168,6 +170,7 @@ impl<'a> World<'a> {
                 builders.iter().map(|builder| builder.operator),
                 options.policy.to_draw_policy(),
             )?,
+            encoded_entries: Vec::new(),
             log_available_at: 0,
             mirrors: Mirrors::default(),
             mirror_links: [Link::new(None); 2],
