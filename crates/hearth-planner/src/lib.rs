@@ -5,6 +5,7 @@
 //! their state is soft: a scheduler can only delay an action, never decide it.
 
 mod dispatcher;
+mod local_copies;
 mod planner;
 
 pub mod election;

@@ -78,6 +78,10 @@ pub(crate) fn estimate_remaining_ms(elapsed_ms: f32, expected_ms: f32) -> f32 {
     (expected_ms - elapsed_ms).abs()
 }
 
+/// Sizes and build times have heavy tails, so this many inputs hold most of a closure's bytes, and
+/// most of its local work.
+pub(crate) const CONSIDERED_INPUT_COUNT: usize = 16;
+
 pub(crate) const CLASS_COUNT: usize = Class::Idle as usize + 1;
 
 /// A priority class. A dispatcher starts a run of an earlier class first.
@@ -112,12 +116,22 @@ pub struct Ticket {
     pub timeout_ms: Millis,
 }
 
+/// An action that a machine builds before a task, unless it has a copy.
+#[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct LocalInput {
+    pub action: ActionId,
+    /// The expected duration on a machine of speed 1.
+    pub work_ms: f32,
+}
+
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Order {
     /// Queues each ticket, replacing a queued one, unless its operator has the run in progress.
     Enqueue {
         job: JobId,
         task: Arc<Task>,
+        /// The task's longest local builds, the longest first.
+        local_inputs: Arc<[LocalInput]>,
         tickets: Vec<Ticket>,
     },
     /// Removes the run from the queue. If it has started, it continues.

@@ -66,6 +66,7 @@ pub(super) fn reconcile_leases(
             job,
             started_at: now,
             is_building: false,
+            local_ms: 0.0,
             expected_ms: 0.0,
             undelivered: None,
             is_cancelled: operator.leased_jobs.contains_key(&job),

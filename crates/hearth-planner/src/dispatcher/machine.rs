@@ -7,7 +7,9 @@ use hearth_core::{KeyIndex, OperatorId};
 
 use super::placement::RecentBlobs;
 use crate::Millis;
-use crate::protocol::{JobId, ListedRun, MachineState, Offer, SpeedKey, Version};
+use crate::protocol::{
+    JobId, ListedRun, MachineState, Offer, SpeedKey, Version, estimate_remaining_ms,
+};
 
 /// How long a machine may have no poll in flight before it is offline.
 pub(super) const OFFLINE_TIMEOUT_MS: Millis = 2_500;
@@ -23,6 +25,8 @@ pub(super) struct Lease {
     /// When the build started or, before that, when the lease was granted.
     pub started_at: Millis,
     pub is_building: bool,
+    /// The expected durations of the local builds, and of its own.
+    pub local_ms: f32,
     pub expected_ms: f32,
     /// The task and its timeout, until a poll lists the lease.
     pub undelivered: Option<(Arc<Task>, Millis)>,
@@ -73,6 +77,18 @@ impl Machine {
 
     pub(super) fn is_idle(&self) -> bool {
         self.offer.is_accepting_runs && self.leases.len() < self.offer.slot_count as usize
+    }
+
+    /// Returns the time until one of its runs ends.
+    pub(super) fn estimate_wait_ms(&self, now: Millis) -> f32 {
+        let leases = self.leases.iter().filter(|lease| !lease.is_cancelled);
+        leases.fold(f32::INFINITY, |wait_ms, lease| {
+            let expected_ms = lease.expected_ms + f32::from(!lease.is_building) * lease.local_ms;
+            wait_ms.min(estimate_remaining_ms(
+                (now - lease.started_at) as f32,
+                expected_ms,
+            ))
+        })
     }
 
     pub(super) fn hold_poll(&mut self, now: Millis) {

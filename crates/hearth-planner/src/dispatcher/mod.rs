@@ -17,6 +17,7 @@ use self::machine::{Lease, Machine, OFFLINE_TIMEOUT_MS};
 use self::placement::{RecentBlobs, choose_machine, list_largest_inputs};
 use self::queue::{Queue, QueuedRun};
 use crate::Millis;
+use crate::local_copies::LocalCopies;
 use crate::protocol::{JobId, NodeIndex, Offer, Order, Report, SpeedKey, choose_node};
 
 /// The most slots that count for one machine, and the most runs of one poll that are read.
@@ -26,14 +27,15 @@ const MAX_PROFILE_COUNT: usize = 16;
 /// A machine that returns this soon after a redirect cannot reach that node, and is served here.
 const REDIRECT_INTERVAL_MS: Millis = 20_000;
 
-/// How far past runs that wait for a faster machine a dispatcher looks for one that can start.
-const LOOKAHEAD_COUNT: usize = 8;
+/// How far past runs that wait for a better machine a dispatcher looks for one that can start.
+const LOOKAHEAD_COUNT: usize = 32;
 
 type Machines = BTreeMap<KeyIndex, Machine>;
 
 #[derive(Debug, Default)]
 struct Operator {
     queue: Queue,
+    local_copies: LocalCopies,
     /// The machine that holds each lease that is not cancelled.
     leased_jobs: HashMap<JobId, KeyIndex>,
     machines: BTreeSet<(SpeedKey, KeyIndex)>,
@@ -175,7 +177,12 @@ impl Dispatcher {
 
     pub fn handle_order(&mut self, now: Millis, order: Order) {
         match order {
-            Order::Enqueue { job, task, tickets } => {
+            Order::Enqueue {
+                job,
+                task,
+                local_inputs,
+                tickets,
+            } => {
                 let largest_inputs = list_largest_inputs(&task);
                 for ticket in tickets {
                     let state = self.operators.entry(ticket.operator).or_default();
@@ -185,6 +192,7 @@ impl Dispatcher {
                             job,
                             task: task.clone(),
                             largest_inputs: largest_inputs.clone(),
+                            local_inputs: local_inputs.clone(),
                             deadline: now.saturating_add(ticket.deadline_ms),
                             ticket,
                         });
@@ -321,8 +329,8 @@ impl Dispatcher {
         if state.queue.is_empty() || state.idle_machines.is_empty() {
             return None;
         }
-        let (job, key) = state.queue.find_first(LOOKAHEAD_COUNT, |run| {
-            choose_machine(now, &self.machines, state, run)
+        let (job, key) = state.queue.find_first(LOOKAHEAD_COUNT, |index, run| {
+            choose_machine(now, &self.machines, state, run, index)
         })?;
         let (run, machine) = (state.queue.remove(&job)?, self.machines.get_mut(&key)?);
         machine
@@ -335,6 +343,12 @@ impl Dispatcher {
             job,
             started_at: now,
             is_building: false,
+            local_ms: (state.local_copies).add_run(
+                now,
+                operator,
+                (key, machine.speed),
+                &run.local_inputs,
+            ),
             expected_ms: run.ticket.work_ms as f32 / machine.speed,
             undelivered: Some((run.task, run.ticket.timeout_ms)),
             is_cancelled: false,

@@ -8,22 +8,15 @@ use hearth_core::{BlobRef, KeyIndex};
 
 use super::machine::Machine;
 use super::queue::QueuedRun;
-use super::{Machines, Operator};
-use crate::Millis;
-use crate::protocol::{Class, SpeedKey, estimate_remaining_ms};
+use super::{LOOKAHEAD_COUNT, Machines, Operator};
+use crate::protocol::{CONSIDERED_INPUT_COUNT, Class, SpeedKey};
+use crate::{Millis, TICK_INTERVAL_MS};
 
 /// How many machines that can run the task one decision compares.
 const CANDIDATE_COUNT: usize = 8;
-/// A run is placed so that it would take this share of the time to its deadline.
-const DEADLINE_MARGIN: f32 = 0.85;
-/// A run leaves an idle slot for a faster, busy one only if that saves this share of its time.
-const MIN_WAITING_GAIN: f32 = 0.1;
-const MIN_WAITING_GAIN_MS: f32 = 50.0;
 /// Smaller inputs cost less to fetch than to remember.
 const MIN_REMEMBERED_BYTES: u64 = 4096;
 const REMEMBERED_BLOB_COUNT: usize = 256;
-/// Sizes have a heavy tail, so this many inputs hold most bytes of a closure.
-const CONSIDERED_INPUT_COUNT: usize = 16;
 
 /// A direct-mapped table of the blobs that a machine recently used or built.
 #[derive(Debug)]
@@ -74,52 +67,71 @@ fn count_missing_bytes(machine: &Machine, run: &QueuedRun) -> u64 {
         .fold(0, |sum, input| input.size.saturating_add(sum))
 }
 
-/// Returns the idle machine for `run`: among the slowest that meet its deadline, the one with the
-/// least to fetch, so that fast machines stay free for runs that need them. If none meets it, the
-/// fastest, unless waiting for a busy machine would finish sooner.
+/// Returns the idle machine for `run`, unless it is better to wait for a busy one.
+///
+/// The default is the machine with the least to fetch among the slowest idle ones that meet the
+/// deadline, so that fast machines stay free for runs that need them. If none meets it, the default is
+/// the fastest idle one, and faster ones compete with it. So do the machines that have a local input.
+/// `waiting_count` runs ahead of it wait for other machines.
 pub(super) fn choose_machine(
     now: Millis,
     machines: &Machines,
     operator: &Operator,
     run: &QueuedRun,
+    waiting_count: usize,
 ) -> Option<KeyIndex> {
-    let requirements = &*run.ticket.requirements;
-    let get_capable = |&(_, key): &(SpeedKey, KeyIndex)| {
-        Some((
-            key,
-            machines.get(&key).filter(|machine| {
-                machine.offer.platform == requirements.platform && machine.offer.meets(requirements)
-            })?,
-        ))
+    let ticket = &run.ticket;
+    let get_capable = |key: KeyIndex| {
+        let machine = machines.get(&key)?;
+        let (offer, needs) = (&machine.offer, &*ticket.requirements);
+        (offer.is_accepting_runs && offer.platform == needs.platform && offer.meets(needs))
+            .then_some((key, machine))
     };
-    let work_ms = run.ticket.work_ms as f32;
-    let required_speed =
-        work_ms / (DEADLINE_MARGIN * run.deadline.saturating_sub(now) as f32).max(0.001);
-    let sufficient = operator
-        .idle_machines
-        .range((SpeedKey::new(required_speed), KeyIndex(0))..);
-    let sufficient = sufficient.filter_map(get_capable).take(CANDIDATE_COUNT);
-    if let Some((key, _)) = sufficient.min_by_key(|(_, machine)| count_missing_bytes(machine, run))
-    {
-        return Some(key);
-    }
-    let (key, fastest) = operator.idle_machines.iter().rev().find_map(get_capable)?;
-    let duration_ms = work_ms / fastest.speed;
-    let limit_ms = duration_ms - (MIN_WAITING_GAIN * duration_ms).max(MIN_WAITING_GAIN_MS);
-    let faster = operator
-        .machines
-        .iter()
-        .rev()
-        .take(2 * CANDIDATE_COUNT)
-        .filter_map(get_capable);
-    let is_waiting_better = faster
-        .take_while(|(_, machine)| machine.speed > fastest.speed)
-        .any(|(_, machine)| {
-            (machine.leases.iter().filter(|lease| !lease.is_cancelled)).any(|lease| {
-                estimate_remaining_ms((now - lease.started_at) as f32, lease.expected_ms)
-                    + work_ms / machine.speed
-                    < limit_ms
-            })
+    let available_ms = run.deadline.saturating_sub(now) as f32;
+    let local_work_ms: f32 = run.local_inputs.iter().map(|input| input.work_ms).sum();
+    let required_speed = (ticket.work_ms as f32 + local_work_ms) / available_ms.max(0.001);
+    let idle_machines = &operator.idle_machines;
+    let sufficient = (idle_machines.range((SpeedKey::new(required_speed), KeyIndex(0))..))
+        .filter_map(|each| get_capable(each.1))
+        .take(CANDIDATE_COUNT)
+        .min_by_key(|(_, machine)| count_missing_bytes(machine, run));
+    let default = sufficient.or_else(|| {
+        idle_machines
+            .iter()
+            .rev()
+            .find_map(|each| get_capable(each.1))
+    })?;
+    let faster = (operator.machines.iter().rev().take(2 * CANDIDATE_COUNT))
+        .take_while(|each| sufficient.is_none() && each.0 > SpeedKey::new(default.1.speed))
+        .map(|each| each.1);
+    let copies = (operator.local_copies).find_copies(ticket.operator, &run.local_inputs);
+    // Many waiting runs show that the copies are too few, so the next run builds another.
+    let can_wait = ticket.class > Class::Express
+        && (run.local_inputs.is_empty()
+            || waiting_count < operator.machines.len().min(LOOKAHEAD_COUNT / 2));
+    let holders = copies
+        .list_holders(CANDIDATE_COUNT / 2)
+        .take(CANDIDATE_COUNT);
+    let others = faster.chain(holders).filter_map(get_capable);
+    let options = [default]
+        .into_iter()
+        .chain(others)
+        .filter_map(|(key, machine)| {
+            let is_idle = idle_machines.contains(&machine.get_sort_key(key));
+            let local = copies.estimate_work(now, Some(key));
+            // A run that waits is placed again at the next tick at the latest.
+            let slot_ms = match is_idle {
+                true => 0.0,
+                false => machine.estimate_wait_ms(now) + TICK_INTERVAL_MS as f32,
+            };
+            let wait_ms = slot_ms.max(local.wait_ms);
+            let finish_ms = wait_ms + (local.work_ms + ticket.work_ms as f32) / machine.speed;
+            // Lateness counts twice, and so do local builds, which take a slot from other runs.
+            let cost = finish_ms + (finish_ms - available_ms).max(0.0) + local.work_ms;
+            match can_wait {
+                false => is_idle.then_some((cost, Some(key))),
+                true => Some((cost, (wait_ms == 0.0).then_some(key))),
+            }
         });
-    (!is_waiting_better || run.ticket.class == Class::Express).then_some(key)
+    options.min_by(|left, right| left.0.total_cmp(&right.0))?.1
 }

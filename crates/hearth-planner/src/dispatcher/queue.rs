@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hearth_api::scheduler::Task;
 use hearth_core::BlobRef;
 
-use crate::protocol::{Class, JobId, Ticket};
+use crate::protocol::{Class, JobId, LocalInput, Ticket};
 
 /// The class, the rank and the order of arrival.
 pub(super) type QueueKey = (Class, u64, u64);
@@ -17,6 +17,7 @@ pub(super) struct QueuedRun {
     pub task: Arc<Task>,
     /// The inputs that placement considers.
     pub largest_inputs: Arc<[BlobRef]>,
+    pub local_inputs: Arc<[LocalInput]>,
     pub ticket: Ticket,
     /// The ticket's deadline on the local clock.
     pub deadline: crate::Millis,
@@ -65,15 +66,15 @@ impl Queue {
     }
 
     /// Returns the first run in priority order for which `choose` returns a value, looking at no
-    /// more than `lookahead_count` runs of each group.
+    /// more than `lookahead_count` runs of each group. `choose` gets the run's index in its group.
     pub(super) fn find_first<T>(
         &self,
         lookahead_count: usize,
-        choose: impl Fn(&QueuedRun) -> Option<T>,
+        choose: impl Fn(usize, &QueuedRun) -> Option<T>,
     ) -> Option<(JobId, T)> {
         let heads = self.groups.iter().filter_map(|group| {
-            (group.iter().take(lookahead_count))
-                .find_map(|(key, run)| Some((key, run.job, choose(run)?)))
+            (group.iter().take(lookahead_count).enumerate())
+                .find_map(|(index, (key, run))| Some((key, run.job, choose(index, run)?)))
         });
         heads
             .min_by_key(|head| head.0)

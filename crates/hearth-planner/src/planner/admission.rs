@@ -9,8 +9,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use hearth_core::ChannelName;
 
-use super::constants::{CRITICAL_PATH_SHARE, GRACE_MS};
-use super::estimates::Estimates;
+use super::constants::GRACE_MS;
 use super::fleet::{Fleet, PlatformFleet, PlatformIndex};
 use super::job::{Job, Stage};
 use super::job_table::JobTable;
@@ -77,8 +76,6 @@ struct FlowQueue {
     by_latest_start: BinaryHeap<Reverse<(Millis, JobId)>>,
     /// The bits of non-negative floats are ordered like their values.
     by_demand: BinaryHeap<(u32, JobId)>,
-    /// How much work the critical path is owed.
-    critical_path_credit_ms: f32,
     last_admission_at: Millis,
 }
 
@@ -87,21 +84,16 @@ impl FlowQueue {
         !self.by_latest_start.is_empty() && !self.by_demand.is_empty()
     }
 
-    fn pop_job(&mut self, now: Millis, get_work: impl Fn(&JobId) -> Option<f32>) -> Option<JobId> {
+    fn pop_job(&mut self, now: Millis, is_waiting: impl Fn(&JobId) -> bool) -> Option<JobId> {
         let is_urgent = self.by_latest_start.peek()?.0.0 <= now;
-        let is_critical = is_urgent || self.critical_path_credit_ms >= 0.0;
-        let id = if is_critical {
-            self.by_latest_start.pop()?.0.1
-        } else {
-            self.by_demand.pop()?.1
+        let id = match is_urgent || self.by_demand.peek()?.0 == 0 {
+            true => self.by_latest_start.pop()?.0.1,
+            false => self.by_demand.pop()?.1,
         };
-        let work_ms = get_work(&id)?;
-        self.last_admission_at = now;
-        if !is_urgent {
-            self.critical_path_credit_ms +=
-                work_ms * (CRITICAL_PATH_SHARE - f32::from(is_critical));
-        }
-        Some(id)
+        is_waiting(&id).then(|| {
+            self.last_admission_at = now;
+            id
+        })
     }
 }
 
@@ -128,12 +120,11 @@ impl FairQueue {
     }
 
     /// Removes the next job to admit. Returns it with its flow, and whether that is within its share.
-    /// `get_work` returns `None` for a job that no longer waits.
     fn pop_job(
         &mut self,
         now: Millis,
         fleet: &PlatformFleet,
-        get_work: impl Fn(&JobId) -> Option<f32>,
+        is_waiting: impl Fn(&JobId) -> bool,
     ) -> Option<(JobId, Flow, bool)> {
         let [has_room, has_idle_room] =
             [Class::Bulk, Class::Idle].map(|class| fleet.get_queue_fill(class) < 1.0);
@@ -152,7 +143,7 @@ impl FairQueue {
                 (queue.has_jobs() && (has_room || !is_over_share)).then_some((rank, flow, queue))
             });
             let ((is_over_share, ..), flow, queue) = admissible.min_by_key(|each| each.0)?;
-            if let Some(id) = queue.pop_job(now, &get_work) {
+            if let Some(id) = queue.pop_job(now, &is_waiting) {
                 return Some((id, flow.clone(), !is_over_share));
             }
         }
@@ -260,14 +251,13 @@ impl Admission {
         now: Millis,
         jobs: &mut JobTable,
         fleet: &Fleet,
-        estimates: &Estimates,
     ) -> Option<JobId> {
-        let get_work = |id: &JobId| {
-            let job = jobs.get_job(id).filter(|job| job.stage == Stage::Waiting)?;
-            Some(estimates.get_expected_work(job.prior))
+        let is_waiting = |id: &JobId| {
+            jobs.get_job(id)
+                .is_some_and(|job| job.stage == Stage::Waiting)
         };
         let (id, flow, is_within_share) = (self.0.iter_mut())
-            .find_map(|(index, queue)| queue.pop_job(now, &fleet.platforms[*index], get_work))?;
+            .find_map(|(index, queue)| queue.pop_job(now, &fleet.platforms[*index], is_waiting))?;
         let job = jobs.reselect_job(id)?;
         job.admit(now, is_within_share);
         self.charge_flow(job, Some(flow));

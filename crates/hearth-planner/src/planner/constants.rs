@@ -16,16 +16,19 @@ pub(super) const MIN_SHARE: f32 = 1.0 / 256.0;
 pub(super) const MIN_SHARE_SLOT_COUNT: f32 = 0.5;
 /// A small release preempts a run only up to this multiple of the mean build time, which bounds
 /// the lost work and lets every longer build finish.
-pub(super) const MAX_VICTIM_AGE_FACTOR: f32 = 2.0;
+pub(super) const MAX_VICTIM_AGE_FACTOR: f32 = 8.0;
 /// An operator counts with at most this multiple of the median operator's slots. It votes once for
 /// each action, so further slots add little throughput, and they may be a false claim.
 pub(super) const MAX_POOL_FACTOR: f32 = 8.0;
 
 // Priority
 
-/// The share of a flow's work that is admitted by critical path and not by demand. Long chains then
-/// start before they are urgent, and do not all compete for fast machines at the end.
-pub(super) const CRITICAL_PATH_SHARE: f32 = 0.65;
+/// An action is admitted by demand if it serves at least this share of its release's mean demand for
+/// its work. The others follow by critical path, so that the release ends with short builds.
+pub(super) const MIN_DEMAND_RATE_SHARE: f32 = 0.25;
+/// An action for which this share of its release's demand waits gets half of its slack, and so on.
+/// Otherwise a popular library is accepted only with the release's last action.
+pub(super) const HALF_SLACK_DEMAND_SHARE: f32 = 0.001;
 /// An action is urgent once it is due within this multiple of its chain's duration: there is no
 /// time left to wait in a queue or to repeat a lost run.
 pub(super) const URGENCY_FACTOR: f32 = 1.4;
@@ -38,10 +41,7 @@ pub(super) const VERTICES_PER_FORECAST_MS: usize = 50;
 /// The cost, in builds, of a run of mean length behind a queue of typical length. It moves load to
 /// the operators with idle machines.
 pub(super) const CONGESTION_COST: f32 = 4.0;
-/// The weight of a queue's recent mean in that length. A small operator's queue is often empty by
-/// chance, and skipping others in its favor gains no capacity.
-pub(super) const CONGESTION_SMOOTHING: f32 = 0.8;
-/// The cost, in builds, of doubling a release's duration, for the square root of its size. A larger
+/// The cost, in builds, of doubling a release's duration, for the cube root of its size. A larger
 /// release is worth more, but each of its actions is less likely to be the last.
 pub(super) const LATENESS_COST: f32 = 40.0;
 /// For this long after an outage, an action with slack may count on the absent operators. Most
@@ -49,8 +49,6 @@ pub(super) const LATENESS_COST: f32 = 40.0;
 pub(super) const OUTAGE_WAIT_MS: Millis = 2 * MAX_BACKOFF_MS;
 /// The cost, in builds, of such an operator's run. It is as if the run had to be replaced.
 pub(super) const ABSENT_RUN_COST: f32 = 2.0;
-/// A queued run counts with this share of its cost, so that small changes move no run.
-pub(super) const QUEUED_COST_FACTOR: f32 = 0.65;
 /// Selection reads this multiple of a quorum's size beyond the shortest passing prefix of the draw.
 /// A quorum from the whole window takes twice the builds, which no delay has been worth.
 pub(super) const DRAW_WINDOW_FACTOR: usize = 3;
@@ -74,9 +72,6 @@ pub(super) const GRACE_MS: Millis = 2_000;
 /// Until a run finishes, this many are hedged each time that their age doubles. A long build then
 /// costs a logarithmic number of runs, and a few stalling operators are passed in one step.
 pub(super) const HEDGES_PER_DOUBLING: u32 = 3;
-/// A build that is too long to repeat starts with enough hedged runs for this multiple of its
-/// expected losses, because each lost run takes more than one to replace.
-pub(super) const LOSS_MARGIN: f32 = 1.2;
 /// Fetching counts toward a run's age only beyond the time that its inputs take at this rate. That
 /// is 4 Mbit/s: a slow home link that several slots share.
 pub(super) const MIN_LINK_BYTES_PER_MS: u64 = 500;

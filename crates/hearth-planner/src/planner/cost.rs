@@ -6,8 +6,8 @@ use hearth_core::OperatorId;
 use hearth_state::Draw;
 
 use super::constants::{
-    ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, HEDGES_PER_DOUBLING, OVERDUE_FACTOR,
-    QUEUED_COST_FACTOR, QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
+    ABSENT_RUN_COST, CONGESTION_COST, HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUED_RUNS_PER_SLOT,
+    URGENCY_FACTOR,
 };
 use super::estimates::Estimates;
 use super::fleet::Fleet;
@@ -87,10 +87,11 @@ impl Selector<'_> {
             }
             _ => {}
         }
+        let local = job.estimate_local_work(now, self.fleet, operator);
         let request = Request {
             now,
             class,
-            work_ms: job.work_ms,
+            work_ms: job.work_ms + local.work_ms,
             requirements: &*self.get_requirements(job, operator)?,
             max_queue_ms,
             mean_work_ms: self.estimates.get_mean_work(),
@@ -106,6 +107,7 @@ impl Selector<'_> {
             (timing.wait_ms, timing.finish_ms) =
                 (timing.wait_ms - gain_ms, timing.finish_ms - gain_ms);
         }
+        timing.finish_ms += (local.wait_ms - timing.wait_ms).max(0.0);
         Some(timing)
     }
 
@@ -128,7 +130,7 @@ impl Selector<'_> {
         };
         let typical_wait_ms = fleet.backlog.sum_through(queue_class).1 / fleet.slot_count.max(1.0)
             + mean_work_ms / QUEUED_RUNS_PER_SLOT;
-        let congestion_cost = CONGESTION_COST * (job.work_ms / mean_work_ms).sqrt();
+        let congestion_cost = CONGESTION_COST * (job.get_total_work() / mean_work_ms).sqrt();
         // Skipping an absent operator takes further builds, which a saturated fleet cannot spare.
         let can_wait = class == Class::Bulk
             && !priority.is_small
@@ -151,20 +153,19 @@ impl Selector<'_> {
                 });
             }
             let timing = self.estimate_run(now, job, operator, class)?;
-            let (mut wait_ms, finish_ms) = (timing.wait_ms, timing.finish_ms);
+            let finish_ms = timing.finish_ms;
             if run.is_some_and(|run| run.is_started()) {
                 return Some(Candidate::Available {
                     cost: 0.0,
                     finish_ms,
                 });
             }
-            if queue_class != class {
-                wait_ms = self.estimate_run(now, job, operator, queue_class)?.wait_ms;
-            }
-            if queue_class == Class::Bulk {
-                let mean_ms = self.fleet.get_pool(job.platform, operator)?.mean_queue_ms;
-                wait_ms += CONGESTION_SMOOTHING * (mean_ms - wait_ms);
-            }
+            // A small operator's queue is often empty by chance, and skipping others in its favor
+            // gains no capacity.
+            let wait_ms = match queue_class {
+                Class::Bulk => self.fleet.get_pool(job.platform, operator)?.mean_queue_ms,
+                _ => timing.wait_ms,
+            };
             // A failed run is noticed when it is overdue. It takes one typical run to replace, and
             // about one more build to make up for the skipped operator.
             let failure_count = self.estimates.get_failure_odds(operator)
@@ -173,11 +174,7 @@ impl Selector<'_> {
                 + congestion_cost * wait_ms / typical_wait_ms
                 + failure_count * (2.0 + congestion_cost);
             Some(Candidate::Available {
-                cost: if run.is_some_and(|run| run.is_queued()) {
-                    QUEUED_COST_FACTOR * cost
-                } else {
-                    cost
-                },
+                cost,
                 finish_ms: finish_ms
                     + OVERDUE_FACTOR * job.work_ms * failure_count / (1.0 + failure_count),
             })
@@ -185,9 +182,10 @@ impl Selector<'_> {
         let get_candidate = |id| (id, evaluate_operator(id).unwrap_or(Candidate::Unusable));
         let list_candidates = || list_operators(draw).map(get_candidate);
         let quorum_size = draw.rule.quorum_size() as usize;
-        let build_ms = job.work_ms / fleet.quorum_speed;
+        let build_ms = job.get_total_work() / fleet.quorum_speed;
         let exposure_ms = build_ms - job.get_build_age_ms(now);
-        let margin = match class != Class::Idle && priority.due_ms < URGENCY_FACTOR * build_ms {
+        let is_critical = class != Class::Idle && priority.due_ms < URGENCY_FACTOR * build_ms;
+        let margin = match is_critical {
             true => compute_loss_margin(
                 quorum_size,
                 self.estimates.get_loss_probability(exposure_ms),
@@ -204,12 +202,20 @@ impl Selector<'_> {
             lateness_cost: f32::from(!job.is_stalled()) * priority.lateness_cost,
         };
         let mut quorum = select_quorum(list_candidates(), &goal);
+        // Without time for another round, the expected dissenters are replaced in advance.
+        let dissent_share = (tally.filter(|_| is_critical)).map_or(0.0, |tally| {
+            tally.estimate_dissent_share(job.id.level, job.prior.agreement)
+        });
+        let missing_count = quorum.members.len().min(2 * quorum_size);
+        let mut extra_count = (dissent_share * missing_count as f32).ceil() as usize;
         // Where replacements become overdue too, several operators are tried at once.
-        if job.hedging.answer_count > 0
-            && job.count_runs(|run| run.is_started() && run.is_overdue)
-                >= HEDGES_PER_DOUBLING as usize
-        {
-            (goal.margin, goal.count_threshold) = (goal.margin + 1, goal.count_threshold + 1);
+        let overdue_count = job.count_runs(|run| run.is_started() && run.is_overdue);
+        extra_count += usize::from(
+            job.hedging.answer_count > 0 && overdue_count >= HEDGES_PER_DOUBLING as usize,
+        );
+        if extra_count > 0 {
+            goal.margin += extra_count;
+            goal.count_threshold += extra_count;
             quorum.members = select_quorum(list_candidates(), &goal).members;
         }
         // The goal only approximates disputes and later rosters. While the judge disagrees with it,

@@ -82,10 +82,12 @@ impl Planner {
                 reference_operator: logged.release.reference_operator,
                 opened_at: now,
                 package_count: 0,
+                demand: 0.0,
                 due_at: now,
                 slowdown: Default::default(),
             });
         release.package_count += 1;
+        release.demand += state.get_package(&usage.package)?.metadata.demand as f32;
         self.storage.latest_release = self.storage.latest_release.max(logged.leaf_index);
         if !release.is_small() {
             self.estimates

@@ -11,8 +11,10 @@ use hearth_core::{KeyIndex, ObjectId, OperatorId, PackageName, Recipe, TrustDoma
 use super::constants::{GRACE_MS, OVERDUE_FACTOR, RUN_OVERHEAD_MS, SAMPLE_WINDOW};
 use crate::Millis;
 
-/// The window of a mean over values with a heavy tail, or over rare events.
+/// The window of a mean over values with a heavy tail.
 const LONG_WINDOW: f32 = SAMPLE_WINDOW * SAMPLE_WINDOW * SAMPLE_WINDOW;
+/// The number of runs in which about [`SAMPLE_WINDOW`] are lost with their machines.
+const LOSS_WINDOW: f32 = SAMPLE_WINDOW * 200.0;
 
 /// A weighted mean that forgets old samples.
 #[derive(Debug, Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -337,7 +339,7 @@ impl Estimates {
         self.loss_rate.add_sample(
             f32::from(is_lost) / weight,
             weight,
-            LONG_WINDOW * self.get_mean_work(),
+            LOSS_WINDOW * self.get_mean_work(),
         );
     }
 

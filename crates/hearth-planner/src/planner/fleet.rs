@@ -9,6 +9,7 @@ use super::constants::{MAX_POOL_FACTOR, OUTAGE_WAIT_MS, QUEUED_RUNS_PER_SLOT, SA
 use super::estimates::select_median;
 use super::pool::{Backlog, Machine, Occupant, Pool};
 use crate::Millis;
+use crate::local_copies::LocalCopies;
 use crate::protocol::{Class, JobId, NodeIndex, Order};
 
 /// An index into [`Fleet::platforms`].
@@ -71,6 +72,7 @@ pub(super) struct Fleet {
     operator_machines: BTreeMap<OperatorId, BTreeSet<KeyIndex>>,
     queue_entries: BTreeMap<OperatorId, BTreeMap<JobId, QueueEntry>>,
     pub last_ticket_id: u64,
+    pub local_copies: LocalCopies,
     /// The operators whose pools are outdated, and whether a machine joined.
     dirty_operators: BTreeMap<OperatorId, bool>,
     /// How often an operator has gained a machine since the count was last cleared.

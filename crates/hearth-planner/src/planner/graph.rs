@@ -23,6 +23,8 @@ pub(super) struct OpenRelease {
     pub opened_at: Millis,
     /// The number of derivations that it opened, including those that have finished since.
     pub package_count: usize,
+    /// The sum of their demands.
+    pub demand: f32,
     /// When its actions are due, unless their own chains take longer.
     pub due_at: Millis,
     pub slowdown: Slowdown,

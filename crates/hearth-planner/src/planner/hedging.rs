@@ -8,8 +8,8 @@
 use hearth_api::scheduler::Task;
 
 use super::constants::{
-    GRACE_MS, HEDGES_PER_DOUBLING, LOSS_MARGIN, MAX_BACKOFF_MS, MIN_LINK_BYTES_PER_MS,
-    OVERDUE_FACTOR, RETRY_INTERVAL_MS,
+    GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, MIN_LINK_BYTES_PER_MS, OVERDUE_FACTOR,
+    RETRY_INTERVAL_MS,
 };
 use super::estimates::{Estimates, select_median};
 use super::fleet::Fleet;
@@ -46,7 +46,7 @@ pub(super) fn compute_backoff_ms(earlier_failure_count: u32) -> Millis {
 /// Returns the score beyond `threshold` that covers the runs that are lost with their machines.
 pub(super) fn compute_loss_margin(threshold: usize, loss_probability: f32) -> usize {
     let expected_count = loss_probability.max(0.0) * threshold as f32;
-    ((LOSS_MARGIN * (expected_count + expected_count.sqrt())) as usize).min(threshold)
+    ((expected_count + expected_count.sqrt()) as usize).min(threshold)
 }
 
 impl Hedging {
@@ -54,18 +54,14 @@ impl Hedging {
         self.paused_until = self.paused_until.max(time);
     }
 
-    pub(super) fn set_fetch_allowance(&mut self, task: &Task, estimates: &Estimates) {
-        let recipes = || task.local_builds.iter().map(|local| &local.build.recipe);
-        let sources = recipes()
+    pub(super) fn set_fetch_allowance(&mut self, task: &Task, local_work_ms: f32) {
+        let sources = (task.local_builds.iter().map(|local| &local.build.recipe))
             .chain([&task.build.recipe])
             .flat_map(|recipe| recipe.list_sources());
         let byte_count = task
             .list_input_blobs()
             .chain(sources)
             .fold(0, |sum, blob| blob.size.saturating_add(sum));
-        let local_work_ms: f32 = recipes()
-            .map(|recipe| estimates.get_package_work(recipe))
-            .sum();
         self.fetch_allowance_ms = (GRACE_MS + byte_count / MIN_LINK_BYTES_PER_MS)
             .saturating_add((OVERDUE_FACTOR * local_work_ms) as Millis);
     }

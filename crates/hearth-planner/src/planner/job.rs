@@ -15,7 +15,8 @@ use super::run::Run;
 use super::speculation::Speculation;
 use super::task::Needs;
 use crate::Millis;
-use crate::protocol::{JobId, Requirements};
+use crate::local_copies::LocalWork;
+use crate::protocol::{JobId, LocalInput, Requirements};
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Stage {
@@ -59,6 +60,9 @@ pub(super) struct Job {
     pub hedging: Hedging,
     /// The expected duration on a machine of speed 1.
     pub work_ms: f32,
+    /// The same for all local builds of its task, and the longest of those.
+    pub local_work_ms: f32,
+    pub local_inputs: Arc<[LocalInput]>,
     /// When the last needed vote is expected. It is `None` without a sufficient quorum.
     pub expected_finish_at: Option<Millis>,
     /// Operators that build it whether or not the quorum needs them.
@@ -115,6 +119,8 @@ impl Job {
             reservation: Reservation::default(),
             hedging: Hedging::default(),
             work_ms: 0.0,
+            local_work_ms: 0.0,
+            local_inputs: Arc::default(),
             expected_finish_at: None,
             extra_operators: Vec::new(),
             task: None,
@@ -135,6 +141,21 @@ impl Job {
             review_at: Millis::MAX,
             last_error: None,
         }
+    }
+
+    /// Returns the work of a run on a machine that has no local input.
+    pub(super) fn get_total_work(&self) -> f32 {
+        self.work_ms + self.local_work_ms
+    }
+
+    pub(super) fn estimate_local_work(
+        &self,
+        now: Millis,
+        fleet: &Fleet,
+        operator: OperatorId,
+    ) -> LocalWork {
+        let copies = fleet.local_copies.find_copies(operator, &self.local_inputs);
+        copies.estimate_work(now, None)
     }
 
     pub(super) fn is_needed(&self) -> bool {

@@ -410,9 +410,10 @@ impl Planner {
             }
             let is_ready = self.warm_up_deadline.is_none();
             if is_ready
-                && let Some(id) = self.jobs.pop_dirty_id().or_else(|| {
-                    (self.admission).admit_job(now, &mut self.jobs, &self.fleet, &self.estimates)
-                })
+                && let Some(id) = self
+                    .jobs
+                    .pop_dirty_id()
+                    .or_else(|| (self.admission).admit_job(now, &mut self.jobs, &self.fleet))
             {
                 self.plan_job(now, state, id)?;
                 step_count += 1;

@@ -17,11 +17,11 @@ use super::run::{Run, RunState};
 use super::selection::Quorum;
 use super::storage::{Replication, Waiter};
 use super::tally::{Tally, has_local_output, list_operators, list_votes};
-use super::task::{Needs, compute_requirements};
+use super::task::{Needs, compute_requirements, list_local_inputs};
 use super::tickets::TicketIssuer;
 use super::{Planner, Result};
 use crate::Millis;
-use crate::protocol::JobId;
+use crate::protocol::{CONSIDERED_INPUT_COUNT, JobId};
 
 impl Planner {
     pub(super) fn plan_job(&mut self, now: Millis, state: &State<impl Store>, id: JobId) -> Result {
@@ -192,6 +192,8 @@ impl Planner {
             return Ok(true);
         }
         job.missing_input_since = None;
+        // The task has added its local builds.
+        let priority = Priority::compute(now, job, &self.graph, &self.fleet, &self.estimates);
         let (tally, max_run_count) = tally.unzip();
         let mut quorum =
             self.get_selector()
@@ -337,7 +339,10 @@ impl Planner {
             if std::mem::replace(&mut job.requirements, requirements) != job.requirements {
                 job.stop_runs(&mut self.fleet, Run::is_queued);
             }
-            job.hedging.set_fetch_allowance(&task, &self.estimates);
+            let inputs = list_local_inputs(&task, &self.estimates);
+            job.local_work_ms = inputs.iter().map(|input| input.work_ms).sum();
+            job.local_inputs = inputs.into_iter().take(CONSIDERED_INPUT_COUNT).collect();
+            job.hedging.set_fetch_allowance(&task, job.local_work_ms);
             if self.storage.require_blobs(
                 task.list_input_blobs(),
                 Replication::Available,

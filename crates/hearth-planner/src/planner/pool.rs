@@ -15,6 +15,8 @@ use crate::protocol::{
 pub(super) struct StartTimes {
     pub leased_at: Millis,
     pub build_started_at: Option<Millis>,
+    /// The expected time from `leased_at` until its machine has the local inputs.
+    pub local_ms: f32,
 }
 
 impl StartTimes {
@@ -25,15 +27,19 @@ impl StartTimes {
 
     /// Returns how long an unfinished fetch is known to have taken.
     fn get_fetch_ms(&self, now: Millis) -> f32 {
-        let fetch_ms = (now - self.leased_at).saturating_sub(POLL_WAIT_MS);
-        self.build_started_at.map_or(fetch_ms as f32, |_| 0.0)
+        let fetch_ms = (now - self.leased_at) as f32 - POLL_WAIT_MS as f32 - 2.0 * self.local_ms;
+        self.build_started_at.map_or(fetch_ms.max(0.0), |_| 0.0)
     }
 
     pub(super) fn estimate_remaining_ms(&self, now: Millis, expected_ms: f32) -> f32 {
+        let (age_ms, poll_ms) = ((now - self.leased_at) as f32, POLL_WAIT_MS as f32);
         match self.build_started_at {
             Some(time) => estimate_remaining_ms((now - time) as f32, expected_ms),
+            None if self.local_ms > poll_ms => {
+                estimate_remaining_ms(age_ms, self.local_ms) + expected_ms
+            }
             // The start is reported with the next poll, so it may be that far in the past.
-            None => (expected_ms - (now - self.leased_at).min(POLL_WAIT_MS) as f32).max(0.0),
+            None => (self.local_ms + expected_ms - age_ms.min(poll_ms)).max(0.0),
         }
     }
 }

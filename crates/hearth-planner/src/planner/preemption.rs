@@ -38,7 +38,7 @@ impl Request<'_> {
             _ if self.now < occupant.tenure.protected_until => false,
             (Class::Express | Class::Urgent, Class::Idle) => true,
             (Class::Reserved | Class::Bulk, Class::Idle) => !has_free_slot,
-            (Class::Express, Class::Bulk) => !has_free_slot && is_young,
+            (Class::Express, Class::Urgent | Class::Bulk) => !has_free_slot && is_young,
             _ => false,
         }
     }

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 
 use super::admission::Flow;
 use super::constants::{
-    GRACE_MS, LATENESS_COST, REVIEW_INTERVAL_MS, URGENCY_FACTOR, VERTICES_PER_FORECAST_MS,
+    GRACE_MS, HALF_SLACK_DEMAND_SHARE, LATENESS_COST, MIN_DEMAND_RATE_SHARE, REVIEW_INTERVAL_MS,
+    URGENCY_FACTOR, VERTICES_PER_FORECAST_MS,
 };
-use super::estimates::{Agreement, Estimates};
+use super::estimates::Estimates;
 use super::fleet::Fleet;
 use super::graph::{Graph, OpenRelease, ReleaseIndex, Vertex};
 use super::job::{Job, Stage};
@@ -40,6 +41,7 @@ pub(super) struct Priority {
     pub is_urgent: bool,
     /// When it becomes urgent.
     pub latest_start_at: Millis,
+    /// The demand that waits for it over its work. It is 0 below [`MIN_DEMAND_RATE_SHARE`].
     pub demand_per_ms: f32,
     /// The time until the action should be accepted.
     pub due_ms: f32,
@@ -66,13 +68,12 @@ impl Remainder {
         estimates: &Estimates,
     ) -> Self {
         let fleet = &fleet.platforms[vertex.platform];
-        // Runs that disagree need a second round.
-        let round_count = 1.0 + f32::from(vertex.prior.agreement != Agreement::Unanimous);
-        let mut work_ms = round_count * estimates.get_expected_work(vertex.prior);
+        let mut work_ms = estimates.get_expected_work(vertex.prior);
         if let Some(job) = jobs.find_job(vertex)
             && let (Stage::Admitted, Some(time)) = (job.stage, job.expected_finish_at)
         {
-            work_ms = (time.saturating_sub(now) as f32 * fleet.quorum_speed).min(job.work_ms);
+            work_ms =
+                (time.saturating_sub(now) as f32 * fleet.quorum_speed).min(job.get_total_work());
         }
         Remainder {
             path_ms: work_ms / fleet.quorum_speed + estimates.get_overhead_ms(),
@@ -187,10 +188,9 @@ impl Priority {
         estimates: &Estimates,
     ) -> Self {
         let fleet = &fleet.platforms[job.platform];
-        let work_ms = if job.runs.is_empty() {
-            estimates.get_expected_work(job.prior)
-        } else {
-            job.work_ms
+        let work_ms = match job.runs.is_empty() {
+            true => estimates.get_expected_work(job.prior) + job.local_work_ms,
+            false => job.get_total_work(),
         };
         let build_ms = work_ms / fleet.quorum_speed;
         let releases = graph.list_releases(&job.releases);
@@ -211,10 +211,17 @@ impl Priority {
         let available_ms = forecast.due_at.saturating_sub(now) as f32;
         // While machines are idle, any delay wastes capacity, so nothing has slack.
         let fill = fleet.get_queue_fill(Class::Bulk);
-        let due_ms = build_ms + fill * (available_ms - build_ms).max(0.0);
+        let demand_share = forecast.demand / release.demand.max(1.0);
+        let slack_ms =
+            (available_ms - build_ms).max(0.0) / (1.0 + demand_share / HALF_SLACK_DEMAND_SHARE);
+        let due_ms = build_ms + fill * slack_ms;
         // Each build of a chain gets a part of the chain's slack, in proportion to its length.
-        let output_due_ms =
-            build_ms + fill * (available_ms - height_ms).max(0.0) * build_ms / height_ms;
+        let output_due_ms = build_ms
+            + fill * ((available_ms - height_ms) * build_ms / height_ms).clamp(0.0, slack_ms);
+        let demand_per_ms = forecast.demand / (work_ms + estimates.get_overhead_ms());
+        let mean_demand_per_ms = release.demand
+            / release.package_count as f32
+            / (estimates.get_mean_work() + estimates.get_overhead_ms());
         let has_dependents = !vertex.dependents.is_empty() && !vertex.has_output;
         let is_overhead_bound = estimates.is_overhead_bound(work_ms);
         let can_speculate = job.speculation != Speculation::Useless && !is_overhead_bound;
@@ -231,7 +238,8 @@ impl Priority {
             is_small: releases.clone().any(OpenRelease::is_small),
             is_urgent: latest_start_at <= now,
             latest_start_at,
-            demand_per_ms: forecast.demand / (work_ms + estimates.get_overhead_ms()),
+            demand_per_ms: demand_per_ms
+                * f32::from(demand_per_ms >= MIN_DEMAND_RATE_SHARE * mean_demand_per_ms),
             due_ms: if has_dependents && !can_speculate {
                 output_due_ms
             } else {
@@ -240,7 +248,7 @@ impl Priority {
             output_due_ms: (has_dependents && can_speculate).then_some(output_due_ms),
             lateness_cost: f32::from(!is_overhead_bound)
                 * LATENESS_COST
-                * (release.package_count as f32).sqrt()
+                * (release.package_count as f32).cbrt()
                 / release_ms,
         }
     }

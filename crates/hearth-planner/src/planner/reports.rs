@@ -224,9 +224,14 @@ impl Reconciler<'_> {
         );
         let (operator, speed, capacity) = (machine.operator, machine.speed, machine.offer.capacity);
         let threshold = self.fleet.platforms[job.platform].threshold.max(1);
+        let local_inputs = job.local_inputs.clone();
         let run = job.get_or_add_run(operator);
         let is_planned = run.is_active();
         run.start(now, self.fleet, (key, speed), listed);
+        if listed.build_ms.is_none() {
+            let copies = &mut self.fleet.local_copies;
+            run.times.local_ms = copies.add_run(now, operator, (key, speed), &local_inputs);
+        }
         let error = match &listed.result {
             None => {
                 let run = *run;

@@ -190,7 +190,7 @@ impl Run {
         if self.is_queued() || self.get_machine() != Some(machine) {
             self.times = StartTimes {
                 leased_at: started_at.unwrap_or(now),
-                build_started_at: None,
+                ..StartTimes::default()
             };
             self.is_overdue = false;
         }

@@ -6,6 +6,7 @@ use hearth_core::{Content, Level, OperatorId};
 use hearth_state::{Action, Draw, RecordSummary};
 
 use super::constants::DISPUTE_DEVIATIONS;
+use super::estimates::Agreement;
 
 /// Returns the draw, followed by the operators that joined the roster after it.
 pub(super) fn list_operators(draw: &Draw) -> impl Iterator<Item = OperatorId> {
@@ -152,6 +153,24 @@ impl Tally {
             let operators = others.flat_map(|(_, group)| group.operators.iter().copied());
             judge.check_vouchers(operators).is_none()
         })
+    }
+
+    /// Returns the share of further votes that will not help. `history` counts as three votes.
+    pub(super) fn estimate_dissent_share(&self, level: Level, history: Agreement) -> f32 {
+        // While no two votes agree, each further one helps toward a dispute proof.
+        let support = self.get_leader_support();
+        let dissent_count = usize::from(support > 1) * (self.total_support - support);
+        let prior_count = match history {
+            Agreement::Contested => 1.0,
+            // That proof takes a sixth more runs than the first quorum.
+            Agreement::Unreproducible | Agreement::Escalated
+                if level == Level::Base && support == 0 =>
+            {
+                0.5
+            }
+            _ => 0.0,
+        };
+        ((dissent_count as f32 + prior_count) / (self.total_support + 3) as f32).min(0.5)
     }
 
     pub(super) fn get_leader_support(&self) -> usize {

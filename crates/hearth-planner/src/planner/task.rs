@@ -9,7 +9,8 @@ use hearth_core::{ActionId, ClosureId, Content, DerivationId, Job, Level, Resour
 use hearth_state::{Action, DerivationUse, Event, State, Store, StoreError};
 
 use super::Result;
-use crate::protocol::{JobId, Requirements};
+use super::estimates::Estimates;
+use crate::protocol::{JobId, LocalInput, Requirements};
 
 /// Which of the declared resource needs a task states. Channels can declare different ones for an action.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -118,6 +119,22 @@ pub(super) fn compute_requirements(task: &Task) -> Requirements {
         }
     }
     requirements
+}
+
+/// Returns the task's local builds, the longest first.
+pub(super) fn list_local_inputs(task: &Task, estimates: &Estimates) -> Vec<LocalInput> {
+    let mut inputs = Vec::from_iter(task.local_builds.iter().filter_map(|local| {
+        let mut contents = local.bound_outputs.values();
+        Some(LocalInput {
+            action: contents.find_map(|content| match content {
+                Content::Local(action) => Some(*action),
+                _ => None,
+            })?,
+            work_ms: estimates.get_package_work(&local.build.recipe),
+        })
+    }));
+    inputs.sort_by(|left, right| right.work_ms.total_cmp(&left.work_ms));
+    inputs
 }
 
 impl TaskFactory {

@@ -92,8 +92,14 @@ impl TicketIssuer<'_> {
         tickets.sort_by_key(|(node, _)| *node);
         for group in tickets.chunk_by(|left, right| left.0 == right.0) {
             let tickets = group.iter().map(|(_, ticket)| ticket.clone()).collect();
-            if let (job, Some(task)) = (job.id, job.task.clone()) {
-                (self.fleet).send_order(group[0].0, Order::Enqueue { job, task, tickets });
+            if let Some(task) = job.task.clone() {
+                let order = Order::Enqueue {
+                    job: job.id,
+                    task,
+                    local_inputs: job.local_inputs.clone(),
+                    tickets,
+                };
+                self.fleet.send_order(group[0].0, order);
             }
         }
     }
@@ -160,6 +166,11 @@ impl TicketIssuer<'_> {
         {
             other.preempt_run(now, operator, self.fleet);
         }
+        // A build without a history may be a long one, and cannot move to a faster machine later.
+        let deadline_ms = match job.has_known_duration(self.estimates) {
+            true => lead_due_ms.unwrap_or(priority.due_ms),
+            false => job.get_total_work() / self.fleet.platforms[job.platform].quorum_speed,
+        };
         self.fleet.last_ticket_id += 1;
         let ticket = Ticket {
             id: self.fleet.last_ticket_id,
@@ -173,7 +184,7 @@ impl TicketIssuer<'_> {
             },
             requirements,
             work_ms: job.work_ms as Millis,
-            deadline_ms: lead_due_ms.unwrap_or(priority.due_ms) as Millis,
+            deadline_ms: deadline_ms as Millis,
             timeout_ms: self.limits.max_lease_ms,
         };
         let entry = QueueEntry {
@@ -181,7 +192,9 @@ impl TicketIssuer<'_> {
             node,
             platform: job.platform,
             class,
-            work_ms: job.work_ms + self.estimates.get_overhead_ms(),
+            work_ms: job.work_ms
+                + job.estimate_local_work(now, self.fleet, operator).work_ms
+                + self.estimates.get_overhead_ms(),
             // It frees no other slot before that one has had time to start it.
             queued_at: victim.map_or(queued_at, |_| now),
             expected_start_at: now + (timing.wait_ms as Millis).min(self.limits.max_lease_ms),

@@ -1,5 +1,6 @@
 //! Escalation and local inputs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hearth_core::{
@@ -85,6 +86,43 @@ fn dependents_of_a_local_build_do_not_wait_for_packages_with_less_demand() {
         run_count < 100,
         "{run_count} runs started before the verdict"
     );
+}
+
+#[test]
+fn short_dependents_of_a_long_local_build_share_one_machine_of_each_operator() {
+    const LIBRARY_MS: u64 = 8_000;
+    let operators = Vec::from_iter((0..15).map(|index| index / 3));
+    let mut holders = BTreeSet::new();
+    let mut network = Network::with_builders(&operators, move |index, task| match get_name(task) {
+        "library" => Script {
+            build_ms: LIBRARY_MS,
+            ..Script::with_ending(Ending::Output(index as u64 + 1))
+        },
+        _ if task.local_builds.is_empty() => Script::QUICK,
+        _ => Script {
+            fetch_ms: LIBRARY_MS * u64::from(holders.insert(index)),
+            ..Script::QUICK
+        },
+    });
+    // They set the expected build time of the programs.
+    let others = (0..20).map(|index| create_package(&format!("other-{index}"), &[]));
+    network.publish("stable", others);
+    network.advance(10_000);
+    let names = Vec::from_iter((0..3).map(|index| format!("program-{index}")));
+    let programs = names.iter().map(|name| create_package(name, &["library"]));
+    // The runs of a small release would not wait.
+    let others = (20..60).map(|index| create_package(&format!("other-{index}"), &[]));
+    let packages = programs
+        .chain(others)
+        .chain([create_package("library", &[])]);
+    network.publish("stable", packages);
+    for name in &names {
+        network.wait_for_status("stable", name, NeedsLocalBuild, 90_000);
+    }
+    let runs = (network.started_runs.iter()).filter(|(_, task)| !task.local_builds.is_empty());
+    let machines = BTreeSet::from_iter(runs.map(|(index, _)| *index));
+    let used_operators = BTreeSet::from_iter(machines.iter().map(|index| operators[*index]));
+    assert_eq!(machines.len(), used_operators.len(), "{machines:?}");
 }
 
 #[test]
