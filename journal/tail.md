@@ -75,10 +75,4 @@ Each was added to the three kept changes. The cells are without it and with it, 
 | Probe runs | 5 | 498, 550 | 1,051, 972 | 857, 637 |
 | Packages without history go first, and a long one is expected to take twice its age | 10 | 504, 517 | 1,018, 970 | 844, 716 |
 
-## What remains
-
-- The targets of 450 s at p99 and 850 s at p100 are missed.
-- Neither the forecast nor placement counts the local builds that a machine must do first. Most of the last actions spend 20 to 120 s on
-  them and under 10 s on their own build. In one variant a package of 1 s with many dependents was placed on slow machines,
-  spent up to 536 s on its local inputs, and moved the p99 to 941 s. The kept planner can do the same. Try this first.
-- Starting packages without history first is the cheapest candidate for the scored p100. It needs more seeds.
+[local-work.md](local-work.md) continues with local builds and demand.

@@ -1,4 +1,4 @@
-//! Every constant of the planner, by mechanism. `journal/planner.md` has the measurements.
+//! Every constant of the planner, by mechanism. `journal/planner.md` and `journal/local-work.md` have the measurements.
 
 use crate::Millis;
 
