@@ -186,7 +186,7 @@ impl Planner {
             job.stop_runs(&mut self.fleet, Run::is_queued);
             // The mirrors are asked again from time to time, which must not cancel a request.
             if now >= *job.missing_input_since.get_or_insert(now) + GRACE_MS {
-                self.reservations.assign_grant(now, job, &[]);
+                self.reservations.assign_grant(now, job, &[], now);
             }
             job.reselect_at = now + MAX_BACKOFF_MS;
             return Ok(true);

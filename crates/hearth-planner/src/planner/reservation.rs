@@ -172,7 +172,14 @@ impl Reservations {
     }
 
     /// Gives a granted reservation to the run of one of `operators`, or else updates the request.
-    pub(super) fn assign_grant(&mut self, now: Millis, job: &mut Job, operators: &[OperatorId]) {
+    /// A new run has waited since `queued_at`, because it replaces another operator's.
+    pub(super) fn assign_grant(
+        &mut self,
+        now: Millis,
+        job: &mut Job,
+        operators: &[OperatorId],
+        queued_at: Millis,
+    ) {
         let is_selected = |run: &Run| operators.contains(&run.operator);
         if job.has_run(|run| run.is_reserved && run.is_queued() && !is_selected(run)) {
             self.release_grant(now, job);
@@ -180,7 +187,7 @@ impl Reservations {
         let is_in_need = |run: &&Run| {
             let is_exposed = !job.is_protected(run) || run.class == Class::Idle;
             match run.get_state() {
-                RunState::Unassigned => !job.is_protected(run),
+                RunState::Unassigned => !job.is_protected(run) || now >= queued_at + MAX_BACKOFF_MS,
                 RunState::Queued(entry) => is_exposed || now >= entry.queued_at + MAX_BACKOFF_MS,
                 RunState::Running => {
                     run.protected_ms == 0

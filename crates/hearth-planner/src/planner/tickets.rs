@@ -61,7 +61,6 @@ impl TicketIssuer<'_> {
         for &operator in &operators {
             job.get_or_add_run(operator);
         }
-        self.reservations.assign_grant(now, job, &operators);
         // A run that moves to another operator does not start to wait anew.
         let queue_times = job.runs.iter().filter_map(|run| match run.get_state() {
             RunState::Queued(entry) if !operators.contains(&run.operator) => Some(entry.queued_at),
@@ -71,6 +70,8 @@ impl TicketIssuer<'_> {
             .chain(job.stranded_queued_at.take())
             .min()
             .unwrap_or(now);
+        self.reservations
+            .assign_grant(now, job, &operators, queued_at);
         let is_decided = job.stage == Stage::Decided;
         job.stop_runs(self.fleet, |run| {
             (run.is_queued() || is_decided) && !operators.contains(&run.operator)
