@@ -80,3 +80,4 @@ Without the last three, nine seeds at scale 1 gave 485 and 862 s instead of 490 
 
 The share of the critical path went with its mechanism. These were set to 1 or 0 without a loss (454 and 460 s against 456 s): the smoothing of a queue's
 length and the discount of a queued run; the margins of a deadline and of expected losses, and the least gain for which a run waits. The first two cost 0.1 builds for each action.
+The smoothing came back: a queue's mean alone is outdated when operators return, which lengthened the outage of a site.

@@ -41,6 +41,9 @@ pub(super) const VERTICES_PER_FORECAST_MS: usize = 50;
 /// The cost, in builds, of a run of mean length behind a queue of typical length. It moves load to
 /// the operators with idle machines.
 pub(super) const CONGESTION_COST: f32 = 4.0;
+/// The weight of a queue's recent mean in that length. A small operator's queue is often empty by
+/// chance, and skipping others in its favor gains no capacity. The mean alone is outdated after an outage.
+pub(super) const CONGESTION_SMOOTHING: f32 = 0.8;
 /// The cost, in builds, of doubling a release's duration, for the cube root of its size. A larger
 /// release is worth more, but each of its actions is less likely to be the last.
 pub(super) const LATENESS_COST: f32 = 40.0;

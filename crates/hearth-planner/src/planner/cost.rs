@@ -6,8 +6,8 @@ use hearth_core::OperatorId;
 use hearth_state::Draw;
 
 use super::constants::{
-    ABSENT_RUN_COST, CONGESTION_COST, HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUED_RUNS_PER_SLOT,
-    URGENCY_FACTOR,
+    ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, HEDGES_PER_DOUBLING, OVERDUE_FACTOR,
+    QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
 };
 use super::estimates::Estimates;
 use super::fleet::Fleet;
@@ -160,12 +160,14 @@ impl Selector<'_> {
                     finish_ms,
                 });
             }
-            // A small operator's queue is often empty by chance, and skipping others in its favor
-            // gains no capacity.
-            let wait_ms = match queue_class {
-                Class::Bulk => self.fleet.get_pool(job.platform, operator)?.mean_queue_ms,
-                _ => timing.wait_ms,
-            };
+            let mut wait_ms = timing.wait_ms;
+            if queue_class != class {
+                wait_ms = self.estimate_run(now, job, operator, queue_class)?.wait_ms;
+            }
+            if queue_class == Class::Bulk {
+                let mean_ms = self.fleet.get_pool(job.platform, operator)?.mean_queue_ms;
+                wait_ms += CONGESTION_SMOOTHING * (mean_ms - wait_ms);
+            }
             // A failed run is noticed when it is overdue. It takes one typical run to replace, and
             // about one more build to make up for the skipped operator.
             let failure_count = self.estimates.get_failure_odds(operator)
