@@ -269,19 +269,21 @@ fn a_long_build_finishes_once_although_forgers_answer_at_once() {
             forge_all_nondeterministic: false,
         };
     }
-    // The setup phase teaches a build time that is far too short.
-    let report = simulate_with(
-        &workload,
-        &SimulateOptions {
+    // With noise, the slowest of three runs exceeds 700 s on half of the seeds. A restart after the
+    // first finished run would take a second build's time.
+    for (exact_durations, limit_ms) in [(true, 620_000.0), (false, 1_050_000.0)] {
+        let options = SimulateOptions {
+            // The setup phase teaches a build time that is far too short.
             setup_time_factor: 0.001,
+            exact_durations,
             ..SimulateOptions::default()
-        },
-    );
-    assert!(
-        get_duration_ms(&report) < 700_000.0,
-        "{}",
-        get_duration_ms(&report)
-    );
+        };
+        let duration_ms = get_duration_ms(&simulate_with(&workload, &options));
+        assert!(
+            duration_ms < limit_ms,
+            "{duration_ms} ms against {limit_ms} ms"
+        );
+    }
 }
 
 /// Poisoned actions are still built to a verdict, on idle capacity, so they must cost no time.
