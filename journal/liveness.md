@@ -85,8 +85,8 @@ escalates a package that mostly reproduces. Each proof takes 9 runs on 100 opera
 | **End the serial level after a quorum without any agreement, once that makes 18** | 20 on 400, and one round fewer. |
 | Skip no slow machine once a dispute is likely | With noise, 20 to 23 runs on 23 of 24 seeds. But the simulated p99 of `deep` rose from 200 to 219 s over 12 seeds. Rejected. |
 
-Those counts are with exact durations, on 8 of 8 seeds. With noise, 12 seeds take 21 to 24 runs on 100 operators and 22 to 30 on 400,
-because selection buys time with runs there, as it does for any urgent action. Fleets of up to 40 stay within 20 either way.
+Those counts are with exact durations, on 8 of 8 seeds. With noise, 12 seeds took 21 to 24 runs on 100 operators and 22 to 30 on 400,
+and 20 to 23 on both once lateness cost less (6bbbfb5), because selection buys time with runs there, as it does for any urgent action. Fleets of up to 40 stay within 20 either way.
 
 The cost is in chance. Escalation alone is harmless, so what counts is that both levels fail. For a package whose runs agree 70% of the time:
 
@@ -131,7 +131,7 @@ Seeds beyond 10,000 kept finding faults, about one in 7,000.
 | After a failover, one hung run set the cost of a job whose other runs had finished | 2095 | An overdue run counts only until one has succeeded. |
 | A disputed base level tried each failing operator three times, for a minute each | 15204 | Three failures in all suffice. |
 | One overdue run of a job's own release protected those of other releases | 18277 | It is skipped. |
-| A run's wait began anew whenever its operator went offline | 29248 | The job keeps the time. |
+| A run's wait began anew whenever its operator went offline | 29248, 716299 | The job keeps the time, also while it has no other operator. |
 | Short reservations waited behind every long one, whose grants moved the virtual time in steps | 7631, 18277 | It advances with the credit, and a kept position counts the new interval. The first fix dropped the position of an unused grant, which starved long builds. |
 | A run that started as its ticket was withdrawn kept an hours-old clock, and so got a huge interval | 3858, 17637 | Each ticket starts a new clock. |
 | The one operator that could not complete a proof used all 60 repeats, so the action was inconclusive | 43530 | Each has 20. |
@@ -166,6 +166,9 @@ These are simulated, with noise, on 12 or 16 seeds.
 The table is of a prototype that waited for any offline operator after a failover. The first real version waited only for
 those that it had never seen or that had left in one tick, and took 11 to 29 s on 100 seeds. With the prototype's rule, 48 seeds
 take 8 to 23 s.
+
+The shorter slack of popular actions ([local-work.md](local-work.md)) made that wait count as lateness, and 4 of 50 seeds then took 30 s or more.
+It no longer counts, and with the queues' smoothing, 50 seeds take 6 to 24 s.
 
 The price is that some actions finish later. On three seeds, the median rose from 147 to 159 s and the demand-weighted p90
 from 178 to 184 s, while p99 fell from 225 to 215 s. An outage of more than 60 s was not measured.

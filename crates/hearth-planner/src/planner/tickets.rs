@@ -67,7 +67,7 @@ impl TicketIssuer<'_> {
             _ => None,
         });
         let queued_at = queue_times
-            .chain(job.stranded_queued_at.take())
+            .chain(job.stranded_queued_at.take_if(|_| !operators.is_empty()))
             .min()
             .unwrap_or(now);
         self.reservations
