@@ -38,7 +38,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const GATEWAY_STATUSES: [StatusCode; 2] = [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT];
 const FIRST_OVERLOAD_DELAY: Duration = Duration::from_millis(250);
 const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(4);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 /// For how long later calls skip a silent replica, unless another names it as the leader.
 const SILENT_REPLICA_SKIP_DURATION: Duration = Duration::from_secs(30);
 
@@ -121,7 +121,7 @@ impl ReplicaSet {
         // A hint does not move `next_index`, and is not followed by another, so a minority that
         // still names its old leader cannot keep the call from the majority.
         let mut hinted_index = None;
-        let (mut failure_count, mut timeout_count) = (0, 0);
+        let (started_at, mut failure_count, mut timeout_count) = (Instant::now(), 0, 0);
         // One follower at a time may forward the request.
         let mut forwarder_index = None;
         let (mut probe, mut probed_id) = (std::pin::pin!(Fuse::terminated()), None);
@@ -238,7 +238,7 @@ impl ReplicaSet {
                 }
                 _ => {
                     hinted_index = hint;
-                    compute_retry_delay(failure_count, ids.len())
+                    compute_retry_delay(failure_count, ids.len(), started_at.elapsed())
                 }
             };
             next_time = deadline.min(Instant::now() + delay);
@@ -255,14 +255,14 @@ async fn probe_replica(http: &reqwest::Client, id: u64, url: &str) -> Option<u64
         .then_some(id)
 }
 
-/// Backs off after each round of failures.
-fn compute_retry_delay(failure_count: usize, replica_count: usize) -> Duration {
+/// Backs off after each round of failures, by a quarter of the call's `age`. A fleet's retries then thin
+/// out while the log has no leader, and prolong an outage by at most that share.
+fn compute_retry_delay(failure_count: usize, replica_count: usize, age: Duration) -> Duration {
     if !failure_count.is_multiple_of(replica_count) {
         return Duration::ZERO;
     }
-    let round_count = (failure_count / replica_count).min(100) as u32;
-    (Duration::from_millis(25) * round_count)
-        .min(MAX_RETRY_DELAY)
+    (age / 4)
+        .clamp(MIN_RETRY_DELAY, MAX_OVERLOAD_DELAY)
         .mul_f64(rand::random_range(0.5..1.0))
 }
 

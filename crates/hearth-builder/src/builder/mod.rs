@@ -19,7 +19,7 @@ use crate::caches::ListOffer;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::poller::Poller;
-use crate::publisher::{OutputStore, restore_outputs_forever};
+use crate::publisher::{OutputStore, RecordQueue, restore_outputs_forever};
 use crate::{Executor, Publisher};
 
 const CHARTER_REFRESH_INTERVAL: Duration = Duration::from_secs(600);
@@ -71,6 +71,7 @@ pub struct Shared {
     pub(crate) network: NetworkId,
     pub(crate) http: reqwest::Client,
     pub(crate) log: LogClient,
+    pub(crate) records: RecordQueue,
     pub(crate) fetcher: VolunteerFetcher,
     pub(crate) volunteers: VolunteerList,
     /// Fills the cache that this machine serves.
@@ -120,6 +121,7 @@ impl Builder {
         Ok(Self(Arc::new(Shared {
             network: genesis.compute_network_id(),
             log: LogClient::new(http.clone(), genesis, options.url_overrides.clone()),
+            records: RecordQueue::new(),
             fetcher: VolunteerFetcher {
                 // An operator's own cache nodes replace the volunteers' caches.
                 list: match options.cache_urls.is_empty() {

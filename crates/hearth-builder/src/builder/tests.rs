@@ -95,6 +95,10 @@ struct MockNode {
     closures: Mutex<EncodedClosures>,
     /// Appends wait while a test holds it.
     append_lock: tokio::sync::Mutex<()>,
+    /// The length of each append that has arrived.
+    append_lengths: Mutex<Vec<usize>>,
+    /// So many records are rate-limited next.
+    limited_count: Mutex<usize>,
 }
 
 impl MockNode {
@@ -110,13 +114,16 @@ impl MockNode {
             })
         };
         let append_records = async |node: Node, Borsh(records): Borsh<Vec<Submission>>| {
+            node.append_lengths.lock().push(records.len());
             let _guard = node.append_lock.lock().await;
             let receipt = Receipt {
                 index: 0,
                 is_duplicate: false,
             };
-            let results: Vec<AppendResult> = vec![Ok(receipt); records.len()];
-            node.records.lock().extend(records);
+            let mut results: Vec<AppendResult> = vec![Ok(receipt); records.len()];
+            let limited_count = std::mem::take(&mut *node.limited_count.lock());
+            results[..limited_count].fill(Err(hearth_api::log::Rejection::RateLimited));
+            (node.records.lock()).extend(records.into_iter().skip(limited_count));
             Borsh(results)
         };
         let put_blob = async |node: Node, BlobPath(id), _: Bytes| node.stored_ids.lock().push(id);
@@ -290,6 +297,36 @@ async fn polls_list_a_finished_run_until_the_log_has_its_record() {
     drop(append_guard);
     wait_until(|| count_listed_runs() == Some(0)).await;
     assert!(!node.records.lock().is_empty());
+}
+
+#[tokio::test]
+async fn a_backlog_of_records_shares_one_append_and_survives_a_cancelled_one() {
+    let (node, url) = MockNode::start();
+    let append_guard = node.append_lock.lock().await;
+    let builder = create_builder(&url, None);
+    let start_publishing = |index: u8| {
+        let publisher = Publisher::new(builder.clone());
+        let result = BuildResult::from_nars([]);
+        let action = ActionId([index; 32]);
+        tokio::spawn(async move { publisher.publish(action, Level::Base, result).await })
+    };
+    let first_task = start_publishing(0);
+    wait_until(|| node.append_lengths.lock().len() == 1).await;
+    let tasks = Vec::from_iter((1..20).map(start_publishing));
+    wait_until(|| builder.metrics.unpublished_records.get() == 20).await;
+    assert_eq!(*node.append_lengths.lock(), [1]);
+
+    first_task.abort();
+    wait_until(|| node.append_lengths.lock().len() == 2).await;
+    *node.limited_count.lock() = 1;
+    drop(append_guard);
+    futures::future::try_join_all(tasks).await.unwrap();
+    assert_eq!(node.append_lengths.lock()[..2], [1, 15]);
+    assert_eq!(node.append_lengths.lock().len(), 3);
+    let records = node.records.lock();
+    let distinct_records =
+        std::collections::BTreeSet::from_iter(records.iter().map(hearth_core::encode));
+    assert_eq!(distinct_records.len(), 20);
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Signs a run's record, uploads its blobs and appends the record, retrying through outages.
 
 mod output_store;
+mod record_queue;
 mod restoration;
 
 use std::io;
@@ -8,12 +9,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
-use hearth_api::log::Rejection;
+use hearth_api::Backoff;
 use hearth_api::mirror::{
     MAX_RUN_LOG_BYTES, MAX_SENT_BODY_BYTES, MAX_SIGNED_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog,
     compute_run_log_id,
 };
-use hearth_api::{Backoff, LogError};
 use hearth_blob::Tree;
 use hearth_core::{ActionId, BlobRef, Level, Outcome, OutputName, Record, Signed, Submission};
 use hearth_transfer::{UploadAuthorization, UploadError, run_disk_step};
@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 use crate::{Builder, Content};
 pub(crate) use output_store::OutputStore;
 use output_store::PinnedOutput;
+pub(crate) use record_queue::RecordQueue;
 pub(crate) use restoration::restore_outputs_forever;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -233,27 +234,13 @@ impl Publisher {
 
     /// Retries until the log stores the record, or refuses it permanently.
     async fn append_record(&self, record: &Signed<Record>) -> bool {
-        let action = record.body.action;
-        let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
-        loop {
-            match self
-                .builder
-                .log
-                .append(Submission::Record(record.clone()))
-                .await
-            {
-                Ok(_) => return true,
-                Err(LogError::Rejected(Rejection::RateLimited)) => {}
-                Err(LogError::Rejected(rejection)) => {
-                    tracing::warn!(%action, %rejection, "the log refused the record");
-                    return false;
-                }
-                Err(error) => {
-                    tracing::warn!(%action, "{:#}", anyhow::Error::from(error));
-                    self.builder.charter_refresh.notify_one();
-                }
-            }
-            backoff.wait().await;
+        let (builder, submission) = (&self.builder, Submission::Record(record.clone()));
+        let result = (builder.records)
+            .append_record(&builder.log, submission, &builder.charter_refresh)
+            .await;
+        if let Err(rejection) = &result {
+            tracing::warn!(action = %record.body.action, %rejection, "the log refused the record");
         }
+        result.is_ok()
     }
 }
