@@ -13,9 +13,6 @@ use crate::Failure;
 /// The delay of a probe doubles with each recent failure, up to 512 s.
 const FIRST_PROBE_DELAY: Duration = Duration::from_secs(2);
 const MAX_DOUBLING_COUNT: u32 = 8;
-/// The longest delay while most caches are demoted. The reader's own link or processor is then the
-/// likely cause, and the mirrors would serve it for minutes after it has recovered.
-const MAX_SHARED_PROBE_DELAY: Duration = Duration::from_secs(8);
 /// One failure is forgotten in each such time for which the cache is usable.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 
@@ -30,11 +27,7 @@ pub(super) enum Availability {
 #[derive(Debug, Clone, Copy)]
 enum Status {
     UsableSince(Instant),
-    /// `shared_end` applies instead of `end` while most caches are demoted.
-    Demoted {
-        end: Instant,
-        shared_end: Instant,
-    },
+    DemotedUntil(Instant),
     Probing,
 }
 
@@ -50,13 +43,8 @@ impl Health {
             true => MAX_DOUBLING_COUNT,
             false => self.failure_count.min(MAX_DOUBLING_COUNT),
         };
-        let now = Instant::now();
-        let end = now + FIRST_PROBE_DELAY * (1 << doubling_count);
-        let shared_end = match is_corrupt {
-            true => end,
-            false => end.min(now + MAX_SHARED_PROBE_DELAY),
-        };
-        self.status = Status::Demoted { end, shared_end };
+        self.status =
+            Status::DemotedUntil(Instant::now() + FIRST_PROBE_DELAY * (1 << doubling_count));
         self.failure_count = doubling_count + 1;
     }
 }
@@ -86,13 +74,11 @@ impl VolunteerState {
         !matches!(self.health.lock().status, Status::UsableSince(_))
     }
 
-    pub(super) fn check_availability(&self, are_most_demoted: bool) -> Availability {
+    pub(super) fn check_availability(&self) -> Availability {
         let status = &mut self.health.lock().status;
         match *status {
             Status::UsableSince(_) => Availability::Usable,
-            Status::Demoted { end, shared_end }
-                if Instant::now() >= if are_most_demoted { shared_end } else { end } =>
-            {
+            Status::DemotedUntil(end) if end <= Instant::now() => {
                 *status = Status::Probing;
                 Availability::NeedsProbe
             }
@@ -135,15 +121,16 @@ mod tests {
 
     async fn wait_for_probe(state: &VolunteerState) -> u64 {
         let start = Instant::now();
-        while state.check_availability(false) != Availability::NeedsProbe {
+        while state.check_availability() != Availability::NeedsProbe {
             tokio::time::advance(Duration::from_secs(1)).await;
         }
-        assert_eq!(state.check_availability(false), Availability::Demoted);
+        assert_eq!(state.check_availability(), Availability::Demoted);
         start.elapsed().as_secs()
     }
 
-    fn create_state() -> VolunteerState {
-        VolunteerState::new(
+    #[tokio::test(start_paused = true)]
+    async fn passing_probes_does_not_erase_recent_failures() {
+        let state = VolunteerState::new(
             CacheEntry {
                 key: PublicKey([0; 32]),
                 operator: OperatorId(0),
@@ -152,12 +139,7 @@ mod tests {
                 access_key: AccessKey::derive_secret(&SecretKey::generate()),
             },
             OperatorId(0),
-        )
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn passing_probes_does_not_erase_recent_failures() {
-        let state = create_state();
+        );
         state.record_failure(&Failure::Busy);
         assert!(!state.is_demoted());
         for expected in [2, 4, 8, 16, 32, 64, 128, 256, 512, 512] {
@@ -171,19 +153,5 @@ mod tests {
         assert_eq!(wait_for_probe(&state).await, 2);
         state.record_probe(Err(Failure::Corrupt(String::new())));
         assert_eq!(wait_for_probe(&state).await, 512);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_cache_is_probed_soon_while_most_are_demoted() {
-        for (failure, expected) in [
-            (Failure::Slow, Availability::NeedsProbe),
-            (Failure::Corrupt(String::new()), Availability::Demoted),
-        ] {
-            let state = create_state();
-            (0..10).for_each(|_| state.record_probe(Err(failure.clone())));
-            tokio::time::advance(MAX_SHARED_PROBE_DELAY).await;
-            assert_eq!(state.check_availability(false), Availability::Demoted);
-            assert_eq!(state.check_availability(true), expected);
-        }
     }
 }

@@ -139,13 +139,7 @@ impl VolunteerFetcher {
         let Some(caches) = caches else {
             return self.fetch_from_fallback(jobs, on_complete).await;
         };
-        let demoted_count = caches
-            .states
-            .iter()
-            .filter(|state| state.is_demoted())
-            .count();
         let mut session = Session {
-            are_most_demoted: 2 * demoted_count > caches.states.len(),
             client: self.list.client.clone(),
             role: self.role,
             caches: &caches,
@@ -211,7 +205,6 @@ struct Session<'a> {
     client: CacheClient,
     role: ReaderRole,
     caches: &'a CacheSet,
-    are_most_demoted: bool,
     requests: VecDeque<Request>,
     fallback_downloads: Vec<Download>,
 }
@@ -331,7 +324,7 @@ impl Session<'_> {
         let is_usable = |index: usize| {
             let state = &self.caches.states[index];
             !download.failures.iter().any(|each| each.0 == index)
-                && match state.check_availability(self.are_most_demoted) {
+                && match state.check_availability() {
                     Availability::Usable => true,
                     Availability::Demoted => false,
                     Availability::NeedsProbe => {
