@@ -271,7 +271,9 @@ impl Planner {
         quorum: &Quorum,
     ) -> Result {
         // The serial level needs no further base vote, so it waits for no operator that has failed.
-        let needs_failing_operator = job.count_failures() >= HEDGES_PER_DOUBLING
+        // A few failures among many runs are churn, and must not make a mostly reproducible package local.
+        let needs_failing_operator = job.count_failures()
+            >= HEDGES_PER_DOUBLING.max(job.runs.len() as u32 / 2)
             && job.has_run(|run| run.failure_count > 0 && quorum.contains(run.operator));
         if job.id.level == Level::Base && (job.is_short_of_operators || needs_failing_operator) {
             self.open_job(state, JobId::new(job.id.action, Level::Serial))?;
