@@ -57,7 +57,7 @@ was then left out on 16 seeds at scale 0.25, which could not tell them apart:
 |---|---|---|---|
 | Nothing | 348 | 644 | |
 | Runs for the expected dissenters of an action without slack | 361 | 634 | kept |
-| Fast machines for packages without a history | 355 | 625 | kept |
+| Fast machines for packages without a history | 355 | 625 | dropped: it ignores cached inputs, which cost 10% more bytes and time behind congested mirrors |
 | A loss rate over 10,000 runs instead of 125,000 | 347 | 596 | kept: the longer window still held the setup, which has no churn, when the longest builds started |
 | Placement by local copies | 361 | 618 | kept |
 | Three rounds in the forecast of a package whose runs disagreed | 337 | 561 | dropped |
@@ -73,6 +73,8 @@ Without the last three, nine seeds at scale 1 gave 485 and 862 s instead of 490 
 - **Long builds in one phase** filled small operators' slots with runs too old to preempt. With a dominant operator, a small change's p99 went from
   2.3 and 3.6 times its build time to 16.4 and 9.0. Preempting runs of up to 8 mean build times, urgent ones too, gave 3.5 and 4.2, and cost 1% at p99.
   Counting the victim's lost work as a delay gave 8.0 and 4.7, and was dropped.
+- **Escalating after three failures of any operators** made a package local that reproduces two times in three: its 60 runs behind congested mirrors
+  lost that many to churn. The failures must now also be half as many as the operators.
 - A later due time (1.4 times the load), earlier admission of packages without a history, queues of 1.5 or 4 runs for each slot, congestion costs of
   2.5 or 8, twice the pool limit, and a margin by the odds of a loss instead of its probability gained nothing.
 

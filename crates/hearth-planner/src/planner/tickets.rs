@@ -167,11 +167,6 @@ impl TicketIssuer<'_> {
         {
             other.preempt_run(now, operator, self.fleet);
         }
-        // A build without a history may be a long one, and cannot move to a faster machine later.
-        let deadline_ms = match job.has_known_duration(self.estimates) {
-            true => lead_due_ms.unwrap_or(priority.due_ms),
-            false => job.get_total_work() / self.fleet.platforms[job.platform].quorum_speed,
-        };
         self.fleet.last_ticket_id += 1;
         let ticket = Ticket {
             id: self.fleet.last_ticket_id,
@@ -185,7 +180,7 @@ impl TicketIssuer<'_> {
             },
             requirements,
             work_ms: job.work_ms as Millis,
-            deadline_ms: deadline_ms as Millis,
+            deadline_ms: lead_due_ms.unwrap_or(priority.due_ms) as Millis,
             timeout_ms: self.limits.max_lease_ms,
         };
         let entry = QueueEntry {
