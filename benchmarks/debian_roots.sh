@@ -23,15 +23,17 @@ import_sources() {
 
 # A source that another one depends on moves to the next collection, so all inputs are the archive's binaries.
 prepare_collections() {
-  local directory index=0 sources=("$@")
+  local directory producers index=0 sources=("$@")
   while ((${#sources[@]})); do
     directory=$work_directory/collection-$((index++))
     import_sources "$directory" "${sources[@]}"
-    mapfile -t sources < <(sed -n 's/^  "\(.*\):.*",$/\1/p' "$directory"/debian/packages/*.toml | sort -u)
-    if ((${#sources[@]})); then
-      printf '%s.toml\n' "${sources[@]}" | env --chdir "$directory/debian/packages" xargs rm
+    sources=()
+    # Removing a source can break a cycle, whose other members then depend on each other.
+    while mapfile -t producers < <(sed -n 's/^  "\(.*\):.*",$/\1/p' "$directory"/debian/packages/*.toml | sort -u) && ((${#producers[@]})); do
+      sources+=("${producers[@]}")
+      printf '%s.toml\n' "${producers[@]}" | env --chdir "$directory/debian/packages" xargs rm
       import_sources "$directory"
-    fi
+    done
     sed -i '/^sources\.\|^outputs\./d' "$directory"/debian/packages/*.toml
     SCRIPT=$audit_script perl -0pi -e "s/^script = '''.*?'''/script = '\$ENV{SCRIPT}'/ms" "$directory/debian/template.toml"
   done
