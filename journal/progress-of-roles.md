@@ -76,6 +76,55 @@ followers. The limit of 32 full pages did not lower the peak memory.
 Offered 60,000 records a second for 8 s, a log that took 14,700 a second at full speed acknowledged all 480,000, with a p99 of
 19.9 s. So it served at about its capacity while its clients backed off. Its largest heap was 880 MB, with up to 30,000 open requests.
 
+## Watchers
+
+`hearth-bench overload --phase-seconds 30`, with seven phases of `watchers` between eight without load, on one 8-core machine that also ran
+the builds and the watchers. The two rows are from different machines.
+
+| A replica's polls a second | Entries/s without watchers | With 10,000 | Slower by |
+|---|---|---|---|
+| 100 | 287 (277 to 295) | 280 (272 to 288) | 2.6% |
+| 33 | 258 (229 to 273) | 253 (218 to 266) | 1.8%; single phases -0.8 to 6.8%, so not resolved to 2% |
+
+## A late replica
+
+A follower hedged only after 1.5 s of silence, so it stayed with a replica that lagged by any amount, and each append sent the planner back to the leader.
+Racing two replicas for each page would double the pages. The follower instead asks another replica for its size twice a second, and moves there for
+30 s if its own is 0.5 s behind.
+
+## Three times the capacity
+
+`hearth-bench overload --capacity-factor 3 --build-ms 200 --warm-up-seconds 5 --phase-seconds 15`, with the node on one core. Two runs, on
+two 8-core machines. No role was lost.
+
+| Load | Capacity, /s | Answered, /s | Peak, MB | Slowest small release, s | Recovery, s |
+|---|---|---|---|---|---|
+| Status, one run | 2.8 | 2.8 | 162 | 0.9 | 0 |
+| Confirmations | 1,083; 936 | 922; 604 | 236 | 1.4 | 0 |
+| Entries | 206; 148 | 203; 161 | 428 | 2.1 | 0 |
+| New entries | 2,425; 2,227 | 1,350; 1,703 | 370 | 1.2 | 0 |
+| Reports, one run | 1.2 | 1.3 | 155 | 0.9 | 0 |
+| Polls | 6,796; 6,115 | 8,964; 8,198 | 376 | 5.9; 44 | 4.8 |
+| Bundles, with an unbounded queue | 1,864 | 373 | 773 | 4.1 | 0 |
+| Bundles, with 4,096 waiting | 1,294 | 1,195 | 466 | 1.0 | 0 |
+| Downloads | 960; 928 | 982; 731 | 480 | 7.2 | 2.0 |
+| Downloads from a cache | 670; 551 | 727; 796 | 53 | 9.8 | 1.1 |
+
+A refusal uses the same core, which is the likely reason that cheap reads stay below their capacity. Polls and downloads reached the limit of 16,000 open
+requests before three times their capacity. Polls are answered in turn, so a flood by one operator delays the other builders and the planner's own tasks.
+
+`benchmarks/throttle_role.py` on `noop --policy three`, at scale 1 with 100 operators and at scale 0.6 with 30. The machine was itself saturated, which
+lengthens the script's pauses to seconds. Neither run had a violation. The figures are entries a second in samples of 5 s or more.
+
+| Role | Before | With a third of its CPU time | The first two samples after |
+|---|---|---|---|
+| Schedulers | 539 to 1,292; 1,241 to 1,451 | 10 to 620; 73 to 539 | 1,102, 1,828; 931, 1,200 |
+| Mirrors, first run | 1,228 to 1,540 | 24 to 1,042 | 77, 885 |
+| Log | 774 to 944; 1,460 to 1,630 | 0 to 68; 0 for two of four samples | 2,144, 885; 1,625, 1,961 |
+
+So the log did not keep serving. In the first run its replicas held three elections. In a `deep` run on a machine with free cores, which was stopped before its
+checker, the throttled log kept 242 to 257 of 305 to 326 entries a second. Whether only the long pauses stop it is not known.
+
 ## Requests whose cost grows
 
 | Role | Request | Grows with | Bound |
@@ -84,11 +133,16 @@ Offered 60,000 records a second for 8 s, a log that took 14,700 a second at full
 | Log | confirmation | was the packages' closures; still the votes on 1,024 actions and the channel's yanks | own queue; the lock is held for one action |
 | Log | entries | the follower's lag | pages of 4 MiB, 32 in memory; older pages wait with the queries |
 | Log | records, one action | a colluder's records | 16 for each operator and action; pages of 4 MiB; the query queue |
-| Log | state, revoked keys | the roster's history, and an operator's revoked keys | only the query queue: the answer is not paged |
+| Log | state | the roster's history, which only curators extend | the query queue |
+| Log | revoked keys | was colluders' revocations, up to 94 MB | only the keys that the query names |
 | Log | append | the fleet | 1 s of waiting and 32,768 submissions in progress |
 | Scheduler | poll | the fleet | 32,768 polls or 64 MiB wait; an abandoned poll is skipped |
 | Scheduler | release report | the backlog | shared; a tenth of the driver thread for each channel, and a hundredth for watchers |
 | Scheduler | machines | the fleet | shared; a hundredth of the driver thread |
+| Scheduler | the list of caches | the volunteers | 1,024 entries, which change at most once in 250 ms for each |
+| Mirror | bundle, search | the clients | one for each core, and 4,096 wait |
+| Mirror, cache | a slow download, a waiting delta | the fleet | an eighth of the descriptors; a paused upload holds none |
+| Cache | a fill | what any reader asks for | [its operator's credit](volunteer-caches.md#who-pays-for-a-fill) |
 | Scheduler | node status | the backlog | one at a time, reused for 50 ms |
 | Scheduler | a session's snapshot | the node's machines | a busy planner keeps its sessions for 6 s, and its builders while it answers `/health` |
 | Scheduler | the planner's repeated items and blob queries | the length of an outage | repeats are dropped from the queues |

@@ -70,3 +70,17 @@ placement header made any cache the first of the order. Fills did not count towa
 
 An operator can still use up an owner's monthly limit, or hold its 32 responses, by downloading. That cache is then lost, and the mirrors serve as
 they do without it. A removed operator keeps its keys, and so its allowance.
+
+`deep --scale 0.25 --seed 32 --cache-share 0.2` ran on two 8-core machines, once for each row and with no violation. The slower one was short of
+CPU throughout. The versions differ in other changes too.
+
+| Version | Machine | Refused fills | From mirrors, MB | p99 of all actions, s |
+|---|---|---|---|---|
+| c2c617e, without credit | faster | | 124 | 322 |
+| Credit alone | slower | 59 | 1,342 | 357 |
+| With the shared overdraft | slower | 0 | 1,167 | 326 |
+| The same, logging each failure | faster | 0 | 171 | 322 |
+
+Credit alone refused honest operators for minutes, so all now share an overdraft. The mirrors' bytes first looked like its fault, but at scale 0.04
+the first and the third version gave 18.6 and 19.0 MB side by side. The log of failures showed that builders on a starved host time out on every cache,
+and demote all 42. While most are demoted they are now probed within 8 s instead of 512. That change was not measured.
