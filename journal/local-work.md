@@ -83,3 +83,52 @@ Without the last three, nine seeds at scale 1 gave 485 and 862 s instead of 490 
 The share of the critical path went with its mechanism. These were set to 1 or 0 without a loss (454 and 460 s against 456 s): the smoothing of a queue's
 length and the discount of a queued run; the margins of a deadline and of expected losses, and the least gain for which a run waits. The first two cost 0.1 builds for each action.
 The smoothing came back: a queue's mean alone is outdated when operators return, which lengthened the outage of a site.
+
+## On seeds that were not used to choose
+
+```sh
+hearth-bench generate deep --seed N --unlimited-links --output-directory workload
+hearth-bench simulate workload --input-cache-gib 60 --setup-file setup.bin
+```
+
+Each cell has the reference commit 3140615, then this planner. The first row has the logic of 0b868ef, and the others are of 6bbbfb5, or of
+6b26553 for 4,000 operators. Seeds start at 51, with one run each, and no run had a violation.
+`benchmarks/derive_workload.py` makes the variants.
+
+| Workload | Seeds | All: p99 | All: p100 | Scored: p99 | Demand p90 | Builds for each action |
+|---|---|---|---|---|---|---|
+| `deep` | 7 | 722, 477 | 2,001, 1,038 | 443, 458 | 292, 203 | 12.8, 11.4 |
+| `largest-forge` | 2 | 758, 583 | 2,705, 1,195 | 462, 577 | 320, 235 | 13.1, 14.3 |
+| `largest-abstain` | 2 | 925, 855 | 2,391, 1,877 | 600, 852 | 396, 321 | 13.0, 13.6 |
+| 30 operators | 3 | 1,963, 1,875 | 3,212, 2,504 | 1,285, 1,873 | 810, 651 | 4.2, 4.1 |
+| 4,000 operators | 1 | 303, 268 | 2,438, 1,750 | 177, 235 | 85, 82 | 16.2, 16.5 |
+| With links: `debian`, of Debian 12 | 1 | 654, 454 | 1,061, 682 | 555, 452 | 307, 168 | 12.7, 11.4 |
+| With links at scale 0.25: `bootstrap` | 3 | 664, 567 | 1,431, 935 | 494, 547 | 433, 386 | 9.9, 9.4 |
+| `dominant`, of `flat` | 3 | 1,058, 939 | 1,341, 1,100 | 799, 938 | 449, 249 | 9.9, 9.0 |
+| `overlapping` | 3 | 1,360, 1,114 | 2,064, 1,458 | 928, 1,112 | 743, 634 | 9.8, 9.3 |
+| `late-colluders` | 3 | 495, 385 | 1,131, 820 | 313, 373 | 231, 172 | 10.1, 9.6 |
+
+The reference postpones the unscored actions, so its scored p99 is lower wherever capacity is short. The worst seed of `deep` took 497 s at p99 and 1,750 s at p100.
+
+| Seed 51 of `deep` | All: p99 | Mirror egress, GB |
+|---|---|---|
+| Unlimited links | 489 | |
+| Links, 60 GiB of inputs on each machine | 500 | 0.56 |
+| The same with 20 GiB (6b26553) | 565 | 0.61 |
+| `--lost-cache-share 0.333 --node-fault scheduler-crash` | 511 | 0.69 |
+| `--cache-share 0` | 2,281 | 176 |
+
+Without caches, the mirrors' links need 2,350 s for those bytes. But an action then takes 13.8 builds, as it did before this work (13.6, and 2,395 s), so
+congestion still adds runs.
+
+On real processes on one 8-core machine, `run --compare-idle-jobs` of `deep --scale 0.1 --time-factor 0.02 --seed 51 --unlimited-links` slowed 263 small changes by
+1.06 at the median and 4.0 at p99 (6bbbfb5, one run). The target is 2.
+
+Two simulations at `--scale 10` were stopped in their setup, after 44 minutes and at about 20 GB.
+
+## What remains
+
+- 450 s at p99, 850 s at p100 and 11 builds are missed. The p99 needs less work: an operator's machines could share local copies, and a run could keep its
+  own output as one.
+- The planner and the dispatchers forget which machines have copies when they restart. Polls could state them.
+- The planner does not learn which machines go offline often, and places builds of several minutes on them too.
