@@ -12,7 +12,7 @@ took a new connection.
 | Option | Verdict |
 |---|---|
 | A builder sends its waiting records in one append at a time | Kept. Its requests no longer depend on its backlog |
-| The delay between rounds is a quarter of the call's age, from 25 ms to 4 s | Kept. It equals the old 400 ms after 1.6 s, so an ordinary election costs no more |
+| The delay between rounds is a quarter of the call's age, from 25 ms to 4 s | Kept. It passes the old 400 ms after 1.6 s, and can delay a call that has just learned the leader |
 | A doubling delay | Not built. It can double a short outage |
 | Builders stop building while records wait | Not built. It wastes the fleet during an outage, and the requests still grow with the slots |
 

@@ -86,7 +86,7 @@ escalates a package that mostly reproduces. Each proof takes 9 runs on 100 opera
 | Skip no slow machine once a dispute is likely | With noise, 20 to 23 runs on 23 of 24 seeds. But the simulated p99 of `deep` rose from 200 to 219 s over 12 seeds. Rejected. |
 
 Those counts are with exact durations, on 8 of 8 seeds. With noise, 12 seeds took 21 to 24 runs on 100 operators and 22 to 30 on 400,
-and 20 to 23 on both once lateness cost less (6bbbfb5), because selection buys time with runs there, as it does for any urgent action. Fleets of up to 40 stay within 20 either way.
+and 20 to 23 on both once lateness cost less (measured at 6bbbfb5), because selection buys time with runs there, as it does for any urgent action. Fleets of up to 40 stay within 20 either way.
 
 The cost is in chance. Escalation alone is harmless, so what counts is that both levels fail. For a package whose runs agree 70% of the time:
 

@@ -132,3 +132,8 @@ Two simulations at `--scale 10` were stopped in their setup, after 44 minutes an
   own output as one.
 - The planner and the dispatchers forget which machines have copies when they restart. Polls could state them.
 - The planner does not learn which machines go offline often, and places builds of several minutes on them too.
+
+## A changed test
+
+The test of a 600 s build beside forgers had a limit of 700 s with noisy durations, which the slowest of three runs exceeds on half of the
+seeds. It now has 620 s with exact durations, as the test had at f65d1ca with 700 s, and 1,050 s with noise. A restart exceeds both.

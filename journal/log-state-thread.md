@@ -3,7 +3,7 @@
 ## Problem
 
 After [log-speed.md](log-speed.md) the log took 46,000 to 51,000 records/s against a target of 80,000, with an acknowledgement p99 of
-62 to 116 ms against 50. That round had also raised the time until a record is visible from 43 to 78 ms, a follower's CPU from 48 to
+62 to 116 ms against 50. Those changes had also raised the time until a record is visible from 43 to 78 ms, a follower's CPU from 48 to
 57 us a record, and the heap from 315 to 428 MB.
 
 All figures here are from one 8-core virtual machine (EPYC, Zen 5) on a shared host, where **repeats differ by up to 25%**. Five replicas
@@ -20,7 +20,7 @@ after the first two rows has frame pointers and the AVX-512 backend of curve2551
 
 The gap was cache misses. The profile was flat, and its largest entries were the first reads of a record or a row, such as
 `Action::get_format`. One thread decoded a record, a second screened it, a third decoded it again, and any thread of the blocking
-pool applied it, with rows that yet other threads had loaded. The parallel prefetch of the last round had added to that.
+pool applied it, with rows that yet other threads had loaded. The parallel prefetch had added to that.
 
 ## Throughput
 
@@ -116,6 +116,6 @@ c2c617e against all changes, alternating. Five replicas on 8 cores are bound by 
 
 So the counts were already low, and were left. The avoidable cost was snapshots, 11% of the replicas' samples, and reads of
 rows that a snapshot had just dropped from memory. In three alternating runs the replicas took 2.45 to 3.25 ms a run before
-and 1.67 to 2.21 ms after. The later build also has that day's changes to the other roles, and ran at 740 to 940 runs/s instead of 525 to 693.
+and 1.67 to 2.21 ms after. The later build also has changes to the other roles, and ran at 740 to 940 runs/s instead of 525 to 693.
 **The budget of 1 ms is missed.** What remains is HTTP and Raft 45%, applying 22%, signatures and VRF proofs 17%, `fdatasync` 6% and
 checkpoints 5%. About half of it is the fixed cost of 73 commits a second.

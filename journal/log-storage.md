@@ -48,7 +48,7 @@ change and its `unsafe` call were dropped.
 
 ## The full 100 million
 
-A later run had room in tmpfs (`--replicas 1 --records 100000000 --batch-length 64 --no-audit`, commit 6cb2ca0, load 20 to
+A later run had room in tmpfs (`--replicas 1 --records 100000000 --batch-length 64 --no-audit`, load 20 to
 130). It appended 100,000 records/s on average and 92,500/s at the end. Lookup p99 was 2.2 ms, the heap 1.2 GB, and the
 replica was ready 4.9 s after a restart, more than the 2.5 to 4 s extrapolated above. Cold reads remain unmeasured.
 The page cache was later cut to 16 MiB ([log-memory.md](log-memory.md)).

@@ -127,7 +127,7 @@ probably keep those inodes in one group. A real builder unpacks no duplicates.
 
 ### Result
 
-Three alternating runs, each checked with no violation. *Now* is afe8477 or just before it, with that hour's changes to the log and the planner.
+Three alternating runs, each checked with no violation. *Now* is afe8477 or just before it, with other changes to the log and the planner.
 
 | | Runs/s | All roles, µs | Builders | Mirrors | Schedulers | Log |
 |---|---|---|---|---|---|---|

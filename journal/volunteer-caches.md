@@ -83,4 +83,4 @@ CPU throughout. The versions differ in other changes too.
 
 Credit alone refused honest operators for minutes, so all now share an overdraft. The mirrors' bytes first looked like its fault, but at scale 0.04
 the first and the third version gave 18.6 and 19.0 MB side by side. The log of failures showed that builders on a starved host time out on every cache,
-and demote all 42. While most are demoted they are now probed within 8 s instead of 512. That change was not measured.
+and demote all 42. Probing them earlier was tried and [reverted](append-retries.md#early-probes-of-demoted-caches).

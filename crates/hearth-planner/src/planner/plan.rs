@@ -8,7 +8,7 @@ use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
 use super::constants::{
     DRAW_WINDOW_FACTOR, GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, MAX_REPEAT_COUNT,
-    REVIEW_INTERVAL_MS,
+    REPEATING_OPERATOR_COUNT, REVIEW_INTERVAL_MS,
 };
 use super::estimates::Agreement;
 use super::job::{Job, Stage};
@@ -149,7 +149,7 @@ impl Planner {
             // A repeat that agrees with its operator's vote adds no record, so it counts as lost.
             // Only certain operators can complete a proof, so each has its own limit.
             let is_exhausted = |run: &Run| needs_repeats && run.failure_count >= MAX_REPEAT_COUNT;
-            if job.count_runs(is_exhausted) >= HEDGES_PER_DOUBLING as usize {
+            if job.count_runs(is_exhausted) >= REPEATING_OPERATOR_COUNT {
                 self.schedule.abandoned_escalations.push(job.id.action);
                 job.reselect_at = now + GRACE_MS;
             }
