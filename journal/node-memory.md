@@ -35,9 +35,10 @@ inputs could take any amount. It now holds 16,384. An idle builder also kept eve
 |---|---|---|---|---|
 | c2c617e | 72, 208 | 1,255, 1,167 | 279, 245 | 188, 163 |
 | Idle threads end; with the sampling wrapper | 32, 38 | 469, 421 | 221, 210 | 176, 144 |
+| 3ae930f, with the limit on inputs and other changes | 35, 37 | 404, 370 | 184, 163 | 161, 154 |
 
 ## The latency has two modes
 
 A one-package change takes about 31 or 53 ms, at any age. The modes are one checkpoint interval apart, so the likely cause is which checkpoint
 first covers the binding. The median of 21 changes jumped between them, and gave ratios of 1.02 and 1.66 for equally flat runs. The benchmark
-now compares the means of 100.
+now compares the means of 100, which gave 1.08. They still ranged from 39 to 57 ms over that run.
