@@ -9,6 +9,7 @@ use axum::response::Response;
 use hearth_api::mirror::MAX_QUERIED_BLOB_COUNT;
 use hearth_io::HttpError;
 use hearth_transfer::DISK_QUEUE;
+use hearth_transfer::server::BlobPath;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Mirror;
@@ -20,11 +21,16 @@ const MAX_RUNNING_QUERY_COUNT: usize = 4;
 /// A quarter of the timeout of mirrors and schedulers.
 const MAX_QUERY_WAIT: Duration = Duration::from_millis(500);
 
-/// Each class is refused while this many steps wait for a thread. Queries go first.
+/// Each class is refused while this many steps wait for a thread. A class under overload holds the
+/// queue at its own limit, and so displaces only the lower ones.
 #[derive(Clone, Copy)]
 pub(crate) enum RequestClass {
+    /// The first request for a blob that no build or install needs yet.
+    OptionalUpload = 256,
     Query = 512,
-    Upload = 1024,
+    /// A request for a needed blob, or for an upload in progress, whose refusal would waste the
+    /// earlier ones.
+    PriorityUpload = 1024,
 }
 
 fn create_overload_error(reason: String) -> HttpError {
@@ -79,11 +85,26 @@ impl Mirror {
 }
 
 /// A middleware. It runs before the request's body is read.
-pub(crate) async fn admit_request(
-    State((mirror, class)): State<(Arc<Mirror>, RequestClass)>,
+pub(crate) async fn admit_query(
+    State(mirror): State<Arc<Mirror>>,
     request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    mirror.check_capacity(class)?;
+    mirror.check_capacity(RequestClass::Query)?;
+    Ok(next.run(request).await)
+}
+
+/// As [`admit_query`], for uploads. It reads only memory.
+pub(crate) async fn admit_upload(
+    State(mirror): State<Arc<Mirror>>,
+    BlobPath(id): BlobPath,
+    request: Request,
+    next: Next,
+) -> Result<Response, HttpError> {
+    let has_priority = mirror.is_receiving(id) || mirror.repairs.lock().is_needed(id);
+    mirror.check_capacity(match has_priority {
+        true => RequestClass::PriorityUpload,
+        false => RequestClass::OptionalUpload,
+    })?;
     Ok(next.run(request).await)
 }

@@ -19,7 +19,7 @@ use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole, WaitCounter};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, broadcast, watch};
 
-use crate::admission::{LongQueries, RequestClass, admit_request};
+use crate::admission::{LongQueries, admit_query, admit_upload};
 use crate::follower::StateFile;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
@@ -184,10 +184,10 @@ impl Mirror {
         self.metrics.register(&mut registry);
         self.server.register_metrics(&mut registry);
         let mirror = self.clone();
-        let create_layer = |class| from_fn_with_state((self.clone(), class), admit_request);
-        let uploads = create_upload_route().route_layer(create_layer(RequestClass::Upload));
+        let uploads =
+            create_upload_route().route_layer(from_fn_with_state(self.clone(), admit_upload));
         (routes::create_query_router().merge(run_logs::create_router()))
-            .route_layer(create_layer(RequestClass::Query))
+            .route_layer(from_fn_with_state(self.clone(), admit_query))
             .merge(routes::create_repair_router())
             .route(BLOB_ROUTE, uploads)
             .with_state(self.clone())

@@ -33,8 +33,9 @@ const TOKENS_PER_SECOND: NonZeroU32 = NonZeroU32::new(200_000).unwrap();
 const MAX_TOKEN_COUNT: NonZeroU32 = NonZeroU32::new(60 * TOKENS_PER_SECOND.get()).unwrap();
 /// A body up to this size is read into memory first, so its upload needs no reservation.
 const MAX_BUFFERED_BODY_BYTES: u64 = 16 << 10;
-/// How often an unfinished upload checks whether the blob has arrived in another way.
-const REDUNDANCY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// When an unfinished upload checks whether the blob arrived just before it began. A later arrival
+/// cancels it, so an idle upload takes no further step (journal/upload-overload.md).
+const REDUNDANCY_CHECK_DELAY: Duration = Duration::from_secs(2);
 
 struct OperatorUploads {
     active_ids: HashSet<BlobId>,
@@ -44,7 +45,7 @@ struct OperatorUploads {
 /// The uploads in progress. Each is charged to the operator that began it.
 pub(crate) struct Uploads {
     operators: Mutex<HashMap<OperatorId, OperatorUploads>>,
-    receiver: BlobReceiver,
+    pub(crate) receiver: BlobReceiver,
 }
 
 impl Uploads {
@@ -298,9 +299,9 @@ impl Mirror {
         eviction: CancellationToken,
     ) {
         let abort = eviction.run_until_cancelled(async {
-            tokio::time::sleep(REDUNDANCY_CHECK_INTERVAL).await;
-            while !self.has_blob(blob.id).await {
-                tokio::time::sleep(REDUNDANCY_CHECK_INTERVAL).await;
+            tokio::time::sleep(REDUNDANCY_CHECK_DELAY).await;
+            if !self.has_blob(blob.id).await {
+                std::future::pending().await
             }
         });
         let is_inserted = upload.wait_and_commit(abort).await.unwrap_or(false);

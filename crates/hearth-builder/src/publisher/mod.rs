@@ -8,7 +8,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use hearth_api::Backoff;
 use hearth_api::mirror::{
     MAX_RUN_LOG_BYTES, MAX_SENT_BODY_BYTES, MAX_SIGNED_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog,
@@ -17,7 +17,7 @@ use hearth_api::mirror::{
 use hearth_blob::Tree;
 use hearth_core::{ActionId, BlobRef, Level, Outcome, OutputName, Record, Signed, Submission};
 use hearth_transfer::{UploadAuthorization, UploadError, run_disk_step};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::{Builder, Content};
 pub(crate) use output_store::OutputStore;
@@ -179,7 +179,7 @@ impl Publisher {
         let (builder, upload_ended) = (&self.builder, Notify::new());
         let upload = async {
             let upload_output = |(blob, content): (_, PinnedOutput)| async move {
-                self.upload_blob(blob, &content, None).await
+                self.upload_blob(blob, &content, None, None).await
             };
             join_all(outputs.into_iter().map(upload_output)).await;
             upload_ended.notify_one();
@@ -203,16 +203,20 @@ impl Publisher {
     }
 
     /// Returns whether a mirror confirmed `blob`. The mirror at `first_url` is asked first.
+    ///
+    /// Each attempt takes one of `permits`. The delays take none, so a refused blob delays no other.
     pub(crate) async fn upload_blob(
         &self,
         blob: BlobRef,
         content: &Content,
         first_url: Option<&str>,
+        permits: Option<&Semaphore>,
     ) -> bool {
         let builder = &self.builder;
         let authorization = UploadAuthorization::sign(&builder.network, &builder.options.key, blob);
         let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
         for attempt_index in 0..MAX_UPLOAD_ATTEMPTS {
+            let permit = OptionFuture::from(permits.map(Semaphore::acquire)).await;
             let uploader = builder.get_uploader();
             let Err(error) = uploader
                 .upload_to_mirror(&authorization, content.clone(), first_url)
@@ -220,14 +224,14 @@ impl Publisher {
             else {
                 return true;
             };
+            drop(permit);
             let is_final = matches!(error, UploadError::Encode { .. });
             tracing::warn!("{:#}", anyhow::Error::from(error));
             if attempt_index == 0 && !builder.outputs.verify_output(blob, content).await || is_final
             {
                 break;
             }
-            backoff.wait().await;
-            uploader.wait_for_retry().await;
+            tokio::join!(backoff.wait(), uploader.wait_for_retry());
         }
         false
     }

@@ -96,15 +96,13 @@ impl Restorer {
         charter_url: String,
     ) {
         let publisher = self.builder.get_publisher();
-        let permit = self.upload_permits.acquire().await;
-        if publisher.upload_blob(blob, &content, None).await {
-            drop(permit);
+        let permits = Some(&self.upload_permits);
+        if publisher.upload_blob(blob, &content, None, permits).await {
             self.builder.metrics.restored_outputs.inc();
             let copy_duration = Duration::from_secs(blob.size / COPY_BYTES_PER_SECOND);
             tokio::time::sleep(COPY_TIMEOUT + copy_duration).await;
-            let _permit = self.upload_permits.acquire().await;
             publisher
-                .upload_blob(blob, &content, Some(&charter_url))
+                .upload_blob(blob, &content, Some(&charter_url), permits)
                 .await;
         }
         self.active_blobs.lock().remove(&blob);

@@ -105,6 +105,7 @@ impl Mirror {
 
     pub(crate) fn announce_insertion(&self, id: BlobId) {
         self.repairs.lock().record_arrival(Instant::now(), id);
+        self.uploads.receiver.cancel_uploads(id);
         let _ = self.insertions.send(id);
     }
 

@@ -182,6 +182,12 @@ impl RepairQueue {
         self.entries.get(&id).is_some_and(|entry| entry.is_lost)
     }
 
+    /// Whether `id` is missing, and the log requires it or a scheduler has requested it.
+    pub(crate) fn is_needed(&self, id: BlobId) -> bool {
+        (self.entries.get(&id))
+            .is_some_and(|entry| entry.missing.retention.get_operator().is_none())
+    }
+
     pub(crate) fn count_lost_outputs(&self) -> usize {
         self.lost.iter().map(BTreeMap::len).sum()
     }

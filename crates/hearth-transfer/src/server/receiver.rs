@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use futures::TryStreamExt;
 use hearth_blob::{BlobDirectory, BlobError, FrameIndex, get_header_size};
 use hearth_core::{BlobId, BlobRef};
-use hearth_io::HttpError;
+use hearth_io::{CancellationToken, HttpError};
 use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::{Notify, SetOnce};
@@ -41,6 +41,7 @@ struct PartialBlob {
     /// Notified for each request and each stored part.
     activity: Notify,
     commit_result: SetOnce<Result<(), HttpError>>,
+    cancellation: CancellationToken,
 }
 
 fn open_for_writing(path: &TempPath) -> std::io::Result<std::fs::File> {
@@ -149,6 +150,13 @@ impl BlobReceiver {
         })
     }
 
+    /// Ends the unfinished uploads of `id`, which has been stored in another way.
+    pub fn cancel_uploads(&self, id: BlobId) {
+        if let Some(uploads) = self.uploads.lock().get(&id) {
+            (uploads.partials.values()).for_each(|partial| partial.cancellation.cancel());
+        }
+    }
+
     /// Starts an upload that the caller has authorized. Returns `None` if it is already in progress.
     pub fn begin_upload(
         &self,
@@ -178,6 +186,7 @@ impl BlobReceiver {
             file: Mutex::default(),
             activity: Notify::new(),
             commit_result: SetOnce::new(),
+            cancellation: CancellationToken::new(),
         });
         uploads.partials.insert((blob, encoding), partial.clone());
         let receiver = self.clone();
@@ -262,7 +271,7 @@ pub struct ChunkedUpload {
 
 impl ChunkedUpload {
     /// Waits for every part and inserts the blob. Returns false if `abort` completes first, or the
-    /// uploaders abandon the upload.
+    /// upload is cancelled or abandoned.
     pub async fn wait_and_commit(&mut self, abort: impl Future) -> Result<bool, HttpError> {
         let (partial, directory) = (self.partial.clone(), self.receiver.directory.clone());
         let mut abort = std::pin::pin!(abort);
@@ -270,6 +279,7 @@ impl ChunkedUpload {
             tokio::select! {
                 () = partial.activity.notified() => {}
                 () = tokio::time::sleep(IDLE_TIMEOUT) => return Ok(false),
+                () = partial.cancellation.cancelled() => return Ok(false),
                 _ = &mut abort => return Ok(false),
             }
         }

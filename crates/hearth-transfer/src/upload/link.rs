@@ -3,9 +3,10 @@
 //! TCP alone fills the modem's buffer, and every other request then waits behind it. Here the
 //! unacknowledged bytes are limited to a window that the link delivers in [`MAX_QUEUE_DELAY`].
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use hearth_api::Backoff;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
@@ -29,8 +30,12 @@ const PROXY_BODY_LIMIT_BYTES: u64 = 1 << 20;
 const MAX_SINGLE_REQUEST_COUNT: usize = 32;
 /// For how long a server that did not answer in time gets no hedged upload.
 const CONGESTION_DURATION: Duration = Duration::from_secs(5);
-/// While uploads fail, one is tried again this often, however many are waiting.
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The bounds of the interval between retries that have no permit, however many are waiting.
+const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// Retries double with each round trip while they succeed, and stop while half of them fail.
+const RETRY_PERMITS_PER_SUCCESS: usize = 2;
+const MAX_RETRY_PERMIT_COUNT: usize = 8;
 /// A server whose rate is this many times below another's is the bottleneck, and not the link.
 const SLOW_SERVER_FACTOR: f64 = 8.0;
 
@@ -141,9 +146,10 @@ fn get_stream_limit(class_index: usize) -> usize {
 #[derive(Debug)]
 pub(super) struct Link {
     pub(super) servers: Vec<Server>,
-    /// Whether every server refused the upload that ended last.
-    pub(super) is_failing: AtomicBool,
-    retry_lock: tokio::sync::Mutex<()>,
+    /// Each lets one retry start without a delay.
+    retry_permits: Semaphore,
+    /// Held by the retry that starts next.
+    retry_backoff: tokio::sync::Mutex<Backoff>,
 }
 
 impl Link {
@@ -161,15 +167,28 @@ impl Link {
         let servers = urls.into_iter().map(create_server).collect();
         Self {
             servers,
-            is_failing: AtomicBool::new(false),
-            retry_lock: Default::default(),
+            retry_permits: Semaphore::new(0),
+            retry_backoff: Backoff::new(FIRST_RETRY_INTERVAL, MAX_RETRY_INTERVAL).into(),
         }
     }
 
     pub(super) async fn wait_for_retry(&self) {
-        let _lock = self.retry_lock.lock().await;
-        if self.is_failing.load(Relaxed) {
-            tokio::time::sleep(RETRY_INTERVAL).await;
+        let mut backoff = self.retry_backoff.lock().await;
+        tokio::select! {
+            biased;
+            Ok(permit) = self.retry_permits.acquire() => permit.forget(),
+            () = backoff.wait() => {}
+        }
+    }
+
+    /// Records that a server stored an upload.
+    pub(super) fn record_success(&self) {
+        if self.retry_permits.available_permits() < MAX_RETRY_PERMIT_COUNT {
+            self.retry_permits.add_permits(RETRY_PERMITS_PER_SUCCESS);
+        }
+        // The interval stays long until no retry waits.
+        if let Ok(mut backoff) = self.retry_backoff.try_lock() {
+            backoff.reset();
         }
     }
 
@@ -220,15 +239,25 @@ impl Link {
 
 #[cfg(test)]
 mod tests {
+    use futures::StreamExt;
+    use futures::stream::FuturesUnordered;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn retries_are_spaced_only_while_uploads_fail() {
-        let (link, started_at) = (Link::new([]), Instant::now());
-        for is_failing in [true, false] {
-            link.is_failing.store(is_failing, Relaxed);
-            futures::future::join_all((0..100).map(|_| link.wait_for_retry())).await;
-            assert_eq!(started_at.elapsed(), 100 * RETRY_INTERVAL);
+    async fn the_retry_rate_follows_the_successes_and_not_the_backlog() {
+        let (link, duration) = (Link::new([]), 20 * MAX_RETRY_INTERVAL);
+        let mut retries = FuturesUnordered::from_iter((0..1000).map(|_| link.wait_for_retry()));
+        let mut count_retries = async |duration| {
+            let deadline = tokio::time::sleep(duration);
+            retries.by_ref().take_until(deadline).count().await
+        };
+        let retry_count = count_retries(duration).await;
+        assert!((20..=44).contains(&retry_count), "{retry_count} retries");
+        for _ in 0..3 {
+            link.record_success();
+            let retry_count = count_retries(Duration::from_millis(1)).await;
+            assert_eq!(retry_count, RETRY_PERMITS_PER_SUCCESS);
         }
     }
 

@@ -5,7 +5,6 @@ mod link;
 mod sender;
 
 use std::convert::Infallible;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -168,16 +167,13 @@ impl Uploader {
                     for server in &servers[..position] {
                         *server.demoted_until.lock() = Some(Instant::now() + DEMOTION_DURATION);
                     }
-                    self.mirrors.is_failing.store(false, Relaxed);
+                    self.mirrors.record_success();
                     return Ok(());
                 }
                 Ok(Some((position, Err(error)))) => {
                     failures.push(describe_failure(servers[position], error))
                 }
-                Ok(None) => {
-                    self.mirrors.is_failing.store(true, Relaxed);
-                    return Err(UploadError::Unavailable { blob, failures });
-                }
+                Ok(None) => return Err(UploadError::Unavailable { blob, failures }),
                 Err(_) => (senders.iter().filter_map(Weak::upgrade))
                     .for_each(|sender| sender.record_delay()),
             }
