@@ -43,3 +43,29 @@ shared, with a load of 40 to 80 on 32 cores, so the figures are rough. No run re
 
 The smaller run recovered. The larger one had begun to collapse: in its last 30 s the mirror stored 38 uploads and shed 2,700 requests a second, where it had
 stored up to 170, and it was 11,000 entries behind the log.
+
+## The change
+
+| Cause | Change |
+|---|---|
+| 1 and 3 | A new upload is shed from 256 waiting steps, and a query from 512. An upload in progress, or of a needed blob, is shed from 1,024. |
+| 2 | The arrival of a blob cancels its other uploads. Each checks the store once. |
+| 4 | A success releases two retries. The others start one at a time, at an interval that grows from 0.5 to 5 s. A restoration holds a permit only during an attempt. |
+
+A larger limit for single requests was not tried. It would spare 18 kB outputs, and leave the fault to larger ones.
+
+| Version, scale | Setup ended after | Uploads stored | Requests shed | Peak `unbound_bytes` |
+|---|---|---|---|---|
+| Without the change to restorations, 0.5 | 154 s | 23,211 | 152,180 | 2.0e8 |
+| With it, 0.5 | not within 187 s; one action was open | 20,029 | 118,447 | 2.7e8 |
+
+The machine's load differed between these runs, so they do not compare the two versions. The changes were not measured one by one.
+
+At full scale, on mirrors of three cores, the setup ended after 70 s, with 350,000 requests shed by each mirror. The collapse above was on two cores.
+
+## Left open
+
+- At scale 0.5, the last action of the setup stayed open for 20 s with no run in progress, while 25,000 variants were in the repair queue. The cause is unknown.
+- A builder announces each admitted upload every 5 s while it is queued. That rate grows with its backlog, up to the 256 uploads of an operator.
+- A builder does not know which blobs are needed. One that was refused waits among its variants until a mirror lists it.
+- Queries that hold the queue at 512 steps displace new uploads until their blobs are needed.
