@@ -37,13 +37,23 @@ after 306 to 308 s, where the pilot had 19,500.
 
 ## Two actions over the budget
 
-The second run of `--embed-all` reached its checker with one violation: 4,002 propagated actions against a budget of 4,000. The cause is not
-confirmed, and the run's log was not kept. Reading the planner gives two candidates:
+The second run of `--embed-all` reached its checker with one violation: 4,002 propagated actions against a budget of 4,000. The run's log
+was not kept. The simulator has the same fault in 1 of 30 seeds, of which 14 reached the budget:
+
+```sh
+hearth-bench generate uniform --irreducible --embed-all --scale 0.08 --seed 16 --output-directory workload
+hearth-bench simulate workload      # 1,002 against 1,000
+```
+
+Reading the planner gives two causes:
 
 - `update_derivation` withdraws a derivation's charge while an input is doubtful. Only `request_draw` charges it, so an action that already has its draw
   resumes without a charge.
 - `predict_propagated_count` counts an open action as less than one while under half of the finished ones propagated. That is an estimate, and the
   documentation promises a bound.
+
+Withdrawing only while `current.is_none()` gave exactly 1,000 in that seed and in ten others. It is not committed: it narrows 27cb70c, which fixed a stall,
+and it misses both the second cause and a draw that is in flight when the charge is withdrawn.
 
 ## Not measured
 
