@@ -312,6 +312,17 @@ fn count_poisoned_runs(workload: &Workload, options: &SimulateOptions) -> u64 {
         duration_ms < 1.1 * cautious_ms,
         "{duration_ms} against {cautious_ms}"
     );
+    // A new planner must find the inputs of the poisoned actions in the log, and build them too.
+    for at_ms in [1_000.0, 2_000.0, 3_000.0, 5_000.0] {
+        let mut workload = workload.clone();
+        let fault = EventKind::NodeFault {
+            role: FaultRole::Scheduler,
+            kind: FaultKind::Crash,
+            duration_ms: 5_000.0,
+        };
+        add_events(&mut workload, [(at_ms, fault)]);
+        simulate_with(&workload, options);
+    }
     poisoned_run_count
 }
 
@@ -331,32 +342,21 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
     // Forgers that answer at once are too fast to be speculated on.
     let report = simulate(&workload);
     assert!(report.details.abandoned_run_count < report.rollout.run_count / 5);
-    let options = SimulateOptions {
-        slow_forgers: true,
-        setup_time_factor: 1.0,
-        ..SimulateOptions::default()
-    };
-    // The seed decides which lead runs the forgers win, and they win none on one seed in eight.
-    let results = (1..=3).map(|seed| {
+    let check_seed = |seed, exact_durations| {
         let options = SimulateOptions {
             seed,
-            ..options.clone()
+            exact_durations,
+            slow_forgers: true,
+            setup_time_factor: 1.0,
+            ..SimulateOptions::default()
         };
-        (count_poisoned_runs(&workload, &options), options)
-    });
-    let (poisoned_run_count, options) = results.max_by_key(|result| result.0).unwrap();
-    assert!(poisoned_run_count > 0);
-    // A new planner must find the inputs of the poisoned actions in the log, and build them too.
-    for at_ms in [1_000.0, 2_000.0, 3_000.0, 5_000.0] {
-        let mut workload = workload.clone();
-        let fault = EventKind::NodeFault {
-            role: FaultRole::Scheduler,
-            kind: FaultKind::Crash,
-            duration_ms: 5_000.0,
-        };
-        add_events(&mut workload, [(at_ms, fault)]);
-        simulate_with(&workload, &options);
+        count_poisoned_runs(&workload, &options)
+    };
+    for seed in [1, 2] {
+        check_seed(seed, true);
     }
+    // The seed decides which lead runs the forgers win, and they win none on one seed in eight.
+    assert_ne!([1, 2, 3].map(|seed| check_seed(seed, false)), [0; 3]);
 }
 
 #[test]
@@ -518,9 +518,10 @@ fn idle_operators_soon_replace_stalled_runs_of_an_action_without_an_answer() {
     }
     add_events(&mut workload, create_background_jobs(5_000.0, 1));
     // The seed decides how many stalling operators precede the first honest one in the draw.
-    for seed in 1..=8 {
+    for (seed, exact_durations) in (1..=8).flat_map(|seed| [(seed, true), (seed, false)]) {
         let options = SimulateOptions {
             seed,
+            exact_durations,
             ..SimulateOptions::default()
         };
         let rollout = simulate_with(&workload, &options).rollout;
@@ -535,10 +536,11 @@ fn the_outage_of_a_site_costs_little_more_than_its_capacity() {
     for package in &mut workload.packages {
         package.cpu_ms = 10_000.0;
     }
-    for seed in 1..=4 {
+    for (seed, exact_durations) in (1..=4).flat_map(|seed| [(seed, true), (seed, false)]) {
         let [undisturbed_ms, disturbed_ms] = [None, Some(45_000)].map(|site_outage_at_ms| {
             let options = SimulateOptions {
                 seed,
+                exact_durations,
                 site_outage_at_ms,
                 ..SimulateOptions::default()
             };
