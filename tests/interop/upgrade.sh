@@ -67,6 +67,13 @@ check_version_2() {
   wait_until "$HEARTH" --home staging install waiting
 }
 
+check_version_3() {
+  expect_refusal yanked "$HEARTH" --home new install tool
+  "$HEARTH" --home new install clock --build-locally
+  # The format is the latest, so only a changed recipe gets a new action.
+  sed -i 's/version = "2"/version = "3"/; s/output_bytes = 100/output_bytes = 101/' recipes/all.toml
+}
+
 read_action_id() {
   "$HEARTH" --home "$1" --json why hello | jq -er .action
 }
@@ -89,8 +96,8 @@ publish_again() {
   done
 }
 
-yanked_counts=([1]=0 [2]=1)
-for version in 1 2; do
+yanked_counts=([1]=0 [2]=1 [3]=1)
+for version in 1 2 3; do
   mkdir "$HEARTH_TEST_DIRECTORY/v$version"
   cd "$HEARTH_TEST_DIRECTORY/v$version"
   open_fixture "$version" "${yanked_counts[version]}"
