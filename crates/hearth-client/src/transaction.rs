@@ -236,10 +236,8 @@ impl<'a> Transaction<'a> {
             return Ok(());
         }
         let manifest = &self.profile.current.manifest;
-        let installed = manifest.list_versions(manifest.list_roots_of(&root.package));
         (graph.to_closure_of([root])?.iter())
-            .filter(|package| !installed.contains(&(&package.name, &package.version)))
-            .find_map(|package| graph.find_yank(&package.name, &package.version))
+            .find_map(|package| manifest.find_added_yank(graph, &root.package, package))
             .map_or(Ok(()), |advisory| {
                 let yank = Box::new(advisory.into());
                 Err(match graph.freshness.is_conclusive() {

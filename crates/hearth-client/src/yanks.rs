@@ -1,15 +1,16 @@
 //! The yanks that a client knows of. They are outside every profile, so a rollback keeps them.
 
-use std::collections::HashSet;
-
 use hearth_api::read_trust_file;
-use hearth_core::{Advisory, ChannelName, OutputRef, PackageName};
+use hearth_core::{Advisory, ChannelName, OutputRef, PackageName, is_covered_by_yank};
 use hearth_io::fs::ignore_not_found;
-use hearth_verify::ClientState;
+use hearth_verify::{ClientState, ClosurePackage, VerifiedGraph};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{SavedState, StateDirectory};
-use crate::{ClientError, Directories, InstalledRoot, Manifest, Profile, read_verified_state};
+use crate::{
+    ClientError, Directories, InstalledPackage, InstalledRoot, Manifest, Profile,
+    read_verified_state,
+};
 
 /// A version that a publisher has withdrawn from a channel. Escape its texts before display.
 #[derive(
@@ -21,6 +22,13 @@ pub struct Yank {
     pub package: PackageName,
     pub version: String,
     pub message: String,
+}
+
+impl Yank {
+    pub fn covers_package(&self, package: &InstalledPackage) -> bool {
+        self.package == package.name
+            && is_covered_by_yank(&self.version, &package.version, package.output)
+    }
 }
 
 impl From<&Advisory> for Yank {
@@ -105,7 +113,7 @@ fn add_profile_yanks(
 }
 
 impl Manifest {
-    /// Returns those of `yanks` whose version is in the closure of a root of their channel.
+    /// Returns those of `yanks` that cover a package in the closure of a root of their channel.
     pub fn select_yanks(&self, yanks: &[Yank]) -> Vec<Yank> {
         let mut selected = Vec::new();
         for yanks in yanks.chunk_by(|left, right| left.channel == right.channel) {
@@ -113,29 +121,51 @@ impl Manifest {
                 .roots
                 .iter()
                 .filter(|(_, root)| root.channel == yanks[0].channel);
-            let versions = self.list_versions(roots);
+            let packages = self.list_closure_packages(roots);
             selected.extend(
                 yanks
                     .iter()
-                    .filter(|yank| versions.contains(&(&yank.package, &yank.version)))
+                    .filter(|yank| packages.iter().any(|each| yank.covers_package(each)))
                     .cloned(),
             );
         }
         selected
     }
 
-    /// Returns the versions in the closures of `roots`, as the release of each describes them.
-    pub(crate) fn list_versions<'a>(
+    /// Returns a yank of `package`, unless the installed closure of `root_name` has the same version
+    /// under that yank.
+    pub(crate) fn find_added_yank<'a>(
+        &self,
+        graph: &'a VerifiedGraph,
+        root_name: &PackageName,
+        package: &ClosurePackage,
+    ) -> Option<&'a Advisory> {
+        let is_installed = |yank: &Advisory| {
+            (self
+                .list_closure_packages(self.list_roots_of(root_name))
+                .iter())
+            .any(|each| {
+                each.version == package.version
+                    && yank.covers_output(&each.name, &each.version, each.output)
+            })
+        };
+        graph.advisories.values().find(|yank| {
+            yank.covers_output(&package.name, &package.version, package.output)
+                && !is_installed(yank)
+        })
+    }
+
+    /// Returns the packages in the closures of `roots`, as the release of each describes them.
+    fn list_closure_packages<'a>(
         &'a self,
         roots: impl Iterator<Item = (&'a OutputRef, &'a InstalledRoot)>,
-    ) -> HashSet<(&'a PackageName, &'a String)> {
+    ) -> Vec<&'a InstalledPackage> {
         roots
             .flat_map(|(name, root)| {
                 self.list_closure([root.closure_id])
                     .into_iter()
                     .filter_map(move |id| self.find_package_of(name, &id))
             })
-            .map(|package| (&package.name, &package.version))
             .collect()
     }
 }

@@ -23,6 +23,7 @@ mod roster;
 mod schedule;
 mod signed;
 mod trie;
+mod yank;
 
 pub use action::*;
 pub use binding::*;
@@ -43,3 +44,4 @@ pub use roster::*;
 pub use schedule::*;
 pub use signed::*;
 pub use trie::*;
+pub use yank::*;

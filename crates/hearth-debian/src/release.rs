@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use hearth_client::{Client, ClientError, Recency, Yank};
 use hearth_core::{
     BlobRef, Job, OutputName, OutputRef, Package, PackageName, Platform, Recipe, build_trie,
+    format_file_yank_version,
 };
 use hearth_evidence::{FetchError, LookupError, SearchRequest, search_packages};
 use hearth_io::SourceLocation;
@@ -65,10 +66,7 @@ impl PackageState {
         } = &*self.recipe;
         let blob = (self.binaries.get(name).cloned())
             .ok_or_else(|| format!("{package}:{name} has no files"))??;
-        match [version, &self.format_yank_version(blob)]
-            .iter()
-            .find_map(|version| graph.find_yank(package, version))
-        {
+        match graph.find_output_yank(package, version, Some(blob)) {
             Some(advisory) => Err(Yank::from(advisory).to_string()),
             None => Ok(blob),
         }
@@ -79,7 +77,7 @@ impl PackageState {
     pub(crate) fn format_yank_version(&self, blob: BlobRef) -> String {
         match self.has_source("patch") || self.has_source("versionless_patch") {
             true => self.recipe.version.clone(),
-            false => format!("{}+build.{:.16}", self.recipe.version, blob.id),
+            false => format_file_yank_version(&self.recipe.version, blob),
         }
     }
 

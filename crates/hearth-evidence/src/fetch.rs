@@ -486,7 +486,11 @@ fn is_current(graph: &VerifiedGraph) -> bool {
 /// Such a graph can cause a refusal that a withheld advisory would withdraw.
 fn has_yanked_package(graph: &VerifiedGraph) -> bool {
     graph.advisories.values().any(|yank| {
-        (graph.get_package(&yank.package)).is_some_and(|each| each.recipe.version == yank.version)
+        (graph.get_package(&yank.package)).is_some_and(|each| {
+            graph
+                .find_yank(&yank.package, &each.recipe.version)
+                .is_some()
+        })
     })
 }
 

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use hearth_core::{
-    Advisory, ChannelName, DependencyKind, DerivationId, PackageName, Platform, Recipe, Release,
-    find_package,
+    Advisory, ChannelName, DependencyKind, DerivationId, OutputName, PackageName, Platform, Recipe,
+    Release, YankScope, find_package,
 };
 use hearth_store::{Store, StoreError};
 
@@ -15,7 +15,12 @@ use crate::State;
 #[derive(Debug, Default)]
 pub struct YankFinder {
     yanks: HashMap<PackageName, Vec<Arc<Advisory>>>,
+    /// The yank of the version of each derivation, or one in its runtime dependencies.
     results: HashMap<DerivationId, Option<Arc<Advisory>>>,
+    /// The package of each visited derivation whose files have to be compared with a yank.
+    file_yank_names: HashMap<DerivationId, PackageName>,
+    /// The number of bound outputs of each derivation that may still bind a yanked file.
+    bound_output_counts: HashMap<DerivationId, usize>,
 }
 
 impl YankFinder {
@@ -34,7 +39,53 @@ impl YankFinder {
 
     /// Returns the yank of the version of `recipe` itself.
     pub fn match_recipe(&self, recipe: &Recipe) -> Option<&Arc<Advisory>> {
-        (self.yanks.get(&recipe.name)?.iter()).find(|yank| yank.version == recipe.version)
+        (self.yanks.get(&recipe.name)?.iter())
+            .find(|yank| yank.covers_output(&recipe.name, &recipe.version, None))
+    }
+
+    fn has_file_yank(&self, name: &PackageName) -> bool {
+        (self.yanks.get(name).into_iter().flatten())
+            .any(|yank| matches!(YankScope::parse(&yank.version), YankScope::File(_)))
+    }
+
+    /// Returns a yank of a file that the derivation `id` of the package `name` has bound: that of
+    /// `output_name`, or any.
+    fn find_file_yank(
+        &mut self,
+        state: &State<impl Store>,
+        id: DerivationId,
+        name: &PackageName,
+        output_name: Option<&OutputName>,
+    ) -> Result<Option<Arc<Advisory>>, StoreError> {
+        if !self.has_file_yank(name) {
+            return Ok(None);
+        }
+        let derivation = state.get_derivation(&id)?;
+        let recipe = &state.get_package(&derivation.package)?.recipe;
+        if derivation.outputs.len() < recipe.list_output_names().count() {
+            self.bound_output_counts
+                .insert(id, derivation.outputs.len());
+        }
+        let yank = (derivation.outputs.iter())
+            .filter(|(each, _)| output_name.is_none_or(|output_name| output_name == *each))
+            .find_map(|(_, output)| {
+                (self.yanks[name].iter()).find(|yank| {
+                    yank.covers_output(name, &recipe.version, output.content.get_blob())
+                })
+            });
+        Ok(yank.cloned())
+    }
+
+    /// Clears `results` if an output that they depend on has been bound since.
+    fn remove_stale_results(&mut self, state: &State<impl Store>) -> Result<(), StoreError> {
+        for (id, count) in &self.bound_output_counts {
+            if state.get_derivation(id)?.outputs.len() != *count {
+                self.results.clear();
+                self.bound_output_counts.clear();
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the yanks of the packages that `release` has for `platform`, by name.
@@ -44,18 +95,34 @@ impl YankFinder {
         release: &Release,
         platform: &Platform,
     ) -> Result<Vec<Advisory>, StoreError> {
-        let mut yanks = state.read_trie(|objects| {
+        let recipes = state.read_trie(|objects| {
             Vec::from_iter(self.yanks.keys().filter_map(|name| {
                 let (_, package) =
                     find_package(objects, release.get_trie(), name, platform).ok()?;
-                Some(Advisory::clone(self.match_recipe(&package.recipe)?))
+                Some(package.recipe.clone())
             }))
         })?;
+        let mut yanks = Vec::new();
+        for recipe in recipes {
+            let (name, mut blobs) = (&recipe.name, vec![None]);
+            if self.has_file_yank(name)
+                && let Ok(graph) = state.load_build_graph(release, name, platform)?
+                && (state.get_release(&release.channel, Some(release.sequence))?)
+                    .is_some_and(|logged| logged.error.is_none())
+                && let Some((_, root)) = state.list_derivations(&graph)?.last()
+            {
+                blobs.extend(root.outputs.values().map(|each| each.content.get_blob()));
+            }
+            let matches = self.yanks[name].iter().filter(|yank| {
+                (blobs.iter()).any(|blob| yank.covers_output(name, &recipe.version, *blob))
+            });
+            yanks.extend(matches.map(|yank| Advisory::clone(yank)));
+        }
         yanks.sort_by(|left, right| left.package.cmp(&right.package));
         Ok(yanks)
     }
 
-    /// Returns the yank of `root`, or else one of a package in its runtime closure.
+    /// Returns a yank of `root`, of one of its files, or of an output in its runtime closure.
     pub fn find_yank(
         &mut self,
         state: &State<impl Store>,
@@ -64,6 +131,7 @@ impl YankFinder {
         if self.is_empty() {
             return Ok(None);
         }
+        self.remove_stale_results(state)?;
         // A derivation is pushed again, with its runtime dependencies, until they have results.
         let mut stack = vec![(root, None::<Vec<DerivationId>>)];
         while let Some((id, dependencies)) = stack.pop() {
@@ -73,17 +141,33 @@ impl YankFinder {
             } else if !self.results.contains_key(&id) {
                 let derivation = state.read_derivation(&id)?;
                 let recipe = &state.get_package(&derivation.package)?.recipe;
-                if let Some(yank) = self.match_recipe(recipe) {
-                    self.results.insert(id, Some(yank.clone()));
+                let dependencies = (recipe.dependencies.iter().zip(&derivation.dependencies))
+                    .filter(|((_, kind), _)| **kind == DependencyKind::Runtime);
+                if self.has_file_yank(&recipe.name) {
+                    self.file_yank_names.insert(id, recipe.name.clone());
+                }
+                let mut yank = self.match_recipe(recipe).cloned();
+                for ((input, _), id) in dependencies.clone() {
+                    if yank.is_none() {
+                        yank =
+                            self.find_file_yank(state, *id, &input.package, Some(&input.output))?;
+                    }
+                }
+                if yank.is_some() {
+                    self.results.insert(id, yank);
                     continue;
                 }
-                let dependencies = (recipe.dependencies.values().zip(&derivation.dependencies))
-                    .filter(|(kind, _)| **kind == DependencyKind::Runtime)
-                    .map(|(_, id)| *id);
+                let dependencies = dependencies.map(|(_, id)| *id);
                 stack.push((id, Some(dependencies.clone().collect())));
                 stack.extend(dependencies.map(|id| (id, None)));
             }
         }
-        Ok(self.results[&root].clone())
+        if let Some(yank) = &self.results[&root] {
+            return Ok(Some(yank.clone()));
+        }
+        match self.file_yank_names.get(&root).cloned() {
+            Some(name) => self.find_file_yank(state, root, &name, None),
+            None => Ok(None),
+        }
     }
 }

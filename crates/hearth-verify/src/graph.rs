@@ -75,8 +75,22 @@ impl VerifiedGraph {
             .filter_map(|root| self.get_package(&root.package))
     }
 
+    /// Returns a yank that covers `version` of the package `name`, or one of its needed outputs.
     pub fn find_yank(&self, name: &PackageName, version: &str) -> Option<&Advisory> {
-        (self.advisories.values()).find(|each| each.package == *name && each.version == version)
+        self.find_output_yank(name, version, None).or_else(|| {
+            (self.get_package(name)?.outputs.iter())
+                .filter(|output| output.is_needed)
+                .find_map(|output| self.find_output_yank(name, version, output.status.get_blob()))
+        })
+    }
+
+    pub fn find_output_yank(
+        &self,
+        name: &PackageName,
+        version: &str,
+        blob: Option<BlobRef>,
+    ) -> Option<&Advisory> {
+        (self.advisories.values()).find(|each| each.covers_output(name, version, blob))
     }
 
     /// Whether the release has expired. That does not change what is accepted.

@@ -99,9 +99,7 @@ fn list_packages<'a>(manifest: &'a Manifest, yanks: &[Yank], store: &Store) -> V
             action: package.action,
             output: package.output,
             path: package.get_tree_id().map(|id| store.get_path(id)),
-            is_yanked: yanks
-                .iter()
-                .any(|yank| yank.package == package.name && yank.version == package.version),
+            is_yanked: yanks.iter().any(|yank| yank.covers_package(package)),
             is_stale: root.is_some_and(|root| now > root.expires_at),
             root,
         }

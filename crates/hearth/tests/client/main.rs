@@ -16,3 +16,4 @@ mod publish;
 mod status;
 mod store;
 mod upgrade;
+mod yanks;
