@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hearth_core::{BlobRef, Package, PackageName, Platform};
+use hearth_io::key_file::contains_private_key;
 use hearth_io::toml_file::find_closest_name;
 use hearth_io::{Diagnostic, TomlFile};
 use hearth_state::GraphError;
@@ -85,6 +86,11 @@ impl Definitions {
     pub(crate) fn parse(directory: &Path, selection: &Selection) -> Result<Self, Diagnostic> {
         let parse_file = |path: &PathBuf| {
             let file = Arc::new(TomlFile::read(path)?);
+            // A parse error would quote the key's line.
+            if contains_private_key(file.text.as_bytes()).expect("a slice is readable") {
+                return Err(Diagnostic::new(path, "the recipe file holds a private key")
+                    .with_hint("a published recipe is public permanently; remove the key"));
+            }
             Ok((file.parse()?, file))
         };
         // Collecting every result first makes the reported error the same on each run.
@@ -283,6 +289,14 @@ impl Definitions {
                     hint,
                 )
             }
+            CollectionError::Graph(GraphError::UnknownOutput { package, output }) => {
+                let definition = find_definition(package)?;
+                (
+                    definition,
+                    self.find_dependency_span(definition, &output.package),
+                    format!("name one of the `outputs` of {}", output.package),
+                )
+            }
             CollectionError::Graph(GraphError::Cycle(names)) => {
                 let definition = find_definition(names.first()?)?;
                 let hint =
@@ -305,7 +319,7 @@ impl Definitions {
 }
 
 /// Follows symlinks, because a skipped recipe would silently remove its packages from the release.
-fn list_recipe_files(directory: &Path) -> Result<Vec<PathBuf>, Diagnostic> {
+pub fn list_recipe_files(directory: &Path) -> Result<Vec<PathBuf>, Diagnostic> {
     let is_included = |entry: &walkdir::DirEntry| {
         entry.depth() == 0
             || !(is_hidden(entry.path()) || entry.file_name() == SOURCES_DIRECTORY_NAME)

@@ -14,7 +14,7 @@ mod recipe_file;
 mod source;
 
 pub use collection::{Collection, CollectionError};
-pub use definitions::Selection;
+pub use definitions::{Selection, list_recipe_files};
 pub use difference::Difference;
 pub use load::{CollectionDraft, DownloadProgress, load_collection};
 pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};

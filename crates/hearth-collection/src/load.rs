@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use crate::definitions::{Definition, Definitions};
 use crate::logged_sources::SourceSearch;
 use crate::recipe_file::SourceTable;
-use crate::source::{DownloadCache, Sha256Digest, SourceOrigin, check_publishable};
+use crate::source::{DownloadCache, SourceError, SourceOrigin, check_publishable};
 use crate::{Collection, Difference, Selection, Source};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
@@ -33,8 +33,8 @@ pub struct CollectionDraft {
     domain: TrustDomain,
     /// The sources whose bytes are on this machine.
     sources: HashMap<SourceOrigin, Source>,
-    /// The downloads whose blob ids a release states. The log holds their bytes.
-    released_blobs: HashMap<Sha256Digest, BlobRef>,
+    /// The downloads of the recipes that a release has too. The log holds their bytes.
+    released_blobs: HashMap<SourceOrigin, BlobRef>,
     /// The packages of a release that the selection does not replace.
     kept_packages: Vec<Arc<Package>>,
     /// The selected packages, with a placeholder for each source that `sources` lacked at first.
@@ -113,10 +113,8 @@ impl CollectionDraft {
     }
 
     fn find_blob(&self, origin: &SourceOrigin) -> Option<BlobRef> {
-        (self.sources.get(origin).map(Source::get_blob)).or_else(|| match origin {
-            SourceOrigin::Url { sha256, .. } => self.released_blobs.get(sha256).copied(),
-            SourceOrigin::Path { .. } => None,
-        })
+        (self.sources.get(origin).map(Source::get_blob))
+            .or_else(|| self.released_blobs.get(origin).copied())
     }
 
     fn create_collection(&self) -> Result<Collection, Diagnostic> {
@@ -144,8 +142,9 @@ impl CollectionDraft {
         Collection::from_packages(packages).map_err(|error| self.definitions.describe_error(&error))
     }
 
-    /// Takes the blob ids of downloads from the release whose trie is `root`, which the caller must
-    /// trust as it does the recipe files. With `keeps_others`, its other packages join the collection.
+    /// Takes the blob ids of unchanged recipes' downloads from the release whose trie is `root`, which
+    /// the caller must trust as it does the recipe files. With `keeps_others`, its other packages join
+    /// the collection.
     pub async fn apply_release(
         &mut self,
         log: &LogClient,
@@ -156,15 +155,43 @@ impl CollectionDraft {
             return Ok(());
         }
         let difference = Difference::fetch(log, &self.collection, root).await?;
-        for package in difference.replaced.iter().chain(&difference.removed) {
-            let pairs = (package.metadata.source_digests.iter()).zip(package.recipe.list_sources());
-            self.released_blobs
-                .extend(pairs.filter_map(|(digest, blob)| Some((Sha256Digest((*digest)?), blob))));
-        }
+        self.released_blobs = self.list_released_blobs(&difference.replaced);
         if keeps_others {
             self.kept_packages = difference.removed;
         }
         Ok(())
+    }
+
+    /// A release states no URL, so a changed recipe may have a new one beside the old `sha256`.
+    fn list_released_blobs(&self, packages: &[Arc<Package>]) -> HashMap<SourceOrigin, BlobRef> {
+        let packages: HashMap<_, _> = (packages.iter())
+            .map(|each| ((&each.recipe.name, each.recipe.platform.clone()), each))
+            .collect();
+        let find_blobs = |definition: &Definition| {
+            let old = packages.get(&(definition.get_name(), definition.table.get_platform()))?;
+            let origins = definition
+                .table
+                .list_sources()
+                .map(|each| each.to_origin(&definition.file));
+            let old_sources = (old.metadata.source_digests.iter()).zip(old.recipe.list_sources());
+            let blobs: HashMap<_, _> = (origins.zip(old_sources))
+                .filter(|(origin, (digest, _))| {
+                    matches!(origin, SourceOrigin::Url { sha256, .. } if Some(sha256.0) == **digest)
+                        && !self.cache.is_url_new(origin)
+                })
+                .map(|(origin, (_, blob))| (origin, blob))
+                .collect();
+            let mut new = self.definitions.create_package(definition, |origin| {
+                (self.find_blob(origin).or(blobs.get(origin).copied()))
+                    .unwrap_or_else(|| BlobRef::from_nar(&[]))
+            });
+            Arc::make_mut(&mut new.recipe).format = old.recipe.format.clone();
+            (new.recipe == old.recipe).then_some(blobs)
+        };
+        (self.definitions.packages.par_iter())
+            .filter_map(find_blobs)
+            .flatten_iter()
+            .collect()
     }
 
     /// Downloads the sources whose blob ids are still not known. One that its URL does not serve may
@@ -222,26 +249,29 @@ impl CollectionDraft {
             let (http, add_bytes) = (&http, &add_bytes);
             futures.push(async move {
                 let result = cache.download_source(http, &origin, add_bytes).await;
-                (
-                    definition,
-                    origin,
-                    result.map_err(|error| definition.describe_source_error(table, &error)),
-                )
+                (definition, table, origin, result)
             });
         }
         let mut results = futures::stream::iter(futures).buffered(MAX_CONCURRENT_DOWNLOADS);
         let (mut search, mut failures) = (SourceSearch::default(), Vec::new());
-        while let Some((definition, origin, result)) = results.next().await {
+        while let Some((definition, table, origin, result)) = results.next().await {
             finished_count.fetch_add(1, Relaxed);
             match (result, &origin) {
-                (Err(error), SourceOrigin::Url { sha256, .. }) if genesis.is_some() => {
-                    search.missing_digests.insert(*sha256);
+                (Ok(source), _) => drop(sources.insert(origin, source)),
+                (Err(error), &SourceOrigin::Url { sha256, .. }) => {
+                    if !matches!(cache.read_download(sha256), Ok(Some(_))) {
+                        if genesis.is_none() {
+                            return Err(definition.describe_source_error(table, &error));
+                        }
+                        search.missing_digests.insert(sha256);
+                    }
                     search.package_names.insert(definition.get_name().clone());
-                    failures.push((origin, error));
+                    failures.push((definition, table, origin, sha256, error));
                 }
-                (result, _) => drop(sources.insert(origin, result?)),
+                (Err(error), _) => return Err(definition.describe_source_error(table, &error)),
             }
         }
+        let mut hint = "check `url` and `sha256`".to_owned();
         if let Some(genesis) = genesis.filter(|_| !failures.is_empty()) {
             search.known_blobs.extend(
                 sources
@@ -249,18 +279,41 @@ impl CollectionDraft {
                     .chain(self.sources.values())
                     .map(Source::get_blob),
             );
-            let hint = match search.recover_sources(genesis, cache).await {
-                Ok(()) => "check `url` and `sha256`; no channel's latest release has this source"
-                    .to_owned(),
-                Err(error) => format!(
-                    "check `url` and `sha256`; the network did not supply the source either: {error:#}"
-                ),
+            hint += &match search.recover_sources(genesis, cache).await {
+                Ok(()) => "; no channel's latest release has this source".to_owned(),
+                Err(error) => format!("; the network did not supply the source either: {error:#}"),
             };
-            for (origin, error) in failures {
-                let source = cache.resolve_source(&origin).ok().flatten();
-                sources.insert(origin, source.ok_or_else(|| error.with_hint(&hint))?);
+        }
+        for (definition, table, origin, sha256, error) in failures {
+            let diagnostic = definition.describe_source_error(table, &error);
+            let version = &definition.table.version;
+            let released_versions = search.list_released_versions(definition.get_name(), sha256);
+            let is_released =
+                (released_versions.iter()).any(|each| is_same_upstream_version(each, version));
+            let is_url_new = cache.is_url_new(&origin);
+            // Otherwise `sha256` may be that of the previous URL's content.
+            let is_recoverable = match error {
+                SourceError::WrongDigest { .. } => {
+                    is_released && !version.is_empty() && !is_url_new
+                }
+                _ => is_released || released_versions.is_empty() && !is_url_new,
+            };
+            if !is_recoverable {
+                return Err(match released_versions.first().filter(|_| !is_released) {
+                    Some(other) => diagnostic.with_hint(format!(
+                        "check `url` and `sha256`; that digest is of the source of version {other:?}"
+                    )),
+                    None => diagnostic,
+                });
             }
+            let source = cache.confirm_origin(&origin).ok().flatten();
+            sources.insert(origin, source.ok_or_else(|| diagnostic.with_hint(&hint))?);
         }
         Ok(sources)
     }
+}
+
+/// What follows a `+` names a patch or a rebuild of the same sources.
+fn is_same_upstream_version(left: &str, right: &str) -> bool {
+    left.split('+').next() == right.split('+').next()
 }

@@ -4,10 +4,11 @@
 //! that state the missing SHA-256, and then those that state none.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides};
-use hearth_core::{BlobRef, Charter, PackageName};
+use hearth_core::{BlobRef, Charter, Package, PackageName};
 use hearth_transfer::Fetcher;
 
 use crate::source::{DownloadCache, Sha256Digest};
@@ -23,12 +24,28 @@ pub(crate) struct SourceSearch {
     pub(crate) package_names: HashSet<PackageName>,
     /// Blobs that need not be tried.
     pub(crate) known_blobs: HashSet<BlobRef>,
+    /// The packages named in `package_names` that the latest releases have.
+    released_packages: Vec<Arc<Package>>,
 }
 
 impl SourceSearch {
+    /// Returns the versions in which a latest release has the package `name` with the source `sha256`.
+    pub(crate) fn list_released_versions(
+        &self,
+        name: &PackageName,
+        sha256: Sha256Digest,
+    ) -> Vec<&str> {
+        (self.released_packages.iter())
+            .filter(|each| {
+                each.recipe.name == *name && each.metadata.source_digests.contains(&Some(sha256.0))
+            })
+            .map(|each| each.recipe.version.as_str())
+            .collect()
+    }
+
     /// Puts the missing sources that it finds into `cache`.
     pub(crate) async fn recover_sources(
-        mut self,
+        &mut self,
         genesis: &Charter,
         cache: &DownloadCache,
     ) -> anyhow::Result<()> {
@@ -46,6 +63,8 @@ impl SourceSearch {
             packages.extend(Difference::fetch(&log, &empty, root).await?.removed);
         }
         packages.sort_by_key(|package| !self.package_names.contains(&package.recipe.name));
+        let is_named = |package: &&Arc<Package>| self.package_names.contains(&package.recipe.name);
+        self.released_packages = packages.iter().filter(is_named).cloned().collect();
         let fetcher = Fetcher::new(
             http,
             hearth_transfer::Source::list_nodes(&charter, str::to_owned),

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use hearth_blob::{BlobError, MAX_BLOB_BYTES, hash_path, write_nar};
 use hearth_core::BlobRef;
 use hearth_io::fs::PendingFile;
-use hearth_io::key_file::is_key_file;
+use hearth_io::key_file::contains_private_key;
 use hearth_io::{ClientOptions, build_client};
 use hearth_transfer::{Content, Fetcher};
 use serde::Deserialize;
@@ -142,12 +142,13 @@ pub(crate) fn check_publishable(path: &Path, root: &Path) -> Result<(), SourceEr
     {
         return Err(SourceError::OutsideCollection(path));
     }
-    // An unreadable entry is reported when the tree is hashed.
-    let mut entries = walkdir::WalkDir::new(path).into_iter().flatten();
-    match entries.find(|entry| entry.file_type().is_file() && is_key_file(entry.path())) {
-        Some(entry) => Err(SourceError::PrivateKey(entry.into_path())),
-        None => Ok(()),
+    for entry in walkdir::WalkDir::new(path) {
+        let entry = entry.map_err(io::Error::from)?;
+        if entry.file_type().is_file() && contains_private_key(fs_err::File::open(entry.path())?)? {
+            return Err(SourceError::PrivateKey(entry.into_path()));
+        }
     }
+    Ok(())
 }
 
 fn check_digest(expected: Sha256Digest, actual: Sha256Digest) -> Result<(), SourceError> {
@@ -156,7 +157,8 @@ fn check_digest(expected: Sha256Digest, actual: Sha256Digest) -> Result<(), Sour
         .ok_or(SourceError::WrongDigest { expected, actual })
 }
 
-/// Downloaded files, each named by its SHA-256, and beside each the blob id that it gives.
+/// Downloaded files, each named by its SHA-256. Beside each are the blob id that it gives, and a
+/// directory with an empty file for each URL that is known to have had this content.
 pub(crate) struct DownloadCache {
     directory: PathBuf,
 }
@@ -181,12 +183,45 @@ impl DownloadCache {
                 }
                 Ok(Some(source))
             }
-            SourceOrigin::Url { sha256, .. } => self.read_download(*sha256),
+            SourceOrigin::Url { url, sha256 } if self.get_url_path(url, *sha256).exists() => {
+                self.read_download(*sha256)
+            }
+            SourceOrigin::Url { .. } => Ok(None),
         }
     }
 
+    fn get_url_directory(&self, sha256: Sha256Digest) -> PathBuf {
+        self.directory.join(format!("{sha256}.urls"))
+    }
+
+    fn get_url_path(&self, url: &str, sha256: Sha256Digest) -> PathBuf {
+        (self.get_url_directory(sha256)).join(hex::encode(Sha256::digest(url)))
+    }
+
+    /// Whether only other URLs are known to have had the content that `origin` pins.
+    pub(crate) fn is_url_new(&self, origin: &SourceOrigin) -> bool {
+        matches!(origin, SourceOrigin::Url { url, sha256 }
+            if self.get_url_directory(*sha256).exists() && !self.get_url_path(url, *sha256).exists())
+    }
+
+    /// Records that `origin` stands for the cached file with its digest, and returns that source.
+    pub(crate) fn confirm_origin(
+        &self,
+        origin: &SourceOrigin,
+    ) -> Result<Option<Source>, SourceError> {
+        if let SourceOrigin::Url { url, sha256 } = origin
+            && self.read_download(*sha256)?.is_some()
+        {
+            hearth_io::fs::write_atomic(&self.get_url_path(url, *sha256), &[])?;
+        }
+        self.resolve_source(origin)
+    }
+
     /// Hashes a download once. A file that is damaged later fails the hash check of the upload.
-    fn read_download(&self, sha256: Sha256Digest) -> Result<Option<Source>, SourceError> {
+    pub(crate) fn read_download(
+        &self,
+        sha256: Sha256Digest,
+    ) -> Result<Option<Source>, SourceError> {
         let path = self.directory.join(sha256.to_string());
         if !path.is_file() {
             return Ok(None);
@@ -229,7 +264,7 @@ impl DownloadCache {
         }
         let create_error =
             || SourceError::Download("the cached file changed while in use".to_owned());
-        self.resolve_source(origin)?.ok_or_else(create_error)
+        self.confirm_origin(origin)?.ok_or_else(create_error)
     }
 
     /// Keeps `blob` if it is a file with one of `digests`, and removes that digest.

@@ -368,3 +368,43 @@ async fn oversized_templates_are_refused_before_they_are_copied() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[tokio::test]
+async fn private_key_is_found_at_any_offset_of_a_source_or_a_recipe() {
+    let key = format!("hearth-secret-key-v1:{}", "a".repeat(64));
+    let recipe = format_import("path = 'sources/tree'");
+    for offset in [0, 300, 65_460, 65_530, 200_000] {
+        let text = format!("{}{key}{}", "x".repeat(offset), "\n".repeat(300));
+        let result = load_files(&[("a.toml", &recipe), ("sources/tree/.env", &text)]).await;
+        assert!(result.unwrap_err().contains("holds the private key"));
+    }
+    let text = format_synthetic("a", "") + &format!("description = '{key}'");
+    let error = load_files(&[("a.toml", &text)]).await.unwrap_err();
+    assert!(
+        error.contains("holds a private key") && !error.contains(&key),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn new_url_is_checked_although_its_digest_is_cached() {
+    let directory = tempfile::tempdir().unwrap();
+    for (body, is_valid) in [("hello\n", true), ("other\n", false), ("hello\n", true)] {
+        let source = format!(
+            "url = '{}?{is_valid}'\nsha256 = '{HELLO_SHA256}'",
+            serve_once(body).await
+        );
+        std::fs::write(directory.path().join("a.toml"), format_import(&source)).unwrap();
+        assert_eq!(load_directory(directory.path()).await.is_ok(), is_valid);
+    }
+}
+
+#[tokio::test]
+async fn unknown_output_is_an_error_at_its_line() {
+    let text = format_synthetic("a", "'b:dev'") + &format_synthetic("b", "");
+    let error = load_files(&[("a.toml", &text)]).await.unwrap_err();
+    assert!(
+        error.contains("a.toml:3:") && error.contains("`outputs` of b"),
+        "{error}"
+    );
+}

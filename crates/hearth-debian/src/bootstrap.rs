@@ -44,6 +44,8 @@ pub(crate) async fn create_bootstrap(
     for (file, package) in files.iter().zip(packages) {
         unpack_package(&package, &root).with_context(|| format!("cannot unpack {}", file.url))?;
     }
+    // A later import takes the directory as complete.
+    hearth_io::fs::sync_file_system(&root)?;
     fs_err::rename(root, parent.join(&name))?;
     Ok(name)
 }

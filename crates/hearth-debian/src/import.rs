@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use debversion::Version;
 use hearth_io::WithHint;
-use hearth_io::fs::{ignore_not_found, write_atomic};
+use hearth_io::fs::{ignore_not_found, sync_file_system, write_durable};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::bootstrap::{BOOTSTRAP_PREFIX, create_bootstrap};
 use crate::index::Index;
-use crate::patch::read_patches;
+use crate::patch::{check_patches, read_patches};
 use crate::plan::Plan;
 use crate::recipe::{Formatter, find_value, parse_archive_version};
 use crate::resolve::Resolver;
@@ -57,7 +57,37 @@ pub async fn import_sources(
             hearth_io::remove_tree(&sources_directory.join(name))?;
         }
     }
+    sync_file_system(&directory.path)?;
     Ok(report)
+}
+
+/// Fails if an import among a collection's `recipe_files` has an empty recipe, or a patch that its
+/// recipes do not account for.
+pub fn check_imports(recipe_files: &[PathBuf]) -> anyhow::Result<()> {
+    for template in recipe_files
+        .iter()
+        .filter(|file| file.ends_with("template.toml"))
+    {
+        let text = fs_err::read_to_string(template)?;
+        if !text
+            .trim_start_matches('\u{feff}')
+            .starts_with(HEADER.trim_end())
+        {
+            continue;
+        }
+        let directory = template.with_file_name("packages");
+        (recipe_files
+            .par_iter()
+            .filter(|file| file.starts_with(&directory)))
+        .try_for_each(|file| {
+            (fs_err::metadata(file)?.len() > 0)
+                .then_some(())
+                .with_context(|| format!("the generated recipe {} is empty", file.display()))
+                .with_hint("run `hearth import debian` again")
+        })?;
+        check_patches(&fs_err::canonicalize(template.with_file_name("."))?)?;
+    }
+    Ok(())
 }
 
 pub(crate) struct RecipeDirectory {
@@ -92,7 +122,7 @@ impl RecipeDirectory {
         }
         let read_file = |file: PathBuf| {
             let text = fs_err::read_to_string(&file)?;
-            // A power loss can leave a generated file empty.
+            // An empty file has no content to lose, and still selects its source.
             ensure!(
                 text.is_empty() || text.starts_with(HEADER.trim_end()),
                 "{} is not a generated recipe: move it out of {}",
@@ -168,7 +198,7 @@ impl RecipeDirectory {
                 .filter_map(|(file, text)| Some((file, text.as_ref()?))),
         );
         (changed_files.par_iter())
-            .try_for_each(|(file, text)| write_atomic(file, text.as_bytes()))?;
+            .try_for_each(|(file, text)| write_durable(file, text.as_bytes()))?;
         let current_files: HashSet<_> = files.iter().map(|(file, _)| file).collect();
         let stale_files = Vec::from_iter(
             self.existing_files

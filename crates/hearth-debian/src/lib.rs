@@ -13,6 +13,8 @@ mod import;
 mod index;
 mod method;
 mod patch;
+#[cfg(test)]
+mod patch_script_tests;
 mod plan;
 mod recipe;
 mod release;
@@ -25,9 +27,8 @@ mod version;
 pub use archive::Archive;
 pub use channel::{ChannelIndex, list_yank_targets};
 pub use compare::{Comparison, Verdict, compare_channel};
-pub use import::{ImportReport, import_sources};
+pub use import::{ImportReport, check_imports, import_sources};
 pub use method::{get_default_apt_home, serve_apt_method, serve_apt_worker, set_up_apt};
-pub use patch::check_patches;
 pub use plan::Selection;
 
 /// The sandbox runs only on x86-64.

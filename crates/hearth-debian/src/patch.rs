@@ -1,10 +1,11 @@
 //! The maintainer's patches, `patches/SOURCE.patch`. None may be left out without an error.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use debversion::Version;
+use hearth_core::format_patch_suffix;
 use hearth_io::WithHint;
 use hearth_io::fs::ignore_not_found;
 
@@ -27,13 +28,20 @@ impl Patch {
     /// Fails for a unified diff of which `patch` would skip a part and still succeed.
     pub(crate) fn parse(bytes: &[u8]) -> anyhow::Result<Self> {
         let mut patch = Self {
-            version_suffix: format!("{PATCH_MARKER}.{:.8}", compute_sha256(bytes)),
+            version_suffix: format_patch_suffix(&compute_sha256(bytes)),
             old_version: None,
             new_version: None,
         };
         let text = String::from_utf8_lossy(bytes);
         let (mut lines, mut path, mut hunk_count) = (text.lines().peekable(), None, 0);
+        // The top directories of the compared trees, and the lines that `patch` would ignore.
+        let (mut roots, mut comments) = (BTreeSet::new(), Vec::new());
+        let mut is_from_diff = false;
         while let Some(line) = lines.next() {
+            let header = line.strip_prefix("--- ").or(line.strip_prefix("+++ "));
+            roots.extend(
+                header.and_then(|name| Some(name.trim_start_matches('"').split_once('/')?.0)),
+            );
             if let Some(name) = line.strip_prefix("+++ ") {
                 path = name
                     .split('\t')
@@ -52,15 +60,54 @@ impl Patch {
                     patch.new_version = new_lines.first().copied().and_then(parse_heading);
                 }
                 hunk_count += 1;
-            } else if line.starts_with("Only in ") && line.contains(": ")
-                || line.starts_with("Binary files ") && line.ends_with(" differ")
+            } else if line.starts_with("diff -") {
+                is_from_diff = !line.starts_with("diff --git ");
+            } else if header.is_none() && !line.starts_with(['\\', '#']) && !line.trim().is_empty()
             {
-                bail!("it lacks the content of a file, so write it with `diff -ruNa`: {line:?}");
+                // Between files, diff prints only the differences that it cannot express.
+                ensure!(!is_from_diff, create_omission_error(line));
+                comments.push(line);
             }
+        }
+        // Before the first file, a message in another language is known by its paths.
+        let names_root = |line: &str| {
+            (line
+                .split(' ')
+                .filter_map(|word| word.split_once(['/', ':'])))
+            .any(|(root, _)| {
+                let root = root.trim_start_matches(|each: char| !each.is_alphanumeric());
+                !root.is_empty() && roots.contains(root)
+            })
+        };
+        if let Some(line) =
+            (comments.iter()).find(|line| is_omission(line) || is_from_diff && names_root(line))
+        {
+            return Err(create_omission_error(line));
         }
         ensure!(hunk_count > 0, "it has no hunk of a unified diff");
         Ok(patch)
     }
+}
+
+/// Whether `line` is one of diff's English messages on a difference for which it prints no hunk.
+fn is_omission(line: &str) -> bool {
+    [
+        ("Only in ", ": "),
+        ("Binary files ", " differ"),
+        ("Files ", " differ"),
+        ("Symbolic links ", " differ"),
+        ("File ", " while file "),
+        ("Common subdirectories: ", " and "),
+    ]
+    .iter()
+    .any(|(prefix, infix)| line.starts_with(prefix) && line.contains(infix))
+}
+
+fn create_omission_error(line: &str) -> anyhow::Error {
+    anyhow!(
+        "it lacks the content of a file, so write it with `diff -ruNa`, or with `git diff` if a \
+         symlink or a file's type changes: {line:?}"
+    )
 }
 
 /// `--- ` starts the next file, and `-- ` the signature of `git format-patch`.
@@ -136,12 +183,10 @@ pub(crate) fn read_patches(
         .with_hint("name a patch SOURCE.patch, after the source package, and import that source")
 }
 
-/// Fails if the collection `directory` has Debian recipes, and a patch that they do not account for.
-pub fn check_patches(directory: &Path) -> anyhow::Result<()> {
-    let recipe_directory = directory.join("debian/packages");
-    if !directory.join("debian/template.toml").exists() {
-        return Ok(());
-    }
+/// Fails if the recipes in the canonical `import_directory` do not account for a patch beside it.
+pub(crate) fn check_patches(import_directory: &Path) -> anyhow::Result<()> {
+    let recipe_directory = import_directory.join("packages");
+    let directory = import_directory.parent().unwrap_or(import_directory);
     let get_recipe_path = |source: &str| recipe_directory.join(format!("{source}.toml"));
     for (source, patch) in read_patches(directory, |source| get_recipe_path(source).exists())? {
         let recipe = fs_err::read_to_string(get_recipe_path(&source))?;

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use hearth_core::MAX_OUTPUT_COUNT;
+use hearth_io::WithHint;
 use petgraph::graph::DiGraph;
 use rayon::prelude::*;
 
@@ -48,12 +49,16 @@ impl Plan {
         let essential = (0..index.binaries.len()).filter(|each| index.binaries[*each].is_essential);
         let essential = resolver.resolve_closure(&essential.collect(), &[])?;
         let base = resolver.resolve_closure(&essential, &BASE_NAMES)?;
-        let mut sources = select_sources(resolver, selection)?;
-        sources.extend(
-            existing_names
-                .iter()
-                .filter_map(|name| index.find_source(name)),
-        );
+        let (named_sources, mut sources) = select_sources(resolver, selection)?;
+        let mut unresolved = BTreeMap::new();
+        for name in existing_names {
+            match index.find_source(name) {
+                Some(source) => drop(sources.insert(source)),
+                None => {
+                    drop(unresolved.insert(name.clone(), "no suite has this source".to_owned()))
+                }
+            }
+        }
         let results: Vec<_> = (sources.into_par_iter())
             .map(|source| {
                 (
@@ -62,16 +67,26 @@ impl Plan {
                 )
             })
             .collect();
-        let (mut roots, mut unresolved) = (BTreeMap::new(), BTreeMap::new());
+        let mut roots = BTreeMap::new();
         for (source, result) in results {
             let name = &index.sources[source].name;
             match result {
                 Ok(root) => drop(roots.insert(source, root)),
-                Err(error) if selection.sources.contains(name) => {
+                Err(error) if named_sources.contains(&source) => {
                     bail!("cannot import {name}: {error:#}")
                 }
                 Err(error) => drop(unresolved.insert(name.clone(), format!("{error:#}"))),
             }
+        }
+        let failures =
+            Vec::from_iter(existing_names.iter().filter_map(|name| {
+                Some(format!("cannot update {name}: {}", unresolved.get(name)?))
+            }));
+        if !failures.is_empty() {
+            return Err(anyhow!(failures.join("\n"))).with_hint(
+                "pass every --suite of the earlier import, wait for the archive, or delete \
+                 debian/packages/SOURCE.toml to drop the source",
+            );
         }
         let layers = link_sources(resolver, &base, &roots);
         Ok(Self {
@@ -95,10 +110,11 @@ impl Plan {
     }
 }
 
+/// Returns the sources that `selection` names, and all that it selects.
 fn select_sources(
     resolver: &Resolver<'_>,
     selection: &Selection,
-) -> anyhow::Result<BTreeSet<usize>> {
+) -> anyhow::Result<(BTreeSet<usize>, BTreeSet<usize>)> {
     let index = resolver.index;
     let find_source = |name: &String| {
         index
@@ -132,8 +148,9 @@ fn select_sources(
             && (selection.includes_all
                 || !targets.is_empty() && resolver.has_dependency(source, &targets))
     };
+    let named_sources = sources.clone();
     sources.par_extend(index.sources.par_iter().positions(is_selected));
-    Ok(sources)
+    Ok((named_sources, sources))
 }
 
 fn resolve_source(

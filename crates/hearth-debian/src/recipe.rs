@@ -152,7 +152,7 @@ impl Formatter<'_> {
              description = \"dpkg and a shell, unpacked from the archive's binaries\"\n\
              import.path = {}\n\n\
              [template.debian]\nroot = \"{BOOTSTRAP_NAME}\"\n\
-             parameters = {{ binaries = \"\", build_types = \"\", changelog_version = \"\", directory = \"\", files = \"\", rebuild_version = \"\" }}\n\
+             parameters = {{ binaries = \"\", build_types = \"\", directory = \"\", files = \"\", rebuild_version = \"\" }}\n\
              script = {}\n\n\
              [[template.debian.root_layers]]\nscript = {}\n{}",
             quote_text(bootstrap_path),
@@ -251,7 +251,7 @@ impl Formatter<'_> {
         for (position, file) in source.files.iter().enumerate() {
             text += &format!("sources.file{position} = {}\n", self.format_download(file));
         }
-        if let Some(patch) = patch {
+        if patch.is_some() {
             let name = if has_own_version {
                 "patch"
             } else {
@@ -261,9 +261,6 @@ impl Formatter<'_> {
                 "sources.{name}.path = \"../../patches/{}.patch\"\n",
                 source.name
             );
-            if let Some(version) = patch.old_version.as_ref().filter(|_| !has_own_version) {
-                text += &format!("arguments.changelog_version = {}\n", quote_text(version));
-            }
         }
         for layer in layers {
             text += &format!(

@@ -9,7 +9,7 @@ use crate::plan::Plan;
 use crate::recipe::Formatter;
 use crate::resolve::Resolver;
 use crate::shared_layer::{MIN_DEPENDENT_COUNT, MIN_DOWNLOAD_BYTES};
-use crate::{ImportReport, Selection, check_patches, serve_apt_method};
+use crate::{ImportReport, Selection, check_imports, serve_apt_method};
 
 struct Fixture {
     sources: String,
@@ -97,6 +97,11 @@ impl Fixture {
             .map_or(Vec::new(), |layers| {
                 layers[0]["dependencies"].clone().try_into().unwrap()
             })
+    }
+
+    fn check_import(&self) -> anyhow::Result<()> {
+        let files = ["debian/template.toml", "debian/packages/app.toml"];
+        check_imports(&files.map(|file| self.directory.path().join(file)))
     }
 
     fn write_file(&self, path: impl AsRef<Path>, text: &str) {
@@ -304,15 +309,10 @@ fn binary_only_rebuild_keeps_its_version_until_a_patch_replaces_it() {
             "versionless_patch"
         };
         assert_eq!(sources[name]["path"], "../../patches/app.patch".into());
-        for (key, expected) in [
-            ("rebuild_version", "1+b2"),
-            ("changelog_version", old_version),
-        ] {
-            assert_eq!(
-                arguments.get(key),
-                (!has_own_version).then_some(&expected.into())
-            );
-        }
+        assert_eq!(
+            arguments.get("rebuild_version"),
+            (!has_own_version).then_some(&"1+b2".into())
+        );
     }
 }
 
@@ -337,6 +337,26 @@ fn patch_that_would_be_left_out_is_an_error() {
             valid.clone() + "Binary files a/x and b/x differ\n",
             "b/x",
         ),
+        (
+            "app.patch",
+            valid.clone() + "File a/x is a regular file while file b/x is a directory\n",
+            "b/x",
+        ),
+        (
+            "app.patch",
+            valid.clone() + "Symbolic links a/x and b/x differ\n",
+            "b/x",
+        ),
+        (
+            "app.patch",
+            format!("Nur in b: fix.c.\ndiff -ru a/x b/x\n{valid}"),
+            "fix.c",
+        ),
+        (
+            "app.patch",
+            format!("diff -ru a/x b/x\n{valid}Seulement dans b : fix.c\n"),
+            "fix.c",
+        ),
         ("app.patch", valid.clone() + "+line\n", "more lines"),
         ("app.patch", valid.replace("+1,3", "+1,4"), "malformed"),
     ] {
@@ -346,7 +366,7 @@ fn patch_that_would_be_left_out_is_an_error() {
         fixture.write_file(Path::new("patches").join(name), &text);
         for error in [
             fixture.import_selection(&Selection::default()).unwrap_err(),
-            check_patches(fixture.directory.path()).unwrap_err(),
+            fixture.check_import().unwrap_err(),
         ] {
             assert!(format!("{error:#}").contains(expected), "{error:#}");
         }
@@ -364,13 +384,13 @@ fn added_or_changed_patch_needs_an_import() {
         format_patch("1", "3").replace('\n', "\r\n"),
     ] {
         fixture.write_file("patches/app.patch", &text);
-        let error = check_patches(fixture.directory.path()).unwrap_err();
+        let error = fixture.check_import().unwrap_err();
         assert!(
             format!("{error:#}").contains("since the last import"),
             "{error:#}"
         );
         fixture.import_all();
-        check_patches(fixture.directory.path()).unwrap();
+        fixture.check_import().unwrap();
     }
 }
 
@@ -445,13 +465,60 @@ fn rerun_changes_only_what_the_archive_changed() {
         .sources
         .replace("updated_1", "updated_2")
         .replace("dropped", "renamed");
-    assert_eq!(count_changes(&fixture), (1, 2));
+    fs_err::remove_file(
+        fixture
+            .directory
+            .path()
+            .join("debian/packages/dropped.toml"),
+    )
+    .unwrap();
+    assert_eq!(count_changes(&fixture), (1, 1));
     let get_epoch = |name| {
         fixture.read_package(name)["command"]["seal"]["epoch"]
             .as_integer()
             .unwrap()
     };
     assert_eq!(get_epoch("updated"), get_epoch("kept") + 1);
+}
+
+#[test]
+fn rerun_fails_instead_of_deleting_a_source() {
+    for (old_text, new_text, expected) in [
+        ("Version: 1", "Version: 2", "no amd64 binary"),
+        ("Build-Depends: ", "Build-Depends: missing", "satisfies"),
+        ("Package: app", "Package: renamed", "no suite has"),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.add_source("app", "");
+        fixture.add_source("other", "");
+        fixture.import_all();
+        let package = fixture.read_package("app");
+        fixture.sources = fixture.sources.replacen(old_text, new_text, 1);
+        let error = format!(
+            "{:#}",
+            fixture.import_selection(&Selection::default()).unwrap_err()
+        );
+        assert!(
+            error.contains("cannot update app") && error.contains(expected),
+            "{error}"
+        );
+        assert_eq!(fixture.read_package("app"), package);
+    }
+}
+
+#[test]
+fn empty_recipe_is_an_error_until_the_next_import() {
+    let mut fixture = Fixture::new();
+    fixture.add_source("app", "");
+    fixture.import_all();
+    fixture.write_file("debian/packages/app.toml", "");
+    let error = fixture.check_import().unwrap_err();
+    assert!(
+        format!("{error:#}").contains("app.toml is empty"),
+        "{error:#}"
+    );
+    fixture.import_selection(&Selection::default()).unwrap();
+    fixture.check_import().unwrap();
 }
 
 #[test]

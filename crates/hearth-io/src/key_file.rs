@@ -1,6 +1,6 @@
 //! Private key files: one line with a versioned prefix and the seed in hexadecimal.
 
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -35,11 +35,22 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey, Diagnostic> {
     Ok(SecretKey::from_seed(seed))
 }
 
-/// Returns whether the regular file `path` looks like a key file, whatever its mode.
-pub fn is_key_file(path: &Path) -> bool {
-    const MAX_KEY_FILE_BYTES: u64 = 256;
-    crate::fs::read_limited(path, MAX_KEY_FILE_BYTES)
-        .is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(PREFIX))
+/// Returns whether the text of a private key is anywhere in `input`.
+pub fn contains_private_key(mut input: impl Read) -> io::Result<bool> {
+    const CHUNK_BYTES: u64 = 1 << 16;
+    const KEY_BYTES: usize = PREFIX.len() + 64;
+    let mut buffer = Vec::with_capacity(CHUNK_BYTES as usize + KEY_BYTES);
+    while input.by_ref().take(CHUNK_BYTES).read_to_end(&mut buffer)? > 0 {
+        if memchr::memmem::find_iter(&buffer, PREFIX)
+            .filter_map(|start| buffer.get(start + PREFIX.len()..start + KEY_BYTES))
+            .any(|digits| digits.iter().all(u8::is_ascii_hexdigit))
+        {
+            return Ok(true);
+        }
+        // A key may span two chunks.
+        buffer.drain(..buffer.len().saturating_sub(KEY_BYTES));
+    }
+    Ok(false)
 }
 
 #[cfg(test)]

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use anyhow::anyhow;
 use hearth_api::log::LogState;
-use hearth_collection::{Collection, CollectionDraft, DownloadProgress, Selection};
+use hearth_collection::{
+    Collection, CollectionDraft, DownloadProgress, Selection, list_recipe_files,
+};
 use hearth_core::{ChannelName, Charter, Format, PackageName, TrustDomain};
 use indicatif::DecimalBytes;
 use parking_lot::Mutex;
@@ -19,7 +21,8 @@ pub(crate) fn load_draft(
     domain: TrustDomain,
     context: &Context,
 ) -> anyhow::Result<CollectionDraft> {
-    hearth_debian::check_patches(directory).with_exit_status(ExitStatus::InvalidInput)?;
+    hearth_debian::check_imports(&list_recipe_files(directory)?)
+        .with_exit_status(ExitStatus::InvalidInput)?;
     let cache_directory = context.get_directories()?.cache;
     Ok(CollectionDraft::load(
         directory,

@@ -38,7 +38,7 @@ pub(crate) struct RecipeFile {
 pub(crate) struct PackageTable {
     pub(crate) name: Spanned<PackageName>,
     #[serde(default)]
-    version: String,
+    pub(crate) version: String,
     #[serde(default)]
     description: String,
     #[serde(default)]

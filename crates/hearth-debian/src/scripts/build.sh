@@ -37,6 +37,7 @@ for build_type in $build_types; do
     mv /build/changelog debian/changelog
   fi
   dpkg-buildpackage --build="$build_type" --no-sign
+  if [ -f /src/patch ] || [ -f /src/versionless_patch ]; then check_patched_build; fi
 done
 
 # Each binary's output has its own stanza, and `out` has all of them.

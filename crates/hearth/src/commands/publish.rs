@@ -132,8 +132,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             (state.releases.get(&channel)).map_or(0, |(_, each)| each.body.sequence);
         let options = PublishOptions {
             supersedes_previous: !arguments.keep_previous,
-            // The kept packages must not undo a release that was published meanwhile.
-            previous_sequence: (!arguments.packages.is_empty()).then_some(latest_sequence),
+            // The collection must not undo a release that was published while it was loaded.
+            previous_sequence: Some(latest_sequence),
             ..arguments.release.to_options(channel)
         };
         let mut bar = context.create_progress_bar();
