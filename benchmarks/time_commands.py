@@ -161,7 +161,8 @@ def time_administration() -> None:
     time_once("network propose charter.toml --output charter.json")
     replica_keys = run_command("key generate --replica replica.key").output.decode().strip()
     time_once(f"replica replace 1 --url http://127.0.0.1:7602 --keys {replica_keys} --output replica.json")
-    nodes = "--log http://127.0.0.1:7603 --scheduler http://127.0.0.1:7604 --mirror http://127.0.0.1:7605"
+    nodes = " ".join(f"--log http://127.0.0.1:{port}" for port in (7603, 7606, 7607))
+    nodes += " --scheduler http://127.0.0.1:7604 --mirror http://127.0.0.1:7605"
     time_once(f"network create --origin example.org/hearth --directory created {nodes}")
 
 
@@ -174,7 +175,15 @@ def time_stopped_replica() -> None:
     os.kill(replica["pid"], signal.SIGTERM)
     subprocess.run(["flock", replica["data_directory"], "true"], check=True, timeout=IDLE_TIMEOUT_SECONDS)
     time_once(f"fsck log --config {get_config_path('log')}")
-    time_once(f"replica declare-lost 2 --data-directory {replica['data_directory']}")
+    # Without three recovered peers, the restarted replica waits for a declaration.
+    nodes = json.loads(Path("network/devnet.json").read_text())["nodes"]
+    for peer in [node for node in nodes if node["role"] == "log"][1:3]:
+        os.kill(peer["pid"], signal.SIGKILL)
+    with subprocess.Popen([timer.HEARTH, "node", "log", "--config", get_config_path("log")]) as process:
+        try:
+            time_once(f"replica declare-lost 2 3 --data-directory {replica['data_directory']}")
+        finally:
+            process.terminate()
 
 
 def list_subcommands(command: str = "") -> list[str]:

@@ -1,4 +1,4 @@
 #!/usr/bin/env bash
 # Model-checks the recovery rule within the bounds that need a release build.
 set -euo pipefail
-nice cargo test --locked --release -p hearth-consensus --test model -- --ignored
+nice cargo test --locked --release -p hearth-consensus --test model --test loss_model -- --ignored

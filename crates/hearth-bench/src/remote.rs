@@ -197,6 +197,9 @@ impl NodeCommand {
             hearth_io::fs::create_secret_file(&path, key.as_bytes())?;
         }
         let config_path = directory.join("config.toml");
+        if self.role == "log" && !config_path.exists() {
+            hearth_log::Layout::new(&directory.join("data")).write_founding_marker()?;
+        }
         fs_err::write(&config_path, config.to_string())?;
         let arguments = ["hearth", "node", &self.role, "--config"].map(PathBuf::from);
         Ok(hearth::run(arguments.into_iter().chain([config_path])))

@@ -2,13 +2,15 @@
 //!
 //! At start openraft replays up to the known committed position in small batches, but it loads the
 //! whole range up to the next commit into memory at once. The bound keeps that range short when the
-//! state machine starts far behind the log. A missing or damaged file costs only memory.
+//! state machine starts far behind the log.
+//!
+//! The position is also durable on this disk, so a log that ends before it is damaged, not torn.
 
 use std::convert::Infallible;
 use std::path::Path;
 use std::time::Duration;
 
-use hearth_io::fs::{read_limited, write_atomic};
+use hearth_io::fs::{ignore_not_found, read_limited, write_durable};
 
 use crate::Consensus;
 use crate::frame::{encode_checksummed, strip_checksum};
@@ -26,13 +28,25 @@ pub(crate) fn read_committed(directory: &Path) -> Option<Position> {
 }
 
 impl Consensus {
+    /// Removes a saved position that the recovered log lacks, which follows an accepted loss.
+    pub(crate) fn remove_abandoned_committed(&self) -> std::io::Result<()> {
+        let directory = &self.0.transport.config.directory;
+        if let Some(saved) = read_committed(directory)
+            && self.0.store.lock_state().positions.get(saved.index) != Some(saved)
+        {
+            ignore_not_found(fs_err::remove_file(directory.join(FILE_NAME)))?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn save_committed(&self) {
-        let index = self.get_applied_index();
+        let (durable_count, _) = self.0.store.get_write_progress();
+        let index = self.get_applied_index().min(durable_count - 1);
         let position = self.0.store.lock_state().positions.get(index);
         let directory = self.0.transport.config.directory.clone();
         let save = move || match position {
             Some(position) if index > 0 && read_committed(&directory) != Some(position) => {
-                write_atomic(
+                write_durable(
                     &directory.join(FILE_NAME),
                     &encode_checksummed(0, &(VERSION, position)),
                 )

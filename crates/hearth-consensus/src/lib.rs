@@ -15,6 +15,7 @@ mod membership;
 mod messages;
 mod network;
 mod node;
+mod override_file;
 mod pipeline;
 mod raft_store;
 mod recovery;
@@ -30,9 +31,11 @@ mod vote_file;
 
 pub use apply::{Command, StateMachine};
 pub use node::{Config, Consensus, Role, Status};
-pub use recovery::{Recovered, write_recovery_override};
+pub use override_file::{RecoveryOverride, submit_recovery_override};
+pub use recovery::{Recovered, RestartReason};
 pub use requests::{Applied, ConsensusError};
-pub use scan::{DirectoryReport, check_directory};
+pub use scan::{DirectoryReport, check_directory, find_stored_member_id};
+pub use store::write_founding_marker;
 pub use transport::{PeerError, find_member_id};
 pub use types::{Ballot, Member, Membership, Position};
 

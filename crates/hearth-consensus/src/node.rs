@@ -14,20 +14,23 @@ use hearth_io::CancellationToken;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ServerState, SnapshotPolicy};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::absence::Absences;
 use crate::apply::{Applier, Progress, SharedStateMachine};
 use crate::election_backoff::ElectionBackoff;
 use crate::messages::Request;
 use crate::network::Network;
+use crate::override_file::remove_override;
 use crate::raft_store::RaftStore;
+use crate::recovery_rule::LossAcceptance;
 use crate::requests::{ConsensusError, READ_BARRIER_TIMEOUT, to_unavailable};
+use crate::segments::clear_quarantine;
 use crate::server::FenceState;
 use crate::store::Store;
 use crate::transport::Transport;
-use crate::types::{Member, Membership, Raft, Vote};
-use crate::{PeerError, Recovered, StateMachine};
+use crate::types::{Member, Membership, Payload, Raft, Vote};
+use crate::{Command, PeerError, Recovered, RestartReason, StateMachine};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 100;
 /// openraft waits for the leader's lease (the maximum) and then a random timeout in this range,
@@ -81,6 +84,9 @@ pub(crate) struct Shared {
     pub fence: tokio::sync::Mutex<FenceState>,
     /// Held for reading while a peer's append or vote request is handled.
     pub absences: Arc<tokio::sync::RwLock<Absences>>,
+    /// Those that name `incarnation`. They are never saved.
+    pub loss_acceptances: Mutex<BTreeSet<LossAcceptance>>,
+    pub history_abandoned: Notify,
     /// One bit for each recent sample, the newest lowest.
     pub stall_samples: AtomicU32,
     pub election_backoff: Mutex<ElectionBackoff>,
@@ -129,6 +135,7 @@ impl Consensus {
             Arc::new(store.with_context(|| {
                 format!("cannot open the log in {}", config.directory.display())
             })?);
+        remove_override(&config.directory)?;
         let progress = watch::Sender::new(Progress {
             applied_index: 0,
             desired_members: config.known_members.clone(),
@@ -146,6 +153,8 @@ impl Consensus {
         };
         Ok(Self(Arc::new(Shared {
             absences: Arc::new(Absences::read(&config.directory)?.into()),
+            loss_acceptances: Mutex::default(),
+            history_abandoned: Notify::new(),
             stall_samples: 0.into(),
             election_backoff: ElectionBackoff::new(0, Instant::now()).into(),
             transport: Arc::new(Transport::new(config, store.clone(), progress.subscribe())?),
@@ -200,13 +209,18 @@ impl Consensus {
             progress,
             ..
         } = &*self.0;
+        let previous_epoch = store.lock_state().vote_file.vote.ballot.get_epoch();
+        clear_quarantine(
+            &transport.config.directory,
+            recovered.ballot.get_epoch() > previous_epoch,
+        )?;
+        self.remove_abandoned_committed()?;
         store
             .save_vote(Vote {
                 ballot: recovered.ballot,
                 is_elected: false,
             })
             .await?;
-        crate::recovery::remove_recovery_files(&transport.config.directory)?;
         let applier = Applier {
             state_machine,
             store: store.clone(),
@@ -239,6 +253,7 @@ impl Consensus {
             biased;
             () = shutdown.cancelled() => Ok(()),
             error = store.wait_for_failure() => Err(error),
+            () = self.0.history_abandoned.notified() => Err(RestartReason::HistoryAbandoned.into()),
             error = self.publish_status(&raft, &last_contact) => Err(error),
             never = self.monitor_contact(&last_contact) => match never {},
             never = self.maintain_membership(&raft) => match never {},
@@ -365,6 +380,36 @@ impl Consensus {
     /// The URL under which this replica reaches replica `id`.
     pub fn get_peer_url(&self, id: u64) -> Option<String> {
         self.0.transport.find_peer(id).map(|(url, _)| url)
+    }
+
+    /// Adds `members` to the peers that this replica dials and authenticates, in place of those of
+    /// the previous call. The caller vouches for their keys. Only the log decides who votes.
+    pub fn set_discovered_members(&self, members: Vec<Member>) {
+        *self.0.transport.discovered_members.lock() = members;
+    }
+
+    pub fn list_peer_ids(&self) -> BTreeSet<u64> {
+        self.0.transport.list_peer_ids()
+    }
+
+    /// Whether replica `id` gave no authentic response to the last request.
+    pub fn has_peer_failed(&self, id: u64) -> bool {
+        self.0.transport.has_peer_failed(id)
+    }
+
+    /// Returns the commands of one batch of entries from `start`, which may be uncommitted, and the
+    /// start of the next batch. Returns `None` at the end of the log.
+    pub async fn read_commands(&self, start: u64) -> std::io::Result<Option<(Vec<Command>, u64)>> {
+        let entries = self.0.store.read_entries(start, u64::MAX).await?;
+        let next_index = entries.last().map(|entry| entry.position.index + 1);
+        let commands = entries.into_iter().filter_map(|entry| match entry.payload {
+            Payload::Command(bytes) => Some(Command {
+                index: entry.position.index,
+                bytes,
+            }),
+            _ => None,
+        });
+        Ok(next_index.map(|next_index| (commands.collect(), next_index)))
     }
 
     /// Sends `request` to the handler that replica `id` gave to [`Self::create_router`].

@@ -1,25 +1,23 @@
 //! Carries out the [recovery rule](crate::recovery_rule) before openraft starts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hearth_io::fs::{ignore_not_found, sync_directory, write_durable};
 
 use crate::Consensus;
 use crate::absence::Absences;
 use crate::commit_file::read_committed;
 use crate::messages::{ProbeResponse, Request};
+use crate::override_file::take_override;
 use crate::recovery_rule::{
-    Phase, Plan, RecoveryOverride, Report, Wait, plan_from_all, plan_from_leader,
+    LossAcceptance, Phase, Plan, Report, Wait, list_incarnations, plan_from_all, plan_from_leader,
 };
-use crate::segments::QUARANTINE_DIRECTORY;
+use crate::segments::archive_tail;
 use crate::types::{Ballot, Entry, Positions};
 
-const OVERRIDE_FILE_NAME: &str = "recovery-override.toml";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -31,48 +29,20 @@ pub struct Recovered {
     /// Whatever the application stored on a majority outside the log is on this replica or on one
     /// of these peers. Copy it from all of them before [`Consensus::run`].
     pub peer_ids: Vec<u64>,
-    /// The last entry that recovery left as it was. State derived from later ones may belong to a
-    /// history that an operator gave up, and must be rebuilt.
-    pub retained_index: u64,
     pub(crate) ballot: Ballot,
     /// Every entry up to this index is known to be committed.
     pub(crate) committed_index: u64,
 }
 
-/// Leaves `recovery_override` in a replica's directory. The current or next recovery consumes it.
-pub fn write_recovery_override(
-    directory: &Path,
-    recovery_override: &RecoveryOverride,
-) -> anyhow::Result<()> {
-    fs_err::read_dir(directory).context("not the directory of a replica that has been started")?;
-    Ok(write_durable(
-        &directory.join(OVERRIDE_FILE_NAME),
-        toml::to_string(recovery_override)?.as_bytes(),
-    )?)
-}
-
-fn read_recovery_override(directory: &Path) -> anyhow::Result<RecoveryOverride> {
-    let path = directory.join(OVERRIDE_FILE_NAME);
-    Ok(if path.exists() {
-        hearth_io::load_toml(&path)?
-    } else {
-        RecoveryOverride::default()
-    })
-}
-
-/// Removes the override, and the damaged segments unless they may be the last copy of their entries.
-pub(crate) fn remove_recovery_files(directory: &Path) -> anyhow::Result<()> {
-    let quarantine = directory.join(QUARANTINE_DIRECTORY);
-    if read_recovery_override(directory)?.accept_data_loss {
-        let archive = directory.join(format!("abandoned-{:016x}", rand::random::<u64>()));
-        ignore_not_found(fs_err::rename(quarantine, archive))?;
-    } else {
-        hearth_io::remove_tree(&quarantine)?;
-    }
-    if ignore_not_found(fs_err::remove_file(directory.join(OVERRIDE_FILE_NAME)))?.is_some() {
-        sync_directory(directory)?;
-    }
-    Ok(())
+/// An error after which the application starts the replica again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum RestartReason {
+    /// Delete the derived state, and call [`Consensus::recover`] again. The log is unchanged.
+    #[error("the index derives from Raft entries that were lost")]
+    DerivedStateLost,
+    /// Open the directory again. The next recovery archives those entries.
+    #[error("the group has abandoned entries of this replica after an accepted loss of data")]
+    HistoryAbandoned,
 }
 
 #[derive(Default)]
@@ -109,6 +79,9 @@ impl Round {
                     ids.iter().map(u64::to_string).collect::<Vec<_>>().join(" ")
                 )
             }
+            Wait::NotFounded(ids) => format!(
+                "an operator: no replica that answers holds an entry, and replicas {ids:?} are absent or have lost their disks; start or restore a replica that holds the log, or start an empty log with `hearth replica declare-lost --accept-data-loss`"
+            ),
             Wait::MajorityLost(ids) => format!(
                 "an operator: replicas {ids:?} are a majority and have lost their disks, so acknowledged entries may be missing; restore a disk, or run `hearth replica declare-lost --accept-data-loss`"
             ),
@@ -118,66 +91,60 @@ impl Round {
 
 impl Consensus {
     /// Waits until the recovery rule applies, and restores the log. Meanwhile the status says what
-    /// is missing. It fails only if the disk does, and may be called again before [`Self::run`].
-    pub async fn recover(&self) -> anyhow::Result<Recovered> {
+    /// is missing. It fails only if the disk does, or with [`RestartReason::DerivedStateLost`] if
+    /// the log would change at or before `derived_index`. It may be called again before [`Self::run`].
+    pub async fn recover(&self, derived_index: u64) -> anyhow::Result<Recovered> {
         ensure!(self.get_raft().is_err(), "the replica is already running");
         tokio::select! {
             biased;
             error = self.0.store.wait_for_failure() => Err(error),
-            result = Box::pin(self.repeat_recovery_rounds()) => result,
+            result = Box::pin(self.repeat_recovery_rounds(derived_index)) => result,
         }
     }
 
-    async fn repeat_recovery_rounds(&self) -> anyhow::Result<Recovered> {
+    async fn repeat_recovery_rounds(&self, derived_index: u64) -> anyhow::Result<Recovered> {
         let config = &self.0.transport.config;
         let mut previous_incarnations = BTreeMap::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
-            let mut recovery_override = read_recovery_override(&config.directory)?;
-            if !recovery_override.lost_replica_ids.is_empty() {
-                let ids = std::mem::take(&mut recovery_override.lost_replica_ids);
-                self.merge_absences(&Absences::from_ids(&ids)).await?;
-                write_recovery_override(&config.directory, &recovery_override)?;
-            }
+            let recovery_override = take_override(&config.directory).unwrap_or_default();
+            self.merge_absences(&Absences::from_ids(&recovery_override.lost_replica_ids))
+                .await?;
             let round = self.probe_peers().await?;
-            recovery_override
-                .lost_replica_ids
-                .clone_from(&round.absent_ids);
+            if recovery_override.accept_data_loss {
+                let acceptance = LossAcceptance::from_reports(&round.reports);
+                self.0.loss_acceptances.lock().insert(acceptance);
+            }
             let decision = match plan_from_leader(config.id, &round.reports) {
                 Some(plan) => Ok(plan),
                 None => plan_from_all(
                     config.id,
                     &round.reports,
                     &previous_incarnations,
-                    &recovery_override,
+                    &round.absent_ids,
+                    &self.0.loss_acceptances.lock(),
                 ),
             };
-            previous_incarnations = round
-                .reports
-                .iter()
-                .map(|(id, report)| (*id, report.incarnation))
-                .collect();
+            previous_incarnations = list_incarnations(&round.reports);
             match decision {
                 Ok(Plan {
                     source_id,
                     ballot,
                     peer_ids,
-                }) => match self.copy_log(source_id, &round.positions[&source_id]).await {
-                    Ok(retained_index) => {
+                }) => match (self.copy_log(source_id, &round.positions[&source_id], derived_index))
+                    .await
+                {
+                    Ok(()) => {
                         self.set_waiting_for(format!(
                             "the data outside the log from replicas {peer_ids:?}"
                         ));
                         return Ok(Recovered {
                             peer_ids,
-                            retained_index,
                             ballot,
-                            committed_index: self.find_committed_index(
-                                &round,
-                                source_id,
-                                retained_index,
-                            ),
+                            committed_index: self.find_committed_index(&round, source_id),
                         });
                     }
+                    Err(error) if error.is::<RestartReason>() => return Err(error),
                     Err(error) => {
                         self.set_waiting_for(format!("the log of replica {source_id} ({error:#})"))
                     }
@@ -195,12 +162,12 @@ impl Consensus {
     }
 
     /// Returns the last index of the recovered log that this replica or its source has applied.
-    fn find_committed_index(&self, round: &Round, source_id: u64, retained_index: u64) -> u64 {
+    fn find_committed_index(&self, round: &Round, source_id: u64) -> u64 {
         let saved = read_committed(&self.0.transport.config.directory);
         let own = &self.0.store.lock_state().positions;
         let saved_index = saved
             .filter(|saved| own.get(saved.index) == Some(*saved))
-            .map_or(0, |saved| saved.index.min(retained_index));
+            .map_or(0, |saved| saved.index);
         let common_index = own.find_last_common_index(&round.positions[&source_id]);
         saved_index.max(common_index.min(round.applied_indexes[&source_id]))
     }
@@ -230,6 +197,7 @@ impl Consensus {
             positions: state.positions.clone(),
             applied_index,
             absences,
+            loss_acceptances: self.0.loss_acceptances.lock().clone(),
         }
     }
 
@@ -269,6 +237,12 @@ impl Consensus {
                     );
                     absences.record_report(id, &response.report);
                     self.merge_absences(&response.absences).await?;
+                    let names_this_process = |acceptance: &&LossAcceptance| {
+                        acceptance.incarnations.get(&transport.config.id)
+                            == Some(&self.0.incarnation)
+                    };
+                    let acceptances = response.loss_acceptances.iter().filter(names_this_process);
+                    self.0.loss_acceptances.lock().extend(acceptances.cloned());
                     round.insert(id, response);
                 }
                 Err(error) => drop(
@@ -282,16 +256,29 @@ impl Consensus {
         Ok(round)
     }
 
-    /// Makes the local log equal to `source`, unless it is at least as advanced already. Returns
-    /// the last index that it did not change.
-    async fn copy_log(&self, source_id: u64, source: &Positions) -> anyhow::Result<u64> {
+    /// Makes the local log equal to `source`, unless it is at least as advanced already.
+    async fn copy_log(
+        &self,
+        source_id: u64,
+        source: &Positions,
+        derived_index: u64,
+    ) -> anyhow::Result<()> {
         let store = &self.0.store;
         let own = store.lock_state().positions.clone();
-        if own.last >= source.last {
-            return Ok(own.last.index);
+        let source = if own.last >= source.last {
+            &own
+        } else {
+            source
+        };
+        let mut last_index = own.find_last_common_index(source);
+        // Checked first, because after a crash nothing would show that the log had changed.
+        ensure!(derived_index <= last_index, RestartReason::DerivedStateLost);
+        if last_index < own.last.index
+            && own.last.ballot.get_epoch() < source.last.ballot.get_epoch()
+        {
+            let directory = self.0.transport.config.directory.clone();
+            tokio::task::spawn_blocking(move || archive_tail(&directory, last_index + 1)).await??;
         }
-        let retained_index = own.find_last_common_index(source);
-        let mut last_index = retained_index;
         store.truncate_after(last_index).await?;
         while last_index < source.last.index {
             let (start, end) = (last_index + 1, source.last.index.saturating_add(1));
@@ -319,6 +306,6 @@ impl Consensus {
             last_index += entries.len() as u64;
             store.append_durably(entries).await?;
         }
-        Ok(retained_index)
+        Ok(())
     }
 }

@@ -6,15 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
-use crate::types::{Ballot, Membership, Position};
+use crate::types::{Ballot, Membership, Position, TERMS_PER_EPOCH};
 
 /// What a replica can tell about its own disk. A rolled-back disk looks intact.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum DiskState {
     Intact,
-    /// New or wiped.
+    /// Wiped, or new without the founding marker.
     Empty,
     /// Durable data failed its checksum.
     Damaged,
@@ -42,15 +41,41 @@ pub struct Report {
     pub membership: Membership,
 }
 
-/// An operator's statements.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct RecoveryOverride {
-    /// Replicas whose appends and vote requests every reporting replica refuses. Each counts as a
-    /// lost disk.
-    pub lost_replica_ids: BTreeSet<u64>,
-    /// Continues although the lost disks could have held the only copies of acknowledged entries.
-    pub accept_data_loss: bool,
+/// An operator's consent to continue although the lost disks could have held the only copies of
+/// acknowledged entries. It names the processes that were waiting, so it covers no later loss.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LossAcceptance {
+    /// The first term of the new epoch.
+    pub term: u64,
+    pub incarnations: BTreeMap<u64, u64>,
+}
+
+impl LossAcceptance {
+    pub fn from_reports(reports: &BTreeMap<u64, Report>) -> Self {
+        Self {
+            term: (find_highest_ballot(reports).get_epoch() + 1).saturating_mul(TERMS_PER_EPOCH),
+            incarnations: list_incarnations(reports),
+        }
+    }
+
+    /// Whether replica `id` is the same process as at the acceptance, or was absent then as it is
+    /// in `reports`.
+    fn covers_replica(&self, id: u64, reports: &BTreeMap<u64, Report>) -> bool {
+        self.incarnations.get(&id) == reports.get(&id).map(|report| &report.incarnation)
+    }
+}
+
+pub fn list_incarnations(reports: &BTreeMap<u64, Report>) -> BTreeMap<u64, u64> {
+    (reports.iter())
+        .map(|(id, report)| (*id, report.incarnation))
+        .collect()
+}
+
+fn find_highest_ballot(reports: &BTreeMap<u64, Report>) -> Ballot {
+    (reports.values())
+        .flat_map(|report| [report.ballot, report.last.ballot])
+        .max()
+        .unwrap_or_default()
 }
 
 /// Copy the log of `source_id` if it is more advanced, then save `ballot`.
@@ -71,6 +96,8 @@ pub enum Wait {
     SecondRound,
     /// These voters lost their disks, and they are a majority.
     MajorityLost(BTreeSet<u64>),
+    /// No report holds an entry, and these voters are absent, damaged or lack the founding marker.
+    NotFounded(BTreeSet<u64>),
 }
 
 fn is_majority(voters: &BTreeSet<u64>, ids: &BTreeSet<u64>) -> bool {
@@ -104,11 +131,15 @@ pub fn plan_from_leader(own_id: u64, reports: &BTreeMap<u64, Report>) -> Option<
 ///
 /// Reports are not simultaneous, so one round could find each replica just after a wipe although
 /// only a minority was ever lost at once. Unchanged incarnations since the previous round rule that out.
+///
+/// Every reporting replica refuses the appends and vote requests of `declared_ids`. Each of those
+/// that has not answered counts as a lost disk.
 pub fn plan_from_all(
     own_id: u64,
     reports: &BTreeMap<u64, Report>,
     previous_incarnations: &BTreeMap<u64, u64>,
-    recovery_override: &RecoveryOverride,
+    declared_ids: &BTreeSet<u64>,
+    acceptances: &BTreeSet<LossAcceptance>,
 ) -> Result<Plan, Wait> {
     let (source_id, source) =
         reports
@@ -125,7 +156,7 @@ pub fn plan_from_all(
         .get_voter_ids()
         .into_iter()
         .partition(|id| reports.contains_key(id));
-    let missing = &absent - &recovery_override.lost_replica_ids;
+    let missing = &absent - declared_ids;
     if !missing.is_empty() {
         return Err(Wait::MissingReplicas(missing));
     }
@@ -135,31 +166,39 @@ pub fn plan_from_all(
     {
         return Err(Wait::SecondRound);
     }
-    let is_new_group = source.last == Position::default();
-    let has_lost_disk = |id: &u64| match reports[id].disk_state {
-        DiskState::Intact => false,
-        DiskState::Empty => !is_new_group,
-        DiskState::Damaged => true,
-    };
-    let lost: BTreeSet<u64> = answered
-        .iter()
-        .copied()
-        .filter(has_lost_disk)
+    let has_disk_state = |id: &u64, state| reports[id].disk_state == state;
+    let has_no_entries = source.last == Position::default();
+    let may_hide_entries =
+        !absent.is_empty() || (answered.iter()).any(|id| has_disk_state(id, DiskState::Damaged));
+    let lost: BTreeSet<u64> = (answered.into_iter())
+        .filter(|id| !has_disk_state(id, DiskState::Intact))
         .chain(absent)
         .collect();
-    if !recovery_override.accept_data_loss
-        && source
-            .membership
-            .voter_sets
-            .iter()
-            .any(|voters| is_majority(voters, &lost))
+    let mut ballot = find_highest_ballot(reports);
+    if (has_no_entries && may_hide_entries)
+        || (source.membership.voter_sets.iter()).any(|voters| is_majority(voters, &lost))
     {
-        return Err(Wait::MajorityLost(lost));
+        let covers_loss = |acceptance: &&LossAcceptance| {
+            (lost
+                .iter()
+                .chain([&own_id])
+                .chain(acceptance.incarnations.keys()))
+            .all(|id| acceptance.covers_replica(*id, reports))
+        };
+        let Some(acceptance) = acceptances.iter().rfind(covers_loss) else {
+            return Err(match has_no_entries {
+                true => Wait::NotFounded(lost),
+                false => Wait::MajorityLost(lost),
+            });
+        };
+        ballot = ballot.max(Ballot {
+            term: acceptance.term,
+            replica_id: 0,
+        });
     }
-    let ballots = reports.values().map(|report| report.ballot);
     Ok(Plan {
         source_id,
-        ballot: ballots.fold(source.last.ballot, Ballot::max),
+        ballot,
         peer_ids: reports.keys().copied().filter(|id| *id != own_id).collect(),
     })
 }

@@ -3,9 +3,13 @@
 use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
 
-use hearth_io::fs::DirectoryLock;
+use anyhow::Context;
+use hearth_core::PublicKey;
+use hearth_io::fs::{DirectoryLock, sync_directory};
+use rustix::io::Errno;
 
 use crate::Command;
+use crate::commit_file::read_committed;
 use crate::frame::{self, FrameReader, SEGMENT_HEADER_BYTES};
 use crate::recovery_rule::DiskState;
 use crate::segments::Segment;
@@ -23,7 +27,7 @@ pub(crate) struct Scan {
     pub damaged_paths: Vec<PathBuf>,
 }
 
-fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+pub(crate) fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     let mut segments = Vec::new();
     for entry in fs_err::read_dir(directory)? {
         let path = entry?.path();
@@ -38,6 +42,17 @@ fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     Ok(segments)
 }
 
+/// Makes the next scan read the last segment from the disk. A killed process can leave its last
+/// batch in the page cache, and pages whose writeback failed stay there as if they were durable.
+pub(crate) fn evict_last_segment(directory: &Path) -> io::Result<()> {
+    if let Some((_, path)) = list_segments(directory)?.pop() {
+        let file = fs_err::File::open(path)?;
+        file.sync_all()?;
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    sync_directory(directory)
+}
+
 /// Segments that are read and verified at once. One thread manages about 1 GB/s.
 const SCAN_THREAD_COUNT: usize = 8;
 
@@ -46,6 +61,25 @@ struct SegmentContent {
     segment: Segment,
     entries: Vec<Entry>,
     tail: Vec<u8>,
+    is_unreadable: bool,
+}
+
+/// Ends at the first sector that the disk cannot read.
+struct ReadablePrefix {
+    file: std::fs::File,
+    has_failed: bool,
+}
+
+impl Read for ReadablePrefix {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.file.read(buffer) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                self.has_failed = true;
+                Ok(0)
+            }
+            result => result,
+        }
+    }
 }
 
 /// Whether a scan passes on the bytes of commands. Keeping them costs the size of
@@ -62,7 +96,11 @@ fn read_segment(
     path: &Path,
     content: CommandContent,
 ) -> anyhow::Result<Option<SegmentContent>> {
-    let (mut file, mut header) = (fs_err::File::open(path)?, Vec::new());
+    let mut file = ReadablePrefix {
+        file: std::fs::File::open(path)?,
+        has_failed: false,
+    };
+    let mut header = Vec::new();
     (&mut file)
         .take(SEGMENT_HEADER_BYTES as u64)
         .read_to_end(&mut header)?;
@@ -79,12 +117,13 @@ fn read_segment(
         segment.count_frame(frame_bytes);
     }
     let mut tail = Vec::new();
-    file.seek(io::SeekFrom::Start(segment.end.offset))?;
+    file.file.seek(io::SeekFrom::Start(segment.end.offset))?;
     file.read_to_end(&mut tail)?;
     Ok(Some(SegmentContent {
         segment,
         entries,
         tail,
+        is_unreadable: file.has_failed,
     }))
 }
 
@@ -95,7 +134,10 @@ fn read_segments(
     std::thread::scope(|scope| {
         let threads: Vec<_> = (files.iter())
             .map(|(first_index, path)| {
-                scope.spawn(move || read_segment(*first_index, path, content))
+                scope.spawn(move || {
+                    read_segment(*first_index, path, content)
+                        .with_context(|| format!("cannot read {}", path.display()))
+                })
             })
             .collect();
         (threads.into_iter())
@@ -127,9 +169,10 @@ pub(crate) fn scan_directory(
             let (salt, tail) = (content.segment.salt, content.tail);
             scan.segments.push(content.segment);
             scan.torn_byte_count = tail.len() as u64;
-            is_damaged = !tail.is_empty()
-                && (file_index + 1 < files.len()
-                    || frame::proves_durability(salt, scan.entry_count, &tail));
+            is_damaged = content.is_unreadable
+                || !tail.is_empty()
+                    && (file_index + 1 < files.len()
+                        || frame::proves_durability(salt, scan.entry_count, &tail));
         }
         if is_damaged {
             scan.torn_byte_count = 0;
@@ -145,7 +188,32 @@ pub(crate) fn scan_directory(
             break;
         }
     }
+    if let Some(committed) = read_committed(directory)
+        && scan.damage.is_none()
+        && committed.index >= scan.entry_count
+    {
+        scan.torn_byte_count = 0;
+        scan.damage = Some(format!(
+            "entry {} is corrupt or missing, although entry {} was committed",
+            scan.entry_count, committed.index
+        ));
+        scan.damaged_paths = Vec::from_iter(files.last().map(|(_, path)| path.clone()));
+    }
     Ok(scan)
+}
+
+/// Returns the id that the log in `directory` last gave to `key`. It reads the whole log.
+pub fn find_stored_member_id(directory: &Path, key: PublicKey) -> anyhow::Result<Option<u64>> {
+    let (_lock, mut id) = (DirectoryLock::acquire(directory)?, None);
+    scan_directory(directory, CommandContent::Discard, |entry| {
+        if let Payload::Membership(membership) = entry.payload
+            && let Some(member) = membership.members.values().find(|member| member.key == key)
+        {
+            id = Some(member.id);
+        }
+        Ok(())
+    })?;
+    Ok(id)
 }
 
 /// The result of [`check_directory`].

@@ -2,15 +2,15 @@
 //!
 //! A segment is synced before the next one is created, so only the last can have a torn tail.
 
-use std::io::{self, Seek, Write};
+use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hearth_io::fs::{create_directory, sync_directory, write_durable};
+use hearth_io::fs::{create_directory, ignore_not_found, sync_directory, write_durable};
 use parking_lot::Mutex;
 
 use crate::frame::{self, FrameReader, SEGMENT_HEADER_BYTES};
-use crate::scan::Scan;
+use crate::scan::{Scan, list_segments};
 use crate::types::Entry;
 
 /// The sparse index holds one frame for this many bytes: 4 KiB of memory for a full segment.
@@ -18,7 +18,36 @@ const INDEX_INTERVAL_BYTES: u64 = 256 << 10;
 /// A segment that has reached this size gets no further batch.
 const SEGMENT_BYTES: u64 = 64 << 20;
 /// Holds the segments from the first damaged one on, until a recovery has replaced them.
-pub(crate) const QUARANTINE_DIRECTORY: &str = "damaged";
+const QUARANTINE_DIRECTORY: &str = "damaged";
+
+fn create_archive_path(directory: &Path) -> PathBuf {
+    directory.join(format!("abandoned-{:016x}", rand::random::<u64>()))
+}
+
+/// Removes the damaged segments, or archives them if they may be the last copy of their entries.
+pub(crate) fn clear_quarantine(directory: &Path, should_archive: bool) -> io::Result<()> {
+    let quarantine = directory.join(QUARANTINE_DIRECTORY);
+    if should_archive {
+        ignore_not_found(fs_err::rename(quarantine, create_archive_path(directory)))?;
+        return sync_directory(directory);
+    }
+    hearth_io::remove_tree(&quarantine)
+}
+
+/// Copies the segments that hold the entries from `start` on to an archive.
+pub(crate) fn archive_tail(directory: &Path, start: u64) -> io::Result<()> {
+    let (segments, archive) = (list_segments(directory)?, create_archive_path(directory));
+    let preceding_count = segments.partition_point(|(first_index, _)| *first_index <= start);
+    tracing::warn!(start, archive = %archive.display(), "archiving entries that the group has abandoned");
+    (segments[preceding_count.saturating_sub(1)..].iter())
+        .try_for_each(|(_, path)| {
+            write_durable(
+                &archive.join(path.file_name().unwrap_or_default()),
+                &fs_err::read(path)?,
+            )
+        })
+        .inspect_err(|_| drop(hearth_io::remove_tree(&archive)))
+}
 
 /// Where the frame of entry `index` starts.
 #[derive(Clone, Copy)]
@@ -135,12 +164,13 @@ impl SegmentWriter {
         for path in scan.damaged_paths.iter().rev() {
             create_directory(&quarantine)?;
             let destination = quarantine.join(path.file_name().unwrap_or_default());
-            if scan
-                .segments
-                .last()
-                .is_some_and(|segment| segment.path == *path)
-            {
-                write_durable(&destination, &fs_err::read(path)?)?;
+            if let Some(segment) = (scan.segments.last()).filter(|segment| segment.path == *path) {
+                // The valid prefix moves to a new file, away from any bad sector.
+                let mut prefix = vec![0; segment.end.offset as usize];
+                fs_err::File::open(path)?.read_exact(&mut prefix)?;
+                fs_err::hard_link(path, destination)?;
+                sync_directory(&quarantine)?;
+                write_durable(path, &prefix)?;
             } else {
                 fs_err::rename(path, destination)?;
                 sync_directory(&quarantine)?;
@@ -154,7 +184,6 @@ impl SegmentWriter {
             last_file: None,
             buffer: Vec::new(),
         };
-        // Also syncs entries that a killed process left in the page cache.
         writer.truncate(scan.entry_count)?;
         Ok((writer, SegmentReader(segments)))
     }

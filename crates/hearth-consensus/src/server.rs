@@ -18,7 +18,6 @@ use hearth_io::wire::encode;
 use hearth_io::{Borsh, HttpError};
 use openraft::raft::{self, VoteRequest};
 
-use crate::Consensus;
 use crate::absence::Absences;
 use crate::authentication::{Credential, Purpose};
 use crate::messages::{
@@ -26,6 +25,7 @@ use crate::messages::{
 };
 use crate::transport::{MAX_BODY_BYTES, MEMBERS_PATH, PEER_PATH};
 use crate::types::{Position, Raft, RaftTypes, Vote};
+use crate::{Consensus, RestartReason};
 
 /// How long a pipelined append waits for its predecessor, unless the leader disconnects first.
 const REORDER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -211,8 +211,13 @@ impl Consensus {
     }
 
     async fn append_entries(&self, request: AppendRequest) -> Result<Vec<u8>, HttpError> {
+        let raft = self.get_raft_for_peer()?;
+        if request.abandons_entries(&self.0.store.lock_state().positions) {
+            self.0.history_abandoned.notify_one();
+            return Err(HttpError::unavailable(RestartReason::HistoryAbandoned));
+        }
         let request = request.try_into().map_err(HttpError::bad_request)?;
-        let result = self.get_raft_for_peer()?.append_entries(request).await;
+        let result = raft.append_entries(request).await;
         Ok(encode(&AppendResponse::from(
             result.map_err(HttpError::unavailable)?,
         )))

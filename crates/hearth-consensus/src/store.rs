@@ -11,12 +11,12 @@ use std::thread::JoinHandle;
 
 use anyhow::ensure;
 use hearth_core::NetworkId;
-use hearth_io::fs::{DirectoryLock, remove_temporary_files};
+use hearth_io::fs::{DirectoryLock, remove_temporary_files, sync_directory, write_durable};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, SetOnce, oneshot};
 
 use crate::recovery_rule::DiskState;
-use crate::scan::{CommandContent, scan_directory};
+use crate::scan::{CommandContent, evict_last_segment, scan_directory};
 use crate::segments::{SegmentReader, SegmentWriter};
 use crate::types::{Entry, Membership, Payload, Position, Positions, Vote};
 use crate::vote_file::VoteFile;
@@ -25,6 +25,14 @@ use crate::vote_file::VoteFile;
 const CACHE_BYTES: usize = 8 << 20;
 /// A read, and a group commit, ends with the entry that reaches this size.
 pub(crate) const BATCH_BYTES: usize = 2 << 20;
+
+const FOUNDING_MARKER_NAME: &str = "founding";
+
+/// Marks `directory` as that of a founder of a new group. Its first start consumes the marker.
+/// Without it, an empty directory counts as a lost disk.
+pub fn write_founding_marker(directory: &Path) -> io::Result<()> {
+    write_durable(&directory.join(FOUNDING_MARKER_NAME), &[])
+}
 
 type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -112,6 +120,7 @@ impl Store {
     ) -> anyhow::Result<Self> {
         let lock = DirectoryLock::acquire(directory)?;
         remove_temporary_files(directory)?;
+        evict_last_segment(directory)?;
         let vote_file = VoteFile::read(directory)?.unwrap_or_else(|disk_state| VoteFile {
             network,
             vote: Vote::default(),
@@ -153,6 +162,15 @@ impl Store {
                 position: Position::default(),
                 payload: Payload::Membership(genesis),
             }])?;
+        }
+        let marker_path = directory.join(FOUNDING_MARKER_NAME);
+        if marker_path.try_exists()? {
+            if state.vote_file.disk_state == DiskState::Empty && entry_count <= 1 {
+                state.vote_file.disk_state = DiskState::Intact;
+                state.vote_file.write(directory)?;
+            }
+            fs_err::remove_file(marker_path)?;
+            sync_directory(directory)?;
         }
         state.durable_count = entry_count.max(1);
         let (state, failure) = (Arc::new(Mutex::new(state)), Arc::new(SetOnce::new()));

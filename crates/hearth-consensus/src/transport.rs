@@ -55,6 +55,13 @@ pub async fn find_member_id(
         .map(|member| member.id)
 }
 
+/// The last request to a peer that got no authentic response.
+struct Failure {
+    /// The peer's other URL, if it has two, is dialed instead of this one.
+    url: String,
+    is_latest: bool,
+}
+
 pub(crate) struct Transport {
     pub config: Config,
     client: reqwest::Client,
@@ -62,6 +69,8 @@ pub(crate) struct Transport {
     progress: watch::Receiver<Progress>,
     /// The membership of the most advanced log that a peer has reported, with that log's end.
     reported: Mutex<Option<(Position, Membership)>>,
+    pub discovered_members: Mutex<Vec<Member>>,
+    failures: Mutex<HashMap<u64, Failure>>,
     pair_keys: Mutex<HashMap<PublicKey, Option<PairKey>>>,
 }
 
@@ -78,6 +87,8 @@ impl Transport {
             store,
             progress,
             reported: Mutex::default(),
+            discovered_members: Mutex::default(),
+            failures: Mutex::default(),
             pair_keys: Mutex::default(),
         })
     }
@@ -107,13 +118,13 @@ impl Transport {
                 .values()
                 .for_each(&mut visit);
         }
-        state
-            .get_membership(u64::MAX)
-            .1
-            .members
-            .values()
-            .for_each(&mut visit);
-        progress.desired_members.iter().for_each(&mut visit);
+        let (position, membership) = state.get_membership(u64::MAX);
+        membership.members.values().for_each(&mut visit);
+        // A state machine that is behind the last membership entry may name removed replicas.
+        if progress.applied_index >= position.index {
+            progress.desired_members.iter().for_each(&mut visit);
+        }
+        self.discovered_members.lock().iter().for_each(&mut visit);
         if let Some((last, membership)) = &*self.reported.lock()
             && *last > state.positions.last
         {
@@ -127,23 +138,33 @@ impl Transport {
         ids
     }
 
-    /// Returns the URL to dial for replica `id`, and the key shared with it.
+    pub(crate) fn has_peer_failed(&self, id: u64) -> bool {
+        (self.failures.lock().get(&id)).is_some_and(|failure| failure.is_latest)
+    }
+
+    /// Returns the URL to dial for replica `id`, and the key shared with it. While the sources
+    /// disagree about the URL, each failure switches to another.
     pub(crate) fn find_peer(&self, id: u64) -> Option<(String, PairKey)> {
-        let mut found = None;
+        let mut candidates = Vec::new();
         self.visit_members(|member| {
             if member.id == id {
-                found = Some(member.clone());
+                let url = self.config.url_overrides.get(&member.url);
+                candidates.push(Member {
+                    url: url.unwrap_or(&member.url).clone(),
+                    ..*member
+                });
             }
         });
-        let member = found?;
+        let alternative = (self.failures.lock().get(&id))
+            .and_then(|failure| candidates.iter().rfind(|member| member.url != failure.url));
+        let member = candidates.last()?;
         let derive = || PairKey::derive(&self.config.network, &self.config.key, &member.key);
         let key = (*self
             .pair_keys
             .lock()
             .entry(member.key)
             .or_insert_with(derive))?;
-        let url = self.config.url_overrides.get(&member.url).cloned();
-        Some((url.unwrap_or(member.url), key))
+        Some((alternative.unwrap_or(member).url.clone(), key))
     }
 
     pub(crate) async fn call<T: BorshDeserialize>(
@@ -153,6 +174,30 @@ impl Transport {
         timeout: Duration,
     ) -> Result<T, PeerError> {
         let (url, key) = self.find_peer(id).ok_or(PeerError::UnknownReplica(id))?;
+        let result = self.send_request(id, &url, key, request, timeout).await;
+        let mut failures = self.failures.lock();
+        if result.is_err() {
+            failures.insert(
+                id,
+                Failure {
+                    url,
+                    is_latest: true,
+                },
+            );
+        } else if let Some(failure) = failures.get_mut(&id) {
+            failure.is_latest = false;
+        }
+        result
+    }
+
+    async fn send_request<T: BorshDeserialize>(
+        &self,
+        id: u64,
+        url: &str,
+        key: PairKey,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<T, PeerError> {
         let credential = key.create_credential(self.config.id);
         let body = key.seal(
             Purpose::Request(&credential),
@@ -160,7 +205,7 @@ impl Transport {
         );
         let request = self
             .client
-            .post(url + PEER_PATH)
+            .post([url, PEER_PATH].concat())
             .header(reqwest::header::AUTHORIZATION, credential.to_header());
         let response =
             hearth_io::wire::fetch_bytes(request.body(body).timeout(timeout), MAX_BODY_BYTES)

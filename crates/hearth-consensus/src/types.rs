@@ -71,6 +71,16 @@ pub struct Ballot {
     pub replica_id: u64,
 }
 
+/// An accepted loss of data starts a new epoch, whose terms exceed all those of the history that
+/// it abandons.
+pub(crate) const TERMS_PER_EPOCH: u64 = 1 << 32;
+
+impl Ballot {
+    pub(crate) fn get_epoch(self) -> u64 {
+        self.term / TERMS_PER_EPOCH
+    }
+}
+
 impl From<RaftLeaderId> for Ballot {
     fn from(leader: RaftLeaderId) -> Self {
         Self {

@@ -6,9 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hearth_consensus::recovery_rule::RecoveryOverride;
 use hearth_consensus::{
-    ConsensusError, MAX_COMMAND_BYTES, Role, check_directory, write_recovery_override,
+    ConsensusError, MAX_COMMAND_BYTES, RecoveryOverride, Role, check_directory,
+    submit_recovery_override,
 };
 use support::{Group, MEMBERS_PREFIX, wait_until};
 
@@ -41,6 +41,30 @@ async fn wait_for_reason(group: &Group, id: u64, reason: &str) {
 }
 
 impl Group {
+    fn declare_lost(&self, id: u64, lost_ids: &[u64], accept_data_loss: bool) {
+        let recovery_override = RecoveryOverride {
+            lost_replica_ids: lost_ids.iter().copied().collect(),
+            accept_data_loss,
+        };
+        submit_recovery_override(
+            &self.get_directory(id),
+            &recovery_override,
+            Duration::from_secs(60),
+        )
+        .unwrap();
+    }
+
+    /// Stops every replica, empties the disks of `wiped_ids` and starts `started_ids`.
+    async fn restart_replicas(&mut self, wiped_ids: &[u64], started_ids: &[u64]) {
+        for id in Vec::from_iter(self.replicas.keys().copied()) {
+            self.stop_replica(id).await.unwrap();
+        }
+        for id in wiped_ids {
+            std::fs::remove_dir_all(self.get_directory(*id)).unwrap();
+        }
+        started_ids.iter().for_each(|id| self.start_replica(*id));
+    }
+
     /// Reads every running replica behind a barrier, and compares its commands without repeats.
     async fn assert_commands(&self, expected: &[&str]) {
         for (id, replica) in &self.replicas {
@@ -210,11 +234,7 @@ async fn losing_a_majority_of_disks_needs_an_operator() {
     for id in 0..3 {
         wait_for_reason(&group, id, "--accept-data-loss").await;
     }
-    let recovery_override = RecoveryOverride {
-        accept_data_loss: true,
-        ..RecoveryOverride::default()
-    };
-    write_recovery_override(&group.get_directory(0), &recovery_override).unwrap();
+    group.declare_lost(0, &[], true);
     group.assert_commands(&["a"]).await;
 }
 
@@ -226,14 +246,10 @@ async fn lost_replica_is_declared_and_replaced() {
     for id in 0..3 {
         group.stop_replica(id).await.unwrap();
     }
-    let recovery_override = RecoveryOverride {
-        lost_replica_ids: [2].into(),
-        ..RecoveryOverride::default()
-    };
     for id in 0..2 {
         group.start_replica(id);
     }
-    write_recovery_override(&group.get_directory(0), &recovery_override).unwrap();
+    group.declare_lost(0, &[2], false);
     group.start_replica(3);
     group.commit([MEMBERS_PREFIX, &[0, 1, 3]].concat()).await;
     let expected_ids = BTreeSet::from([0, 1, 3]);
@@ -378,11 +394,7 @@ async fn one_declaration_survives_restarts_and_ends_when_the_replica_returns() {
     };
     restart_four(&mut group).await;
     wait_for_reason(&group, 1, "`hearth replica declare-lost 4 ").await;
-    let recovery_override = RecoveryOverride {
-        lost_replica_ids: [4].into(),
-        ..RecoveryOverride::default()
-    };
-    write_recovery_override(&group.get_directory(1), &recovery_override).unwrap();
+    group.declare_lost(1, &[4], false);
     group.assert_commands(&["a"]).await;
     restart_four(&mut group).await;
     group.commit("b").await;
@@ -410,4 +422,102 @@ async fn a_slow_leader_hands_over() {
     })
     .await;
     group.assert_commands(&["a"]).await;
+}
+
+async fn start_with_command(replica_count: u8) -> Group {
+    let group = Group::start(replica_count);
+    group.commit("a").await;
+    group.assert_commands(&["a"]).await;
+    group
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_founding_starts_an_empty_log() {
+    let mut group = start_with_command(3).await;
+    group.restart_replicas(&[0, 1], &[0, 1]).await;
+    group.declare_lost(0, &[2], false);
+    wait_for_reason(&group, 0, "no replica that answers holds an entry").await;
+    group.restart_replicas(&[0, 1, 2], &[0, 1, 2]).await;
+    wait_for_reason(&group, 0, "no replica that answers holds an entry").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sole_founder_with_an_empty_disk_does_not_found_again() {
+    let mut group = start_with_command(1).await;
+    group.restart_replicas(&[0], &[0]).await;
+    wait_for_reason(&group, 0, "no replica that answers holds an entry").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_override_never_applies_to_a_later_outage() {
+    let mut group = start_with_command(3).await;
+    let directory = group.get_directory(0);
+    let timeout = Duration::from_millis(100);
+    assert!(submit_recovery_override(&directory, &RecoveryOverride::default(), timeout).is_err());
+    let path = directory.join("recovery-override.toml");
+    assert!(!path.exists());
+    std::fs::write(path, "lost_replica_ids = [2]").unwrap();
+    group.restart_replicas(&[], &[0, 1]).await;
+    wait_for_reason(&group, 0, "an answer from replica 2").await;
+    assert!(
+        group.replicas[&0]
+            .consensus
+            .list_absent_ids()
+            .await
+            .is_empty()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_acceptance_reaches_every_replica_and_covers_no_later_loss() {
+    let mut group = start_with_command(5).await;
+    group
+        .restart_replicas(&[0, 1, 2, 3], &[0, 1, 2, 3, 4])
+        .await;
+    wait_for_reason(&group, 4, "--accept-data-loss").await;
+    group.declare_lost(4, &[], true);
+    group.assert_commands(&["a"]).await;
+    for id in 0..3 {
+        group.stop_replica(id).await.unwrap();
+        std::fs::remove_dir_all(group.get_directory(id)).unwrap();
+    }
+    (0..3).for_each(|id| group.start_replica(id));
+    wait_for_reason(&group, 0, "--accept-data-loss").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_returning_replica_archives_the_abandoned_history() {
+    let mut group = start_with_command(3).await;
+    for _ in 0..3 {
+        group.restart_replicas(&[], &[0, 1, 2]).await;
+        group.assert_commands(&["a"]).await;
+    }
+    group.restart_replicas(&[0, 1], &[0, 1]).await;
+    group.declare_lost(0, &[2], true);
+    group.commit("b").await;
+    group.restart_replicas(&[], &[0, 1, 2]).await;
+    group.assert_commands(&["b"]).await;
+    let mut entries = group.get_directory(2).read_dir().unwrap().flatten();
+    assert!(entries.any(|entry| {
+        entry
+            .file_name()
+            .to_string_lossy()
+            .starts_with("abandoned-")
+    }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupt_or_missing_last_entry_is_damage_once_committed() {
+    let mut group = start_with_command(3).await;
+    group.restart_replicas(&[0], &[]).await;
+    let path = group.get_directory(1).join(format!("{:020}.segment", 0));
+    let mut bytes = std::fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    for length in [bytes.len() - 40, bytes.len()] {
+        std::fs::write(&path, &bytes[..length]).unwrap();
+        let report = check_directory(&group.get_directory(1), |_| Ok(())).unwrap();
+        assert_eq!(report.problems.len(), 1);
+    }
+    group.restart_replicas(&[], &[0, 1, 2]).await;
+    wait_for_reason(&group, 1, "--accept-data-loss").await;
 }

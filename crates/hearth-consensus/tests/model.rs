@@ -5,10 +5,10 @@
 //! disks is lost at a time. `cargo test --release -p hearth-consensus --test model -- --ignored`
 //! explores the larger bounds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_consensus::recovery_rule::{
-    DiskState, Phase, Plan, RecoveryOverride, Report, plan_from_all, plan_from_leader,
+    DiskState, Phase, Plan, Report, plan_from_all, plan_from_leader,
 };
 use hearth_consensus::{Ballot, Membership, Position};
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -19,6 +19,9 @@ const RECOVERY_BY_ALL: &str = "a lost disk recovers from all replicas";
 
 /// A set of replicas or of terms, one bit each. A log is the set of its entries' terms.
 type Bits = u8;
+
+/// The log of a founded group, and of its backups: one entry of term 0.
+const FOUNDED_LOG: Bits = 1;
 
 fn contains(bits: Bits, index: usize) -> bool {
     bits >> index & 1 == 1
@@ -244,7 +247,11 @@ impl Group {
                 let replica = &mut state.replicas[id];
                 (replica.incarnation, replica.phase) = (replica.incarnation + 1, Phase::Recovering);
                 if let Some(disk_state) = loss {
-                    (replica.disk_state, replica.term, replica.log) = (disk_state, 0, 0);
+                    let log = match disk_state {
+                        DiskState::Intact => FOUNDED_LOG,
+                        _ => 0,
+                    };
+                    (replica.disk_state, replica.term, replica.log) = (disk_state, 0, log);
                     state.lost_disks |= 1 << id;
                     state.refusing &= !(1 << id);
                 }
@@ -325,15 +332,12 @@ impl Group {
                 own_id,
                 &reports,
                 &previous_incarnations,
-                &RecoveryOverride {
-                    lost_replica_ids: (self
-                        .variant
+                &BTreeSet::from_iter(
+                    self.variant
                         .has_absent_replica()
-                        .then_some(ABSENT_ID as u64)
-                        .into_iter())
-                    .collect(),
-                    accept_data_loss: false,
-                },
+                        .then_some(ABSENT_ID as u64),
+                ),
+                &BTreeSet::new(),
             )
             .ok()?
         };
@@ -374,7 +378,7 @@ impl Model for Group {
             phase: Phase::Running,
             disk_state: DiskState::Intact,
             term: 0,
-            log: 0,
+            log: FOUNDED_LOG,
         };
         vec![State {
             replicas: vec![replica; self.replica_count],

@@ -127,6 +127,7 @@ fn create_nodes(
         let url = node.url.clone().unwrap_or_default();
         match role {
             Role::Log => {
+                hearth_log::Layout::new(&node.get_data_directory()).write_founding_marker()?;
                 let key = create_node_key(&mut node)?;
                 genesis
                     .replicas

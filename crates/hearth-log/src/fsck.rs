@@ -14,6 +14,7 @@ use serde::Serialize;
 use crate::node::{
     apply_command, decode_command, find_damaged_blobs, list_required_blobs, verify_commands,
 };
+use crate::storage::ExpectedRoot;
 use crate::{DiskLogStore, Layout, LogMachine, LogStore, StoreError, layout};
 
 /// Commands are replayed in batches of this size, so that signatures are checked in parallel.
@@ -133,6 +134,7 @@ pub fn check_directory(
         ));
     }
     if should_repair && index_problem.is_some() {
+        ExpectedRoot::save(data_directory)?;
         layout::remove_index(data_directory)?;
     }
     let mut report = FsckReport {

@@ -19,6 +19,11 @@ impl Layout {
             index_directory: data_directory.join("index"),
         }
     }
+
+    /// Lets the replica take part in founding a new log, at its first start only.
+    pub fn write_founding_marker(&self) -> io::Result<()> {
+        hearth_consensus::write_founding_marker(&self.raft_directory)
+    }
 }
 
 /// Removes the index, by a rename first so that a crash leaves all of it or none.

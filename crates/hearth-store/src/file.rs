@@ -1,4 +1,5 @@
-//! Rows in a redb file. redb checks no page on a read, so each value carries its own checksum.
+//! Rows in a redb file. Every page is checked at open and at each read from the disk, and each value
+//! also carries its own checksum.
 
 use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -6,14 +7,13 @@ use std::path::{Path, PathBuf};
 
 use redb::{Database, ReadOnlyTable, ReadableDatabase, TableDefinition};
 
+use crate::checked_file::CheckedFile;
 use crate::{RowKey, StoreError, write_back_file};
 
 const TABLE: TableDefinition<&RowKey, &[u8]> = TableDefinition::new("rows");
 /// redb fills its cache with every page that it writes. The kernel caches the other pages, and can
 /// reclaim them (journal/log-memory.md).
 const CACHE_BYTES: usize = 16 << 20;
-/// A file up to this size has every page checked when it is opened, in about a second.
-const MAX_CHECKED_FILE_BYTES: u64 = 1 << 30;
 
 /// `None` is a deleted row.
 pub(crate) type RowMap = foldhash::HashMap<RowKey, Option<Vec<u8>>>;
@@ -54,15 +54,21 @@ pub(crate) struct RowFile {
 
 impl RowFile {
     pub(crate) fn open(path: &Path) -> Result<Self, StoreError> {
-        let file_bytes = path.metadata().map_or(0, |metadata| metadata.len());
+        Self::open_with_cache(path, CACHE_BYTES)
+    }
+
+    fn open_with_cache(path: &Path, cache_bytes: usize) -> Result<Self, StoreError> {
+        let file = (std::fs::File::options().read(true).write(true))
+            .create(true)
+            .truncate(false)
+            .open(path)?;
+        let file_bytes = file.metadata()?.len();
         let mut database = run_redb_operation(|| {
             Ok(Database::builder()
-                .set_cache_size(CACHE_BYTES)
-                .create(path)?)
+                .set_cache_size(cache_bytes)
+                .create_with_backend(CheckedFile::new(file))?)
         })?;
-        if (1..=MAX_CHECKED_FILE_BYTES).contains(&file_bytes)
-            && !run_redb_operation(|| Ok(database.check_integrity()?))?
-        {
+        if file_bytes > 0 && !run_redb_operation(|| Ok(database.check_integrity()?))? {
             return Err(StoreError::Corrupt(format!(
                 "{} failed its integrity check",
                 path.display()
@@ -155,5 +161,34 @@ fn check_row<'a>(key: &RowKey, stored: &'a [u8]) -> Result<&'a [u8], redb::Error
             "a row of table {} does not match its checksum",
             key[0]
         ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn a_key_that_is_damaged_while_the_file_is_open_is_not_an_absent_row() {
+        for should_reopen in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("rows.redb");
+            let mut file = RowFile::open_with_cache(&path, 0).unwrap();
+            let rows = (1..200).map(|byte| ([byte; 33], Some(vec![0; 1000])));
+            file.commit(&rows.collect()).unwrap();
+            if should_reopen {
+                drop(file);
+                file = RowFile::open_with_cache(&path, 0).unwrap();
+            }
+            let (key, bytes) = ([77; 33], std::fs::read(&path).unwrap());
+            let writer = std::fs::File::options().write(true).open(&path).unwrap();
+            for offset in (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(&key)) {
+                writer.write_all_at(&[76], offset as u64 + 32).unwrap();
+            }
+            let result = file.begin_read().unwrap().read_row(&key, <[u8]>::len);
+            assert!(matches!(result, Err(StoreError::Corrupt(_))), "{result:?}");
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Typed rows in memory or on disk. Everything that is kept here can be recomputed from the log.
 
+mod checked_file;
 mod disk;
 mod file;
 mod key;

@@ -92,6 +92,7 @@ fn write_config(
     fs_err::create_dir_all(&directory)?;
     fs_err::write(&config.trust_file, format_trust_file(genesis))?;
     hearth_io::key_file::write_key_file(&config.key_file, &derive_key(seed, "replica", index))?;
+    hearth_log::Layout::new(&config.data_directory).write_founding_marker()?;
     fs_err::write(directory.join("config.toml"), toml::to_string(&config)?)?;
     Ok(directory.join("config.toml"))
 }

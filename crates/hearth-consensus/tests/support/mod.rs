@@ -113,7 +113,10 @@ impl Group {
             });
             group.reservations.push(socket);
         }
-        (0..genesis_count).for_each(|id| group.start_replica(id.into()));
+        for id in 0..u64::from(genesis_count) {
+            hearth_consensus::write_founding_marker(&group.get_directory(id)).unwrap();
+            group.start_replica(id);
+        }
         group
     }
 
@@ -159,7 +162,7 @@ impl Group {
         let task = tokio::spawn(async move {
             let run = async {
                 let _guard = token.drop_guard_ref();
-                let Some(recovered) = token.run_until_cancelled(node.recover()).await else {
+                let Some(recovered) = token.run_until_cancelled(node.recover(0)).await else {
                     return Ok(());
                 };
                 node.run(recovered?, recorder, token.clone()).await

@@ -136,6 +136,15 @@ impl Node {
         // A failure is reported under the lock, so no reader answers from a half-applied command.
         let results = apply_command(&mut machine, operations, validity)
             .map_err(|error| self.report_failure(error))?;
+        let mut expected_root = self.expected_root.lock();
+        if let Some(expected) = &*expected_root
+            && applied_index >= expected.get_applied_index()
+        {
+            (expected.confirm_replay(machine.get_store()))
+                .map_err(|error| self.report_failure(error.into()))?;
+            *expected_root = None;
+        }
+        drop(expected_root);
         let size = machine
             .flush(applied_index)
             .map_err(|error| self.report_failure(error))?;

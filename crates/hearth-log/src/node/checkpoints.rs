@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::{join, join_all};
@@ -288,6 +289,11 @@ impl Node {
         size: u64,
     ) -> Result<SignedCheckpoint, NodeError> {
         self.wait_for_size(size).await?;
+        if self.expected_root.lock().is_some() {
+            return Err(NodeError::unavailable(
+                "the replay has not reached the previous root yet",
+            ));
+        }
         let sign = move |node: &Node| {
             let (charter, checkpoint) = node.compute_checkpoint(size)?;
             let unix_seconds = SystemTime::now()
@@ -384,6 +390,7 @@ impl Node {
     }
 
     fn report_divergence(&self, size: u64) -> NodeError {
+        self.has_diverged.store(true, Relaxed);
         self.report_failure(StoreError::Corrupt(format!(
             "a majority signed another root for size {size}"
         )))

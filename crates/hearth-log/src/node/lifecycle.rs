@@ -2,30 +2,45 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use hearth_api::{LogClient, read_trust_file};
+use hearth_api::read_trust_file;
 use hearth_blob::{BlobDirectory, Durability};
-use hearth_consensus::{Consensus, Member, Recovered, Role};
+use hearth_consensus::{Consensus, Member, Recovered, RestartReason, Role};
 use hearth_core::{Charter, PublicKey, SecretKey};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
 use hearth_io::{
-    CancellationToken, ClientOptions, Listener, build_client, create_monitoring_router,
+    CancellationToken, ClientOptions, HttpError, Listener, build_client, create_monitoring_router,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
 
 use super::applier::Applier;
+use super::discovery::{Discovery, run_discovery};
 use super::{Node, blobs, checkpoints, cosigners, ingress, metrics, peer, round, routes, seeds};
 use crate::layout::{self, Layout};
+use crate::storage::ExpectedRoot;
 use crate::{Config, DiskLogStore, LogMachine, LogStore, ReplicaKeys, StoreError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A rebuilt index that is corrupt again this often points to a failing disk.
 const MAX_REBUILD_COUNT: u32 = 5;
+/// An index that lasts this long resets that count.
+const REBUILD_RESET_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// What a replica keeps when it reopens its index.
+struct Process {
+    config: Config,
+    genesis: Charter,
+    key: SecretKey,
+    discovery: Arc<Discovery>,
+    /// The replica's id and its handle, until that has run. An operator's acceptance of a loss is
+    /// bound to the handle.
+    recovering: Option<(u64, Consensus)>,
+}
 
 /// Runs a replica until `shutdown` or a disk failure.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
@@ -33,48 +48,84 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         read_trust_file(&config.trust_file)?,
         read_key_file(&config.key_file)?,
     );
-    let _lock = DirectoryLock::acquire(&config.data_directory)?;
+    let data_directory = &config.data_directory.clone();
+    let _lock = DirectoryLock::acquire(data_directory)?;
+    let mut process = Process {
+        discovery: Discovery::new(&genesis, config.url_overrides.clone())?,
+        config,
+        genesis,
+        key,
+        recovering: None,
+    };
     let mut rebuild_count = 0;
-    loop {
-        let Err(error) = run_once(&config, &genesis, &key, shutdown.child_token()).await else {
-            return Ok(());
+    while !shutdown.is_cancelled() {
+        let start_time = Instant::now();
+        let Err(error) = run_once(&mut process, shutdown.child_token()).await else {
+            continue;
         };
-        if !matches!(error.downcast_ref(), Some(StoreError::Corrupt(_)))
-            || rebuild_count == MAX_REBUILD_COUNT
-        {
-            return Err(error);
+        if start_time.elapsed() > REBUILD_RESET_INTERVAL {
+            rebuild_count = 0;
+        }
+        match (error.downcast_ref(), error.downcast_ref()) {
+            (Some(RestartReason::HistoryAbandoned), _) => {
+                tracing::warn!("recovering again: {error}");
+                continue;
+            }
+            _ if rebuild_count == MAX_REBUILD_COUNT => return Err(error),
+            (Some(RestartReason::DerivedStateLost), _) => ExpectedRoot::remove(data_directory)?,
+            _ if error.is::<Divergence>() => ExpectedRoot::remove(data_directory)?,
+            (None, Some(StoreError::Corrupt(_))) => {
+                let data_directory = data_directory.clone();
+                hearth_transfer::run_blocking(move || ExpectedRoot::save(&data_directory)).await?;
+            }
+            _ => return Err(error),
         }
         tracing::warn!("rebuilding the index from the Raft log: {error}");
         rebuild_count += 1;
-        layout::remove_index(&config.data_directory)?;
+        layout::remove_index(data_directory)?;
     }
+    Ok(())
 }
 
-async fn run_once(
-    config: &Config,
-    genesis: &Charter,
-    key: &SecretKey,
-    stop: CancellationToken,
-) -> anyhow::Result<()> {
+/// The corruption of an index whose root is known to be wrong.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct Divergence(StoreError);
+
+async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Result<()> {
     let (append_queue, appends) = mpsc::channel(ingress::MAX_QUEUED_REQUEST_COUNT);
     let (seed_queue, seeds) = mpsc::unbounded_channel();
     let queues = ingress::RequestQueues { seeds, appends };
-    let opening = open_node(config, genesis, key, append_queue, seed_queue, stop.clone());
+    let opening = open_node(process, append_queue, seed_queue, stop.clone());
     let Some(node) = stop.run_until_cancelled(opening).await.transpose()? else {
         return Ok(());
     };
+    let Process {
+        config,
+        discovery,
+        key,
+        recovering,
+        ..
+    } = process;
     let listener = Listener::bind(config.listen, config.tls.as_ref())?;
     tracing::info!(
         replica_id = node.id,
         url = listener.get_url(),
         "the log replica is listening"
     );
-    let serve = listener.serve(create_router(&node), stop.clone());
+    node.spawn(run_discovery(
+        node.clone(),
+        discovery.clone(),
+        key.public_key(),
+    ));
+    let router = create_router(&node).merge(discovery.create_router());
+    let serve = listener.serve(router, stop.clone());
     let replicate = async {
         let _stop_on_return = stop.drop_guard_ref();
         let Some(recovered) = stop.run_until_cancelled(recover(&node)).await.transpose()? else {
             return Ok(());
         };
+        *recovering = None;
         node.spawn(ingress::run_ingress(node.clone(), queues));
         node.spawn(run_leader_tasks(node.clone()));
         node.spawn(blobs::run_repair(node.clone()));
@@ -94,6 +145,7 @@ async fn run_once(
         sleep(Duration::from_millis(5)).await;
     };
     let failure = node.failure.lock().take();
+    let has_diverged = node.has_diverged.load(Relaxed);
     let is_clean = failure.is_none() && result.is_ok();
     let close = move || {
         let (applied_index, mut machine) =
@@ -104,17 +156,26 @@ async fn run_once(
             .transpose()
     };
     let failure = failure.or(hearth_transfer::run_blocking(close).await.err());
-    failure.map_or(result, |failure| Err(failure.into()))
+    match failure {
+        Some(failure) if has_diverged => Err(Divergence(failure).into()),
+        Some(failure) => Err(failure.into()),
+        None => result,
+    }
 }
 
 async fn open_node(
-    config: &Config,
-    genesis: &Charter,
-    key: &SecretKey,
+    process: &mut Process,
     append_queue: mpsc::Sender<round::Request>,
     seed_queue: mpsc::UnboundedSender<round::Request>,
     stop: CancellationToken,
 ) -> anyhow::Result<Arc<Node>> {
+    let Process {
+        config,
+        genesis,
+        key,
+        discovery,
+        recovering,
+    } = process;
     let (layout, http) = (
         Layout::new(&config.data_directory),
         build_client(&ClientOptions::default())?,
@@ -129,18 +190,28 @@ async fn open_node(
     };
     let machine = hearth_transfer::run_blocking(open_machine).await?;
     let charter = machine.get_registry().get_charter().clone();
-    let log = LogClient::new(http.clone(), &charter, config.url_overrides.clone());
-    let (id, known_charter) =
-        find_own_charter(&http, &log, genesis, &charter, key.public_key()).await;
+    discovery.record_applied(machine.get_registry().get_amendments(), &charter);
+    let id = match recovering {
+        Some((id, _)) => discovery.find_id(key.public_key()).unwrap_or(0).max(*id),
+        None => find_own_id(config, discovery, key.public_key()).await?,
+    };
     let consensus_config = hearth_consensus::Config {
         directory: layout.raft_directory,
         network: genesis.compute_network_id(),
         id,
         key: key.clone(),
         genesis_members: genesis.replicas.iter().map(Member::from).collect(),
-        known_members: known_charter.replicas.iter().map(Member::from).collect(),
+        known_members: charter.replicas.iter().map(Member::from).collect(),
         url_overrides: config.url_overrides.0.clone(),
     };
+    let consensus = match recovering
+        .take()
+        .filter(|(previous_id, _)| *previous_id == id)
+    {
+        Some((_, consensus)) => consensus,
+        None => hearth_transfer::run_blocking(|| Consensus::open(consensus_config)).await?,
+    };
+    *recovering = Some((id, consensus.clone()));
     let (size, metrics) = (machine.get_store().count_leaves(), metrics::Metrics::new());
     metrics.log_size.set(size as i64);
     Ok(Arc::new(Node {
@@ -149,7 +220,7 @@ async fn open_node(
         keys: ReplicaKeys::derive(key),
         options: config.options.clone(),
         cosigners,
-        consensus: hearth_transfer::run_blocking(|| Consensus::open(consensus_config)).await?,
+        consensus,
         http,
         blobs: BlobDirectory::open(&config.data_directory, Durability::Synced)
             .context("cannot open the blob directory")?,
@@ -158,6 +229,8 @@ async fn open_node(
         charter: watch::Sender::new(charter),
         pending_seeds: watch::Sender::new(machine.get_pending_seeds().clone()),
         applied_index: machine.get_store().read_applied_index()?.into(),
+        expected_root: ExpectedRoot::read(&config.data_directory)?.into(),
+        has_diverged: false.into(),
         machine: RwLock::new(machine),
         state_thread: super::state_thread::StateThread::spawn()?,
         checkpoint: watch::Sender::new(None),
@@ -178,45 +251,33 @@ async fn open_node(
     }))
 }
 
-/// Returns this replica's id and the newest charter that it can get. A replica that an amendment
-/// adds asks the others until that amendment is in the log.
-async fn find_own_charter(
-    http: &reqwest::Client,
-    log: &LogClient,
-    genesis: &Charter,
-    stored: &Charter,
+/// Returns this replica's id from its index or its Raft log. A replica that neither lists waits
+/// for the amendment that adds it, and meanwhile listens for its peers' amendments.
+async fn find_own_id(
+    config: &Config,
+    discovery: &Arc<Discovery>,
     key: PublicKey,
-) -> (u64, Charter) {
-    let find_id = |charter: &Charter| {
-        Some((
-            charter
-                .replicas
-                .iter()
-                .find(|replica| replica.key == key)?
-                .id,
-            charter.clone(),
-        ))
+) -> anyhow::Result<u64> {
+    if let Some(id) = discovery.find_id(key) {
+        return Ok(id);
+    }
+    let directory = Layout::new(&config.data_directory).raft_directory;
+    let find_stored = move || hearth_consensus::find_stored_member_id(&directory, key);
+    if let Some(id) = hearth_transfer::run_blocking(find_stored).await? {
+        return Ok(id);
+    }
+    let message =
+        "the charter lists no replica with this key; waiting for an amendment that adds it";
+    tracing::warn!(%key, "{message}");
+    let router =
+        (discovery.create_router()).fallback(async move || HttpError::unavailable(message));
+    let stop = CancellationToken::new();
+    let serve = Listener::bind(config.listen, config.tls.as_ref())?.serve(router, stop.clone());
+    let wait = async {
+        let _stop_on_return = stop.drop_guard_ref();
+        discovery.wait_for_id(key).await
     };
-    if let Some(found) = find_id(stored).or_else(|| find_id(genesis)) {
-        return found;
-    }
-    tracing::warn!(%key, "the charter lists no replica with this key; waiting for an amendment that adds it");
-    let brief_log = log.clone().with_timeout(RETRY_DELAY * 4);
-    loop {
-        if let Some(found) = brief_log
-            .fetch_heads(genesis)
-            .await
-            .ok()
-            .and_then(|(charter, ..)| find_id(&charter))
-        {
-            return found;
-        }
-        // The log cannot answer if the other replicas' recovery waits for this one.
-        if let Some(id) = hearth_consensus::find_member_id(http, &log.list_urls(), key).await {
-            return (id, stored.clone());
-        }
-        sleep(RETRY_DELAY).await;
-    }
+    Ok(tokio::join!(serve, wait).1)
 }
 
 fn create_router(node: &Arc<Node>) -> axum::Router {
@@ -249,12 +310,10 @@ fn create_router(node: &Arc<Node>) -> axum::Router {
 /// on one of them.
 async fn recover(node: &Arc<Node>) -> anyhow::Result<Recovered> {
     'recovery: loop {
-        let recovered = node.consensus.recover().await?;
-        if node.applied_index.load(Relaxed) > recovered.retained_index {
-            return Err(
-                StoreError::Corrupt("it derives from Raft entries that were lost".into()).into(),
-            );
-        }
+        let expected_index =
+            (node.expected_root.lock().as_ref()).map_or(0, ExpectedRoot::get_applied_index);
+        let derived_index = expected_index.max(node.applied_index.load(Relaxed));
+        let recovered = node.consensus.recover(derived_index).await?;
         for peer_id in recovered.peer_ids.iter().filter(|id| **id != node.id) {
             if let Err(error) = node.copy_blobs(*peer_id).await {
                 tracing::warn!(peer_id, %error, "cannot copy blobs during recovery");

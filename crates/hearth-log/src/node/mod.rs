@@ -6,6 +6,7 @@ mod blobs;
 mod checkpoints;
 mod confirmations;
 mod cosigners;
+mod discovery;
 mod error;
 mod fairness;
 mod ingress;
@@ -23,7 +24,7 @@ mod state_thread;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 pub(crate) use applier::{apply_command, decode_command, verify_commands};
@@ -41,7 +42,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use crate::storage::LeafFiles;
+use crate::storage::{ExpectedRoot, LeafFiles};
 use crate::{DiskLogStore, LogMachine, Options, ReplicaKeys, SeedInput, StoreError};
 
 /// How long a peer's request waits for this replica to apply the entries that it refers to.
@@ -62,6 +63,10 @@ struct Node {
     state_thread: state_thread::StateThread,
     /// The Raft index of the last command in `machine`.
     applied_index: AtomicU64,
+    /// The tree of a removed index. Nothing is signed until the replay has reproduced it.
+    expected_root: Mutex<Option<ExpectedRoot>>,
+    /// A majority has signed another root than that of the index.
+    has_diverged: AtomicBool,
     /// Readable below `size` without the lock of `machine`.
     files: Arc<LeafFiles>,
     /// The number of applied leaves, all of which are committed. It is updated after `charter` and

@@ -4,12 +4,14 @@
 //! A snapshot syncs the leaf files and then commits the changed rows together with a header. After
 //! a crash the files are truncated to the header's size and later commands are applied again.
 
+mod expected_root;
 mod leaves;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use expected_root::ExpectedRoot;
 use hearth_store::{DiskStore, Key, StoreError};
 use hearth_tlog::{TileId, TileKind};
 pub(crate) use leaves::LeafFiles;
@@ -19,6 +21,7 @@ use crate::{LogMachine, LogStore, StoreWithLeaves};
 
 /// An index of another version is rebuilt.
 const INDEX_VERSION: u32 = 2;
+const ROWS_FILE_NAME: &str = "rows.redb";
 
 #[derive(BorshSerialize)]
 struct HeaderKey;
@@ -42,7 +45,7 @@ impl DiskLogStore {
     /// Opens the last snapshot in `directory`, or an empty store.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
         hearth_io::fs::create_directory(directory)?;
-        let rows = DiskStore::open(&directory.join("rows.redb"))?;
+        let rows = DiskStore::open(&directory.join(ROWS_FILE_NAME))?;
         let header = match HeaderKey.read_row(&rows)? {
             Some(Header { version, .. }) if version != INDEX_VERSION => {
                 return Err(StoreError::Corrupt(format!(

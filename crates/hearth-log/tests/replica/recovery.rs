@@ -225,3 +225,88 @@ async fn checkpoints_carry_outside_cosignatures_and_outlive_a_failing_cosigner()
     );
     cluster.stop().await;
 }
+
+/// Replaces replica `old_id` of `charter` by replica `index`, and returns the new charter.
+async fn submit_replacement(
+    cluster: &Cluster,
+    charter: &Charter,
+    old_id: u64,
+    index: usize,
+) -> Charter {
+    let mut replicas = charter.replicas.clone();
+    let keys =
+        Vec::from_iter((replicas.iter()).map(|replica| create_key("replica", replica.id as u32)));
+    replicas.retain(|replica| replica.id != old_id);
+    let key = create_key("replica", index as u32);
+    replicas.push(describe_replica(index as u64, &cluster.urls[index], &key));
+    let amendment = Amendment {
+        previous: charter.compute_hash(),
+        change: CharterChange::Replicas(replicas),
+    };
+    let amendment = MultiSigned::new(&cluster.network.id, &keys, amendment);
+    cluster
+        .append_all(&[Submission::Amendment(amendment)])
+        .await;
+    cluster
+        .log
+        .fetch_heads(&cluster.network.genesis)
+        .await
+        .unwrap()
+        .0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_recover_after_every_key_and_url_was_replaced() {
+    let mut cluster = start_cluster(Options::default()).await;
+    let mut charter = cluster.network.genesis.clone();
+    for index in 3..6 {
+        cluster.start_replica(index);
+        charter = submit_replacement(&cluster, &charter, index as u64 - 3, index).await;
+        let has_new_voters = async || {
+            let status: hearth_api::log::ReplicaStatus =
+                serde_json::from_slice(&cluster.get(index, "/v1/status").await.ok()?).unwrap();
+            let expected_ids = charter.replicas.iter().map(|replica| replica.id);
+            expected_ids.eq(status.voter_ids).then_some(())
+        };
+        wait_until("the membership change", has_new_voters).await;
+        cluster.stop_replica(index - 3).await;
+    }
+    let expected = cluster.fetch_checkpoint(5).await.checkpoint;
+    for lost_names in [["index"; 3], ["index", "index", ""]] {
+        for index in 3..6 {
+            assert_eq!(cluster.fetch_checkpoint(index).await.checkpoint, expected);
+        }
+        cluster.stop().await;
+        for (index, name) in (3..6).zip(lost_names) {
+            std::fs::remove_dir_all(cluster.get_data_directory(index).join(name)).unwrap();
+            cluster.start_replica(index);
+        }
+    }
+    assert_eq!(cluster.fetch_checkpoint(5).await.checkpoint, expected);
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_to_another_root_stops_the_replica_at_every_start() {
+    use hearth_store::{DiskStore, Store};
+
+    let mut cluster = start_cluster(Options::default()).await;
+    cluster.stop_replica(2).await;
+    // The header of an index with another version, whose rules gave another root.
+    let mut rows = DiskStore::open(&cluster.get_data_directory(2).join("index/rows.redb")).unwrap();
+    let mut header = rows.read_row(&[0; 33], <[u8]>::to_vec).unwrap().unwrap();
+    header[0] ^= 0x80;
+    *header.last_mut().unwrap() ^= 1;
+    rows.write_row([0; 33], Some(header));
+    rows.sync().unwrap();
+    drop(rows);
+    for _ in 0..2 {
+        cluster.start_replica(2);
+        let error = cluster.wait_for_failure(2).await;
+        assert!(
+            error.to_string().contains("replay to another root"),
+            "{error}"
+        );
+    }
+    cluster.stop().await;
+}

@@ -14,7 +14,11 @@ use hearth_io::hint::add_hint;
 use serde::Serialize;
 
 use super::NodeDirectory;
-use super::node_directory::{TRUST_FILE_NAME, ensure_key_file};
+use super::node_directory::{DATA_DIRECTORY_NAME, TRUST_FILE_NAME, ensure_key_file};
+
+/// Fewer founders become a minority when the log grows to five. Restored from early backups, they
+/// would know no other replica and continue a log of their own.
+const MIN_REPLICA_COUNT: usize = 3;
 
 /// `NAME` or `NAME=KEY`: a node's URL or a channel's name, and the public key of its holder.
 /// Without the key, the founder generates one and hands it over.
@@ -98,6 +102,13 @@ impl Founding {
             let error = anyhow::anyhow!("{} already exists", trust_file.display());
             return Err(add_hint(error, "choose another directory"));
         }
+        if self.replicas.len() < MIN_REPLICA_COUNT {
+            let error = anyhow::anyhow!(
+                "a network needs at least {MIN_REPLICA_COUNT} log replicas, not {}",
+                self.replicas.len()
+            );
+            return Err(add_hint(error, "repeat --log for each replica"));
+        }
         let mut key_files = Vec::new();
         let mut ensure_key = |name: &str| -> anyhow::Result<PublicKey> {
             let path = directory.join(format!("keys/{name}.key"));
@@ -140,6 +151,10 @@ impl Founding {
         };
         genesis.validate()?;
         nodes.values().try_for_each(|node| node.write(&genesis))?;
+        for replica in &genesis.replicas {
+            hearth_log::Layout::new(&nodes[&replica.url].path.join(DATA_DIRECTORY_NAME))
+                .write_founding_marker()?;
+        }
         hearth_io::fs::write_durable(&trust_file, format_trust_file(&genesis).as_bytes())?;
         Ok(FoundingReport {
             network: genesis.compute_network_id(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use hearth_api::log::{MAX_BODY_BYTES, ReplicaStatus, STATUS_PATH};
-use hearth_consensus::recovery_rule::RecoveryOverride;
+use hearth_consensus::RecoveryOverride;
 use hearth_core::{CharterChange, Replica};
 use hearth_io::wire::fetch_bytes;
 use serde::Serialize;
@@ -17,6 +17,7 @@ use crate::format::format_table;
 use crate::network::{Network, NetworkArguments};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const DECLARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Inspect the log's replicas, replace one, or unblock a recovery.
 #[derive(clap::Args)]
@@ -133,10 +134,16 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 accept_data_loss,
             };
             let directory = hearth_log::Layout::new(&data_directory).raft_directory;
-            hearth_consensus::write_recovery_override(&directory, &recovery_override)
-                .with_exit_status(ExitStatus::InvalidInput)?;
-            let text =
-                "Saved. This replica passes it on to the others. Check `hearth replica status`.";
+            hearth_consensus::submit_recovery_override(
+                &directory,
+                &recovery_override,
+                DECLARATION_TIMEOUT,
+            )
+            .map_err(|error| {
+                let hint = "`hearth replica status` shows which replicas wait";
+                ExitStatus::InvalidInput.wrap_with_hint(error, hint)
+            })?;
+            let text = "The replica has read it, and passes it on to the others. Check `hearth replica status`.";
             context.print_report(&recovery_override, |_| text.to_owned())
         }
     }

@@ -67,11 +67,18 @@ fn roll_out(workspace: &Workspace, version: &str, key_file: &str) {
 #[test]
 fn client_keeps_installing_while_every_key_but_the_replicas_rotates() {
     let mut workspace = Workspace::new();
-    let ports = ["log", "scheduler", "mirror"].map(|role| (role, reserve_address().unwrap()));
+    let ports = [
+        ("log", 1),
+        ("log", 2),
+        ("log", 3),
+        ("scheduler", 1),
+        ("mirror", 1),
+    ]
+    .map(|node| (node, reserve_address().unwrap()));
     let mut create = String::from(
         "network create --origin example.org/test --directory network --channel stable",
     );
-    for (role, (address, _)) in &ports {
+    for ((role, _), (address, _)) in &ports {
         write!(create, " --{role} http://{address}").unwrap();
     }
     for index in 0..3 {
@@ -83,8 +90,8 @@ fn client_keeps_installing_while_every_key_but_the_replicas_rotates() {
         .unwrap();
     }
     workspace.run(&create);
-    for (role, _) in &ports {
-        workspace.start_node(role, &format!("network/{role}-1"));
+    for ((role, number), _) in &ports {
+        workspace.start_node(role, &format!("network/{role}-{number}"));
     }
     let curators = ["curator-0.key", "curator-2.key"];
     for index in 0..5 {

@@ -37,7 +37,7 @@ pub(crate) struct Cluster {
     pub network: Network,
     pub log: LogClient,
     pub http: reqwest::Client,
-    /// One more than the genesis replicas, for a replacement.
+    /// Twice as many as the genesis replicas, for replacements.
     pub urls: Vec<String>,
     pub options: Options,
     replicas: Vec<Option<RunningReplica>>,
@@ -54,7 +54,7 @@ impl Cluster {
             socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
             socket
         };
-        let reservations: Vec<_> = (0..=replica_count).map(reserve_port).collect();
+        let reservations: Vec<_> = (0..2 * replica_count).map(reserve_port).collect();
         let urls: Vec<_> = reservations
             .iter()
             .map(|socket| format!("http://{}", socket.local_addr().unwrap()))
@@ -68,7 +68,7 @@ impl Cluster {
             format_trust_file(&network.genesis),
         )
         .unwrap();
-        for index in 0..=replica_count {
+        for index in 0..2 * replica_count {
             let path = directory.path().join(format!("{index}.key"));
             hearth_io::key_file::write_key_file(&path, &create_key("replica", index as u32))
                 .unwrap();
@@ -87,7 +87,11 @@ impl Cluster {
             _reservations: reservations,
             directory,
         };
-        (0..replica_count).for_each(|index| cluster.start_replica(index));
+        for index in 0..replica_count {
+            let layout = hearth_log::Layout::new(&cluster.get_data_directory(index));
+            layout.write_founding_marker().unwrap();
+            cluster.start_replica(index);
+        }
         cluster
     }
 
@@ -120,6 +124,15 @@ impl Cluster {
             shutdown.cancel();
             task.await.unwrap().unwrap();
         }
+    }
+
+    pub(crate) async fn wait_for_failure(&mut self, index: usize) -> anyhow::Error {
+        let (_, task) = self.replicas[index].take().unwrap();
+        let result = tokio::time::timeout(TIMEOUT, task).await;
+        result
+            .expect("the replica keeps running")
+            .unwrap()
+            .unwrap_err()
     }
 
     pub(crate) async fn stop(&mut self) {

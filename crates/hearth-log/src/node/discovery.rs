@@ -1,0 +1,298 @@
+//! Finds a replica's id and peers while the log cannot tell it. Replicas exchange the signed chain
+//! of amendments in both directions, so it is enough that one of two knows the other's URL.
+//!
+//! The chain only supplies keys and URLs. Its last amendment may be uncommitted.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::State;
+use axum::routing::get;
+use bytes::Bytes;
+use futures::future::join_all;
+use hearth_api::UrlOverrides;
+use hearth_api::log::MAX_BODY_BYTES;
+use hearth_consensus::Member;
+use hearth_core::{Amendment, Charter, MultiSigned, PublicKey, Submission};
+use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
+use hearth_io::{ClientOptions, HttpError, build_client};
+use hearth_transfer::run_blocking;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::{Node, decode_command};
+use crate::Operation;
+
+/// `GET` returns a replica's `Vec<MultiSigned<Amendment>>`, and `POST` offers it one.
+const KNOWN_AMENDMENTS_PATH: &str = "/v1/known-amendments";
+const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_CONCURRENT_OFFER_COUNT: usize = 4;
+
+/// Verified amendments from the genesis on, and the charter that they give.
+struct Chain {
+    amendments: Vec<MultiSigned<Amendment>>,
+    encoded: Bytes,
+    charter: Charter,
+}
+
+/// Outlives the rebuilds of the index.
+pub(super) struct Discovery {
+    genesis: Charter,
+    http: reqwest::Client,
+    url_overrides: UrlOverrides,
+    chain: Mutex<Arc<Chain>>,
+    /// The amendments of the index, which every other chain must extend.
+    applied_amendments: Mutex<Vec<MultiSigned<Amendment>>>,
+    /// A replica that follows a leader reads no offer.
+    is_waiting: AtomicBool,
+    offers: Semaphore,
+}
+
+impl Discovery {
+    pub(super) fn new(genesis: &Charter, url_overrides: UrlOverrides) -> anyhow::Result<Arc<Self>> {
+        let amendments = Vec::new();
+        Ok(Arc::new(Self {
+            genesis: genesis.clone(),
+            http: build_client(&ClientOptions::default())?,
+            url_overrides,
+            chain: Mutex::new(Arc::new(Chain {
+                encoded: encode(&amendments).into(),
+                amendments,
+                charter: genesis.clone(),
+            })),
+            applied_amendments: Mutex::default(),
+            is_waiting: true.into(),
+            offers: Semaphore::new(MAX_CONCURRENT_OFFER_COUNT),
+        }))
+    }
+
+    fn get_chain(&self) -> Arc<Chain> {
+        self.chain.lock().clone()
+    }
+
+    /// Takes the amendments of the index, which give `charter`, unless the chain extends them.
+    pub(super) fn record_applied(&self, amendments: &[MultiSigned<Amendment>], charter: &Charter) {
+        let mut chain = self.chain.lock();
+        *self.applied_amendments.lock() = amendments.to_vec();
+        if !chain.amendments.starts_with(amendments) {
+            *chain = Arc::new(Chain {
+                amendments: amendments.to_vec(),
+                encoded: encode(&amendments).into(),
+                charter: charter.clone(),
+            });
+        }
+    }
+
+    /// Builds a chain from those of `candidates` that continue it, and keeps it if it is longer.
+    async fn merge_amendments(&self, mut candidates: Vec<MultiSigned<Amendment>>) {
+        if candidates.len() <= self.get_chain().amendments.len() {
+            return;
+        }
+        let mut charter = self.genesis.clone();
+        let verify = move || {
+            let network = charter.compute_network_id();
+            candidates.retain(|amendment| {
+                (charter.apply_amendment(&network, amendment))
+                    .map(|amended| charter = amended)
+                    .is_ok()
+            });
+            Chain {
+                encoded: encode(&candidates).into(),
+                amendments: candidates,
+                charter,
+            }
+        };
+        let verified = run_blocking(verify).await;
+        let mut chain = self.chain.lock();
+        if verified.amendments.len() > chain.amendments.len()
+            && verified
+                .amendments
+                .starts_with(&self.applied_amendments.lock())
+        {
+            *chain = Arc::new(verified);
+        }
+    }
+
+    /// Returns the id of `key` in the newest known charter.
+    pub(super) fn find_id(&self, key: PublicKey) -> Option<u64> {
+        let chain = self.get_chain();
+        let replica = (chain.charter.replicas.iter()).find(|replica| replica.key == key);
+        replica.map(|replica| replica.id)
+    }
+
+    fn list_urls(&self) -> Vec<String> {
+        (self.get_chain().charter.replicas.iter())
+            .map(|replica| self.url_overrides.resolve_url(&replica.url))
+            .collect()
+    }
+
+    async fn fetch_amendments(&self, urls: impl IntoIterator<Item = String>) {
+        let fetch = async |url: String| {
+            let request = self.http.get(url + KNOWN_AMENDMENTS_PATH);
+            if let Ok(amendments) =
+                fetch_borsh(request.timeout(EXCHANGE_TIMEOUT), MAX_BODY_BYTES).await
+            {
+                self.merge_amendments(amendments).await;
+            }
+        };
+        join_all(Vec::from_iter(urls.into_iter().map(fetch))).await;
+    }
+
+    /// Returns the id of `key`, once an amendment or a peer's membership lists it.
+    pub(super) async fn wait_for_id(&self, key: PublicKey) -> u64 {
+        let ask_peers = async {
+            loop {
+                let urls = self.list_urls();
+                let ((), id) = tokio::join!(
+                    self.fetch_amendments(urls.clone()),
+                    hearth_consensus::find_member_id(&self.http, &urls, key)
+                );
+                if let Some(id) = self.find_id(key).or(id) {
+                    return id;
+                }
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        let mut ask_peers = std::pin::pin!(ask_peers);
+        loop {
+            if let Some(id) =
+                (timeout(RETRY_DELAY, &mut ask_peers).await.ok()).or_else(|| self.find_id(key))
+            {
+                return id;
+            }
+        }
+    }
+
+    pub(super) fn create_router(self: &Arc<Self>) -> Router {
+        let get_amendments =
+            async |State(discovery): State<Arc<Self>>| discovery.get_chain().encoded.clone();
+        Router::new()
+            .route(
+                KNOWN_AMENDMENTS_PATH,
+                get(get_amendments).post(receive_offer),
+            )
+            .with_state(self.clone())
+    }
+}
+
+async fn receive_offer(
+    State(discovery): State<Arc<Discovery>>,
+    body: Body,
+) -> Result<(), HttpError> {
+    if !discovery.is_waiting.load(Relaxed) {
+        return Ok(());
+    }
+    let _permit = discovery
+        .offers
+        .try_acquire()
+        .map_err(HttpError::overloaded)?;
+    let body = timeout(EXCHANGE_TIMEOUT, axum::body::to_bytes(body, MAX_BODY_BYTES))
+        .await
+        .map_err(HttpError::bad_request)?
+        .map_err(HttpError::bad_request)?;
+    let amendments = borsh::from_slice(&body).map_err(HttpError::bad_request)?;
+    discovery.merge_amendments(amendments).await;
+    Ok(())
+}
+
+/// Returns the amendments of the index, and then those in the later commands of the Raft log.
+async fn read_logged_amendments(node: &Arc<Node>) -> anyhow::Result<Vec<MultiSigned<Amendment>>> {
+    let mut start = node.applied_index.load(Relaxed) + 1;
+    let read_applied =
+        |node: &Node| Ok(node.machine.read().get_registry().get_amendments().to_vec());
+    let mut amendments = node.run_blocking(read_applied).await?;
+    while let Some((commands, next_index)) = node.consensus.read_commands(start).await? {
+        let decode = move || {
+            let operations = commands.iter().flat_map(decode_command).flatten();
+            Vec::from_iter(operations.filter_map(|operation| match operation {
+                Operation::Submit(Submission::Amendment(amendment)) => Some(amendment),
+                _ => None,
+            }))
+        };
+        amendments.extend(run_blocking(decode).await);
+        start = next_index;
+    }
+    Ok(amendments)
+}
+
+/// Runs for as long as `node`. It stops a waiting node whose key has got another id.
+pub(super) async fn run_discovery(node: Arc<Node>, discovery: Arc<Discovery>, key: PublicKey) {
+    let is_waiting = || node.consensus.get_status().waiting_for.is_some();
+    let follow_index = async {
+        let mut charters = node.charter.subscribe();
+        while charters.changed().await.is_ok() {
+            let discovery = discovery.clone();
+            let record = move |node: &Node| {
+                let machine = node.machine.read();
+                let registry = machine.get_registry();
+                discovery.record_applied(registry.get_amendments(), registry.get_charter());
+                Ok(())
+            };
+            let _ = node.run_blocking(record).await;
+        }
+    };
+    let read_log = async {
+        sleep(EXCHANGE_INTERVAL).await;
+        if is_waiting()
+            && let Ok(amendments) = read_logged_amendments(&node).await
+        {
+            discovery.merge_amendments(amendments).await;
+        }
+    };
+    let fetch = async {
+        loop {
+            sleep(EXCHANGE_INTERVAL).await;
+            if is_waiting() {
+                let mut urls = BTreeSet::from_iter(discovery.list_urls());
+                for id in node.consensus.list_peer_ids() {
+                    urls.extend(node.consensus.get_peer_url(id));
+                }
+                discovery.fetch_amendments(urls).await;
+            }
+        }
+    };
+    let offer = async {
+        loop {
+            sleep(EXCHANGE_INTERVAL).await;
+            let (chain, mut requests) = (discovery.get_chain(), Vec::new());
+            for id in node.consensus.list_peer_ids() {
+                if !chain.amendments.is_empty()
+                    && node.consensus.has_peer_failed(id)
+                    && let Some(url) = node.consensus.get_peer_url(id)
+                {
+                    let request = discovery.http.post(url + KNOWN_AMENDMENTS_PATH);
+                    requests.push(fetch_bytes(
+                        request
+                            .body(chain.encoded.clone())
+                            .timeout(EXCHANGE_TIMEOUT),
+                        0,
+                    ));
+                }
+            }
+            join_all(requests).await;
+        }
+    };
+    let update_members = async {
+        loop {
+            let (chain, mut members) = (discovery.get_chain(), Vec::new());
+            discovery.is_waiting.store(is_waiting(), Relaxed);
+            if is_waiting() && !chain.amendments.is_empty() {
+                members.extend(chain.charter.replicas.iter().map(Member::from));
+                // A new id is higher than the old one, so an outdated chain changes nothing.
+                if discovery.find_id(key) > Some(node.id) {
+                    node.stop.cancel();
+                }
+            }
+            node.consensus.set_discovered_members(members);
+            sleep(RETRY_DELAY).await;
+        }
+    };
+    tokio::join!(follow_index, read_log, fetch, offer, update_members);
+}
