@@ -1,5 +1,7 @@
 //! Tasks from recipes to outputs, through a local store.
 
+mod old_actions;
+
 use std::collections::{BTreeMap, HashMap};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;

@@ -1,0 +1,79 @@
+//! Actions of released binaries rebuild to the outputs that those binaries built, defects included.
+//! `prepare.sh` generates the expected ids.
+
+use std::process::Command;
+
+use hearth_core::{Job, OutputName, Recipe, RecipeFormat, SandboxProfile, TrustDomain};
+use hearth_executor::LocalOutcome;
+
+use crate::Fixture;
+
+/// Returns one line for each pinned package, with its name and the id of its output.
+async fn build_old_actions(format: RecipeFormat, profile_version: u32) -> Vec<String> {
+    let mut fixture = Fixture::new();
+    let directory = fixture.directory.path().join("collection");
+    let status = Command::new("tests/old_actions/prepare.sh")
+        .arg(&directory)
+        .status();
+    assert!(status.unwrap().success());
+    let collection = hearth_collection::load_collection(&directory, &directory.join("cache")).await;
+    let mut lines = Vec::new();
+    for package in collection.unwrap().get_graph().get_packages() {
+        let mut recipe = Recipe {
+            format: format.clone(),
+            ..(*package.recipe).clone()
+        };
+        match &mut recipe.job {
+            Job::Command(job) => match &mut job.profile {
+                SandboxProfile::Isolated { version } => *version = profile_version,
+                SandboxProfile::Sealed(parameters) => parameters.version = profile_version,
+                profile => panic!("a recipe file cannot have {profile:?}"),
+            },
+            Job::Import(blob) => {
+                let content = hearth_transfer::Content::Path(directory.join("root"));
+                fixture.store.insert_content(*blob, &content).unwrap();
+            }
+            Job::Synthetic(_) => {}
+        }
+        if recipe.name.as_str().starts_with("input-") {
+            fixture.bind_outputs(&recipe, &[]);
+            continue;
+        }
+        let output = match fixture.run_task(&fixture.create_task(&recipe)).unwrap() {
+            LocalOutcome::Success(outputs) => outputs
+                .get(OutputName::get_default())
+                .unwrap()
+                .id
+                .to_string(),
+            LocalOutcome::Failure { .. } => "failure".into(),
+        };
+        lines.push(format!("{} {output}", recipe.name));
+    }
+    lines.sort();
+    lines
+}
+
+fn compare_outputs(actual: &[String], expected: &str) {
+    assert_eq!(actual.len(), expected.lines().count());
+    let differences = Vec::from_iter(
+        actual
+            .iter()
+            .zip(expected.lines())
+            .filter(|(actual, expected)| actual != expected),
+    );
+    assert!(
+        differences.is_empty(),
+        "actual and expected: {differences:#?}"
+    );
+}
+
+#[tokio::test]
+async fn actions_of_4ae497b_keep_their_outputs() {
+    let format = RecipeFormat::V3 {
+        domain: TrustDomain::default(),
+    };
+    compare_outputs(
+        &build_old_actions(format, 2).await,
+        include_str!("4ae497b.txt"),
+    );
+}
