@@ -9,8 +9,11 @@ use serde::Serialize;
 use crate::Level;
 
 /// Identifies everything about a profile that no parameter states: the mounts, the default
-/// environment, the identity and the system call rules. Raise it when any of them changes.
-pub const SANDBOX_VERSION: u32 = 2;
+/// environment, the identity and the system call rules. Raise it when any of them changes, and keep
+/// the behavior of the earlier versions: their actions must rebuild to the same bytes.
+pub const SANDBOX_VERSION: u32 = 3;
+/// The earliest version that this binary executes.
+const MIN_SANDBOX_VERSION: u32 = 2;
 pub const MAX_CPU_COUNT: u32 = 1024;
 /// ZIP archives cannot store a time before 1980-01-02 in every zone.
 pub const MIN_EPOCH: u64 = 315_619_200;
@@ -53,9 +56,27 @@ impl SandboxProfile {
         version: SANDBOX_VERSION,
     };
 
-    /// Returns one profile of each kind that this binary executes.
-    pub fn list_executable() -> [Self; 3] {
-        [Self::ISOLATED, Self::default(), Self::default().to_serial()]
+    /// Returns one profile of each kind and version that this binary executes.
+    pub fn list_executable() -> Vec<Self> {
+        let list_kinds = |version| {
+            let isolated = Self::Isolated { version };
+            [
+                isolated.clone(),
+                isolated.to_root_profile(),
+                isolated.to_serial(),
+            ]
+        };
+        (MIN_SANDBOX_VERSION..=SANDBOX_VERSION)
+            .flat_map(list_kinds)
+            .collect()
+    }
+
+    /// Returns the profile of the root scripts of a recipe with this one: the default of its version.
+    pub fn to_root_profile(&self) -> Self {
+        Self::Sealed(SealParameters {
+            version: self.get_version(),
+            ..SealParameters::default()
+        })
     }
 
     pub fn get_name(&self) -> &'static str {
@@ -115,11 +136,12 @@ impl SandboxProfile {
                 "it has version 1, which the 8aa4b1e binary executes; publish the collection again \
                  to build it with version {SANDBOX_VERSION}"
             )),
-            (_, SANDBOX_VERSION) => self
+            (_, MIN_SANDBOX_VERSION..=SANDBOX_VERSION) => self
                 .get_seal_parameters()
                 .map_or(Ok(()), |parameters| parameters.validate(now)),
             (_, version) => Err(format!(
-                "it has version {version}, and this binary implements version {SANDBOX_VERSION}"
+                "it has version {version}, and this binary implements versions \
+                 {MIN_SANDBOX_VERSION} to {SANDBOX_VERSION}"
             )),
         }
     }
@@ -187,6 +209,27 @@ mod tests {
                 assert!(message.contains("8aa4b1e"), "{message}");
                 let offers = SandboxProfile::list_executable();
                 assert!(!offers.iter().any(|offer| offer.supports(&profile)));
+            }
+        }
+    }
+
+    #[test]
+    fn versions_2_and_3_are_offered_and_executable() {
+        let offers = SandboxProfile::list_executable();
+        for (version, is_supported) in [(2, true), (3, true), (4, false)] {
+            let isolated = SandboxProfile::Isolated { version };
+            for profile in [isolated.to_root_profile(), isolated.to_serial(), isolated] {
+                assert_eq!(profile.get_version(), version);
+                assert_eq!(
+                    offers.iter().any(|offer| offer.supports(&profile)),
+                    is_supported
+                );
+                assert_eq!(
+                    profile
+                        .check_executable(SystemTime::UNIX_EPOCH + Duration::from_secs(MAX_EPOCH))
+                        .is_ok(),
+                    is_supported
+                );
             }
         }
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context as _, anyhow};
 use hearth_blob::BlobError;
-use hearth_core::{BlobRef, CommandJob, Content, Job, OutputName};
+use hearth_core::{BlobRef, CommandJob, Content, Format, Job, OutputName};
 use hearth_io::CancellationToken;
 use hearth_sandbox::{Build, Console, HostError, Input, Limits, Mount, Outcome, Target, run_build};
 
@@ -301,6 +301,7 @@ impl Execution<'_> {
                     environment: &BTreeMap::new(),
                     root: job.root.as_str(),
                     profile: &layer.profile,
+                    format: build.recipe.get_format(),
                     inputs: &mounted.inputs,
                     sources: &[],
                     scratch_directory: &TemporaryTree::new(&self.cache.scratch_directory),
@@ -326,6 +327,11 @@ impl Execution<'_> {
         build: Build<'_>,
         root: &ComposedRoot,
     ) -> anyhow::Result<Result<OutputTrees, Vec<u8>>> {
+        // Every layer of format 2 is a complete copy.
+        let root = match build.format {
+            Format::V1 | Format::V2 => &ComposedRoot::default(),
+            Format::V3 => root,
+        };
         // The second run prints only what the first has not.
         let (position, printed_bytes) = (AtomicUsize::new(0), AtomicUsize::new(0));
         let print_new_bytes = |bytes: &[u8]| {
@@ -431,6 +437,7 @@ impl Execution<'_> {
             environment: &job.environment,
             root: job.root.as_str(),
             profile: &job.profile.to_level(build.level),
+            format: recipe.get_format(),
             inputs,
             sources: &sources,
             scratch_directory: &TemporaryTree::new(scratch_directory),

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use hearth_api::closures::HashedNode;
 use hearth_api::scheduler::Build;
 use hearth_core::{
-    ActionId, ClosureId, Content, DependencyKind, Job, Level, OutputName, OutputRef, PackageName,
-    Recipe, SandboxProfile, hash_in_domain,
+    ActionId, ClosureId, Content, DependencyKind, Format, Job, Level, OutputName, OutputRef,
+    PackageName, Recipe, SandboxProfile, hash_in_domain,
 };
 
 use crate::InvalidTask;
@@ -96,10 +96,14 @@ pub(crate) fn resolve_build(
             let inputs = select_inputs(&|output, kind| {
                 *output == root || u8::try_from(index).map(DependencyKind::Root) == Ok(kind)
             });
-            let profile = SandboxProfile::default().to_level(build.level);
+            let profile = job.profile.to_root_profile().to_level(build.level);
+            let key_domain = match recipe.get_format() {
+                Format::V1 | Format::V2 => "copied-root-layer",
+                Format::V3 => "root-layer",
+            };
             root_layers.push(RootLayer {
                 key: DerivedKey(hash_in_domain(
-                    "root-layer",
+                    key_domain,
                     &(&job.root, script, &inputs, &profile),
                 )),
                 profile,

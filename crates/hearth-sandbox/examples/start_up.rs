@@ -51,6 +51,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                     environment: &BTreeMap::new(),
                     root: "toolchain",
                     profile: &profile,
+                    format: hearth_core::Format::LATEST,
                     inputs: &inputs,
                     sources: &[],
                     scratch_directory: scratch_directory.path(),

@@ -9,7 +9,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
-use hearth_core::{OutputName, SandboxProfile};
+use hearth_core::{Format, OutputName, SandboxProfile};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
@@ -72,6 +72,9 @@ pub struct Build<'a> {
     /// The input that supplies `/bin`, `/usr`, `/lib` and `/etc`.
     pub root: &'a str,
     pub profile: &'a SandboxProfile,
+    /// The recipe's format. In format 2, a root script has no capability, the files of its root are
+    /// writable by their owner, and the length of a path has no limit.
+    pub format: Format,
     pub inputs: &'a [Input],
     /// Shown at `/src/<name>`. Each has the modes and times of [`normalize_tree`].
     pub sources: &'a [Mount],
@@ -151,7 +154,7 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
     }
     let output_directory = build.scratch_directory.join(protocol::OUTPUT_DIRECTORY);
     let defects = match normalize_tree(&output_directory)
-        .and_then(|()| check_path_lengths(&output_directory))
+        .and_then(|()| check_path_lengths(&output_directory, build.format))
     {
         Ok(()) if build.is_root_writable() => Vec::new(),
         Ok(()) => list_missing_dependencies(build, &output_directory)?,

@@ -60,6 +60,7 @@ pub fn probe(directory: &Path, profile: &SandboxProfile) -> Result<(), HostError
         environment: &BTreeMap::new(),
         root: "root",
         profile,
+        format: hearth_core::Format::LATEST,
         inputs: &[Input {
             name: "root".into(),
             trees: vec![upper_layer, root],

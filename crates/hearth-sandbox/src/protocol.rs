@@ -42,6 +42,8 @@ pub(crate) struct Request {
     /// If set, the output directory is mounted at `/`. It holds a copy of `root`, or else is the upper
     /// layer of `overlay_layers`.
     pub is_root_writable: bool,
+    /// If set, the script keeps `CAP_DAC_OVERRIDE`.
+    pub has_permission_override: bool,
     pub inputs: BTreeMap<String, Vec<HostPath>>,
     pub sources: BTreeMap<String, Vec<HostPath>>,
     /// The cgroup that the monitor joins.

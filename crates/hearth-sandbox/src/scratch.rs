@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use hearth_core::Format;
 use hearth_io::remove_tree;
 use rustix::io::Errno;
 
@@ -54,7 +55,9 @@ pub(crate) fn validate_build<'a>(build: &Build<'a>) -> io::Result<Result<&'a Inp
                 Err(format!("the root {:?} is not a directory", build.root))
             }
             Some(root) if root.is_layered || !build.is_root_writable() => Ok(root),
-            Some(root) => match (root.trees.iter()).try_for_each(|tree| check_path_lengths(tree)) {
+            Some(root) => match (root.trees.iter())
+                .try_for_each(|tree| check_path_lengths(tree, build.format))
+            {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(format!(
                     "the root {:?} cannot be copied: {error}",
                     build.root
@@ -103,6 +106,7 @@ pub(crate) fn prepare_request(
         copy_root(
             &root_trees,
             &build.scratch_directory.join(protocol::OUTPUT_DIRECTORY),
+            build.format,
         )?;
     }
     Ok(Request {
@@ -114,6 +118,7 @@ pub(crate) fn prepare_request(
         root: convert_paths(&root_trees)?,
         overlay_layers,
         is_root_writable,
+        has_permission_override: is_root_writable && build.format >= Format::V3,
         inputs,
         sources: (build.sources.iter())
             .map(|source| Ok((source.name.clone(), vec![HostPath::new(&source.path)?])))

@@ -7,6 +7,7 @@ use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
+use hearth_core::Format;
 use hearth_io::tree::visit_tree;
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, SeekFrom, Stat, Timespec, Timestamps};
 
@@ -78,8 +79,11 @@ pub fn normalize_tree(path: &Path) -> io::Result<()> {
     .context(format_args!("normalize {}", path.display()))
 }
 
-/// Fails with [`io::ErrorKind::InvalidData`] if a path in the directory `root` is too long.
-pub(crate) fn check_path_lengths(root: &Path) -> io::Result<()> {
+/// Fails with [`io::ErrorKind::InvalidData`] if a path in the directory `root` is too long for `format`.
+pub(crate) fn check_path_lengths(root: &Path, format: Format) -> io::Result<()> {
+    if format < Format::V3 {
+        return Ok(());
+    }
     let mut directories = vec![PathBuf::new()];
     while let Some(directory) = directories.pop() {
         for entry in fs_err::read_dir(root.join(&directory))? {

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use hearth_core::Format;
 use hearth_io::remove_tree;
 use rayon::prelude::*;
 
@@ -14,7 +15,7 @@ use crate::tree::set_input_times;
 
 /// Fills the empty `destination` with the union of `trees`, and with an empty
 /// directory for each of the sandbox's own mounts. The first tree takes precedence.
-pub(crate) fn copy_root(trees: &[PathBuf], destination: &Path) -> io::Result<()> {
+pub(crate) fn copy_root(trees: &[PathBuf], destination: &Path, format: Format) -> io::Result<()> {
     let (mut directories, mut files) = (Vec::new(), Vec::new());
     let mut stack = vec![(trees.to_vec(), destination.to_owned())];
     while let Some((sources, directory)) = stack.pop() {
@@ -35,6 +36,10 @@ pub(crate) fn copy_root(trees: &[PathBuf], destination: &Path) -> io::Result<()>
             match metadata.is_symlink() {
                 true => fs_err::os::unix::fs::symlink(fs_err::read_link(source)?, target)?,
                 false => drop(fs_err::copy(source, target)?),
+            }
+            if format < Format::V3 && !metadata.is_symlink() {
+                let mode = metadata.permissions().mode() | 0o200;
+                fs_err::set_permissions(target, Permissions::from_mode(mode))?;
             }
             set_input_times(target)
         })?;

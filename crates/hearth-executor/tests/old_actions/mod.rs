@@ -77,3 +77,11 @@ async fn actions_of_4ae497b_keep_their_outputs() {
         include_str!("4ae497b.txt"),
     );
 }
+
+#[tokio::test]
+async fn actions_of_f65d1ca_keep_their_outputs() {
+    compare_outputs(
+        &build_old_actions(RecipeFormat::V2, 2).await,
+        include_str!("f65d1ca.txt"),
+    );
+}

@@ -200,7 +200,7 @@ fn execute_shell(
     // Otherwise user 0 would keep its capabilities.
     let secure_bits = CapabilitiesSecureBits::NO_ROOT | CapabilitiesSecureBits::NO_ROOT_LOCKED;
     rustix::thread::set_capabilities_secure_bits(secure_bits)?;
-    if request.is_root_writable {
+    if request.has_permission_override {
         keep_permission_override()?;
     }
     rustix::thread::set_no_new_privs(true)?;

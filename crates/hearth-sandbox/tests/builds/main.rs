@@ -79,6 +79,7 @@ impl Fixture {
             environment: &BTreeMap::new(),
             root: "root",
             profile: &self.profile,
+            format: hearth_core::Format::LATEST,
             inputs: &self.inputs,
             sources: &self.sources,
             scratch_directory: &self.directory.join("scratch"),

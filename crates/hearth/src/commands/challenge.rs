@@ -3,7 +3,10 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use hearth_blob::{TreeDifference, diff_trees};
-use hearth_core::{ActionId, BlobRef, Level, OperatorName, OutputName, OutputRef, PackageName};
+use hearth_core::{
+    ActionId, BlobRef, Format, Job, Level, OperatorName, OutputName, OutputRef, PackageName,
+    Recipe, SANDBOX_VERSION,
+};
 use hearth_executor::{GraphTasks, LocalStore};
 use hearth_io::WithHint;
 use hearth_verify::{OutputReport, Status};
@@ -39,6 +42,8 @@ struct Report {
     default_output: Comparison,
     /// The other outputs, except those that are empty here and on the network.
     other_outputs: BTreeMap<OutputName, Comparison>,
+    #[serde(skip)]
+    old_sandbox_hint: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -70,9 +75,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         Some((output, _)) => Err(anyhow!(
             "the local build of {output} differs from the network's output"
         ))
-        .with_hint(
-            "run this again: if the local outputs agree, report the action to the maintainers",
-        ),
+        .with_hint(report.old_sandbox_hint.clone().unwrap_or_else(|| {
+            "run this again: if the local outputs agree, report the action to the maintainers"
+                .into()
+        })),
         None if report.default_output.is_confirmed => Ok(()),
         None => Err(anyhow!("{package} has no accepted output to confirm")).with_hint(format!(
             "`hearth why {package}{options}` lists the operators' results"
@@ -100,6 +106,22 @@ impl Report {
 
 fn has_agreed_content(status: &Status) -> bool {
     matches!(status, Status::Accepted { .. } | Status::Waived { .. })
+}
+
+/// Explains a differing result of a command that runs in an earlier sandbox.
+fn format_old_sandbox_hint(recipe: &Recipe) -> Option<String> {
+    let Job::Command(job) = &recipe.job else {
+        return None;
+    };
+    let (version, format) = (job.profile.get_version(), recipe.get_format());
+    (version < SANDBOX_VERSION || format < Format::LATEST).then(|| {
+        format!(
+            "the action has the earlier sandbox version {version} and format {}, whose results can depend on \
+             the machine and the time, so this is no evidence against an operator; ask the maintainers to \
+             publish the package again",
+            format as u8
+        )
+    })
 }
 
 fn get_level(output: &OutputReport) -> Level {
@@ -134,7 +156,10 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
                 .run_plan(&store, &plan, &Default::default())
         })?
         .ok_or_else(|| anyhow!("the build of {} failed", recipe.name))
-        .with_hint("add --verbose for the whole log")
+        .with_hint(
+            format_old_sandbox_hint(recipe)
+                .unwrap_or_else(|| "add --verbose for the whole log".into()),
+        )
         .with_exit_status(ExitStatus::Refused)?;
         for output in package
             .outputs
@@ -155,6 +180,7 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
             .remove(OutputName::get_default())
             .expect("every recipe has `out`"),
         other_outputs: comparisons,
+        old_sandbox_hint: format_old_sandbox_hint(recipe),
     })
 }
 
@@ -235,4 +261,28 @@ fn format_report(report: &Report) -> String {
         }
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{CommandJob, SandboxProfile};
+
+    use super::*;
+
+    #[test]
+    fn only_an_earlier_sandbox_explains_a_difference() {
+        let format_hint = |version| {
+            let job = Job::Command(CommandJob {
+                script: String::new(),
+                environment: BTreeMap::new(),
+                sources: BTreeMap::new(),
+                root: "root".parse().unwrap(),
+                root_scripts: Vec::new(),
+                profile: SandboxProfile::Isolated { version },
+            });
+            format_old_sandbox_hint(&Recipe::new("tool".parse().unwrap(), "1", job))
+        };
+        assert!(format_hint(2).unwrap().contains("sandbox version 2"));
+        assert_eq!(format_hint(SANDBOX_VERSION), None);
+    }
 }
