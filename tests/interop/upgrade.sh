@@ -20,7 +20,7 @@ compare_checkpoints() {
 }
 
 # Checks what every fixture holds, and leaves the network of format version "$1" running. Its stable
-# release has "$2" yanked packages.
+# release has "$2" yanked packages that its binary counted as installable.
 open_fixture() {
   tar -xf "$tests_directory/fixtures/v$1.tar.xz"
   "$HEARTH" --home client fsck
@@ -33,9 +33,8 @@ open_fixture() {
   start_nodes log scheduler mirror
   [ "$1" -eq 2 ] || start_nodes builder
   "$HEARTH" --home client --json status --channel stable --wait --timeout 60 >status.json || true
-  # The released binaries counted a yanked package as installable.
   jq -e --slurpfile old progress.json --argjson yanked_count "$2" \
-    '.progress | contains($old[0] | .installable_count -= $yanked_count | .yanked_count = $yanked_count)' status.json ||
+    '.progress | contains($old[0] | .installable_count -= $yanked_count | .yanked_count += $yanked_count)' status.json ||
     report_failure "the release's status changed: $(cat status.json)"
   compare_checkpoints
   [ "$1" -eq 1 ] || start_nodes builder
@@ -96,7 +95,7 @@ publish_again() {
   done
 }
 
-yanked_counts=([1]=0 [2]=1 [3]=1)
+yanked_counts=([1]=0 [2]=1 [3]=0)
 for version in 1 2 3; do
   mkdir "$HEARTH_TEST_DIRECTORY/v$version"
   cd "$HEARTH_TEST_DIRECTORY/v$version"
