@@ -5,15 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
 use hearth_client::{Client, Recency};
-use hearth_core::{BlobRef, ChannelName, OutputName, OutputRef, PackageName, Platform, Recipe};
+use hearth_core::{BlobRef, ChannelName, OutputName, OutputRef, PackageName, Platform};
 use hearth_transfer::{Failure, FetchError, Fetcher};
 use hearth_verify::{Query, VerifiedGraph};
 
 use crate::control::Control;
 use crate::extract::fetch_output_file;
 use crate::index::split_stanzas;
+use crate::installed::InstalledBinaries;
 use crate::release::{PackageState, ReleaseReader};
-use crate::version::{Build, ChannelHistory, PackageHistory, split_revision};
+use crate::siblings::{Candidate, Candidates, remove_conflicting_builds};
+use crate::version::{Build, ChannelHistory, Offer, PackageHistory};
 
 const MAX_CONCURRENT_FETCHES: usize = 32;
 /// The limit of the file `Packages` in an output.
@@ -28,7 +30,7 @@ pub(crate) struct Binary {
     pub output: OutputRef,
     /// Why the build of the index's own release may not be installed.
     pub refusal: Option<String>,
-    /// The newest installable build, with a release that has it as `sequence`.
+    /// The newest installable build that agrees with its siblings, as apt is to see it.
     pub build: Option<Build>,
 }
 
@@ -46,7 +48,14 @@ impl ChannelIndex {
         channel: ChannelName,
         release_sequence: Option<u64>,
     ) -> anyhow::Result<Self> {
-        Self::fetch_with_history(client, channel, release_sequence, |_| true, None).await
+        Self::fetch_with_history(
+            client,
+            channel,
+            release_sequence,
+            &InstalledBinaries::default(),
+            None,
+        )
+        .await
     }
 
     /// With a `history`, it also reads the releases since that, and records their builds in it.
@@ -54,7 +63,7 @@ impl ChannelIndex {
         client: &Client,
         channel: ChannelName,
         release_sequence: Option<u64>,
-        is_selected: impl Fn(&Recipe) -> bool,
+        installed: &InstalledBinaries,
         history: Option<&mut ChannelHistory>,
     ) -> anyhow::Result<Self> {
         let query = Query {
@@ -70,8 +79,7 @@ impl ChannelIndex {
             sequence: head.release.sequence,
             platform: Platform::get_host(),
         };
-        let mut packages = reader.fetch_all_packages().await?;
-        packages.retain(|package| is_selected(&package.recipe));
+        let packages = reader.fetch_all_packages().await?;
         let reads_earlier_releases = history.is_some();
         let mut empty_history = ChannelHistory::new();
         let history = history.unwrap_or(&mut empty_history);
@@ -95,7 +103,7 @@ impl ChannelIndex {
         let binaries = futures::stream::iter(
             searches
                 .values_mut()
-                .map(|search| search.fetch_binaries(&fetcher)),
+                .map(|search| search.fetch_binaries(&fetcher, installed)),
         )
         .buffered(MAX_CONCURRENT_FETCHES)
         .try_concat()
@@ -107,55 +115,6 @@ impl ChannelIndex {
         );
         Ok(Self { head, binaries })
     }
-}
-
-/// Returns the package and the version of each advisory that yanks what apt shows as `apt_version`
-/// of the source or binary `name`.
-pub async fn list_yank_targets(
-    client: &Client,
-    channel: ChannelName,
-    release_sequence: Option<u64>,
-    name: &PackageName,
-    apt_version: &str,
-) -> anyhow::Result<BTreeSet<(PackageName, String)>> {
-    let (base_version, revision) = split_revision(apt_version);
-    let is_selected = |recipe: &Recipe| {
-        recipe.name == *name
-            || recipe
-                .list_output_names()
-                .any(|output| output.as_str() == name.as_str())
-    };
-    let mut history = ChannelHistory::new();
-    ChannelIndex::fetch_with_history(
-        client,
-        channel,
-        release_sequence.or(revision),
-        is_selected,
-        Some(&mut history),
-    )
-    .await?;
-    let list_targets = |is_match: &dyn Fn(&Build) -> bool| {
-        let mut targets = BTreeSet::new();
-        for (package, binaries) in &history {
-            for (_, binary) in binaries
-                .iter()
-                .filter(|(output, _)| package == name || output.as_str() == name.as_str())
-            {
-                let builds = binary.builds.iter().filter(|build| is_match(build));
-                targets.extend(builds.map(|build| (package.clone(), build.yank_version.clone())));
-            }
-        }
-        targets
-    };
-    let targets = list_targets(&|build| build.apt_version == apt_version);
-    if !targets.is_empty() {
-        return Ok(targets);
-    }
-    // A client that has seen other releases can give the same build another revision.
-    Ok(list_targets(&|build| {
-        Some(build.sequence) == revision
-            && [&build.built_version, split_revision(&build.apt_version).0].contains(&base_version)
-    }))
 }
 
 /// Adds states to each of `searches`, from the release before that of `reader` backward.
@@ -246,41 +205,86 @@ impl PackageSearch<'_> {
             .max()
     }
 
-    async fn fetch_binaries(&mut self, fetcher: &Fetcher) -> anyhow::Result<Vec<Binary>> {
+    async fn fetch_binaries(
+        &mut self,
+        fetcher: &Fetcher,
+        installed: &InstalledBinaries,
+    ) -> anyhow::Result<Vec<Binary>> {
         let stanza_errors = self.record_builds(fetcher).await?;
-        let find_build = |state: &PackageState, name: &OutputName| {
-            let blob = state.find_installable_blob(name, self.head)?;
-            let build = (self
-                .history
-                .get(name)
-                .and_then(|binary| binary.find_build(blob.id)))
-            .ok_or_else(|| {
-                let cause = stanza_errors.get(name).map_or("", String::as_str);
-                format!("{}:{name} has no valid stanza: {cause}", state.recipe.name)
-            })?;
-            Ok::<_, String>(Build {
-                sequence: state.sequence,
-                ..build.clone()
-            })
-        };
-        let create_binary = |name: &OutputName| {
-            let mut results = self
+        let outputs = Vec::from_iter(self.list_names().into_iter().map(|name| OutputRef {
+            package: self.states[0].recipe.name.clone(),
+            output: name.clone(),
+        }));
+        let mut candidates = BTreeMap::from_iter(outputs.iter().map(|output| {
+            let candidates = match installed.foreign_instances.check_installable(output) {
+                Ok(()) => self.list_candidates(output, stanza_errors.get(&output.output)),
+                Err(error) => Candidates {
+                    refusal: Some(error.to_string()),
+                    ..Candidates::default()
+                },
+            };
+            (output.output.as_str(), candidates)
+        }));
+        remove_conflicting_builds(&mut candidates, &installed.native);
+        let choices = Vec::from_iter(outputs.iter().map(|output| {
+            let Candidates { builds, refusal } = candidates
+                .remove(output.output.as_str())
+                .unwrap_or_default();
+            (builds.front().map(|build| build.sequence), refusal)
+        }));
+        let create_binary = |(output, (sequence, refusal)): (&OutputRef, _)| {
+            let name = &output.output;
+            let (history, installed) = (
+                self.history.entry(name.clone()).or_default(),
+                installed.native.get(name.as_str()),
+            );
+            let state = self
                 .states
                 .iter()
-                .map(|state| find_build(state, name))
-                .peekable();
+                .find(|state| Some(state.sequence) == sequence);
+            let build = state.and_then(|state| {
+                let offer = Offer {
+                    sequence: state.sequence,
+                    recipe_version: state.recipe.version.clone(),
+                };
+                history.offer_build(state.binaries[name].as_ref().ok()?.id, offer, installed)
+            });
+            history.remove_old_builds(build.as_ref(), installed);
             Binary {
-                output: OutputRef {
-                    package: self.states[0].recipe.name.clone(),
-                    output: name.clone(),
-                },
-                refusal: results
-                    .peek()
-                    .and_then(|result| result.as_ref().err().cloned()),
-                build: results.find_map(Result::ok),
+                output: output.clone(),
+                refusal,
+                build,
             }
         };
-        Ok(self.list_names().into_iter().map(create_binary).collect())
+        Ok(outputs.iter().zip(choices).map(create_binary).collect())
+    }
+
+    fn list_candidates(&self, output: &OutputRef, stanza_error: Option<&String>) -> Candidates<'_> {
+        let find_candidate = |state: &PackageState| {
+            let blob = state.find_installable_blob(&output.output, self.head)?;
+            let build = (self
+                .history
+                .get(&output.output)
+                .and_then(|binary| binary.find_build(blob.id)))
+            .ok_or_else(|| {
+                format!(
+                    "{output} has no valid stanza: {}",
+                    stanza_error.map_or("", String::as_str)
+                )
+            })?;
+            Ok::<_, String>(Candidate {
+                sequence: state.sequence,
+                stanza: &build.stanza,
+                has_own_version: !state.can_share_archive_version(),
+            })
+        };
+        let mut results = self.states.iter().map(find_candidate).peekable();
+        Candidates {
+            refusal: results
+                .peek()
+                .and_then(|result| result.as_ref().err().cloned()),
+            builds: results.flatten().collect(),
+        }
     }
 
     /// Records the accepted builds of `states`. Returns the last cause for each binary that lacks a stanza.
@@ -301,14 +305,9 @@ impl PackageSearch<'_> {
                 };
                 match stanza {
                     Ok(stanza) => history.record_build(
-                        Build {
-                            blob_id: blob.id,
-                            sequence: state.sequence,
-                            stanza: stanza.to_string(),
-                            built_version: stanza.get_value("Version").to_owned(),
-                            apt_version: String::new(),
-                            yank_version: state.format_yank_version(blob),
-                        },
+                        blob.id,
+                        state.sequence,
+                        &stanza,
                         state.can_share_archive_version(),
                     ),
                     Err(error) if is_outage(&error) => return Err(error),
@@ -328,7 +327,7 @@ fn is_outage(error: &anyhow::Error) -> bool {
 
 /// Takes the stanza from `out`, whose text `all_stanzas` caches. One disputed binary makes that
 /// disputed too, and each of the others then has to be fetched for its own copy.
-async fn fetch_stanza(
+pub(crate) async fn fetch_stanza(
     fetcher: &Fetcher,
     state: &PackageState,
     name: &OutputName,

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::{Context, ensure};
 
 use crate::ARCHITECTURE;
-use crate::version::{REVISION_BOUND, parse_version};
+use crate::version::{REVISION_BOUND, parse_version, split_revision, strip_revisions};
 
 /// Half of what apt reads of one stanza.
 const MAX_STANZA_BYTES: usize = 512 << 10;
@@ -110,6 +110,35 @@ impl Control {
         }
     }
 
+    /// Returns the version before [`Self::replace_version`].
+    pub(crate) fn get_built_version(&self) -> &str {
+        let (version, prefix) = (
+            self.get_value("Version"),
+            format!("{} (= ", self.get_value("Package")),
+        );
+        (self
+            .get_value("Provides")
+            .rsplit(',')
+            .filter(|_| split_revision(version).1.is_some()))
+        .find_map(|relation| relation.trim().strip_prefix(&prefix)?.strip_suffix(')'))
+        .unwrap_or(strip_revisions(version))
+    }
+
+    pub(crate) fn get_source_version(&self) -> &str {
+        (self.get_value("Source").split_once('('))
+            .map_or(self.get_value("Version"), |(_, version)| {
+                version.trim_end_matches(')')
+            })
+    }
+
+    /// Whether a relation excludes every later version than that of this build, as a revision is.
+    pub(crate) fn excludes_sibling_revisions(&self) -> bool {
+        let bound = format!("(>> {})", self.get_value("Version"));
+        ["Breaks", "Conflicts"]
+            .iter()
+            .any(|key| self.get_value(key).contains(&bound))
+    }
+
     /// The package then provides the version that it was built as, so an exact dependency on it
     /// holds and its unchanged siblings need no new version. `Source` keeps the source's version.
     pub(crate) fn replace_version(&mut self, version: &str) {
@@ -125,12 +154,17 @@ impl Control {
             format!("{provides}{separator}{name} (= {built_version})"),
         );
         // A sibling's revision is not the later version that such a relation excludes.
-        for key in ["Breaks", "Conflicts"] {
-            let (relations, bound) = (self.get_value(key), format!("(>> {built_version})"));
-            if relations.contains(&bound) {
-                let relations =
-                    relations.replace(&bound, &format!("(>> {built_version}{REVISION_BOUND})"));
-                self.set_value(key, relations);
+        let raised_version = Some(strip_revisions(version)).filter(|base| *base != built_version);
+        for sibling_version in [self.get_source_version().to_owned(), built_version] {
+            let bound = format!("(>> {sibling_version})");
+            let new_bound = format!(
+                "(>> {}{REVISION_BOUND})",
+                raised_version.unwrap_or(&sibling_version)
+            );
+            for key in ["Breaks", "Conflicts"] {
+                if self.get_value(key).contains(&bound) {
+                    self.set_value(key, self.get_value(key).replace(&bound, &new_bound));
+                }
             }
         }
         self.set_value("Version", version.to_owned());

@@ -330,7 +330,7 @@ impl Index {
     }
 }
 
-fn matches_version(relation: &Relation, version: Option<&Version>) -> bool {
+pub(crate) fn matches_version(relation: &Relation, version: Option<&Version>) -> bool {
     let Some((constraint, bound)) = &relation.version else {
         return true;
     };

@@ -11,6 +11,7 @@ mod deb;
 mod extract;
 mod import;
 mod index;
+mod installed;
 mod method;
 mod patch;
 #[cfg(test)]
@@ -20,16 +21,21 @@ mod recipe;
 mod release;
 mod resolve;
 mod shared_layer;
+mod siblings;
 #[cfg(test)]
 mod tests;
 mod version;
+mod yank_targets;
 
 pub use archive::Archive;
-pub use channel::{ChannelIndex, list_yank_targets};
+pub use channel::ChannelIndex;
 pub use compare::{Comparison, Verdict, compare_channel};
 pub use import::{ImportReport, check_imports, import_sources};
-pub use method::{get_default_apt_home, serve_apt_method, serve_apt_worker, set_up_apt};
+pub use method::{
+    check_apt_files, get_default_apt_home, serve_apt_method, serve_apt_worker, set_up_apt,
+};
 pub use plan::Selection;
+pub use yank_targets::{AmbiguousVersion, YankTarget, list_yank_targets};
 
 /// The sandbox runs only on x86-64.
 const ARCHITECTURE: &str = "amd64";

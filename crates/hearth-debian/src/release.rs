@@ -7,7 +7,6 @@ use anyhow::{Context, ensure};
 use hearth_client::{Client, ClientError, Recency, Yank};
 use hearth_core::{
     BlobRef, Job, OutputName, OutputRef, Package, PackageName, Platform, Recipe, build_trie,
-    format_file_yank_version,
 };
 use hearth_evidence::{FetchError, LookupError, SearchRequest, search_packages};
 use hearth_io::SourceLocation;
@@ -16,7 +15,7 @@ use hearth_verify::{Query, Status, VerifiedGraph};
 use crate::recipe::BOOTSTRAP_NAME;
 
 /// Bounds the size of each evidence bundle.
-const MAX_QUERY_PACKAGE_COUNT: usize = 256;
+pub(crate) const MAX_QUERY_PACKAGE_COUNT: usize = 256;
 
 /// A package in one release.
 pub(crate) struct PackageState {
@@ -72,13 +71,8 @@ impl PackageState {
         }
     }
 
-    /// A patched source is yanked with every build of its patch. Any other recipe keeps its version
-    /// when an input is corrected, so the yank names only the file.
-    pub(crate) fn format_yank_version(&self, blob: BlobRef) -> String {
-        match self.has_source("patch") || self.has_source("versionless_patch") {
-            true => self.recipe.version.clone(),
-            false => format_file_yank_version(&self.recipe.version, blob),
-        }
+    pub(crate) fn is_patched(&self) -> bool {
+        self.has_source("patch") || self.has_source("versionless_patch")
     }
 
     /// Only a patch's own version is known to be higher than the archive's. A handwritten recipe may have any.

@@ -9,10 +9,14 @@ use debversion::Version;
 use hearth_core::{BlobId, OutputName, PackageName};
 use serde::{Deserialize, Serialize};
 
+use crate::control::Control;
+
 /// Sorts after the version itself, and before Debian's `+b1`, `+deb13u1` and `.1`.
 const REVISION_MARKER: &str = "+~r";
 /// Sorts after every revision, and before Debian's suffixes too.
 pub(crate) const REVISION_BOUND: &str = "+~s";
+/// The revision of a file from the archive. No release has this sequence.
+pub(crate) const ARCHIVE_REVISION: &str = "+~r0";
 /// How many builds of a binary a client remembers, to offer one if the later ones are yanked.
 const MAX_BUILD_COUNT: usize = 8;
 
@@ -29,12 +33,34 @@ pub(crate) struct Build {
     /// As it was built.
     pub stanza: String,
     pub built_version: String,
+    /// `built_version`, with a revision if another file may have that version.
     pub apt_version: String,
-    /// The version in the advisory that yanks it.
-    pub yank_version: String,
+    /// The version under which it was offered to replace an installed build with a higher one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub raised_version: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offer: Option<Offer>,
 }
 
-/// The oldest build comes first, and each `apt_version` is higher than the one before.
+/// The release from which apt was last offered a build.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub sequence: u64,
+    pub recipe_version: String,
+}
+
+impl Build {
+    /// A history from 4ae497b has raised versions in `apt_version`.
+    pub(crate) fn migrate_raised_version(&mut self) {
+        let base_version = strip_revisions(&self.apt_version);
+        if base_version != strip_revisions(&self.built_version) {
+            let version = [&self.built_version, &self.apt_version[base_version.len()..]].concat();
+            self.raised_version = Some(std::mem::replace(&mut self.apt_version, version));
+        }
+    }
+}
+
+/// The oldest build comes first. No two contents have the same `apt_version`.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BinaryHistory {
     pub builds: Vec<Build>,
@@ -45,36 +71,147 @@ impl BinaryHistory {
         self.builds.iter().rfind(|build| build.blob_id == blob_id)
     }
 
-    /// Sets the `apt_version` of `build`, and records it unless a later release is recorded.
-    /// With `can_share_archive_version`, Debian may have a file of the same version, which apt must not prefer.
-    pub(crate) fn record_build(&mut self, mut build: Build, can_share_archive_version: bool) {
-        let revision = format!("{REVISION_MARKER}{}", build.sequence);
-        build.apt_version.clone_from(&build.built_version);
-        if can_share_archive_version {
-            build.apt_version += &revision;
+    /// Returns the index of the build that apt has seen as `version`.
+    pub(crate) fn find_version(&self, version: &str) -> Option<usize> {
+        (self.builds.iter()).rposition(|build| {
+            build.apt_version == version || build.raised_version.as_deref() == Some(version)
+        })
+    }
+
+    /// Records that the release `sequence` has the file `blob_id`. With `can_share_archive_version`,
+    /// Debian may have a source of the same version, whose files apt must not prefer.
+    pub(crate) fn record_build(
+        &mut self,
+        blob_id: BlobId,
+        sequence: u64,
+        stanza: &Control,
+        can_share_archive_version: bool,
+    ) {
+        let built_version = stanza.get_value("Version");
+        // A patch's changelog entry does not raise a version that `debian/rules` sets.
+        let needs_revision = can_share_archive_version
+            || stanza.get_source_version() != built_version
+            || stanza.excludes_sibling_revisions();
+        let is_same_build = |build: &Build| {
+            build.blob_id == blob_id && !(needs_revision && build.apt_version == built_version)
+        };
+        let index = self
+            .builds
+            .partition_point(|build| build.sequence <= sequence);
+        if let Some(previous) = self.builds[..index]
+            .last_mut()
+            .filter(|build| is_same_build(build))
+        {
+            previous.sequence = sequence;
+            return;
         }
-        if let Some(last) = self.builds.last_mut() {
-            if build.sequence < last.sequence {
-                return;
-            }
-            let lacks_revision =
-                can_share_archive_version && last.apt_version == last.built_version;
-            if build.blob_id == last.blob_id && !lacks_revision {
-                (last.sequence, last.yank_version) = (build.sequence, build.yank_version);
-                return;
-            }
-            // The second is for two contents of one release, after a change of waiver.
-            for base in [split_revision(&last.apt_version).0, &last.apt_version] {
-                if parse_version(&build.apt_version) <= parse_version(&last.apt_version) {
-                    build.apt_version = format!("{base}{revision}");
-                }
-            }
+        if self.builds[index..].iter().any(is_same_build) {
+            return;
         }
-        self.builds.push(build);
-        if self.builds.len() > MAX_BUILD_COUNT {
-            self.builds.remove(0);
+        let (mut apt_version, revision) = (
+            built_version.to_owned(),
+            format!("{REVISION_MARKER}{sequence}"),
+        );
+        if needs_revision
+            || self
+                .builds
+                .iter()
+                .any(|build| build.built_version == built_version)
+        {
+            apt_version += &revision;
+        }
+        // One release has two contents after a change of waiver.
+        while self.find_version(&apt_version).is_some() {
+            apt_version += &revision;
+        }
+        let build = Build {
+            blob_id,
+            sequence,
+            stanza: stanza.to_string(),
+            built_version: built_version.to_owned(),
+            apt_version,
+            raised_version: None,
+            offer: None,
+        };
+        self.builds.insert(index, build);
+    }
+
+    /// Returns the recorded build `blob_id` with the sequence of `offer` and the version to show. That
+    /// is higher than its own only if it has to replace an earlier build that is `installed`.
+    pub(crate) fn offer_build(
+        &mut self,
+        blob_id: BlobId,
+        offer: Offer,
+        installed: Option<&Control>,
+    ) -> Option<Build> {
+        let index = self
+            .builds
+            .iter()
+            .rposition(|build| build.blob_id == blob_id)?;
+        let raised_version =
+            installed.and_then(|installed| self.find_raised_version(index, installed));
+        let (build, sequence) = (&mut self.builds[index], offer.sequence);
+        build.offer = Some(offer);
+        build.raised_version = raised_version.clone().or(build.raised_version.take());
+        Some(Build {
+            sequence,
+            apt_version: raised_version.unwrap_or_else(|| build.apt_version.clone()),
+            ..build.clone()
+        })
+    }
+
+    fn find_raised_version(&self, index: usize, installed: &Control) -> Option<String> {
+        let (build, installed_version) = (&self.builds[index], installed.get_value("Version"));
+        if parse_version(&build.apt_version) >= parse_version(installed_version) {
+            return None;
+        }
+        let (base_version, installed_revision) = split_revision(installed_version);
+        let sequence = split_revision(&build.apt_version)
+            .1
+            .unwrap_or(build.sequence);
+        let (is_installed, is_newer) = match self.find_version(installed_version) {
+            Some(installed_index) => (
+                self.builds[installed_index].blob_id == build.blob_id,
+                installed_index < index,
+            ),
+            // It is from another channel, from the archive, or from a history that was lost.
+            None => (
+                installed_revision? == sequence
+                    && installed.get_built_version() == build.built_version,
+                parse_version(installed.get_built_version()) <= parse_version(&build.built_version),
+            ),
+        };
+        if is_installed {
+            return Some(installed_version.to_owned());
+        }
+        ([base_version, installed_version].into_iter())
+            .map(|base| format!("{base}{REVISION_MARKER}{sequence}"))
+            .find(|version| is_newer && parse_version(version) > parse_version(installed_version))
+    }
+
+    /// Forgets the oldest builds, except the `offered` and the `installed` one.
+    pub(crate) fn remove_old_builds(
+        &mut self,
+        offered: Option<&Build>,
+        installed: Option<&Control>,
+    ) {
+        let kept_indexes = [
+            offered.map(|build| &*build.apt_version),
+            installed.map(|control| control.get_value("Version")),
+        ]
+        .map(|version| self.find_version(version?));
+        for index in (0..self.builds.len().saturating_sub(MAX_BUILD_COUNT)).rev() {
+            if !kept_indexes.contains(&Some(index)) {
+                self.builds.remove(index);
+            }
         }
     }
+}
+
+pub(crate) fn strip_revisions(version: &str) -> &str {
+    version
+        .split_once(REVISION_MARKER)
+        .map_or(version, |(base, _)| base)
 }
 
 pub(crate) fn parse_version(text: &str) -> Option<Version> {
@@ -91,12 +228,161 @@ pub(crate) fn split_revision(version: &str) -> (&str, Option<u64>) {
 #[cfg(test)]
 mod tests {
     use hearth_core::BlobRef;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
 
     use super::*;
 
+    /// A client's history of one binary, and dpkg's record of it.
+    #[derive(Default)]
+    struct Machine {
+        history: BinaryHistory,
+        installed: Option<Control>,
+    }
+
+    impl Machine {
+        fn record_build(
+            &mut self,
+            sequence: u64,
+            content: &str,
+            version: &str,
+            can_share_archive_version: bool,
+        ) -> BlobId {
+            let stanza = format!("Package: tool\nContent: {content}\nVersion: {version}\n");
+            let id = BlobRef::from_nar(stanza.as_bytes()).id;
+            (self.history).record_build(
+                id,
+                sequence,
+                &Control::parse(&stanza).unwrap(),
+                can_share_archive_version,
+            );
+            id
+        }
+
+        fn offer_build(&mut self, id: BlobId) -> Build {
+            let offer = Offer {
+                sequence: 0,
+                recipe_version: String::new(),
+            };
+            let build = self.history.offer_build(id, offer, self.installed.as_ref());
+            self.history
+                .remove_old_builds(build.as_ref(), self.installed.as_ref());
+            build.unwrap()
+        }
+
+        /// Returns whether `build` is an upgrade.
+        fn install_if_higher(&mut self, build: &Build) -> bool {
+            let installed_version = self
+                .installed
+                .as_ref()
+                .and_then(|each| parse_version(each.get_value("Version")));
+            let is_upgrade = parse_version(&build.apt_version) > installed_version;
+            if is_upgrade {
+                let control = self
+                    .installed
+                    .insert(Control::parse(&build.stanza).unwrap());
+                if build.apt_version != build.built_version {
+                    control.replace_version(&build.apt_version);
+                }
+            }
+            is_upgrade
+        }
+    }
+
+    /// The model: an upgrade gives the latest content, happens only if that differs from the installed
+    /// one or has changed since, and no version is above both the built and the installed one.
+    #[test]
+    fn random_history_raises_a_version_only_above_the_installed_one() {
+        let versions = ["1-1", "1-1+deb13u1", "1-1+local1", "1-1+local2", "2-1"];
+        for seed in 0..300 {
+            let (mut random, mut machine) = (StdRng::seed_from_u64(seed), Machine::default());
+            let (mut content, mut version, mut has_changed) = (String::new(), versions[0], true);
+            for sequence in 1..30 {
+                if random.random_bool(0.7) {
+                    (content, version) = (
+                        random.random_range(0..3).to_string(),
+                        versions[random.random_range(0..versions.len())],
+                    );
+                    has_changed = true;
+                }
+                if random.random_bool(0.1) {
+                    (machine.installed, has_changed) = (None, true);
+                }
+                let id =
+                    machine.record_build(sequence, &content, version, !version.contains("local"));
+                let build = machine.offer_build(id);
+                let installed_version = machine
+                    .installed
+                    .as_ref()
+                    .map_or("0", |each| each.get_value("Version"));
+                let context = format!("seed {seed}: {installed_version} to {build:?}");
+                let max_version =
+                    parse_version(version).max(parse_version(strip_revisions(installed_version)));
+                assert_eq!(
+                    parse_version(strip_revisions(&build.apt_version)),
+                    max_version,
+                    "{context}"
+                );
+                if random.random_bool(0.4) {
+                    assert!(
+                        !machine.install_if_higher(&build) || has_changed,
+                        "{context}"
+                    );
+                    has_changed = false;
+                    let installed = machine.installed.as_ref().unwrap();
+                    let actual = (
+                        installed.get_value("Content"),
+                        installed.get_built_version(),
+                    );
+                    assert_eq!(actual, (&*content, version), "{context}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn late_build_is_recorded_and_does_not_replace_a_later_one() {
+        let mut machine = Machine::default();
+        let id = machine.record_build(3, "third", "1", true);
+        let build = machine.offer_build(id);
+        machine.install_if_higher(&build);
+        let id = machine.record_build(2, "second", "1", true);
+        assert_eq!(machine.offer_build(id).apt_version, "1+~r2");
+    }
+
+    #[test]
+    fn patched_binary_gets_a_revision_unless_the_patch_sets_its_version() {
+        for (fields, expected) in [
+            ("1+local1\nSource: demo", "1+local1"),
+            ("14\nSource: demo (1+local1)", "14+~r1"),
+            ("1+local1\nBreaks: data (>> 1+local1)", "1+local1+~r1"),
+        ] {
+            let mut machine = Machine::default();
+            let id = machine.record_build(1, "patched", fields, false);
+            assert_eq!(machine.offer_build(id).apt_version, expected);
+        }
+    }
+
+    #[test]
+    fn raised_version_of_an_old_history_stays_only_where_it_is_installed() {
+        for (is_installed, expected) in [(true, "2+~r2"), (false, "1+~r2")] {
+            let mut machine = Machine::default();
+            let id = BlobRef::from_nar(b"").id;
+            let mut build: Build = serde_json::from_value(serde_json::json!({
+                "blob_id": id, "sequence": 2, "stanza": "Package: tool\nVersion: 1\n",
+                "built_version": "1", "apt_version": "2+~r2", "yank_version": "1+build.0",
+            }))
+            .unwrap();
+            assert!(!is_installed || machine.install_if_higher(&build));
+            build.migrate_raised_version();
+            machine.history.builds.push(build);
+            assert_eq!(machine.offer_build(id).apt_version, expected);
+        }
+    }
+
     #[test]
     fn version_rises_exactly_when_the_content_changes() {
-        let mut history = BinaryHistory::default();
+        let mut machine = Machine::default();
         for (sequence, content, version, can_share_archive_version, expected) in [
             (1, "archive", "1:2-1", false, "1:2-1"),
             (2, "archive", "1:2-1", true, "1:2-1+~r2"),
@@ -110,18 +396,12 @@ mod tests {
             (14, "waived", "1:2-1+deb13u1", true, "1:2-1+fix1+~r14+~r14"),
             (15, "uploaded", "1:2-2", true, "1:2-2+~r15"),
         ] {
-            let build = Build {
-                blob_id: BlobRef::from_nar(content.as_bytes()).id,
-                sequence,
-                stanza: String::new(),
-                built_version: version.into(),
-                apt_version: String::new(),
-                yank_version: String::new(),
-            };
-            history.record_build(build, can_share_archive_version);
-            assert_eq!(history.builds.last().unwrap().apt_version, expected);
+            machine.record_build(sequence, content, version, can_share_archive_version);
+            let build = machine.offer_build(machine.history.builds.last().unwrap().blob_id);
+            assert_eq!(build.apt_version, expected);
+            machine.install_if_higher(&build);
         }
-        assert_eq!(history.builds.len(), MAX_BUILD_COUNT);
+        assert_eq!(machine.history.builds.len(), MAX_BUILD_COUNT);
     }
 
     #[test]

@@ -7,45 +7,25 @@ use std::collections::HashMap;
 
 use anyhow::bail;
 use hearth_core::OutputRef;
-use hearth_io::fs::ignore_not_found;
 
-use super::message::Message;
-use crate::ARCHITECTURE;
-use crate::index::{Stanza, split_stanzas};
+use crate::control::Control;
 
 /// One other architecture for each name.
 #[derive(Default)]
-pub(super) struct ForeignInstances(HashMap<String, String>);
+pub(crate) struct ForeignInstances(HashMap<String, String>);
 
 impl ForeignInstances {
-    /// Reads the status file of dpkg that apt's `configuration` names.
-    pub(super) fn read(configuration: &Message) -> anyhow::Result<Self> {
-        let path = configuration.get_path_option(&["Dir", "Dir::State", "Dir::State::status"]);
-        let bytes = match path.is_dir() {
-            true => None,
-            false => ignore_not_found(fs_err::read(path))?,
-        };
-        Ok(Self::parse(&String::from_utf8_lossy(
-            &bytes.unwrap_or_default(),
-        )))
-    }
-
-    fn parse(status: &str) -> Self {
-        let find_instance = |text: &str| {
-            let stanza = Stanza::parse(text).ok()?;
-            let architecture = stanza.find_field("Architecture")?;
-            let state = stanza.find_field("Status")?.rsplit(' ').next()?;
-            let name = stanza.find_field("Package")?;
-            (stanza.find_field("Multi-Arch") == Some("same")
-                && architecture != ARCHITECTURE
-                && !["config-files", "not-installed"].contains(&state))
-            .then(|| (name.to_owned(), architecture.to_owned()))
-        };
-        Self(split_stanzas(status).filter_map(find_instance).collect())
+    /// `control` describes an installed binary of another architecture.
+    pub(crate) fn add_instance(&mut self, control: &Control) {
+        if control.get_value("Multi-Arch") == "same" {
+            let [name, architecture] =
+                ["Package", "Architecture"].map(|key| control.get_value(key).to_owned());
+            self.0.insert(name, architecture);
+        }
     }
 
     /// Fails if `binary` cannot be installed without removing another architecture's instance.
-    pub(super) fn check_installable(&self, binary: &OutputRef) -> anyhow::Result<()> {
+    pub(crate) fn check_installable(&self, binary: &OutputRef) -> anyhow::Result<()> {
         let name = binary.output.as_str();
         if let Some(architecture) = self.0.get(name) {
             bail!("{binary} would remove {name}:{architecture}, which must have the same version");
@@ -56,7 +36,7 @@ impl ForeignInstances {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use crate::installed::InstalledBinaries;
 
     #[test]
     fn only_an_installed_multi_arch_instance_of_another_architecture_conflicts() {
@@ -67,11 +47,13 @@ mod tests {
             ("i386", "foreign", "installed", true),
             ("amd64", "same", "installed", true),
         ] {
-            let instances = ForeignInstances::parse(&format!(
+            let installed = InstalledBinaries::parse(&format!(
                 "Package: other\n\nPackage: lib\nStatus: install ok {state}\nArchitecture: {architecture}\n\
                  Multi-Arch: {multi_arch}\nConffiles:\n /etc/lib 0\n\n"
             ));
-            let result = instances.check_installable(&"source:lib".parse().unwrap());
+            let result = installed
+                .foreign_instances
+                .check_installable(&"source:lib".parse().unwrap());
             assert_eq!(result.is_ok(), is_installable, "{architecture} {state}");
         }
     }

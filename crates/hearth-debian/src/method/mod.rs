@@ -3,7 +3,10 @@
 //! apt starts one process as root for all such sources. That one only routes messages to a worker
 //! process for each `HOME`, which drops its privileges before it reads from the network.
 
+mod archive_update;
 mod foreign;
+mod history;
+mod hook;
 mod message;
 mod privileges;
 mod setup;
@@ -18,6 +21,8 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 use anyhow::Context;
 use hearth_core::ChannelName;
 
+pub(crate) use foreign::ForeignInstances;
+pub use hook::check_apt_files;
 use message::Message;
 pub use setup::{get_default_apt_home, set_up_apt};
 pub use worker::serve_apt_worker;

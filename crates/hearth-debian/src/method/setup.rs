@@ -28,7 +28,12 @@ pub fn set_up_apt(home: &Path, channel: &ChannelName, program: &Path) -> anyhow:
     );
     fs_err::create_dir_all(home.join("methods"))?;
     replace_symlink(&home.join("methods/hearth"), program)?;
-    let configuration = format!("Dir::Bin::Methods::hearth \"{home_text}/methods/hearth\";\n");
+    // apt must keep working after `program` is removed.
+    let method = format!("{home_text}/methods/hearth");
+    let configuration = format!(
+        "Dir::Bin::Methods::hearth \"{method}\";\n\
+         DPkg::Pre-Install-Pkgs {{ \"if [ -x {method} ]; then {method} --home {home_text} debian apt-hook {channel}; fi\"; }};\n"
+    );
     write_durable(
         &read_apt_path("Dir::Etc::parts")?.join("50hearth"),
         configuration.as_bytes(),
@@ -57,7 +62,7 @@ fn read_apt_path(name: &str) -> anyhow::Result<PathBuf> {
 }
 
 /// Returns an empty text for an option that is not set.
-fn read_apt_option(name: &str) -> anyhow::Result<String> {
+pub(super) fn read_apt_option(name: &str) -> anyhow::Result<String> {
     let assignment = run_program(Command::new("apt-config").args(["shell", "value", name]))?;
     let value = assignment
         .strip_prefix("value='")

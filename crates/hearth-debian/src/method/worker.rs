@@ -5,22 +5,23 @@
 //! | `Release`, `Packages` | the newest installable build of each binary |
 //! | `SEQUENCE_SOURCE_BINARY.deb` | that output, if the policy accepts it at the time of the request |
 //! | `SEQUENCE_SOURCE_BINARY=VERSION.deb` | the same, with that version in its control file |
+//! | `archive_BINARY_ARCHIVE-VERSION=VERSION.deb` | an update from the archive, with `VERSION` in its control file |
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
-use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, bail};
 use hearth_client::{Client, ClientError, format_recency_warning, get_unix_seconds};
 use hearth_core::{ChannelName, OutputRef};
-use hearth_io::fs::{ignore_not_found, write_durable};
+use hearth_io::fs::ignore_not_found;
 use hearth_transfer::Fetcher;
-use hearth_verify::{Freshness, Query};
+use hearth_verify::Query;
 use sha2::{Digest, Sha256};
 
 use super::Uri;
-use super::foreign::ForeignInstances;
+use super::archive_update::{download_archive_file, find_hidden_update};
+use super::history::{HistoryFile, advance_release_date};
 use super::message::Message;
 use super::privileges::{drop_privileges, open_client};
 use crate::ARCHITECTURE;
@@ -29,8 +30,8 @@ use crate::channel::{Binary, ChannelIndex};
 use crate::control::Control;
 use crate::deb::{compute_revised_size, replace_deb_version};
 use crate::extract::fetch_output_file;
+use crate::installed::InstalledBinaries;
 use crate::release::PackageState;
-use crate::version::ChannelHistory;
 
 const MAX_REFUSAL_WARNING_COUNT: usize = 10;
 /// apt's default for `Acquire::Retries`.
@@ -42,7 +43,7 @@ struct Worker<W> {
     indexes: HashMap<ChannelName, Result<String, String>>,
     /// It remembers which sources are corrupt or slow.
     fetcher: Option<Fetcher>,
-    foreign_instances: ForeignInstances,
+    installed: InstalledBinaries,
     /// They are sent with the next answer.
     warnings: Vec<String>,
 }
@@ -63,11 +64,13 @@ pub async fn serve_apt_worker(
         output,
         indexes: HashMap::new(),
         fetcher: None,
-        foreign_instances: ForeignInstances::default(),
+        installed: InstalledBinaries::default(),
         warnings: Vec::new(),
     };
     let client = open_client(home).and_then(|client| {
-        worker.foreign_instances = ForeignInstances::read(&configuration)?;
+        let status_path =
+            configuration.get_path_option(&["Dir", "Dir::State", "Dir::State::status"]);
+        worker.installed = InstalledBinaries::read(&status_path)?;
         // apt clears the option if that user cannot write the destination.
         if let Some(user) = configuration
             .find_option("APT::Sandbox::User")
@@ -143,7 +146,10 @@ impl<W: Write> Worker<W> {
             channel, file_name, ..
         } = Uri::parse(uri)?;
         if let Some(stem) = file_name.strip_suffix(".deb") {
-            return self.fetch_binary(client, uri, channel, stem, path).await;
+            return match stem.strip_prefix("archive_") {
+                Some(stem) => fetch_archive_binary(stem, path),
+                None => self.fetch_binary(client, uri, channel, stem, path).await,
+            };
         }
         let packages = match (file_name, self.indexes.get(&channel)) {
             ("Release", _) | ("Packages", None) => {
@@ -163,7 +169,11 @@ impl<W: Write> Worker<W> {
             _ => bail!("a channel has no file {file_name}"),
         };
         let text = match file_name {
-            "Release" => format_release(&channel, &packages),
+            "Release" => format_release(
+                &channel,
+                &advance_release_date(client, &channel)?,
+                &packages,
+            ),
             _ => packages,
         };
         self.announce_download(uri, text.len() as u64)?;
@@ -186,35 +196,43 @@ impl<W: Write> Worker<W> {
         client: &Client,
         channel: &ChannelName,
     ) -> anyhow::Result<String> {
-        let network = client.get_genesis().compute_network_id();
-        let path =
-            (client.get_directories().data).join(format!("builds-1/{network}/{channel}.json"));
-        let old_bytes = ignore_not_found(fs_err::read(&path))?.unwrap_or_default();
-        // A missing or damaged history is recomputed from the channel's releases.
-        let mut history: ChannelHistory = serde_json::from_slice(&old_bytes).unwrap_or_default();
-        let mut index = ChannelIndex::fetch_with_history(
+        let mut file = HistoryFile::read(client, channel)?;
+        let index = ChannelIndex::fetch_with_history(
             client,
             channel.clone(),
             None,
-            |_| true,
-            Some(&mut history),
+            &self.installed,
+            Some(&mut file.history),
         )
         .await?;
-        let bytes = serde_json::to_vec(&history)?;
-        if bytes != old_bytes {
-            write_durable(&path, &bytes)?;
-        }
-        for binary in &mut index.binaries {
-            if let Err(error) = self.foreign_instances.check_installable(&binary.output) {
-                (binary.refusal, binary.build) = (Some(error.to_string()), None);
+        file.write()?;
+        self.warnings.extend(list_warnings(&index));
+        let mut packages = String::new();
+        for Binary { output, build, .. } in &index.binaries {
+            let OutputRef { package, output } = output;
+            if let Some(build) = build {
+                let stem = format!("{channel}/{}_{package}_{output}", build.sequence);
+                packages +=
+                    &format_stanza(Control::parse(&build.stanza)?, stem, &build.apt_version)?;
+            }
+            let installed = self.installed.native.get(output.as_str());
+            match installed.map_or(Ok(None), |installed| {
+                find_hidden_update(installed, build.as_ref())
+            }) {
+                Ok(None) => {}
+                Ok(Some((control, version))) => {
+                    let stem = format!(
+                        "{channel}/archive_{output}_{}",
+                        control.get_value("Version")
+                    );
+                    packages += &format_stanza(control, stem, &version)?;
+                }
+                Err(error) => self.warnings.push(format!(
+                    "the version of {output} may hide an update from the archive: {error:#}"
+                )),
             }
         }
-        self.warnings.extend(list_warnings(&index));
-        index
-            .binaries
-            .iter()
-            .map(|binary| format_stanza(channel, binary))
-            .collect()
+        Ok(packages)
     }
 
     /// Returns the SHA-256 of the file as it was built, because the index cannot know any other.
@@ -234,16 +252,16 @@ impl<W: Write> Worker<W> {
             .with_context(|| format!("expected SEQUENCE_SOURCE_BINARY.deb, got {stem}.deb"))?;
         let output: OutputRef = format!("{source}:{binary}").parse()?;
         // The other instance may be newer than apt's lists.
-        self.foreign_instances.check_installable(&output)?;
+        self.installed
+            .foreign_instances
+            .check_installable(&output)?;
         let query = Query {
             roots: [output.clone()].into(),
             release_sequence: Some(sequence),
             ..Query::new(channel, [])
         };
         let graph = client.fetch_graph(query).await?;
-        if graph.freshness == Freshness::Outdated {
-            self.warnings.extend(format_recency_warning(&graph));
-        }
+        self.warnings.extend(format_recency_warning(&graph));
         let package = graph
             .get_package(&output.package)
             .expect("a verified graph holds its roots");
@@ -267,18 +285,34 @@ impl<W: Write> Worker<W> {
         .await?;
         let sha256 = hash_file(path)?;
         if let Some(version) = version {
-            let built_file = fs_err::File::open(path)?;
-            let size = built_file.metadata()?.len();
-            replace_deb_version(
-                BufReader::new(built_file),
-                size,
-                version,
-                BufWriter::new(create_destination(path)?),
-            )
-            .with_context(|| format!("cannot give {output} the version {version}"))?;
+            write_revised_file(path, version, path)
+                .with_context(|| format!("cannot give {output} the version {version}"))?;
         }
         Ok(sha256)
     }
+}
+
+/// `stem` is `BINARY_ARCHIVE-VERSION=VERSION`. Returns the SHA-256 of the archive's file.
+fn fetch_archive_binary(stem: &str, path: &Path) -> anyhow::Result<String> {
+    let (name, (archive_version, version)) = (stem.split_once('_'))
+        .and_then(|(name, versions)| Some((name, versions.split_once('=')?)))
+        .with_context(|| format!("expected BINARY_VERSION=VERSION, got {stem}"))?;
+    let directory = tempfile::tempdir_in(path.with_file_name("."))?;
+    let archive_path = download_archive_file(name, archive_version, directory.path())?;
+    write_revised_file(&archive_path, version, path)?;
+    hash_file(&archive_path)
+}
+
+/// The two paths may be equal.
+fn write_revised_file(built_path: &Path, version: &str, path: &Path) -> anyhow::Result<()> {
+    let built_file = fs_err::File::open(built_path)?;
+    let size = built_file.metadata()?.len();
+    replace_deb_version(
+        BufReader::new(built_file),
+        size,
+        version,
+        BufWriter::new(create_destination(path)?),
+    )
 }
 
 /// Replaces `path` with an empty file. A reader of the old one keeps its content.
@@ -314,36 +348,32 @@ fn list_warnings(index: &ChannelIndex) -> Vec<String> {
     warnings
 }
 
-/// Returns an empty text for a binary without an installable build.
-fn format_stanza(channel: &ChannelName, binary: &Binary) -> anyhow::Result<String> {
-    let (OutputRef { package, output }, Some(build)) = (&binary.output, &binary.build) else {
-        return Ok(String::new());
-    };
-    let mut control = Control::parse(&build.stanza)?;
-    let mut stem = format!("{}_{package}_{output}", build.sequence);
-    if build.apt_version != build.built_version {
-        control.replace_version(&build.apt_version);
+/// `stem` is the file's path below `HOME`, without the version and the extension.
+fn format_stanza(
+    mut control: Control,
+    mut stem: String,
+    apt_version: &str,
+) -> anyhow::Result<String> {
+    if apt_version != control.get_value("Version") {
+        control.replace_version(apt_version);
         control.set_value(
             "Size",
             compute_revised_size(control.get_value("Size").parse()?).to_string(),
         );
-        stem += &format!("={}", build.apt_version);
+        stem += &format!("={apt_version}");
     }
-    Ok(format!("{control}Filename: {channel}/{stem}.deb\n\n"))
+    Ok(format!("{control}Filename: {stem}.deb\n\n"))
 }
 
-/// apt ignores a `Release` that is dated before its copy. A change of the policy or a new record
-/// changes the index within one release, so the date is the current time.
-fn format_release(channel: &ChannelName, packages: &str) -> String {
+fn format_release(channel: &ChannelName, date: &str, packages: &str) -> String {
     format!(
-        "Origin: Hearth\nSuite: {channel}\nDate: {}\nArchitectures: all {ARCHITECTURE}\nSHA256:\n {} {} Packages\n",
-        httpdate::fmt_http_date(SystemTime::now()),
+        "Origin: Hearth\nSuite: {channel}\nDate: {date}\nArchitectures: all {ARCHITECTURE}\nSHA256:\n {} {} Packages\n",
         compute_sha256(packages.as_bytes()),
         packages.len(),
     )
 }
 
-fn hash_file(path: &Path) -> anyhow::Result<String> {
+pub(super) fn hash_file(path: &Path) -> anyhow::Result<String> {
     let (mut file, mut hasher, mut buffer) =
         (fs_err::File::open(path)?, Sha256::new(), vec![0; 1 << 16]);
     while let length @ 1.. = file.read(&mut buffer)? {

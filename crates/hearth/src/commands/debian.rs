@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use hearth_client::Directories;
+use hearth_core::ChannelName;
 use hearth_debian::{
-    ChannelIndex, Comparison, Verdict, compare_channel, get_default_apt_home, serve_apt_method,
-    serve_apt_worker, set_up_apt,
+    ChannelIndex, Comparison, Verdict, check_apt_files, compare_channel, get_default_apt_home,
+    serve_apt_method, serve_apt_worker, set_up_apt,
 };
 
 use super::import::ArchiveArguments;
@@ -41,6 +42,13 @@ enum Command {
         #[arg(long, hide = true)]
         worker_home: Option<PathBuf>,
     },
+    /// Fail if a .deb file whose path is on stdin is a build that may not be installed.
+    ///
+    /// apt runs this command before dpkg, because it takes files from its cache without the method.
+    AptHook {
+        /// The channel whose builds are checked.
+        channel: ChannelName,
+    },
 }
 
 /// Show which of a channel's .deb files are bit-identical to the archive's.
@@ -58,6 +66,14 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     match arguments.command {
         Command::Compare(arguments) => context.block_on(compare_binaries(*arguments, context)),
         Command::SetupApt(arguments) => set_up_channel(*arguments, context),
+        Command::AptHook { channel } => context.block_on(async {
+            let warnings =
+                check_apt_files(&get_apt_home(context)?, &channel, std::io::stdin().lock()).await?;
+            warnings
+                .iter()
+                .for_each(|warning| context.print_warning(warning));
+            Ok(())
+        }),
         Command::AptMethod {
             worker_home: Some(home),
         } => context.block_on(serve_apt_worker(
@@ -82,11 +98,15 @@ fn get_program_path() -> &'static OsStr {
     OsStr::from_bytes(rustix::param::linux_execfn().to_bytes())
 }
 
+fn get_apt_home(context: &Context) -> anyhow::Result<PathBuf> {
+    match context.get_home() {
+        Some(home) => Ok(std::path::absolute(home)?),
+        None => get_default_apt_home(),
+    }
+}
+
 fn set_up_channel(arguments: super::init::Arguments, context: &Context) -> anyhow::Result<()> {
-    let home = match context.get_home() {
-        Some(home) => std::path::absolute(home)?,
-        None => get_default_apt_home()?,
-    };
+    let home = get_apt_home(context)?;
     let channel = super::init::initialize_client(arguments, &Directories::under(&home), context)?;
     let source_path = set_up_apt(&home, &channel, &std::path::absolute(get_program_path())?)?;
     context.print_progress(format_args!(

@@ -1,14 +1,17 @@
 use std::collections::BTreeSet;
 
 use anyhow::anyhow;
-use hearth_client::Client;
-use hearth_core::{Advisory, ChannelName, PackageName};
+use hearth_client::{Client, ClientError, Recency, Yank};
+use hearth_core::{Advisory, ChannelName, PackageName, YankScope};
+use hearth_debian::{AmbiguousVersion, YankTarget};
 use hearth_verify::Query;
+use serde::Serialize;
 
 use super::publish::{PublisherArguments, convert_publish_error};
 use crate::client::convert_client_error;
 use crate::context::Context;
 use crate::exit::ExitStatus;
+use crate::freshness::{create_not_known_error, print_graph_freshness};
 use crate::network::require_channel;
 
 /// Publish an advisory that a version of a package must not be installed from a channel.
@@ -42,12 +45,28 @@ pub(crate) struct Arguments {
     publisher: PublisherArguments,
 }
 
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    request: Advisory,
+    /// What the log holds. For a version that apt shows, these name a file or a patch.
+    advisories: Vec<Advisory>,
+}
+
+/// The package and the version of each advisory to publish.
+type AdvisoryKeys = BTreeSet<(PackageName, String)>;
+
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let advisory = context.block_on(async {
+    let report = context.block_on(async {
         let (network, publisher) = arguments.publisher.connect(context)?;
         let channel = require_channel(arguments.channel.clone(), &network.fetch_heads().await?.0)?;
-        let targets = list_targets(&arguments, &channel, context).await?;
-        let advisory = Advisory {
+        let client =
+            (arguments.publisher.network).open_client(context, Some(channel.clone()), None)?;
+        let keys = match arguments.undo {
+            true => list_withdrawals(&arguments, &channel, &client, context).await?,
+            false => list_keys(&list_targets(&arguments, &channel, &client).await?),
+        };
+        let request = Advisory {
             channel,
             package: arguments.package,
             version: arguments.package_version,
@@ -55,58 +74,139 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             issued_at_ms: std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64,
             message: arguments.message.unwrap_or_default(),
         };
-        for (package, version) in targets {
-            publisher
-                .publish_advisory(Advisory {
-                    package,
-                    version,
-                    ..advisory.clone()
-                })
-                .await
-                .map_err(convert_publish_error)?;
+        let advisories = Vec::from_iter(keys.into_iter().map(|(package, version)| Advisory {
+            package,
+            version,
+            ..request.clone()
+        }));
+        for advisory in &advisories {
+            (publisher.publish_advisory(advisory.clone()).await).map_err(convert_publish_error)?;
         }
-        Ok(advisory)
+        Ok(Report {
+            request,
+            advisories,
+        })
     })?;
-    context.print_report(&advisory, |advisory| {
-        let verb = if advisory.is_yanked {
-            "Yanked"
-        } else {
-            "Restored"
-        };
-        format!(
-            "{verb} {} {} on {}",
-            advisory.package, advisory.version, advisory.channel
-        )
-    })
+    context.print_report(&report, format_report)
 }
 
-/// Returns the package and the version of each advisory to publish.
+fn format_report(
+    Report {
+        request,
+        advisories,
+    }: &Report,
+) -> String {
+    let verb = if request.is_yanked {
+        "Yanked"
+    } else {
+        "Restored"
+    };
+    let mut text = format!(
+        "{verb} {} {} on {}",
+        request.package, request.version, request.channel
+    );
+    for advisory in advisories.iter().filter(|each| *each != request) {
+        text += &format!("\n  as {} {}", advisory.package, advisory.version);
+    }
+    text
+}
+
+fn list_keys(targets: &[YankTarget]) -> AdvisoryKeys {
+    (targets.iter())
+        .flat_map(|target| {
+            (target.yank_versions.iter()).map(|version| (target.package.clone(), version.clone()))
+        })
+        .collect()
+}
+
+/// Fails if another yank would still cover the version.
+async fn list_withdrawals(
+    arguments: &Arguments,
+    channel: &ChannelName,
+    client: &Client,
+    context: &Context,
+) -> anyhow::Result<AdvisoryKeys> {
+    let graph = client
+        .fetch_graph_with_recency(Query::new(channel.clone(), []), Recency::RequireConfirmed)
+        .await
+        .map_err(convert_client_error)?;
+    print_graph_freshness(&graph, context);
+    let is_named = |yank: &Advisory| {
+        yank.package == arguments.package && yank.version == arguments.package_version
+    };
+    let targets = match graph.advisories.values().any(is_named) {
+        true => vec![create_version_target(arguments)],
+        false => list_targets(arguments, channel, client).await?,
+    };
+    let mut keys = list_keys(&targets);
+    for yank in graph.advisories.values() {
+        let scope = YankScope::parse(&yank.version);
+        let is_file_yank = matches!(scope, YankScope::File(_));
+        let covers_target = (targets.iter())
+            .any(|each| yank.covers_output(&each.package, &each.recipe_version, each.blob));
+        // Advisories of different versions can name one file or one patch.
+        if covers_target && is_file_yank
+            || keys.iter().any(|(package, version)| {
+                *package == yank.package && YankScope::parse(version) == scope
+            })
+        {
+            keys.insert((yank.package.clone(), yank.version.clone()));
+        } else if covers_target {
+            return Err(ExitStatus::Refused.wrap_with_hint(
+                anyhow!("another yank covers this version: {}", Yank::from(yank)),
+                format!(
+                    "withdraw it with `hearth yank --undo {} {}`",
+                    yank.package, yank.version
+                ),
+            ));
+        } else if is_file_yank && yank.package == arguments.package {
+            context.print_warning(format_args!(
+                "the yank of a file remains: {}",
+                Yank::from(yank)
+            ));
+        }
+    }
+    Ok(keys)
+}
+
+fn create_version_target(arguments: &Arguments) -> YankTarget {
+    YankTarget {
+        package: arguments.package.clone(),
+        recipe_version: arguments.package_version.clone(),
+        blob: None,
+        yank_versions: vec![arguments.package_version.clone()],
+    }
+}
+
 async fn list_targets(
     arguments: &Arguments,
     channel: &ChannelName,
-    context: &Context,
-) -> anyhow::Result<BTreeSet<(PackageName, String)>> {
-    let client = arguments
-        .publisher
-        .network
-        .open_client(context, Some(channel.clone()), None)?;
-    let (package, version) = (&arguments.package, &arguments.package_version);
-    let Err(error) = check_version(arguments, channel, &client).await else {
-        return Ok([(package.clone(), version.clone())].into());
+    client: &Client,
+) -> anyhow::Result<Vec<YankTarget>> {
+    let Err(version_error) = check_version(arguments, channel, client).await else {
+        return Ok(vec![create_version_target(arguments)]);
     };
-    // The first error also explains why the channel cannot be read as a Debian one.
-    let targets = hearth_debian::list_yank_targets(
-        &client,
+    let result = hearth_debian::list_yank_targets(
+        client,
         channel.clone(),
         arguments.release,
-        package,
-        version,
+        &arguments.package,
+        &arguments.package_version,
+        arguments.undo,
     )
     .await;
-    targets
-        .ok()
-        .filter(|targets| !targets.is_empty())
-        .ok_or(error)
+    Err(
+        match result.map_err(anyhow::Error::downcast::<ClientError>) {
+            Ok(targets) if !targets.is_empty() => return Ok(targets),
+            Err(Ok(error)) => convert_client_error(error),
+            Err(Err(error)) if error.is::<AmbiguousVersion>() => ExitStatus::InvalidInput
+                .wrap_with_hint(error, "name the release of the faulty patch with --release"),
+            Err(Err(error)) if error.is::<hearth_transfer::FetchError>() => ExitStatus::Unavailable
+                .wrap_with_hint(error, "retry, pass --release, or name the recipe's version"),
+            // That error also explains why the channel cannot be read as a Debian one.
+            _ => version_error,
+        },
+    )
 }
 
 async fn check_version(
@@ -127,6 +227,13 @@ async fn check_version(
     else {
         return Ok(());
     };
+    if arguments.release.is_none() && !graph.freshness.is_conclusive() {
+        let question = format!(
+            "whether the latest release of {channel} has {} {:?}",
+            arguments.package, arguments.package_version
+        );
+        return Err(create_not_known_error(&question, graph.cosigned_at));
+    }
     let error = anyhow!(
         "{channel} release {} has {} {:?}, not {:?}",
         graph.release.sequence,

@@ -1,0 +1,50 @@
+//! What dpkg has installed on this machine.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use hearth_io::fs::ignore_not_found;
+
+use crate::ARCHITECTURE;
+use crate::control::Control;
+use crate::index::split_stanzas;
+use crate::method::ForeignInstances;
+
+#[derive(Default)]
+pub(crate) struct InstalledBinaries {
+    /// The binaries of the channel's architectures, by name.
+    pub native: HashMap<String, Control>,
+    pub foreign_instances: ForeignInstances,
+}
+
+impl InstalledBinaries {
+    /// Reads dpkg's status file `path`.
+    pub(crate) fn read(path: &Path) -> anyhow::Result<Self> {
+        let bytes = match path.is_dir() {
+            true => None,
+            false => ignore_not_found(fs_err::read(path))?,
+        };
+        Ok(Self::parse(&String::from_utf8_lossy(
+            &bytes.unwrap_or_default(),
+        )))
+    }
+
+    pub(crate) fn parse(status: &str) -> Self {
+        let mut binaries = Self::default();
+        for control in split_stanzas(status).filter_map(|text| Control::parse(text).ok()) {
+            let state = control.get_value("Status").rsplit(' ').next();
+            if matches!(state, Some("" | "config-files" | "not-installed")) {
+                continue;
+            }
+            match ["all", ARCHITECTURE].contains(&control.get_value("Architecture")) {
+                true => drop(
+                    binaries
+                        .native
+                        .insert(control.get_value("Package").to_owned(), control),
+                ),
+                false => binaries.foreign_instances.add_instance(&control),
+            }
+        }
+        binaries
+    }
+}

@@ -1,0 +1,148 @@
+//! apt's hook `DPkg::Pre-Install-Pkgs`. apt takes a file from its cache without the method, so this
+//! repeats the method's checks before dpkg starts.
+
+use std::collections::BTreeMap;
+use std::io::BufRead;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use hearth_client::{Client, ClientError, Yank, format_recency_warning, read_verified_state};
+use hearth_core::{BlobRef, ChannelName, OutputRef, is_covered_by_yank};
+use hearth_evidence::FetchError;
+use hearth_verify::Query;
+
+use super::history::HistoryFile;
+use super::privileges::{drop_privileges, open_client};
+use super::setup::read_apt_option;
+use super::worker::hash_file;
+use crate::ARCHITECTURE;
+use crate::control::Control;
+use crate::installed::InstalledBinaries;
+use crate::release::{MAX_QUERY_PACKAGE_COUNT, PackageState};
+use crate::version::{Build, split_revision};
+
+/// Fails if `input`, which has one path on each line, names a build of `channel` that the client
+/// `home` may not install. Returns warnings. It changes the process's working directory and user.
+pub async fn check_apt_files(
+    home: &Path,
+    channel: &ChannelName,
+    input: impl BufRead,
+) -> anyhow::Result<Vec<String>> {
+    let mut files = BTreeMap::new();
+    for line in input.split(b'\n') {
+        let path =
+            std::path::absolute(PathBuf::from(String::from_utf8_lossy(&line?).into_owned()))?;
+        files.extend(parse_file_name(&path).map(|(name, version)| (name, (version, path))));
+    }
+    if files.is_empty() {
+        return Ok(Vec::new());
+    }
+    let installed = InstalledBinaries::read(read_apt_option("Dir::State::status/f")?.as_ref())?;
+    let user = read_apt_option("APT::Sandbox::User")?;
+    let client = open_client(home)?;
+    let history = HistoryFile::read(&client, channel)?.history;
+    ensure!(
+        !history.is_empty()
+            || files
+                .values()
+                .all(|(version, _)| split_revision(version).1.is_none()),
+        "the builds of the channel {channel} are not known: run `apt update`"
+    );
+    let mut releases = BTreeMap::<_, Vec<_>>::new();
+    for (package, binaries) in &history {
+        for (name, binary) in binaries {
+            if let Some((version, path)) = files.get(name.as_str())
+                && let Some(index) = binary.find_version(version)
+                && let build = &binary.builds[index]
+                // The archive may have another file of a version without a revision.
+                && (*version != build.built_version
+                    || Control::parse(&build.stanza)?.get_value("SHA256").eq_ignore_ascii_case(&hash_file(path)?))
+            {
+                let output = OutputRef {
+                    package: package.clone(),
+                    output: name.clone(),
+                };
+                installed.foreign_instances.check_installable(&output)?;
+                let sequence = build
+                    .offer
+                    .as_ref()
+                    .map_or(build.sequence, |offer| offer.sequence);
+                releases.entry(sequence).or_default().push((output, build));
+            }
+        }
+    }
+    let mut warnings = Vec::new();
+    if !releases.is_empty() && !user.is_empty() {
+        warnings.extend(drop_privileges(&client, &user)?);
+    }
+    for (sequence, builds) in &releases {
+        for builds in builds.chunks(MAX_QUERY_PACKAGE_COUNT) {
+            let query = Query {
+                roots: builds.iter().map(|(output, _)| output.clone()).collect(),
+                release_sequence: Some(*sequence),
+                ..Query::new(channel.clone(), [])
+            };
+            let graph = match client.fetch_graph(query).await {
+                // Each file was verified when it was downloaded, and an offline upgrade must work.
+                Err(ClientError::Evidence(FetchError::Unavailable(_))) => {
+                    check_known_yanks(&client, channel, releases.values().flatten())?;
+                    warnings.push(format!(
+                        "no source of {channel} answered, so a cached file may have been yanked"
+                    ));
+                    return Ok(warnings);
+                }
+                result => result?,
+            };
+            warnings.extend(format_recency_warning(&graph));
+            for (output, _) in builds {
+                let package = graph
+                    .get_package(&output.package)
+                    .expect("a verified graph holds its roots");
+                (PackageState::new(&graph, &package.recipe)
+                    .find_installable_blob(&output.output, &graph))
+                .map_err(anyhow::Error::msg)
+                .with_context(|| format!("cannot install {}; run `apt update`", output.output))?;
+            }
+        }
+    }
+    warnings.dedup();
+    Ok(warnings)
+}
+
+fn check_known_yanks<'a>(
+    client: &Client,
+    channel: &ChannelName,
+    builds: impl Iterator<Item = &'a (OutputRef, &'a Build)>,
+) -> anyhow::Result<()> {
+    let state = read_verified_state(
+        client.get_directories(),
+        &client.get_genesis().compute_network_id(),
+    )?;
+    for (output, build) in builds {
+        let version = build
+            .offer
+            .as_ref()
+            .map_or("", |offer| &offer.recipe_version);
+        let blob = BlobRef {
+            id: build.blob_id,
+            size: 0,
+        };
+        if let Some(yank) = state.advisories.list_yanks().find(|yank| {
+            (&yank.channel, &yank.package) == (channel, &output.package)
+                && is_covered_by_yank(&yank.version, version, Some(blob))
+        }) {
+            bail!("cannot install {}: {}", output.output, Yank::from(yank));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the name and the version in `NAME_VERSION_ARCHITECTURE.deb`, as apt names a cached file.
+fn parse_file_name(path: &Path) -> Option<(String, String)> {
+    let stem =
+        percent_encoding::percent_decode_str(path.file_stem()?.to_str()?).decode_utf8_lossy();
+    match Vec::from_iter(stem.split('_'))[..] {
+        [name, version, "all" | ARCHITECTURE] => Some((name.to_owned(), version.to_owned())),
+        _ => None,
+    }
+}
