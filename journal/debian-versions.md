@@ -58,3 +58,6 @@ nobody made, so the method reads dpkg's status and withholds such a binary, from
 Showing a patched `1.2-3+local1` as `1.2-3+~rN` would let every security update win. It was rejected by argument: `apt upgrade` would then
 silently remove a patch whose author chose a version to prevent that, `Breaks: sibling (<< 1.2-3+local1)` would make the siblings
 uninstallable, and a machine that has `+local1` from f65d1ca would never get its correction. Without an entry, the update wins.
+
+That choice outlived the patch: every later version was raised above it, on every machine. `bugs/known-local_version_hides_security_update.md`
+has the correction.

@@ -351,6 +351,22 @@ mod tests {
     }
 
     #[test]
+    fn build_replaces_a_higher_revision_from_another_channel() {
+        let mut machine = Machine::default();
+        for (sequence, version, is_upgrade) in [
+            (4, "2", true),
+            (3, "2", true),
+            (3, "2", false),
+            (9, "1", false),
+        ] {
+            machine.history = BinaryHistory::default();
+            let id = machine.record_build(sequence, &sequence.to_string(), version, true);
+            let build = machine.offer_build(id);
+            assert_eq!(machine.install_if_higher(&build), is_upgrade, "{build:?}");
+        }
+    }
+
+    #[test]
     fn patched_binary_gets_a_revision_unless_the_patch_sets_its_version() {
         for (fields, expected) in [
             ("1+local1\nSource: demo", "1+local1"),

@@ -49,10 +49,11 @@ pub fn set_up_apt(home: &Path, channel: &ChannelName, program: &Path) -> anyhow:
         );
         write_durable(&pin_path, pin.as_bytes())?;
     }
+    // After a correction of the clock, the date of `Release` stays in the future.
     let source_path = read_apt_path("Dir::Etc::sourceparts")?.join("00-hearth.list");
     write_durable(
         &source_path,
-        format!("deb [trusted=yes] hearth:{home_text} {channel}/\n").as_bytes(),
+        format!("deb [trusted=yes check-date=no] hearth:{home_text} {channel}/\n").as_bytes(),
     )?;
     Ok(source_path)
 }
