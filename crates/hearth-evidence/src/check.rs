@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{BufReader, Read};
 use std::path::Path;
 
-use hearth_core::{Charter, Entry, decode};
+use hearth_core::{Charter, Entry};
 use hearth_io::fs::{ignore_not_found, read_limited};
 use hearth_tlog::{Frontier, Hash};
 
@@ -64,7 +64,7 @@ pub(crate) fn read_checked_state(
     else {
         return Ok(None);
     };
-    let head: Head = decode(&head_bytes)?;
+    let head = Head::from_bytes(&head_bytes)?;
     let require = |condition: bool, file: FileName| match condition {
         true => Ok(()),
         false => Err(ReadError::corrupt(format!(

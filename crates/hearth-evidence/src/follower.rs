@@ -30,6 +30,9 @@ const PRELOAD_IDLE_FACTOR: u32 = 20;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The delay before the files are checked again after a failure to write them.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
+/// The least pause between two checks of all files, and the pause as a multiple of a check's duration.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+const CHECK_PAUSE_FACTOR: u32 = 100;
 
 #[derive(Debug, thiserror::Error)]
 enum RoundError {
@@ -45,19 +48,26 @@ impl EvidenceService {
     /// Follows the log until `shutdown`. Failures are logged and retried; meanwhile the routes
     /// serve the last head.
     pub async fn follow_log(self, log: LogClient, shutdown: CancellationToken) {
-        let service = self.0.clone();
-        // A detached thread, so that a shutdown does not wait for the check.
-        std::thread::spawn(move || {
-            if check_directory(&service.mirror_directory, &service.genesis).is_err() {
-                service.needs_check.store(true, Relaxed);
-            }
-        });
-        shutdown
-            .run_until_cancelled(futures::future::join(
-                self.run_rounds(&log),
-                self.preload_releases(),
-            ))
-            .await;
+        let tasks = futures::future::join3(
+            self.run_rounds(&log),
+            self.preload_releases(),
+            self.run_checks(),
+        );
+        shutdown.run_until_cancelled(tasks).await;
+    }
+
+    /// Finds the damage that no request reads, or that only a reader of the static files does.
+    async fn run_checks(&self) {
+        loop {
+            let (service, start_time) = (self.0.clone(), Instant::now());
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            // A detached thread, so that a shutdown does not wait for the check.
+            std::thread::spawn(move || {
+                sender.send(check_directory(&service.mirror_directory, &service.genesis).is_ok())
+            });
+            (self.0.needs_check).fetch_or(receiver.await != Ok(true), Relaxed);
+            sleep((start_time.elapsed() * CHECK_PAUSE_FACTOR).max(MIN_CHECK_INTERVAL)).await;
+        }
     }
 
     /// Reads each channel's latest release into the cache, so that no request waits for that.
@@ -183,6 +193,7 @@ impl EvidenceService {
             })
             .await?;
         *self.0.channels.lock() = charter.channels.keys().cloned().collect();
+        self.0.charter_sequence.store(charter.sequence, Relaxed);
         self.0.head.send_modify(|served| {
             *served = head;
             self.0.has_caught_up.store(true, Relaxed);

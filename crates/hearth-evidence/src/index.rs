@@ -1,7 +1,8 @@
 //! A multimap from 64-bit keys to locations, as a log-structured merge tree of immutable files.
 //!
 //! A run is a directory of `bucket count + 1` little-endian 32-bit entry offsets, then its 16-byte
-//! entries in order. A key's top bits select its bucket, so a lookup is one range read per run.
+//! entries in order, then a CRC-32 of each bucket. A key's top bits select its bucket, so a lookup is one
+//! range read per run. No proof shows that a key is absent, so only the checksums reveal a lost entry.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -9,7 +10,6 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use parking_lot::RwLock;
 
 use crate::ReadError;
@@ -47,6 +47,9 @@ pub(crate) struct IndexManifest {
 pub(crate) struct Run {
     id: u128,
     entry_count: u32,
+    /// False in a directory that 4ae497b or an earlier version wrote.
+    #[borsh(skip)]
+    pub(crate) has_checksums: bool,
 }
 
 /// The locations under `key` in the sorted `entries`.
@@ -66,6 +69,17 @@ fn parse_entries(bytes: &[u8]) -> impl Iterator<Item = IndexEntry> {
             location: Location((value >> 64) as u64),
         }
     })
+}
+
+fn parse_words(bytes: &[u8]) -> Vec<u32> {
+    (bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes)).collect()
+}
+
+/// The initial value is not 0, so a zeroed checksum does not match an empty bucket.
+fn compute_bucket_checksum(bucket: usize, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(bucket as u32 + 1);
+    hasher.update(bytes);
+    hasher.finalize()
 }
 
 fn compute_run_id(bytes: &[u8]) -> u128 {
@@ -89,26 +103,37 @@ impl Run {
         0..4 * ((1 << self.get_bucket_bits()) + 1)
     }
 
+    fn get_entry_range(&self) -> Range<u64> {
+        let start = self.get_directory_range().end;
+        start..start + ENTRY_BYTES as u64 * u64::from(self.entry_count)
+    }
+
+    /// The end of the file. It is empty if the run has no checksums.
+    pub(crate) fn get_checksum_range(&self) -> Range<u64> {
+        let start = self.get_entry_range().end;
+        start..start + ((4 * u64::from(self.has_checksums)) << self.get_bucket_bits())
+    }
+
     fn write(directory: &Path, entries: &[IndexEntry]) -> std::io::Result<Self> {
         let mut run = Self {
             id: 0,
             entry_count: entries.len() as u32,
+            has_checksums: true,
         };
-        let mut bytes = Vec::with_capacity(
-            run.get_directory_range().end as usize + ENTRY_BYTES * entries.len(),
-        );
-        let mut start = 0;
-        for bucket in 0..=1 << run.get_bucket_bits() {
-            start += entries[start..]
-                .iter()
-                .take_while(|entry| run.find_bucket(entry.key) < bucket)
-                .count();
-            bytes.extend_from_slice(&(start as u32).to_le_bytes());
+        let mut bytes = Vec::with_capacity(run.get_checksum_range().end as usize);
+        bytes.resize(run.get_directory_range().end as usize, 0);
+        let (mut written_count, mut checksums) = (0, Vec::new());
+        for bucket in 0..1 << run.get_bucket_bits() {
+            let (offset, remaining) = (bytes.len(), entries[written_count..].iter());
+            for entry in remaining.take_while(|entry| run.find_bucket(entry.key) == bucket) {
+                bytes.extend_from_slice(&entry.key.to_le_bytes());
+                bytes.extend_from_slice(&entry.location.0.to_le_bytes());
+                written_count += 1;
+            }
+            checksums.extend(compute_bucket_checksum(bucket, &bytes[offset..]).to_le_bytes());
+            bytes.as_chunks_mut().0[bucket + 1] = (written_count as u32).to_le_bytes();
         }
-        for entry in entries {
-            bytes.extend_from_slice(&entry.key.to_le_bytes());
-            bytes.extend_from_slice(&entry.location.0.to_le_bytes());
-        }
+        bytes.extend(checksums);
         run.id = compute_run_id(&bytes);
         hearth_io::fs::write_atomic(&directory.join(run.get_file().to_string()), &bytes)?;
         Ok(run)
@@ -116,8 +141,7 @@ impl Run {
 
     /// Reads the whole run from a local directory and checks its hash.
     pub(crate) fn read_entries(&self, directory: &Path) -> Result<Vec<IndexEntry>, ReadError> {
-        let entries_offset = self.get_directory_range().end;
-        let size = entries_offset + ENTRY_BYTES as u64 * u64::from(self.entry_count);
+        let (range, size) = (self.get_entry_range(), self.get_checksum_range().end);
         let bytes =
             hearth_io::fs::read_limited(&directory.join(self.get_file().to_string()), size)?;
         if bytes.len() as u64 != size || compute_run_id(&bytes) != self.id {
@@ -126,7 +150,7 @@ impl Run {
                 self.get_file()
             )));
         }
-        Ok(parse_entries(&bytes[entries_offset as usize..]).collect())
+        Ok(parse_entries(&bytes[range.start as usize..range.end as usize]).collect())
     }
 }
 
@@ -149,11 +173,17 @@ impl IndexManifest {
 
     /// Makes the manifest fit for a head. Returns the replaced runs.
     pub(crate) fn prepare_head(&mut self, directory: &Path) -> Result<Vec<Run>, ReadError> {
+        let mut replaced_runs = Vec::new();
+        for run in self.runs.iter_mut().filter(|run| !run.has_checksums) {
+            let rewritten = Run::write(directory, &run.read_entries(directory)?)?;
+            replaced_runs.push(std::mem::replace(run, rewritten));
+        }
         if self.tail.len() < MAX_TAIL_LENGTH {
             self.tail.sort();
-            return Ok(Vec::new());
+        } else {
+            replaced_runs.extend(self.flush_tail(directory)?);
         }
-        self.flush_tail(directory)
+        Ok(replaced_runs)
     }
 
     /// Merges the tail with each newest run that is less than twice as long, so lengths fall
@@ -181,19 +211,15 @@ impl IndexManifest {
 pub(crate) struct OpenRun {
     run: Run,
     bucket_starts: Vec<u32>,
+    checksums: Vec<u32>,
     buckets: RwLock<HashMap<usize, Box<[IndexEntry]>>>,
     bucket_bytes: AtomicUsize,
 }
 
 impl OpenRun {
-    /// `directory` holds the bytes of [`Run::get_directory_range`].
-    pub(crate) fn new(run: Run, directory: &Bytes) -> Result<Self, ReadError> {
-        let bucket_starts: Vec<u32> = directory
-            .as_chunks()
-            .0
-            .iter()
-            .map(|word| u32::from_le_bytes(*word))
-            .collect();
+    /// The slices hold the bytes of [`Run::get_directory_range`] and [`Run::get_checksum_range`].
+    pub(crate) fn new(run: Run, directory: &[u8], checksums: &[u8]) -> Result<Self, ReadError> {
+        let bucket_starts = parse_words(directory);
         let is_valid = run.entry_count as usize <= MAX_RUN_LENGTH
             && bucket_starts.is_sorted()
             && bucket_starts.last() == Some(&run.entry_count);
@@ -206,6 +232,7 @@ impl OpenRun {
         Ok(Self {
             run,
             bucket_starts,
+            checksums: parse_words(checksums),
             buckets: RwLock::default(),
             bucket_bytes: AtomicUsize::new(0),
         })
@@ -246,11 +273,20 @@ impl OpenRun {
         )
     }
 
-    pub(crate) fn insert_bucket(&self, bucket: usize, bytes: &[u8]) {
+    pub(crate) fn insert_bucket(&self, bucket: usize, bytes: &[u8]) -> Result<(), ReadError> {
+        if (self.checksums.get(bucket))
+            .is_some_and(|&expected| expected != compute_bucket_checksum(bucket, bytes))
+        {
+            return Err(ReadError::corrupt(format!(
+                "bucket {bucket} of {} does not match its checksum",
+                self.run.get_file()
+            )));
+        }
         self.buckets.write().entry(bucket).or_insert_with(|| {
             (self.bucket_bytes).fetch_add(bytes.len() + BUCKET_OVERHEAD_BYTES, Relaxed);
             parse_entries(bytes).collect()
         });
+        Ok(())
     }
 
     /// Appends the locations under `key`, whose bucket must have been inserted.
@@ -258,5 +294,34 @@ impl OpenRun {
         if let Some(entries) = self.buckets.read().get(&self.run.find_bucket(key)) {
             locations.extend(find_locations(entries, key));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_without_checksums_is_rewritten_for_the_next_head() {
+        let directory = tempfile::tempdir().unwrap();
+        let get_path = |run: Run| directory.path().join(run.get_file().to_string());
+        let entries = Vec::from_iter((0..256).map(|index| IndexEntry {
+            key: index << 56,
+            location: Location(index),
+        }));
+        let run = Run::write(directory.path(), &entries).unwrap();
+        let bytes = &fs_err::read(get_path(run)).unwrap()[..4 * 17 + 256 * ENTRY_BYTES];
+        let old_run = Run {
+            id: compute_run_id(bytes),
+            has_checksums: false,
+            ..run
+        };
+        fs_err::write(get_path(old_run), bytes).unwrap();
+        let mut manifest = IndexManifest {
+            runs: vec![old_run],
+            tail: Vec::new(),
+        };
+        assert_eq!(manifest.prepare_head(directory.path()).unwrap(), [old_run]);
+        assert_eq!(manifest.runs, [run]);
     }
 }

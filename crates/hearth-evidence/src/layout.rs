@@ -7,9 +7,12 @@ use std::fmt;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{ActionId, ChannelName, Entry, KeyIndex, ObjectId, hash_in_domain};
+use hearth_core::{
+    ActionId, ChannelName, Entry, KeyIndex, ObjectId, decode, encode, hash_in_domain,
+};
 use hearth_tlog::SignedCheckpoint;
 
+use crate::ReadError;
 use crate::index::{IndexEntry, IndexManifest};
 
 /// The directory, and the URL prefix, of the evidence files within a mirror.
@@ -20,6 +23,9 @@ pub(crate) const MAX_HEAD_BYTES: usize = 4 << 20;
 pub(crate) const HASH_LEVEL_HEIGHT: u8 = 4;
 /// A leaf in `leaves` follows its little-endian 64-bit index and 16-bit length.
 pub(crate) const FRAME_HEADER_BYTES: usize = 10;
+/// The key of the entry that ends the stored head, and whose offset is the head's checksum. A reader
+/// that expects no checksum takes it for an entry of `History` that no lookup matches.
+const CHECKSUM_KEY: u64 = u64::MAX;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FileName {
@@ -56,6 +62,34 @@ pub(crate) struct Head {
 }
 
 impl Head {
+    fn compute_checksum_entry(&self) -> IndexEntry {
+        IndexEntry {
+            key: CHECKSUM_KEY,
+            location: Location::new(crc32fast::hash(&encode(self)).into(), 0),
+        }
+    }
+
+    /// Returns the contents of the file. Every run must have checksums.
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        let mut stored = self.clone();
+        (stored.indexes[IndexKind::History as usize].tail).push(self.compute_checksum_entry());
+        encode(&stored)
+    }
+
+    /// The runs of a head have checksums if the head has one.
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Result<Self, ReadError> {
+        let mut head: Self = decode(bytes)?;
+        let tail = &mut head.indexes[IndexKind::History as usize].tail;
+        if let Some(entry) = tail.pop_if(|entry| entry.location.get_range().is_empty()) {
+            if entry != head.compute_checksum_entry() {
+                return Err(ReadError::corrupt("the head does not match its checksum"));
+            }
+            let runs = head.indexes.iter_mut().flat_map(|index| &mut index.runs);
+            runs.for_each(|run| run.has_checksums = true);
+        }
+        Ok(head)
+    }
+
     /// Grows with each release, and with each change of a key or of the roster.
     pub(crate) fn count_control_entries(&self) -> u64 {
         self.indexes[IndexKind::Control as usize].count_entries()

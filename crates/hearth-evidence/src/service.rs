@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
@@ -61,6 +61,7 @@ pub(crate) struct ServiceState {
     responses: Mutex<ResponseCache>,
     /// The channels of the latest charter.
     pub(crate) channels: Mutex<Vec<ChannelName>>,
+    pub(crate) charter_sequence: AtomicU32,
     pub(crate) head: watch::Sender<Option<Arc<Head>>>,
     /// One request for each core bounds the CPU and the memory that requests take.
     queue: RequestQueue,
@@ -74,6 +75,7 @@ impl EvidenceService {
             mirror_directory: mirror_directory.as_ref().to_owned(),
             genesis,
             channels: Mutex::new(writer.get_charter().channels.keys().cloned().collect()),
+            charter_sequence: writer.get_charter().sequence.into(),
             head: watch::Sender::new(writer.get_head().cloned()),
             writer: Mutex::new(Some(writer)),
             cache: Arc::default(),
@@ -94,6 +96,11 @@ impl EvidenceService {
             .borrow()
             .as_ref()
             .map_or(0, |head| head.get_size())
+    }
+
+    /// The sequence of the latest charter in the served evidence.
+    pub fn get_charter_sequence(&self) -> u32 {
+        self.0.charter_sequence.load(Relaxed)
     }
 
     /// The name of each cache, with an estimate of the memory that it takes.

@@ -47,7 +47,7 @@ impl Snapshot {
     }
 
     pub(crate) fn read_head(files: Arc<dyn FileSource>) -> Result<Self, ReadError> {
-        let head = decode(&files.read_head()?)?;
+        let head = Head::from_bytes(&files.read_head()?)?;
         Ok(Self::new(files, Arc::new(head), Arc::default()))
     }
 
@@ -97,10 +97,14 @@ impl Snapshot {
         }
         let ranges: Vec<_> = missing_runs
             .iter()
-            .map(|run| (run.get_file(), run.get_directory_range()))
+            .flat_map(|run| {
+                [run.get_directory_range(), run.get_checksum_range()]
+                    .map(|range| (run.get_file(), range))
+            })
             .collect();
-        for (run, directory) in missing_runs.into_iter().zip(self.read_ranges(&ranges)?) {
-            let open_run = Arc::new(OpenRun::new(run, &directory)?);
+        let contents = self.read_ranges(&ranges)?;
+        for (run, [directory, checksums]) in missing_runs.into_iter().zip(contents.as_chunks().0) {
+            let open_run = Arc::new(OpenRun::new(run, directory, checksums)?);
             self.cache.runs.lock().insert(run, open_run.clone());
             open_runs.push(open_run);
         }
@@ -131,7 +135,7 @@ impl Snapshot {
             .collect();
         let contents = self.read_ranges(&ranges)?;
         for ((run, bucket), bytes) in missing_buckets.into_iter().zip(contents) {
-            run.insert_bucket(bucket, &bytes);
+            run.insert_bucket(bucket, &bytes)?;
         }
 
         let tail = &self.head.indexes[kind as usize].tail;

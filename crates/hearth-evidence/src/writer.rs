@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hearth_core::{Charter, Entry, NetworkId, decode, encode};
+use hearth_core::{Charter, Entry, NetworkId, decode};
 use hearth_io::fs::{ignore_not_found, remove_temporary_files, write_atomic};
 use hearth_tlog::{Frontier, Hash, SignedCheckpoint, hash_leaf};
 use hearth_verify::{CheckpointRule, verify_checkpoint, verify_cosigned_time};
@@ -247,7 +247,7 @@ impl EvidenceWriter {
         };
         write_atomic(
             &self.directory.join(FileName::Head.to_string()),
-            &encode(&head),
+            &head.to_bytes(),
         )?;
         self.head = Some(Arc::new(head));
 

@@ -189,6 +189,37 @@ fn damage_to_any_file_is_detected_and_never_changes_a_closure() {
 }
 
 #[test]
+fn damage_to_an_index_entry_fails_the_lookup_and_hides_no_leaf() {
+    // The first index is in the head, and the second in runs.
+    for (package_count, file_name) in [(2, "head"), (2100, "index")] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, recipes) = (
+            TestLog::new(3, DrawPolicy::DEFAULT),
+            create_tree(package_count),
+        );
+        log.publish_release(&recipes);
+        let actions = Vec::from_iter(recipes.iter().map(|recipe| log.build_recipe(recipe)));
+        log.write_mirror(directory.path());
+        let request = create_default_verifier(&log, "p0").create_request();
+        let read_bundle = || Snapshot::open(directory.path())?.assemble_bundle(&request);
+        assert!(read_bundle().is_ok());
+        let damaged_path = directory.path().join("evidence").join(file_name);
+        for path in list_files(directory.path()) {
+            let mut bytes = std::fs::read(&path).unwrap();
+            let offset = bytes.windows(8).position(|key| key == &actions[0].0[..8]);
+            if let Some(offset) = offset.filter(|_| path.starts_with(&damaged_path)) {
+                bytes[offset] ^= 1;
+                std::fs::write(path, bytes).unwrap();
+            }
+        }
+        assert!(
+            matches!(read_bundle(), Err(ReadError::Corrupt(_))),
+            "{file_name}"
+        );
+    }
+}
+
+#[test]
 fn unknown_names_and_cycles_are_reported() {
     let directory = tempfile::tempdir().unwrap();
     let mut log = TestLog::new(3, DrawPolicy::DEFAULT);
