@@ -13,7 +13,7 @@ use hearth_core::{
 use hearth_store::{Key, Store, StoreError};
 use hearth_verify::{DrawRule, Judge, Vote};
 
-use crate::tables::{ClosureKey, ProducerKey, SpecKey};
+use crate::tables::{ClosureKey, OtherProducersKey, ProducerKey, SpecKey};
 use crate::{BuilderKey, State};
 
 /// Only `Bound` is final.
@@ -228,6 +228,14 @@ impl<S: Store> State<S> {
     pub fn find_producer(&self, blob: &BlobId) -> Result<Option<(ActionId, Level)>, StoreError> {
         let row = ProducerKey(*blob).read_row(&self.store)?;
         Ok(row.map(|producer| (producer.action, producer.level)))
+    }
+
+    /// Returns the run of [`Self::find_producer`], and then the latest others that bound `blob`.
+    pub fn list_producers(&self, blob: &BlobId) -> Result<Vec<(ActionId, Level)>, StoreError> {
+        let first = self.find_producer(blob)?;
+        let mut others = (OtherProducersKey(*blob).read_row(&self.store)?).unwrap_or_default();
+        others.retain(|other| Some(*other) != first);
+        Ok(first.into_iter().chain(others).collect())
     }
 
     /// Returns whether a trust domain uses `blob` whose publishers did not write its producer.

@@ -57,6 +57,8 @@ define_tables! {
     8: ClosureKey(ClosureId) => (ClosureNode, ActionId);
     /// The run that rebuilds a bound or speculative output.
     9: ProducerKey(BlobId) => Producer;
+    /// The latest other runs that bound the same output, the newest first.
+    32: OtherProducersKey(BlobId) => Vec<(ActionId, Level)>;
     10: DerivationKey(DerivationId) => Arc<Derivation>;
     /// The uses of each tracked derivation.
     11: UsesKey(DerivationId) => Vec<DerivationUse>;

@@ -8,8 +8,13 @@ use hearth_core::{
 use hearth_store::{Key, Store, StoreError};
 use hearth_verify::{ActionVotes, Decision, Passage, Verdict};
 
-use crate::tables::{ClosureKey, OpenActionKey, Producer, ProducerKey, UnseededKey};
+use crate::tables::{
+    ClosureKey, OpenActionKey, OtherProducersKey, Producer, ProducerKey, UnseededKey,
+};
 use crate::{Action, ActionOrigin, ActionStatus, Draw, Event, RecordSummary, State};
+
+/// Thousands of actions can have one output, such as an empty directory.
+const MAX_OTHER_PRODUCER_COUNT: usize = 16;
 
 impl Draw {
     fn decide_action(&self, action: &Action) -> Decision {
@@ -172,6 +177,15 @@ impl<S: Store> State<S> {
                     is_shared: false,
                 };
                 ProducerKey(blob.id).write_row(&mut self.store, &producer);
+            } else if let Some(blob) = content.get_blob().filter(|_| is_bound)
+                && self.find_producer(&blob.id)? != Some((id, level))
+            {
+                let key = OtherProducersKey(blob.id);
+                let mut producers = key.read_row(&self.store)?.unwrap_or_default();
+                producers.retain(|producer| producer.0 != id);
+                producers.insert(0, (id, level));
+                producers.truncate(MAX_OTHER_PRODUCER_COUNT);
+                key.write_row(&mut self.store, &producers);
             }
         }
         Ok(())

@@ -292,7 +292,7 @@ impl Planner {
         let mut outputs = Vec::new();
         for blob in blobs {
             self.storage.forget_blob(blob);
-            let producers = state.find_producer(blob)?.into_iter();
+            let producers = state.list_producers(blob)?.into_iter();
             outputs.push((
                 *blob,
                 producers

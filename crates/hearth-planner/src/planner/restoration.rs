@@ -15,6 +15,24 @@ use super::storage::{Storage, Waiter};
 use crate::Millis;
 use crate::protocol::JobId;
 
+/// The next producer is tried once the last has waited through this many updates, one a second, for
+/// an input that is not being rebuilt.
+const MAX_STALLED_UPDATE_COUNT: u32 = 30;
+
+/// The runs that have given one missing output. Each is tried only if the earlier ones fail.
+#[derive(Debug)]
+struct Producers {
+    ids: Vec<JobId>,
+    tried_count: usize,
+    stalled_update_count: u32,
+}
+
+impl Producers {
+    fn list_tried(&self) -> &[JobId] {
+        &self.ids[..self.tried_count.min(self.ids.len())]
+    }
+}
+
 /// The rebuilds of one producer.
 #[derive(Debug, Default)]
 struct Rebuild {
@@ -29,7 +47,7 @@ struct Rebuild {
 #[derive(Debug, Default)]
 pub(super) struct Restoration {
     /// The producers of each missing output.
-    producers: BTreeMap<BlobId, Vec<JobId>>,
+    producers: BTreeMap<BlobId, Producers>,
     rebuilds: BTreeMap<JobId, Rebuild>,
     /// Each output that cannot be restored now, with a description of the one that is the cause.
     lost_outputs: BTreeMap<BlobId, String>,
@@ -39,8 +57,15 @@ impl Restoration {
     /// Replaces the missing outputs, the most urgent first. Returns the added and the removed jobs.
     pub(super) fn set_outputs(&mut self, outputs: Vec<(BlobId, Vec<JobId>)>) -> BTreeSet<JobId> {
         let (mut previous, mut changed_ids) = (std::mem::take(&mut self.rebuilds), BTreeSet::new());
-        for (index, (blob, ids)) in outputs.iter().enumerate() {
-            for &id in ids {
+        let previous_producers = std::mem::take(&mut self.producers);
+        for (index, (blob, ids)) in outputs.into_iter().enumerate() {
+            let known = previous_producers.get(&blob);
+            let producers = Producers {
+                ids,
+                tried_count: known.map_or(1, |known| known.tried_count),
+                stalled_update_count: known.map_or(0, |known| known.stalled_update_count),
+            };
+            for &id in producers.list_tried() {
                 let rebuild = self.rebuilds.entry(id).or_insert_with(|| {
                     let kept = previous.remove(&id);
                     changed_ids.extend(kept.is_none().then_some(id));
@@ -50,10 +75,10 @@ impl Restoration {
                         ..kept.unwrap_or_default()
                     }
                 });
-                rebuild.blobs.push(*blob);
+                rebuild.blobs.push(blob);
             }
+            self.producers.insert(blob, producers);
         }
-        self.producers = outputs.into_iter().collect();
         changed_ids.extend(previous.into_keys());
         changed_ids
     }
@@ -122,18 +147,51 @@ impl Restoration {
                 },
             )
         };
-        let lost_outputs = self.producers.iter().filter_map(|(blob, ids)| {
-            let causes = ids
-                .iter()
-                .map(|id| find_cause(blob, id))
-                .collect::<Option<Vec<_>>>()?;
-            let cause = causes.into_iter().next();
-            Some((
-                *blob,
-                cause.unwrap_or_else(|| format!("output {blob} is lost: no action rebuilds it")),
-            ))
-        });
-        self.lost_outputs = lost_outputs.collect();
+        let mut causes =
+            BTreeMap::from_iter(self.producers.iter().filter_map(|(blob, producers)| {
+                let Some((first, others)) = producers.list_tried().split_first() else {
+                    return Some((
+                        *blob,
+                        format!("output {blob} is lost: no action rebuilds it"),
+                    ));
+                };
+                let cause = find_cause(blob, first)?;
+                let has_failed = |id: &JobId| {
+                    find_cause(blob, id).is_some() || self.needs_blob(storage, *id, blob)
+                };
+                others.iter().all(has_failed).then_some((*blob, cause))
+            }));
+        let missing_ids = BTreeSet::from_iter(self.producers.keys().copied());
+        for (blob, producers) in &mut self.producers {
+            if producers.tried_count >= producers.ids.len() {
+                continue;
+            }
+            let waiter = Waiter::Job(producers.ids[producers.tried_count - 1]);
+            match (storage.list_missing_blobs(waiter)).all(|input| missing_ids.contains(input)) {
+                true => producers.stalled_update_count = 0,
+                false => producers.stalled_update_count += 1,
+            }
+            if causes.remove(blob).is_some()
+                || producers.stalled_update_count >= MAX_STALLED_UPDATE_COUNT
+            {
+                producers.tried_count += 1;
+                producers.stalled_update_count = 0;
+            }
+        }
+        self.lost_outputs = causes;
+    }
+
+    /// Whether the job `id` waits for `blob`, directly or through the rebuild of an input.
+    fn needs_blob(&self, storage: &Storage, id: JobId, blob: &BlobId) -> bool {
+        let (mut stack, mut visited_ids) = (vec![id], BTreeSet::new());
+        while let Some(id) = stack.pop() {
+            let inputs = storage.list_missing_blobs(Waiter::Job(id));
+            stack.extend(
+                (inputs.filter(|input| visited_ids.insert(**input)))
+                    .filter_map(|input| self.producers.get(input)?.list_tried().last()),
+            );
+        }
+        visited_ids.contains(blob)
     }
 
     /// Describes a lost output that `waiter` needs.
