@@ -214,6 +214,36 @@ async fn a_long_upload_stops_new_runs_but_not_its_record() {
 }
 
 #[tokio::test]
+async fn a_record_whose_output_is_not_on_disk_waits_for_a_mirror() {
+    let ((node, url), directory) = (MockNode::start(), tempfile::tempdir().unwrap());
+    let publisher = create_builder(&url, Some(directory.path())).get_publisher();
+    let blob_directory = directory.path().join("outputs/blobs");
+    fs_err::remove_dir(&blob_directory).unwrap();
+    fs_err::write(&blob_directory, "").unwrap();
+    let publish_failure = async |seed: u8| {
+        let mut log = vec![0; 1 << 20];
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&[seed]).finalize_xof().fill(&mut log);
+        let result = BuildResult::from_failure_log(log);
+        (publisher.clone())
+            .start_publishing(ActionId([seed; 32]), Level::Base, result)
+            .await;
+    };
+    publish_failure(1).await;
+    fs_err::remove_file(&blob_directory).unwrap();
+    publish_failure(2).await;
+    let has_record = |seed: u8| {
+        (node.records.lock().iter()).any(
+            |each| matches!(each, Submission::Record(record) if record.body.action.0[0] == seed),
+        )
+    };
+    wait_until(|| has_record(2)).await;
+    assert!(!has_record(1));
+    node.accepts_chunks.store(true, Relaxed);
+    wait_until(|| has_record(1)).await;
+}
+
+#[tokio::test]
 async fn uploads_a_lost_output_again_after_a_restart() {
     let ((node, url), directory) = (MockNode::start(), tempfile::tempdir().unwrap());
     let create_nar = |name: &str| {

@@ -29,8 +29,10 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The longest time that a record waits for its upload.
 const MAX_RECORD_DELAY: Duration = Duration::from_secs(1);
-/// At least ten minutes. After that, the output is uploaded only if a mirror lists it as missing.
+/// At least ten minutes.
 const MAX_UPLOAD_ATTEMPTS: u32 = 150;
+/// The pause after that many attempts. Meanwhile the output is uploaded only if a mirror lists it as missing.
+const UPLOAD_PAUSE: Duration = Duration::from_secs(3600);
 
 type PinnedOutputs = Vec<(BlobRef, PinnedOutput)>;
 
@@ -126,6 +128,15 @@ impl Publisher {
 
     async fn publish_record(&self, record: Record, outputs: PinnedOutputs) {
         let record = Signed::new(&self.builder.network, &self.builder.options.key, record);
+        // The log must not name bytes that a power loss can erase.
+        for (blob, content) in &outputs {
+            if self.builder.outputs.is_unwritten(content)
+                && !self.upload_blob(*blob, content, None, None).await
+            {
+                let action = record.body.action;
+                return tracing::warn!(%action, blob = %blob.id, "discarding a record whose blob is on no disk");
+            }
+        }
         if let Some(outbox) = self.builder.outbox.clone() {
             let (action, record) = (record.body.action, record.clone());
             if let Err(error) = run_disk_step(move || outbox.insert(&record)).await {
@@ -178,12 +189,9 @@ impl Publisher {
     async fn deliver_record(&self, record: Signed<Record>, outputs: PinnedOutputs) {
         let (builder, upload_ended) = (&self.builder, Notify::new());
         let upload = async {
-            let upload_output = |(blob, content): (_, PinnedOutput)| async move {
-                self.upload_blob(blob, &content, None, None).await
-            };
-            join_all(outputs.into_iter().map(upload_output)).await;
+            let remaining_outputs = self.upload_outputs(outputs).await;
             upload_ended.notify_one();
-            Ok(())
+            Ok(remaining_outputs)
         };
         let append = async {
             let _ = tokio::time::timeout(MAX_RECORD_DELAY, upload_ended.notified()).await;
@@ -193,7 +201,34 @@ impl Publisher {
             is_logged.then_some(()).ok_or(())
         };
         // The refusal of the record cancels the upload.
-        let _ = tokio::try_join!(upload, append);
+        let (mut outputs, ()) = tokio::try_join!(upload, append).unwrap_or_default();
+        if outputs.is_empty() {
+            return self.finish_publication(record).await;
+        }
+        // These may be the only copies, so they stay pinned, and their record stays in the outbox.
+        let publisher = builder.get_publisher();
+        builder.spawn_task(async move {
+            while !outputs.is_empty() {
+                tokio::time::sleep(UPLOAD_PAUSE).await;
+                outputs = publisher.upload_outputs(outputs).await;
+            }
+            publisher.finish_publication(record).await;
+        });
+    }
+
+    /// Returns those of `outputs` that are intact and that no mirror confirmed.
+    async fn upload_outputs(&self, outputs: PinnedOutputs) -> PinnedOutputs {
+        let upload_output = |(blob, content): (_, PinnedOutput)| async move {
+            let is_confirmed = self.upload_blob(blob, &content, None, None).await;
+            (!is_confirmed && self.builder.outputs.pin_output(blob).is_some())
+                .then_some((blob, content))
+        };
+        let results = join_all(outputs.into_iter().map(upload_output)).await;
+        results.into_iter().flatten().collect()
+    }
+
+    async fn finish_publication(&self, record: Signed<Record>) {
+        let builder = &self.builder;
         if let Some(outbox) = builder.outbox.clone()
             && let Err(error) = run_disk_step(move || outbox.remove(&record)).await
         {

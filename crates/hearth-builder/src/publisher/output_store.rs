@@ -18,7 +18,7 @@ const BLOCK_BYTES: u64 = 4096;
 /// An output is not evicted while any other reference to its content exists.
 pub(crate) type PinnedOutput = Arc<Content>;
 
-/// Clones share the outputs. The files are not synced: a mirror verifies every upload.
+/// Clones share the outputs. A file is synced before it gets its name, since it may be the only copy.
 #[derive(Debug, Clone)]
 pub(crate) struct OutputStore {
     /// Without a directory, each output stays in the form in which it was inserted.
@@ -30,7 +30,7 @@ pub(crate) struct OutputStore {
 impl OutputStore {
     /// Evicts nothing, so that the caller can first pin the outputs of unfinished uploads.
     pub(crate) fn open(path: Option<&Path>, max_bytes: u64) -> io::Result<Self> {
-        let open_directory = |path| BlobDirectory::open(path, Durability::Unsynced);
+        let open_directory = |path| BlobDirectory::open(path, Durability::Synced);
         let (directory, mut outputs) = (path.map(open_directory).transpose()?, SizedLru::default());
         if let Some(directory) = &directory {
             let mut files = Vec::new();
@@ -60,6 +60,11 @@ impl OutputStore {
 
     pub(crate) fn pin_output(&self, blob: BlobRef) -> Option<PinnedOutput> {
         self.outputs.lock().get(&blob).cloned()
+    }
+
+    /// Whether `content` should be in the directory, and could not be written to it.
+    pub(crate) fn is_unwritten(&self, content: &Content) -> bool {
+        self.directory.is_some() && !matches!(content, Content::StoredFile(_))
     }
 
     /// Takes ownership of `content`. If it cannot be compressed to disk, it is kept as it is.
