@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 pub const BLOB_STATES_PATH: &str = "/v1/blob-states";
 /// `POST`: as [`BLOB_STATES_PATH`], with a `bool` that is true for [`BlobState::Stored`].
 pub const HAS_BLOBS_PATH: &str = "/v1/has-blobs";
+/// `POST`: as [`HAS_BLOBS_PATH`], but true only if the mirror is also the first in the blob's placement
+/// order. It then keeps a command's output that the other mirrors evict.
+pub const PRIMARY_BLOBS_PATH: &str = "/v1/primary-blobs";
 pub const MAX_QUERIED_BLOB_COUNT: usize = 100_000;
 
 /// The state of one blob on one mirror.
@@ -46,7 +49,8 @@ pub const MAX_MISSING_BLOB_COUNT: usize = 1_000;
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct MissingBlobsQuery {
-    /// A page lists only blobs that a record of this builder key names.
+    /// A page lists only blobs that a record of this builder key names, and lost blobs that a record of
+    /// its operator names.
     pub key: Option<PublicKey>,
     /// The `cursor` of this mirror's previous page, or 0 to list from the start.
     #[serde(default)]

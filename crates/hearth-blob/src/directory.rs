@@ -38,6 +38,8 @@ pub enum Durability {
 pub struct BlobDirectory {
     root: Arc<Path>,
     durability: Durability,
+    /// The free space that received blobs leave on the file system.
+    reserved_bytes: u64,
     /// Starts the names of the temporary files of this handle and its clones.
     temporary_prefix: Arc<str>,
     /// Whether `blobs` may have an entry that is not synced. It is locked while one is made or synced.
@@ -76,10 +78,38 @@ impl BlobDirectory {
         Self {
             root: root.as_ref().into(),
             durability: Durability::Unsynced,
+            reserved_bytes: 0,
             temporary_prefix: format!("{TEMPORARY_PREFIX}{:x}-", RandomState::new().hash_one(()))
                 .into(),
             has_unsynced_shard: Arc::new(Mutex::new(true)),
         }
+    }
+
+    /// Makes the insertion of a received blob fail before it leaves less than `reserved_bytes` free.
+    pub fn with_reserve(self, reserved_bytes: u64) -> Self {
+        Self {
+            reserved_bytes,
+            ..self
+        }
+    }
+
+    /// Returns the free space of the file system, which is 0 if it has no free inode.
+    pub fn read_free_bytes(&self) -> io::Result<u64> {
+        let status = rustix::fs::statvfs(&*self.root)?;
+        // A file system that allocates inodes on demand reports none.
+        let has_inodes = status.f_files == 0 || status.f_favail > 0;
+        Ok(status.f_bavail * status.f_frsize * u64::from(has_inodes))
+    }
+
+    /// Fails with `StorageFull` if writing `size` bytes would use the reserve.
+    pub fn check_free_space(&self, size: u64) -> io::Result<()> {
+        let reserved_bytes = self.reserved_bytes;
+        if reserved_bytes > 0 && self.read_free_bytes()? < reserved_bytes.saturating_add(size) {
+            let message =
+                format!("writing {size} bytes would leave less than {reserved_bytes} free");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        Ok(())
     }
 
     pub fn get_root(&self) -> &Path {
@@ -272,6 +302,7 @@ impl PendingBlob {
     /// Verifies and writes the next stored bytes.
     pub fn push(&mut self, stored: &[u8]) -> Result<(), BlobError> {
         self.decoder.push(stored)?;
+        self.directory.check_free_space(stored.len() as u64)?;
         Ok(self.file.write_all(stored)?)
     }
 
@@ -291,6 +322,7 @@ pub struct PendingCopy {
 
 impl PendingCopy {
     pub fn push(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError> {
+        self.directory.check_free_space(0)?;
         Ok(self.encoder.copy_frame(frame)?)
     }
 

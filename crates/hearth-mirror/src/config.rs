@@ -21,7 +21,7 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "UrlOverrides::is_empty")]
     pub url_overrides: UrlOverrides,
     /// The disk space for uploads that the log has not bound, shared fairly between operators.
-    /// The default is a quarter of the space that is free at startup.
+    /// The default is a quarter of the most space that has been free since the start.
     pub max_unbound_bytes: Option<u64>,
     /// The disk space for sources and accepted outputs. Beyond it, recomputable outputs of old
     /// releases are evicted. The default is half of the file system.
@@ -29,6 +29,9 @@ pub struct Config {
     /// The disk space for outputs on which operators disagree. The default is an eighth of the
     /// file system.
     pub max_variant_bytes: Option<u64>,
+    /// The disk space that blobs leave free for the evidence and the tables. The default is 256 MiB, or
+    /// a sixteenth of the file system if that is less.
+    pub min_free_bytes: Option<u64>,
     /// The memory for recently served blobs.
     #[serde(default = "get_default_memory_cache_bytes")]
     pub memory_cache_bytes: u64,
@@ -50,6 +53,7 @@ impl Config {
             max_unbound_bytes: None,
             max_bound_bytes: None,
             max_variant_bytes: None,
+            min_free_bytes: None,
             memory_cache_bytes: get_default_memory_cache_bytes(),
             scrub_bytes_per_second: get_default_scrub_rate(),
         }

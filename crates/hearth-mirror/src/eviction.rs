@@ -13,7 +13,7 @@ use hearth_core::{BlobId, BlobRef};
 
 use crate::Mirror;
 use crate::follower::{find_recomputable_output, list_members};
-use crate::rebuilds::RebuildCheck;
+use crate::rebuilds::{EvictableCopies, RebuildCheck};
 use crate::repair::Cause;
 use crate::store::{Retention, budget};
 
@@ -25,6 +25,8 @@ const HEADROOM_DIVISOR: u64 = 10;
 const CANDIDATES_PER_TRANSACTION: usize = 100;
 /// For how long a restored output is kept, so that the client can fetch its whole closure.
 const RESTORED_OUTPUT_LIFETIME: Duration = Duration::from_secs(3600);
+/// Restored outputs are evicted earlier while less than this many times `min_free_bytes` is free.
+const PROTECTION_RESERVE_FACTOR: u64 = 2;
 /// Readers are anonymous, and each restored output may cost a build. This allows six closures of
 /// 1,500 outputs at once, and as many again each hour.
 const MAX_RESTORES_PER_HOUR: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
@@ -70,8 +72,27 @@ impl Mirror {
         if usage.size <= max_size {
             return Ok(());
         }
+        let mut evicted_ids = Vec::new();
+        let result = self.evict_candidates(usage.last_sequence, &mut evicted_ids);
+        if !evicted_ids.is_empty() {
+            // A release may have used one of them again during the pass.
+            let live_ids = self.list_live_blobs()?;
+            evicted_ids.retain(|id| live_ids.contains(id));
+            self.retain_outputs(evicted_ids, Cause::Replication)?;
+        }
+        result
+    }
+
+    /// Evicts the candidates up to `max_sequence` until the rest fit, and adds them to `evicted_ids`.
+    fn evict_candidates(&self, max_sequence: u64, evicted_ids: &mut Vec<BlobId>) -> io::Result<()> {
         let (live_ids, now) = (self.list_live_blobs()?, get_unix_time().as_secs());
-        let (target_size, mut last_sequence) = (max_size - max_size / HEADROOM_DIVISOR, 0);
+        let (limits, directory) = (&self.store.limits, &self.store.directory);
+        let target_size = limits.max_bound_bytes - limits.max_bound_bytes / HEADROOM_DIVISOR;
+        let target_free_bytes = (limits
+            .min_free_bytes
+            .saturating_mul(PROTECTION_RESERVE_FACTOR))
+        .saturating_add(self.refused_bytes.swap(0, Relaxed));
+        let (mut last_sequence, mut failed_urls) = (0, HashSet::new());
         // During a replay on an empty disk, all that other mirrors have evicted looks lost. That must
         // not keep the absent dependents expected, or history would be rebuilt.
         let mut checks = [false, true].map(|counts_losses| RebuildCheck::new(self, counts_losses));
@@ -84,31 +105,55 @@ impl Mirror {
                     false => Ok(Vec::new()),
                 }
             })?;
-            let (mut sequences, previous_sequence) = (Vec::new(), last_sequence);
-            // `live_ids` does not cover outputs that were bound after the pass began.
-            for (sequence, candidate) in candidates {
-                if sequence <= usage.last_sequence {
-                    last_sequence = sequence;
-                    let (id, directory) = (candidate.id, &self.store.directory);
-                    if !live_ids.contains(&id)
-                        && checks[usize::from(directory.contains(id))].is_evictable(id)?
-                    {
-                        sequences.push(sequence);
+            let (mut evictions, mut queried_ids) = (Vec::new(), Vec::new());
+            let (previous_sequence, charter_sequence) =
+                (last_sequence, self.get_charter_sequence());
+            for (sequence, budget::Candidate { id, .. }) in candidates {
+                // `live_ids` does not cover outputs that were bound after the pass began.
+                if sequence > max_sequence {
+                    break;
+                }
+                last_sequence = sequence;
+                if live_ids.contains(&id) {
+                    continue;
+                }
+                let is_present = directory.contains(id);
+                match checks[usize::from(is_present)].find_evictable_copies(id)? {
+                    Some(EvictableCopies::All) => evictions.push((sequence, false)),
+                    Some(EvictableCopies::Redundant) if !self.placement.read().is_primary(id) => {
+                        queried_ids.extend(is_present.then_some(id));
+                        evictions.push((sequence, true));
                     }
+                    _ => {}
                 }
             }
             if last_sequence == previous_sequence {
                 return Ok(());
             }
+            let confirmed_ids = self.confirm_primary_copies(queried_ids, &mut failed_urls);
+            let _lock = self.eviction_lock.lock();
+            if self.get_charter_sequence() != charter_sequence {
+                return Ok(());
+            }
+            let mut free_bytes = directory.read_free_bytes()?;
             self.store.update(|update| {
-                for sequence in sequences {
-                    if let Some(candidate) = budget::find_candidate(update.writer, sequence)?
-                        && candidate.protected_until <= now
-                        && !update.is_pinned(candidate.id)?
+                for (sequence, needs_primary) in evictions {
+                    let Some(candidate) = budget::find_candidate(update.writer, sequence)? else {
+                        continue;
+                    };
+                    let (id, file_size) = (candidate.id, self.store.read_file_size(candidate.id)?);
+                    if (candidate.protected_until <= now || free_bytes < target_free_bytes)
+                        && (!needs_primary || file_size.is_none() || confirmed_ids.contains(&id))
+                        && !update.is_pinned(id)?
                         && budget::read_usage(update.writer)?.size > target_size
                     {
-                        update.evict_output(candidate.id)?;
-                        self.repairs.lock().remove_blob(candidate.id);
+                        update.evict_output(id, file_size.is_some())?;
+                        if needs_primary {
+                            update.record_delegation(id)?;
+                        }
+                        self.repairs.lock().remove_blob(id);
+                        free_bytes += file_size.unwrap_or(0);
+                        evicted_ids.push(id);
                     }
                 }
                 Ok(())
@@ -116,9 +161,49 @@ impl Mirror {
         }
     }
 
+    /// Reports that `error` kept `blob`, of `stored_size` bytes, from being written. If the log requires
+    /// the blob, the next pass makes space for it. It blocks.
+    pub(crate) fn report_refused_blob(&self, blob: BlobRef, stored_size: u64, error: &io::Error) {
+        if self.store.is_required(blob) {
+            self.report_disk_error(error);
+            if error.kind() == io::ErrorKind::StorageFull
+                && stored_size <= self.store.limits.max_bound_bytes
+            {
+                self.refused_bytes.fetch_max(stored_size, Relaxed);
+            }
+        }
+    }
+
+    /// Expects those of `ids` again that are evicted outputs. It blocks.
+    pub(crate) fn retain_outputs(
+        &self,
+        ids: impl IntoIterator<Item = BlobId>,
+        cause: Cause,
+    ) -> io::Result<()> {
+        for id in ids {
+            if let Some((blob, retention)) = self.find_evicted_output(id)? {
+                let size = self.estimate_disk_size(blob);
+                let row =
+                    (self.store).update(|update| update.retain_blob(blob, retention, || size))?;
+                if let Some(row) = row.filter(|row| row.file.is_none()) {
+                    self.queue_blob(id, row, cause);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn find_evicted_output(&self, id: BlobId) -> io::Result<Option<(BlobRef, Retention)>> {
+        if (self.store.find_row(id)?).is_some_and(|row| row.retention.is_bound()) {
+            return Ok(None);
+        }
+        let output = (self.state).read(|state| find_recomputable_output(state, id))?;
+        Ok(output.map(|(blob, action)| (blob, Retention::Recomputable(action))))
+    }
+
     /// Returns the outputs of each channel's latest release, and of the build graph of each
     /// unfinished derivation. The state is locked for one row at a time.
-    fn list_live_blobs(&self) -> io::Result<HashSet<BlobId>> {
+    pub(crate) fn list_live_blobs(&self) -> io::Result<HashSet<BlobId>> {
         let (channels, open_ids) = self.state.read(|state| {
             Ok((
                 Vec::from_iter(state.get_channels().keys().cloned()),
@@ -194,26 +279,17 @@ impl Mirror {
 
     /// Queues `id` again if it is an evicted output. It blocks.
     pub(crate) fn restore_output(&self, id: BlobId, requester: Requester) -> io::Result<()> {
-        let is_holder = self.placement.read().is_holder(id);
-        if !is_holder
-            || self
-                .store
-                .find_row(id)?
-                .is_some_and(|row| row.retention.is_bound())
-        {
+        if !self.placement.read().is_holder(id) {
             return Ok(());
         }
-        let Some((blob, action)) = self
-            .state
-            .read(|state| find_recomputable_output(state, id))?
-        else {
+        let Some((blob, retention)) = self.find_evicted_output(id)? else {
             return Ok(());
         };
         if requester == Requester::Reader && self.restore_limiter.check().is_err() {
             return Ok(());
         }
         let row = self.store.update(|update| {
-            let row = update.retain_blob(blob, Retention::Recomputable(action), || blob.size)?;
+            let row = update.retain_blob(blob, retention, || blob.size)?;
             budget::protect_blob(
                 update.writer,
                 id,

@@ -11,6 +11,7 @@ mod disputes;
 mod eviction;
 mod follower;
 mod fsck;
+mod last_copy;
 mod metrics;
 mod node;
 mod peers;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::Router;
@@ -19,11 +19,11 @@ use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole, WaitCounter};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, broadcast, watch};
 
-use crate::admission::{LongQueries, admit_query, admit_upload};
+use crate::admission::{LongQueries, QueryQueue, admit_query, admit_upload};
 use crate::follower::StateFile;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
-use crate::repair::{RepairHooks, RepairQueue};
+use crate::repair::{RepairHooks, RepairQueue, ScanRequests};
 use crate::run_logs::{self, RunLogStore};
 use crate::store::{BlobStore, Limits, Pool, VARIANT_POOLS, budget};
 use crate::upload::{Uploads, create_upload_route};
@@ -35,19 +35,10 @@ const MAX_BLOCKING_TASK_COUNT: usize = 24;
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// For how long after a failed disk operation the mirror reports itself unhealthy.
 const DISK_ERROR_LIFETIME: Duration = Duration::from_secs(5);
-/// The disk counts as full below this free space, or one part in the next many of a smaller disk.
-const MIN_FREE_BYTES: u64 = 64 << 20;
-const MIN_FREE_DIVISOR: u64 = 16;
 /// A request that falls further behind the insertions returns early.
 const MAX_BUFFERED_INSERTION_COUNT: usize = 4096;
 /// The blob cache is cleared this often, so its size follows the current load and not the uptime.
 const BLOB_CACHE_LIFETIME: Duration = Duration::from_secs(30);
-/// Unbound uploads may take one part in this many of the free disk space by default.
-const DEFAULT_UNBOUND_DIVISOR: u64 = 4;
-/// Variants may take one part in this many of the file system by default.
-const DEFAULT_VARIANT_DIVISOR: u64 = 8;
-/// The same for bound blobs.
-const DEFAULT_BOUND_DIVISOR: u64 = 2;
 
 /// Runs a mirror until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
@@ -86,11 +77,18 @@ pub struct Mirror {
     pub(crate) output_fetcher: Fetcher,
     /// Asks the log's replicas, and then the other mirrors.
     pub(crate) source_fetcher: Fetcher,
+    /// Asks the mirrors that only earlier charters list, and the current ones.
+    pub(crate) handover_fetcher: Fetcher,
     log: LogClient,
     /// The number of applied log entries.
     pub(crate) log_size: watch::Sender<u64>,
     /// Held from the commit of log entries until their blobs are queued.
     pub(crate) follower_lock: Mutex<()>,
+    /// Held from an eviction's check of the charter until its files are deleted.
+    pub(crate) eviction_lock: Mutex<()>,
+    /// The size of the largest required blob that did not fit since the last eviction pass.
+    pub(crate) refused_bytes: AtomicU64,
+    pub(crate) scan_requests: ScanRequests,
     pub(crate) has_caught_up: AtomicBool,
     pub(crate) has_scanned: AtomicBool,
     pub(crate) metrics: Metrics,
@@ -101,6 +99,10 @@ pub struct Mirror {
     blocking_permits: Arc<Semaphore>,
     pub(crate) blocking_queue: WaitCounter,
     pub(crate) long_queries: LongQueries,
+    /// For brief queries, and for the others.
+    pub(crate) state_queries: [QueryQueue; 2],
+    /// For requests of logs, and of blobs that are not stored.
+    pub(crate) reader_queries: QueryQueue,
     config: Config,
     _lock: DirectoryLock,
 }
@@ -109,16 +111,7 @@ impl Mirror {
     pub fn open(config: Config) -> anyhow::Result<Arc<Self>> {
         let genesis = read_trust_file(&config.trust_file)?;
         let lock = DirectoryLock::acquire(&config.data_directory)?;
-        let file_system = rustix::fs::statvfs(&config.data_directory)?;
-        let limits = Limits {
-            max_unbound_bytes: (config.max_unbound_bytes)
-                .unwrap_or(file_system.f_bavail * file_system.f_frsize / DEFAULT_UNBOUND_DIVISOR),
-            max_bound_bytes: (config.max_bound_bytes)
-                .unwrap_or(file_system.f_blocks * file_system.f_frsize / DEFAULT_BOUND_DIVISOR),
-            max_variant_bytes: (config.max_variant_bytes)
-                .unwrap_or(file_system.f_blocks * file_system.f_frsize / DEFAULT_VARIANT_DIVISOR),
-        };
-        let store = BlobStore::open(&config.data_directory, limits)?;
+        let store = BlobStore::open(&config.data_directory, Limits::from_config(&config)?)?;
         let evidence = EvidenceService::open(&config.data_directory, genesis.clone())?;
         let http = build_client(&ClientOptions::default())?;
         // The repair queue does the retrying, without holding a slot meanwhile.
@@ -130,6 +123,7 @@ impl Mirror {
         let first_cursor = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let placement = Placement::new(
             genesis.clone(),
+            &[],
             config.url.as_deref(),
             &config.url_overrides,
         );
@@ -146,8 +140,11 @@ impl Mirror {
                 ..Metrics::default()
             },
             uploads: Uploads::new(store.directory.clone()),
+            run_logs: RunLogStore::new(
+                &config.data_directory,
+                store.limits.max_unbound_bytes.clone(),
+            ),
             store,
-            run_logs: RunLogStore::new(&config.data_directory, limits.max_unbound_bytes),
             repairs: Mutex::new(RepairQueue::new(first_cursor)),
             state: StateFile::new(&config.data_directory, genesis.clone()),
             availability_permits: Arc::new(Semaphore::new(
@@ -159,22 +156,28 @@ impl Mirror {
             insertions: broadcast::Sender::new(MAX_BUFFERED_INSERTION_COUNT),
             output_fetcher: Fetcher::with_options(http.clone(), Vec::new(), options),
             source_fetcher: Fetcher::with_options(http.clone(), Vec::new(), options),
+            handover_fetcher: Fetcher::with_options(http.clone(), Vec::new(), options),
             log: LogClient::new(http.clone(), &genesis, config.url_overrides.clone()),
             http,
             log_size: watch::Sender::new(0),
             follower_lock: Mutex::default(),
+            eviction_lock: Mutex::default(),
+            refused_bytes: AtomicU64::new(0),
+            scan_requests: ScanRequests::default(),
             has_caught_up: AtomicBool::new(false),
             has_scanned: AtomicBool::new(false),
             disk_error: Mutex::default(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
             blocking_queue: WaitCounter::new(),
             long_queries: LongQueries::new(),
+            state_queries: [QueryQueue::new(), QueryQueue::new()],
+            reader_queries: QueryQueue::new(),
             disk_shortage: Mutex::default(),
             config,
             evidence,
             _lock: lock,
         });
-        mirror.adopt_charter(genesis);
+        mirror.adopt_charter(genesis, &[]);
         Ok(mirror)
     }
 
@@ -237,10 +240,12 @@ impl Mirror {
         loop {
             tokio::time::sleep(FLUSH_INTERVAL).await;
             let flush = |mirror: &Self| {
-                (mirror
-                    .measure_free_space()
-                    .and(mirror.store.database.flush()))
-                .and(mirror.update_gauges())
+                // A failed flush discards the latest rows.
+                let flush_table = || {
+                    (mirror.store.database.flush())
+                        .inspect_err(|_| mirror.scan_requests.request_scan())
+                };
+                (mirror.measure_free_space().and(flush_table())).and(mirror.update_gauges())
             };
             if let Err(error) = self.run_blocking(flush).await {
                 self.report_disk_error(&error);
@@ -249,11 +254,10 @@ impl Mirror {
     }
 
     fn measure_free_space(&self) -> io::Result<()> {
-        let status = rustix::fs::statvfs(&self.config.data_directory)?;
-        // A file system that allocates inodes on demand reports none.
-        let has_inodes = status.f_files == 0 || status.f_favail > 0;
-        let free_bytes = status.f_bavail * status.f_frsize * u64::from(has_inodes);
-        let min_bytes = MIN_FREE_BYTES.min(status.f_blocks * status.f_frsize / MIN_FREE_DIVISOR);
+        let (free_bytes, min_bytes) = (
+            self.store.measure_free_space()?,
+            self.store.limits.min_free_bytes,
+        );
         *self.disk_shortage.lock() = (free_bytes < min_bytes).then_some(free_bytes);
         Ok(())
     }
@@ -319,9 +323,9 @@ impl Mirror {
 
     fn check_health(&self) -> Result<(), String> {
         let mut problems = Vec::from_iter(self.check_caught_up().err());
-        if !self.has_scanned.load(Relaxed) {
-            problems.push("checking the blob files".into());
-        }
+        // An amendment passes through these stages in this order, and then through the repair queue.
+        let is_checking = self.evidence.get_charter_sequence() > self.get_charter_sequence()
+            || self.scan_requests.is_pending();
         if let Some((time, kind)) = *self.disk_error.lock()
             && time.elapsed() < DISK_ERROR_LIFETIME
         {
@@ -335,6 +339,9 @@ impl Mirror {
             let lost_count = repairs.count_lost_outputs();
             problems.push(format!("missing or damaged blobs: {damaged_count}; outputs that need a rebuild: {lost_count}"));
         }
+        if is_checking {
+            problems.push("checking the blob files".into());
+        }
         if problems.is_empty() {
             Ok(())
         } else {
@@ -342,19 +349,30 @@ impl Mirror {
         }
     }
 
-    pub(crate) fn adopt_charter(&self, charter: Charter) {
+    pub(crate) fn get_charter_sequence(&self) -> u32 {
+        self.placement.read().charter.sequence
+    }
+
+    /// `history` has the charters up to `charter`, the oldest first.
+    pub(crate) fn adopt_charter(&self, charter: Charter, history: &[&Charter]) {
         let (own_url, overrides) = (self.config.url.as_deref(), &self.config.url_overrides);
         self.log.update_replicas(&charter);
         let mut sources = Source::list_mirrors(&charter, |url| overrides.resolve_url(url));
-        let placement = Placement::new(charter, own_url, overrides);
+        let placement = Placement::new(charter, history, own_url, overrides);
         if let Some(own_index) = placement.own_index {
             sources.remove(own_index);
         }
+        let former_sources = (placement.former_urls.iter()).map(|url| Source::parse(url));
+        (self.handover_fetcher).set_sources(former_sources.chain(sources.clone()).collect());
         self.output_fetcher.set_sources(sources.clone());
         sources
             .extend((self.log.list_urls().iter()).map(|url| Source::new(url, SourceRole::Nearby)));
         self.source_fetcher.set_sources(sources);
-        *self.placement.write() = placement;
+        let mut current = self.placement.write();
+        if current.charter.services.mirror_urls != placement.charter.services.mirror_urls {
+            self.scan_requests.request_scan();
+        }
+        *current = placement;
     }
 
     /// Called when the table first reflects the whole log. It blocks.
@@ -370,6 +388,7 @@ impl Mirror {
                 "the charter does not list this URL, so every blob is copied"
             );
         }
+        self.scan_requests.request_scan();
         self.has_caught_up.store(true, Relaxed);
         self.sweep_requested.notify_one();
         Ok(())

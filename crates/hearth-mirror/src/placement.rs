@@ -1,8 +1,13 @@
 //! Which blobs this mirror holds under the current charter, and who its peers are.
 
+use std::collections::HashSet;
+
 use hearth_api::UrlOverrides;
 use hearth_core::{BlobId, Charter};
 use hearth_transfer::{COPY_COUNT, rank_mirrors};
+
+/// Only the most recently removed mirrors are asked.
+const MAX_FORMER_MIRROR_COUNT: usize = 64;
 
 pub(crate) struct Placement {
     pub(crate) charter: Charter,
@@ -10,20 +15,55 @@ pub(crate) struct Placement {
     pub(crate) own_index: Option<usize>,
     /// The URLs at which the other mirrors are dialed.
     pub(crate) peer_urls: Vec<String>,
+    /// The same for those that only earlier charters list. They may hold the only copies of a blob.
+    pub(crate) former_urls: Vec<String>,
 }
 
 impl Placement {
-    pub(crate) fn new(charter: Charter, own_url: Option<&str>, overrides: &UrlOverrides) -> Self {
+    /// `history` has the charters up to `charter`, the oldest first.
+    pub(crate) fn new(
+        charter: Charter,
+        history: &[&Charter],
+        own_url: Option<&str>,
+        overrides: &UrlOverrides,
+    ) -> Self {
         let own_url = own_url.map(|url| url.trim().trim_end_matches('/'));
         let urls = &charter.services.mirror_urls;
         let is_own = |url: &String| Some(url.as_str()) == own_url;
+        let mut seen_urls = HashSet::<_>::from_iter(urls);
         Self {
+            former_urls: (history
+                .iter()
+                .rev()
+                .flat_map(|charter| &charter.services.mirror_urls))
+            .filter(|url| !is_own(url) && seen_urls.insert(url))
+            .take(MAX_FORMER_MIRROR_COUNT)
+            .map(|url| overrides.resolve_url(url))
+            .collect(),
             own_index: urls.iter().position(is_own),
             peer_urls: (urls.iter().filter(|url| !is_own(url)))
                 .map(|url| overrides.resolve_url(url))
                 .collect(),
             charter,
         }
+    }
+
+    /// Returns the charter's index of the mirror that keeps the last copy of `id`.
+    pub(crate) fn find_primary(&self, id: BlobId) -> Option<usize> {
+        (rank_mirrors(id, &self.charter.services.mirror_urls).first()).copied()
+    }
+
+    pub(crate) fn is_primary(&self, id: BlobId) -> bool {
+        self.own_index.is_some() && self.find_primary(id) == self.own_index
+    }
+
+    /// Returns the URL at which the primary mirror of `id` is dialed, unless it is this mirror.
+    pub(crate) fn find_primary_url(&self, id: BlobId) -> Option<&String> {
+        let index = self
+            .find_primary(id)
+            .filter(|&index| Some(index) != self.own_index)?;
+        let follows_own = self.own_index.is_some_and(|own_index| own_index < index);
+        self.peer_urls.get(index - usize::from(follows_own))
     }
 
     /// Whether this mirror is one of those that hold `id` once the log refers to it.

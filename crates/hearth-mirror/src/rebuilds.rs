@@ -1,12 +1,14 @@
 //! Decides whether an output could be had again after its eviction.
 //!
 //! Agreement between runs does not show that: three runs on one day agree on the date. So its producer
-//! must be sealed, and each input must be kept for good or pass the same test. Every method blocks.
+//! must be sealed, and each input must be kept for good or pass the same test. Sealing does not pin the
+//! kernel, the processor or the file system, so one copy of a command's output always stays. Every
+//! method blocks.
 
 use std::collections::HashMap;
 use std::io;
 
-use hearth_core::{ActionId, BlobId, ClosureId, Content, Job};
+use hearth_core::{ActionId, BlobId, ClosureId, Content, Format, Job, SANDBOX_VERSION};
 use hearth_store::StoreError;
 
 use crate::Mirror;
@@ -19,6 +21,14 @@ enum Node {
     Run(ActionId),
     /// The contents of this closure can be had.
     Closure(ClosureId),
+}
+
+/// Which copies of an output may be evicted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum EvictableCopies {
+    All,
+    /// All but that of the primary mirror.
+    Redundant,
 }
 
 /// Remembers its answers, so that one pass visits each node of the build graphs once.
@@ -40,18 +50,21 @@ impl<'a> RebuildCheck<'a> {
     }
 
     /// The caller knows that nothing uses the candidate `id`.
-    pub(crate) fn is_evictable(&mut self, id: BlobId) -> io::Result<bool> {
-        match self.mirror.store.find_row(id)?.map(|row| row.retention) {
+    pub(crate) fn find_evictable_copies(
+        &mut self,
+        id: BlobId,
+    ) -> io::Result<Option<EvictableCopies>> {
+        let retention = self.mirror.store.find_row(id)?.map(|row| row.retention);
+        if let Some(Retention::Speculative(_)) = retention {
             // It was refuted, so no release can need it.
-            Some(Retention::Speculative(_)) => Ok(true),
-            _ => match self
-                .mirror
-                .state
-                .read(|state| find_sealed_producer(state, id))?
-            {
-                Some(action) => self.check_node(Node::Run(action)),
-                None => Ok(false),
-            },
+            return Ok(Some(EvictableCopies::All));
+        }
+        let state = &self.mirror.state;
+        match state.read(|state| find_sealed_producer(state, id))? {
+            Some(action) if self.check_node(Node::Run(action))? => {
+                state.read(|state| classify_job(state, &action))
+            }
+            _ => Ok(None),
         }
     }
 
@@ -124,7 +137,8 @@ impl<'a> RebuildCheck<'a> {
                 blobs.any(|blob| blob.id == id)
             });
             Ok(match find_sealed_producer(state, id)? {
-                // No release uses a dependent of a refuted speculative output.
+                // A release uses a dependent of a refuted speculative output only if another action
+                // gave the same bytes, and the scheduler then rebuilds that one.
                 _ if !is_bound => Some(None),
                 _ if is_lost => None,
                 Some(action) => Some(Some(Node::Run(action))),
@@ -144,12 +158,24 @@ fn find_sealed_producer(state: &LogState, id: BlobId) -> Result<Option<ActionId>
 
 /// Returns whether the job of `action` reads neither the host's clock nor its randomness.
 fn is_sealed(state: &LogState, action: &ActionId) -> Result<bool, StoreError> {
+    Ok(classify_job(state, action)?.is_some())
+}
+
+/// Returns which copies of the outputs of `action` its job allows to be evicted.
+fn classify_job(
+    state: &LogState,
+    action: &ActionId,
+) -> Result<Option<EvictableCopies>, StoreError> {
     let Some(origin) = state.get_action(action)?.and_then(|action| action.origin) else {
-        return Ok(false);
+        return Ok(None);
     };
     Ok(match &state.get_package(&origin.package)?.recipe.job {
-        Job::Command(job) => job.profile.get_seal_parameters().is_some(),
-        Job::Synthetic(job) => job.nondeterminism_ppm == 0,
-        Job::Import(_) => false,
+        // The binary that built an older command may have had another executor or sandbox.
+        Job::Command(job) => (job.profile.get_seal_parameters().is_some()
+            && job.profile.get_version() == SANDBOX_VERSION
+            && origin.format == Format::V3)
+            .then_some(EvictableCopies::Redundant),
+        Job::Synthetic(job) => (job.nondeterminism_ppm == 0).then_some(EvictableCopies::All),
+        Job::Import(_) => None,
     })
 }

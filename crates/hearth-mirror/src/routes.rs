@@ -11,7 +11,8 @@ use axum::routing::{get, post};
 use hearth_api::mirror::{
     AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, DISPUTES_PATH, HAS_BLOBS_PATH,
     LOST_OUTPUTS_PATH, LostOutput, MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT,
-    MISSING_BLOBS_PATH, MissingBlobsPage, MissingBlobsQuery, SYNC_BLOBS_PATH, SyncRequest,
+    MISSING_BLOBS_PATH, MissingBlobsPage, MissingBlobsQuery, PRIMARY_BLOBS_PATH, SYNC_BLOBS_PATH,
+    SyncRequest,
 };
 use hearth_blob::MAX_BLOB_BYTES;
 use hearth_core::{BlobId, Signed};
@@ -21,11 +22,14 @@ use tokio::time::{Instant, timeout_at};
 use crate::Mirror;
 use crate::availability::get_availability;
 use crate::disputes::get_disputes;
+use crate::last_copy::check_primary_blobs;
 
 const SYNC_WAIT: Duration = Duration::from_millis(200);
 
 /// A long query yields its thread after this many ids.
 const IDS_PER_STEP: usize = 500;
+/// A query of up to this many ids does not wait behind longer ones.
+const MAX_BRIEF_QUERY_LENGTH: usize = 64;
 
 /// The routes that are never refused: a scheduler's signed requests, and lists that are in memory.
 pub(crate) fn create_repair_router() -> Router<Arc<Mirror>> {
@@ -47,6 +51,7 @@ pub(crate) fn create_query_router() -> Router<Arc<Mirror>> {
             get(get_disputes),
         )
         .route(HAS_BLOBS_PATH, post(check_blobs))
+        .route(PRIMARY_BLOBS_PATH, post(check_primary_blobs))
 }
 
 fn check_blob_count(count: usize, max_count: usize) -> Result<(), HttpError> {
@@ -62,7 +67,6 @@ async fn get_blob_states(
     State(mirror): State<Arc<Mirror>>,
     Borsh(ids): Borsh<Vec<BlobId>>,
 ) -> Result<Borsh<Vec<BlobState>>, HttpError> {
-    check_blob_count(ids.len(), MAX_QUERIED_BLOB_COUNT)?;
     let get_state = |mirror: &Mirror, id| {
         // An upload may finish between the two reads, so this order never reports it as missing.
         match (mirror.is_receiving(id), mirror.check_blob(id)) {
@@ -71,16 +75,27 @@ async fn get_blob_states(
             (false, _) => BlobState::Missing,
         }
     };
+    query_blobs(&mirror, ids, get_state).await
+}
+
+/// Answers an anonymous query with the result of `get_state`, which blocks, for each of `ids`.
+pub(crate) async fn query_blobs<T: Send + 'static>(
+    mirror: &Arc<Mirror>,
+    ids: Vec<BlobId>,
+    get_state: fn(&Mirror, BlobId) -> T,
+) -> Result<Borsh<Vec<T>>, HttpError> {
+    check_blob_count(ids.len(), MAX_QUERIED_BLOB_COUNT)?;
     // A query of one step is limited by the queue of steps alone, so long ones cannot displace it.
     let _permits = match ids.len() > IDS_PER_STEP {
         true => Some(mirror.long_queries.admit_query(ids.len()).await?),
         false => None,
     };
+    let queue = &mirror.state_queries[usize::from(ids.len() > MAX_BRIEF_QUERY_LENGTH)];
     let mut states = Vec::with_capacity(ids.len());
     for ids in ids.chunks(IDS_PER_STEP).map(<[_]>::to_vec) {
         let get_states =
             move |mirror: &Mirror| Vec::from_iter(ids.iter().map(|&id| get_state(mirror, id)));
-        states.extend(mirror.run_blocking(get_states).await);
+        states.extend(queue.run_step(mirror, get_states).await?);
     }
     Ok(Borsh(states))
 }

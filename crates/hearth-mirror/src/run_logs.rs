@@ -4,6 +4,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use axum::Router;
 use axum::body::Bytes;
@@ -26,14 +27,14 @@ const CAPACITY_DIVISOR: u64 = 4;
 /// Files change only inside a transaction, so the quota lists exactly those that exist.
 pub(crate) struct RunLogStore {
     directory: PathBuf,
-    capacity: u64,
+    max_unbound_bytes: Arc<AtomicU64>,
 }
 
 impl RunLogStore {
-    pub(crate) fn new(data_directory: &Path, max_unbound_bytes: u64) -> Self {
+    pub(crate) fn new(data_directory: &Path, max_unbound_bytes: Arc<AtomicU64>) -> Self {
         Self {
             directory: data_directory.join(RUN_LOGS_PATH.trim_start_matches('/')),
-            capacity: max_unbound_bytes / CAPACITY_DIVISOR,
+            max_unbound_bytes,
         }
     }
 
@@ -73,7 +74,8 @@ impl RunLogStore {
         id: BlobId,
         size: u64,
     ) -> io::Result<()> {
-        for item in Pool::RunLogs.allocate(writer, self.capacity, owner, Item::Blob(id), size)? {
+        let capacity = self.max_unbound_bytes.load(Relaxed) / CAPACITY_DIVISOR;
+        for item in Pool::RunLogs.allocate(writer, capacity, owner, Item::Blob(id), size)? {
             if let Item::Blob(id) = item {
                 ignore_not_found(fs_err::remove_file(self.get_path(id)))?;
             }
@@ -125,6 +127,8 @@ async fn put_log(
             signed
                 .verify(&mirror.network)
                 .map_err(HttpError::forbidden)?;
+            (mirror.store.directory.check_free_space(body.len() as u64))
+                .map_err(|error| HttpError::new(StatusCode::INSUFFICIENT_STORAGE, error))?;
             mirror
                 .run_logs
                 .insert_log(&mirror.store.database, Some(operator), id, &body)
@@ -139,10 +143,11 @@ async fn get_log(
 ) -> Result<Vec<u8>, HttpError> {
     let path = mirror.run_logs.get_path(id);
     let result = mirror
-        .run_blocking(move |_| {
+        .reader_queries
+        .run_step(&mirror, move |_| {
             ignore_not_found(read_limited(&path, MAX_SIGNED_RUN_LOG_BYTES as u64))
         })
-        .await;
+        .await?;
     result
         .map_err(HttpError::internal)?
         // A power loss may truncate a log.
@@ -161,7 +166,10 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let open_store = |log_count: u64| {
             let database = Database::open(directory.path().join(format!("table-{log_count}")));
-            let store = RunLogStore::new(directory.path(), log_count * CAPACITY_DIVISOR * 100_000);
+            let store = RunLogStore::new(
+                directory.path(),
+                Arc::new((log_count * CAPACITY_DIVISOR * 100_000).into()),
+            );
             store.adopt_files(&database).unwrap();
             (store, database)
         };

@@ -261,11 +261,18 @@ impl Mirror {
         stored_size: u64,
     ) -> Result<CancellationToken, HttpError> {
         self.uploads.admit_upload(operator, blob)?;
-        let reserve = move |mirror: &Self| mirror.store.reserve_upload(operator, blob, stored_size);
+        let reserve = move |mirror: &Self| {
+            if let Err(error) = mirror.store.directory.check_free_space(stored_size) {
+                mirror.report_refused_blob(blob, stored_size, &error);
+                return Err(convert_upload_error(error.into()));
+            }
+            (mirror.store.reserve_upload(operator, blob, stored_size))
+                .map_err(HttpError::unavailable)
+        };
         let error = match self.run_blocking(reserve).await {
             Ok(eviction) if eviction.is_cancelled() => create_quota_error(stored_size),
             Ok(eviction) => return Ok(eviction),
-            Err(error) => HttpError::unavailable(error),
+            Err(error) => error,
         };
         self.end_upload(operator, blob, false).await?;
         Err(error)

@@ -2,6 +2,7 @@
 
 mod common;
 mod durability;
+mod handover;
 mod releases;
 
 use common::{Network, bind_listener, get_key, wait_until};

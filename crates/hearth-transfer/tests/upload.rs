@@ -306,3 +306,28 @@ async fn chunks_shrink_to_the_body_limit_of_a_proxy() {
         output.assert_stored(&server);
     }
 }
+
+#[tokio::test]
+async fn a_failed_write_ends_the_upload() {
+    let (server, output) = (Server::start(None), Output::new(2));
+    let (receiver, request) = (&server.receiver, output.create_request(0));
+    let mut upload = (receiver
+        .begin_upload(output.blob, request.encoding)
+        .unwrap())
+    .unwrap();
+    let shard = server.directory.get_path(output.blob.id);
+    std::fs::write(shard.parent().unwrap(), "").unwrap();
+    let range = output.send_range(&server, 0..0).await;
+    let body = output.stored.slice(..range.end as usize);
+    assert!(
+        server
+            .receive_chunk(output.blob, 0, request, body)
+            .await
+            .is_err()
+    );
+    let result = upload.wait_and_commit(std::future::pending::<()>());
+    assert!(matches!(
+        futures::FutureExt::now_or_never(result),
+        Some(Ok(false))
+    ));
+}

@@ -189,7 +189,8 @@ impl Mirror {
     fn adopt_changed_charter(&self, state: &LogState) {
         let charter = state.get_registry().get_charter();
         if charter.sequence > self.placement.read().charter.sequence {
-            self.adopt_charter(Charter::clone(charter));
+            let history = Vec::from_iter(state.get_registry().list_charters().map(|each| &**each));
+            self.adopt_charter(Charter::clone(charter), &history);
         }
     }
 

@@ -5,7 +5,7 @@ use std::io;
 
 use hearth_core::{
     ActionId, Binding, BlobId, BlobRef, Content, Entry, Format, KeyIndex, Level, LoggedRecord,
-    Object, OperatorId, OutputName, PublicKey, VoteStatus, hash_in_domain,
+    Object, OperatorId, OutputName, VoteStatus, hash_in_domain,
 };
 use hearth_state::{Action, Event};
 use hearth_store::StoreError;
@@ -308,20 +308,31 @@ pub(crate) fn find_recomputable_output(
     Ok(blob.map(|blob| (blob, action)))
 }
 
-/// Returns the key of each operator's latest record of `action` that names `blob`.
+/// Returns the key of each operator's latest record that names `blob`, for `action` and for each other
+/// producer of `blob`.
 pub(crate) fn list_signers(
     state: &LogState,
     action: &ActionId,
     blob: BlobRef,
-) -> Result<Vec<(PublicKey, KeyIndex)>, StoreError> {
-    let Some(action) = state.get_action(action)? else {
-        return Ok(Vec::new());
-    };
-    let keys = state.get_registry().get_keys();
-    let indexes: BTreeMap<_, _> = (action.records.iter())
-        .filter(|record| action.get_outcome(record).list_blobs().contains(&blob))
-        .map(|record| (record.operator, record.key_index))
-        .collect();
-    let find_key = |index: KeyIndex| Some((keys.get(index.0 as usize)?.key, index));
-    Ok(indexes.into_values().filter_map(find_key).collect())
+) -> Result<Vec<(KeyIndex, OperatorId)>, StoreError> {
+    let (mut signers, producers) = (BTreeMap::new(), state.list_producers(&blob.id)?);
+    let other_ids = producers
+        .iter()
+        .map(|(id, _)| id)
+        .filter(|&id| id != action);
+    for id in other_ids.chain([action]) {
+        let Some(action) = state.get_action(id)? else {
+            continue;
+        };
+        let indexes: BTreeMap<_, _> = (action.records.iter())
+            .filter(|record| action.get_outcome(record).list_blobs().contains(&blob))
+            .map(|record| (record.operator, record.key_index))
+            .collect();
+        signers.extend(
+            indexes
+                .into_iter()
+                .map(|(operator, index)| (index, operator)),
+        );
+    }
+    Ok(signers.into_iter().collect())
 }

@@ -28,10 +28,11 @@ use tokio::task::JoinSet;
 use crate::Mirror;
 use crate::admission::RequestClass;
 use crate::eviction::Requester;
-use crate::follower::list_signers;
+use crate::follower::{LogState, list_signers};
 use crate::store::{BlobRow, Owner, Retention};
 use queue::Failure;
 pub(crate) use queue::{Cause, MissingBlob, RepairQueue};
+pub(crate) use scan::ScanRequests;
 
 const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 /// The remaining copies are reserved, so that a repair does not delay new blobs.
@@ -42,7 +43,7 @@ const MAX_BATCH_LENGTH: usize = 16;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
 pub(crate) const MAX_QUERY_LENGTH: usize = 5_000;
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(20);
-const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Mirror {
     /// Queues `id` if it is placed on this mirror and the log refers to it. The caller found no file.
@@ -201,6 +202,7 @@ impl Mirror {
         }
         let fetcher = match retention {
             Retention::Source => &self.source_fetcher,
+            _ if self.repairs.lock().is_at_former_mirror(blob.id) => &self.handover_fetcher,
             _ => &self.output_fetcher,
         };
         let result = match fetcher
@@ -215,7 +217,7 @@ impl Mirror {
             Err(error) => {
                 tracing::debug!(%error, "cannot copy a blob");
                 let failure = match error.is_busy() {
-                    true => Failure::Receiving,
+                    true => Failure::Busy,
                     false => Failure::Unavailable,
                 };
                 (self.repairs.lock()).record_failure(Instant::now(), blob.id, failure);
@@ -226,6 +228,9 @@ impl Mirror {
             Ok(()) => drop(self.metrics.copied_count.inc()),
             Err(error) => {
                 self.report_disk_error(&error);
+                let report =
+                    move |mirror: &Self| mirror.report_refused_blob(blob, blob.size, &error);
+                self.run_blocking(report).await;
                 (self.repairs.lock()).record_failure(Instant::now(), blob.id, Failure::Write);
             }
         }
@@ -240,7 +245,7 @@ impl Mirror {
         let (mut receiving_ids, mut default_failure) = (HashSet::new(), Failure::Absent);
         while let Some(answer) = answers.next().await {
             match answer.as_ref().map_err(RequestError::get_status) {
-                Err(Some(StatusCode::TOO_MANY_REQUESTS)) => default_failure = Failure::Receiving,
+                Err(Some(StatusCode::TOO_MANY_REQUESTS)) => default_failure = Failure::Busy,
                 Err(_) if default_failure == Failure::Absent => {
                     default_failure = Failure::Unavailable
                 }
@@ -256,6 +261,7 @@ impl Mirror {
             }
             self.repairs_changed.notify_one();
         }
+        self.query_former_mirrors(&ids).await;
         let (mut abandoned_ids, now) = (ids.clone(), Instant::now());
         abandoned_ids.retain(|&id| {
             let is_receiving = receiving_ids.contains(&id) || self.is_receiving(id);
@@ -280,8 +286,35 @@ impl Mirror {
         }
     }
 
+    /// Asks the removed mirrors about those of `ids` that are due for it, and starts each copy at the
+    /// first positive answer. Most are gone for good, so any other result means nothing.
+    async fn query_former_mirrors(&self, ids: &[BlobId]) {
+        let (urls, now) = (self.placement.read().former_urls.clone(), Instant::now());
+        let is_due =
+            |id: &BlobId| !urls.is_empty() && self.repairs.lock().begin_former_query(now, *id);
+        let ids = Vec::from_iter(ids.iter().copied().filter(is_due));
+        let mut answers = self.fetch_states(&urls, &ids);
+        while let Some(answer) = answers.next().await {
+            for (&id, state) in ids.iter().zip(answer.unwrap_or_default()) {
+                if state == BlobState::Stored {
+                    self.repairs.lock().schedule_handover(id);
+                }
+            }
+            self.repairs_changed.notify_one();
+        }
+    }
+
     /// Lists each of `blobs` for the latest builder of each operator that signed it. It blocks.
     fn address_listings(&self, blobs: Vec<MissingBlob>) {
+        let known_count = self.repairs.lock().count_keys();
+        let list_new_keys = |state: &LogState| {
+            let keys = state.get_registry().get_keys().iter().skip(known_count);
+            Ok(Vec::from_iter(
+                keys.map(|key| (key.key, (key.index, key.operator))),
+            ))
+        };
+        let new_keys = self.state.read(list_new_keys).unwrap_or_default();
+        self.repairs.lock().add_keys(new_keys);
         for MissingBlob { blob, retention } in blobs {
             let find_signers = || match self.store.find_action(retention)? {
                 Some(action) => (self.state.read(|state| list_signers(state, &action, blob)))
@@ -300,6 +333,14 @@ impl Mirror {
         &self,
         ids: &[BlobId],
     ) -> impl Stream<Item = Result<Vec<BlobState>, RequestError>> + Unpin + use<> {
+        self.fetch_states(&self.placement.read().peer_urls, ids)
+    }
+
+    fn fetch_states(
+        &self,
+        urls: &[String],
+        ids: &[BlobId],
+    ) -> impl Stream<Item = Result<Vec<BlobState>, RequestError>> + Unpin + use<> {
         let body = Bytes::from(encode(&ids));
         let send_query = |url: &String| {
             let request = self.http.post([url, BLOB_STATES_PATH].concat());
@@ -308,11 +349,7 @@ impl Mirror {
                 size_of::<u32>() + ids.len(),
             )
         };
-        FuturesUnordered::from_iter(
-            (self.placement.read().peer_urls.iter())
-                .filter(|_| !ids.is_empty())
-                .map(send_query),
-        )
+        FuturesUnordered::from_iter(urls.iter().filter(|_| !ids.is_empty()).map(send_query))
     }
 
     /// Ends the queries that need no answer from a peer, and returns the others. It blocks.
@@ -364,8 +401,11 @@ impl ServerHooks for RepairHooks {
                 Some(mirror) if mirror.check_capacity(RequestClass::Query).is_err() => {
                     Fill::Pending
                 }
-                Some(mirror) if mirror.run_blocking(request_blob).await => Fill::Pending,
-                _ => Fill::Missing,
+                Some(mirror) => match mirror.reader_queries.run_step(&mirror, request_blob).await {
+                    Ok(false) => Fill::Missing,
+                    _ => Fill::Pending,
+                },
+                None => Fill::Missing,
             }
         })
     }

@@ -28,6 +28,8 @@ const QUERY_DELAY_PER_ENTRY: Duration = Duration::from_micros(50);
 /// Builders are asked for a blob that has been unavailable for this long.
 const LISTING_DELAY: Duration = Duration::from_millis(500);
 const RELISTING_INTERVAL: Duration = Duration::from_secs(60);
+/// A removed mirror that does not answer delays a query, so each blob is asked of them at most this often.
+const FORMER_QUERY_INTERVAL: Duration = Duration::from_secs(4);
 /// The time that builders have to offer a listed output before it is reported as lost. It covers
 /// two of their polls, and restarts while they are restoring other damaged blobs.
 const REFILL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,6 +40,8 @@ const RESTORATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A peer's claim to be receiving a blob is believed for this long, plus its size at the next rate.
 const RECEIVING_TIMEOUT: Duration = Duration::from_secs(3600);
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
+/// A peer that answers 429 delays the report of a loss, or the listing of an optional blob, for this long.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A blob that the log has not bound is given up after it has been listed for this long.
 const OPTIONAL_BLOB_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -76,16 +80,28 @@ pub(super) enum Failure {
     Absent,
     /// No peer delivered it, and some gave no valid answer.
     Unavailable,
-    /// An upload to this mirror or to a peer is pending, or a peer is too busy to answer.
+    /// An upload to this mirror or to a peer is pending.
     Receiving,
+    /// A peer answered 429, so it may hold the blob.
+    Busy,
     /// This mirror could not write the file.
     Write,
 }
 
+/// Who is asked for a blob.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Recipient {
+    Builder(KeyIndex),
+    /// Every builder of the operator, since the one that holds the blob may have another key by now.
+    Operator(OperatorId),
+}
+
+type Signer = (KeyIndex, OperatorId);
+
 struct Listing {
     cursor: u64,
     /// The builders that are asked. `None` until they have been looked up.
-    keys: Option<Vec<KeyIndex>>,
+    recipients: Option<Vec<Recipient>>,
     first_at: Instant,
     renewed_at: Instant,
 }
@@ -105,6 +121,12 @@ struct Entry {
     is_lost: bool,
     /// Whether every peer said, in its latest answer, that it lacks the blob.
     is_absent: bool,
+    /// Whether a query or a copy has failed.
+    has_failed: bool,
+    /// When a peer last answered 429.
+    busy_at: Option<Instant>,
+    former_query_at: Option<Instant>,
+    is_at_former_mirror: bool,
 }
 
 impl Entry {
@@ -116,13 +138,13 @@ impl Entry {
         self.is_damaged() && self.is_lost && self.is_absent
     }
 
-    fn list_positions(&self) -> impl Iterator<Item = (KeyIndex, u64)> {
+    fn list_positions(&self) -> impl Iterator<Item = (Recipient, u64)> {
         (self.listing.iter()).flat_map(|listing| {
             listing
-                .keys
+                .recipients
                 .iter()
                 .flatten()
-                .map(|key| (*key, listing.cursor))
+                .map(|recipient| (*recipient, listing.cursor))
         })
     }
 }
@@ -134,8 +156,8 @@ pub(crate) struct RepairQueue {
     waiting: BTreeSet<(Instant, BlobId)>,
     /// By [`Cause`].
     ready: [BTreeSet<(Instant, BlobId)>; 4],
-    /// By builder and cursor.
-    listed: BTreeMap<(KeyIndex, u64), BlobRef>,
+    /// By recipient and cursor.
+    listed: BTreeMap<(Recipient, u64), BlobRef>,
     /// Those that a reader has not requested, and those that one has.
     lost: [BTreeMap<BlobId, LostOutput>; 2],
     damaged_count: usize,
@@ -144,7 +166,7 @@ pub(crate) struct RepairQueue {
     operator_entry_counts: HashMap<OperatorId, usize>,
     record_entry_count: usize,
 
-    key_indexes: HashMap<PublicKey, KeyIndex>,
+    keys: HashMap<PublicKey, Signer>,
     last_cursor: u64,
     /// When a damaged blob was last declared lost, or a lost one arrived.
     restoration_changed_at: Option<Instant>,
@@ -186,6 +208,12 @@ impl RepairQueue {
     pub(crate) fn is_needed(&self, id: BlobId) -> bool {
         (self.entries.get(&id))
             .is_some_and(|entry| entry.missing.retention.get_operator().is_none())
+    }
+
+    /// Whether a scan found a variant or a failure log missing, and no attempt to copy it has ended.
+    pub(super) fn has_untried_optional_blobs(&self) -> bool {
+        (self.entries.values())
+            .any(|entry| entry.is_damage && !entry.is_damaged() && !entry.has_failed)
     }
 
     pub(crate) fn count_lost_outputs(&self) -> usize {
@@ -232,6 +260,10 @@ impl RepairQueue {
             awaits_refill: false,
             is_lost: false,
             is_absent: false,
+            has_failed: false,
+            busy_at: None,
+            former_query_at: None,
+            is_at_former_mirror: false,
         });
         if entry.missing.retention != missing.retention {
             // Other builders may hold it now, and its delays start again.
@@ -279,6 +311,31 @@ impl RepairQueue {
         }
     }
 
+    /// Returns whether removed mirrors should be asked about `id`, which is being queried. A new blob is
+    /// probably on its way from a builder.
+    pub(super) fn begin_former_query(&mut self, now: Instant, id: BlobId) -> bool {
+        let entry = self.entries.get_mut(&id).filter(|entry| {
+            entry.phase == Phase::Querying
+                && (entry.is_damage || entry.listing.is_some())
+                && (entry.former_query_at).is_none_or(|time| now >= time + FORMER_QUERY_INTERVAL)
+        });
+        entry
+            .map(|entry| entry.former_query_at = Some(now))
+            .is_some()
+    }
+
+    /// As [`Self::schedule_copy`], if that source is a removed mirror.
+    pub(super) fn schedule_handover(&mut self, id: BlobId) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.is_at_former_mirror = true;
+            self.schedule_copy(id);
+        }
+    }
+
+    pub(super) fn is_at_former_mirror(&self, id: BlobId) -> bool {
+        (self.entries.get(&id)).is_some_and(|entry| entry.is_at_former_mirror)
+    }
+
     /// Returns the most urgent blob whose cause is at least `min_cause`.
     pub(super) fn begin_copy(&mut self, min_cause: Cause) -> Option<MissingBlob> {
         let &(_, id) = self.ready[min_cause as usize..]
@@ -306,10 +363,17 @@ impl RepairQueue {
         };
         let (age, MissingBlob { blob, retention }) = (now - entry.added_at, entry.missing);
         let was_lost_everywhere = entry.is_lost_everywhere();
-        entry.is_absent = failure == Failure::Absent;
+        (entry.is_absent, entry.has_failed) = (failure == Failure::Absent, true);
         let receiving_timeout =
             RECEIVING_TIMEOUT + Duration::from_secs(blob.size / MIN_UPLOAD_BYTES_PER_SECOND);
-        if failure == Failure::Write || (failure == Failure::Receiving && age < receiving_timeout) {
+        entry.busy_at = (failure == Failure::Busy).then_some(now).or(entry.busy_at);
+        let is_pending = match failure {
+            Failure::Write => true,
+            Failure::Receiving => age < receiving_timeout,
+            Failure::Busy => retention.get_operator().is_some() && age < BUSY_TIMEOUT,
+            Failure::Absent | Failure::Unavailable => false,
+        };
+        if is_pending {
             entry.is_damage |= failure == Failure::Write;
             if entry.awaits_refill {
                 self.refilled_at = Some(now);
@@ -326,7 +390,16 @@ impl RepairQueue {
                 && self
                     .refilled_at
                     .is_some_and(|time| now < time + REFILL_TIMEOUT);
-            entry.is_lost |= now >= listed_at + REFILL_TIMEOUT && !is_refilling;
+            let is_uncertain = now < listed_at + BUSY_TIMEOUT
+                && (entry.busy_at).is_some_and(|time| now < time + REFILL_TIMEOUT);
+            if !entry.is_lost && now >= listed_at + REFILL_TIMEOUT && !is_refilling && !is_uncertain
+            {
+                entry.is_lost = true;
+                entry.listing = (entry.listing).map(|listing| Listing {
+                    recipients: None,
+                    ..listing
+                });
+            }
             entry.is_damage |= entry.is_lost && entry.cause != Cause::Restoration;
             entry.awaits_refill = entry.is_damage && !entry.is_lost;
         }
@@ -340,8 +413,16 @@ impl RepairQueue {
                 MAX_QUERY_DELAY + QUERY_DELAY_PER_ENTRY * entry_count as u32
             }
         };
-        entry.phase =
-            Phase::Waiting(now + (age / QUERY_DELAY_DIVISOR).clamp(MIN_QUERY_DELAY, max_delay));
+        // A peer that refuses queries still serves the blobs that it stores.
+        let should_copy = (failure, entry.phase) == (Failure::Busy, Phase::Querying)
+            && retention.is_required()
+            && entry.cause > Cause::Damage;
+        entry.phase = match should_copy {
+            true => Phase::ReadyToCopy,
+            false => {
+                Phase::Waiting(now + (age / QUERY_DELAY_DIVISOR).clamp(MIN_QUERY_DELAY, max_delay))
+            }
+        };
         self.insert_entry(entry);
         false
     }
@@ -352,7 +433,7 @@ impl RepairQueue {
         if (listing.as_ref()).is_none_or(|listing| now >= listing.renewed_at + RELISTING_INTERVAL) {
             *listing = Some(Listing {
                 cursor: 0,
-                keys: None,
+                recipients: None,
                 first_at,
                 renewed_at: now,
             });
@@ -363,19 +444,30 @@ impl RepairQueue {
     /// Returns the blob `id` if its listing waits for [`Self::set_signers`].
     pub(super) fn find_unaddressed_blob(&self, id: BlobId) -> Option<MissingBlob> {
         let entry = self.entries.get(&id)?;
-        (entry.listing.as_ref()?.keys.is_none()).then_some(entry.missing)
+        (entry.listing.as_ref()?.recipients.is_none()).then_some(entry.missing)
     }
 
-    /// Lists `id` for the builders whose records name it.
-    pub(super) fn set_signers(&mut self, id: BlobId, keys: Vec<(PublicKey, KeyIndex)>) {
+    pub(super) fn count_keys(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub(super) fn add_keys(&mut self, keys: Vec<(PublicKey, Signer)>) {
+        self.keys.extend(keys);
+    }
+
+    /// Lists `id` for the builders whose records name it, or for their operators if it is lost.
+    pub(super) fn set_signers(&mut self, id: BlobId, signers: Vec<Signer>) {
         let Some(mut entry) = self.remove_entry(id) else {
             return;
         };
         if let Some(listing) = &mut entry.listing {
             self.last_cursor += 1;
             listing.cursor = self.last_cursor;
-            listing.keys = Some(keys.iter().map(|(_, index)| *index).collect());
-            self.key_indexes.extend(keys);
+            let get_recipient = |(index, operator)| match entry.is_lost {
+                true => Recipient::Operator(operator),
+                false => Recipient::Builder(index),
+            };
+            listing.recipients = Some(signers.into_iter().map(get_recipient).collect());
         }
         self.insert_entry(entry);
     }
@@ -390,9 +482,17 @@ impl RepairQueue {
             blobs: Vec::new(),
             cursor,
         };
-        if let Some(&index) = key.and_then(|key| self.key_indexes.get(&key)) {
-            let blobs = self.listed.range((index, cursor + 1)..=(index, u64::MAX));
-            for (&(_, cursor), &blob) in blobs.take(MAX_MISSING_BLOB_COUNT) {
+        if let Some(&(index, operator)) = key.and_then(|key| self.keys.get(&key)) {
+            let list_blobs = |recipient| {
+                (self
+                    .listed
+                    .range((recipient, cursor + 1)..=(recipient, u64::MAX)))
+                .take(MAX_MISSING_BLOB_COUNT)
+                .map(|(&(_, cursor), &blob)| (cursor, blob))
+            };
+            let recipients = [Recipient::Builder(index), Recipient::Operator(operator)];
+            let blobs = BTreeMap::from_iter(recipients.into_iter().flat_map(list_blobs));
+            for (cursor, blob) in blobs.into_iter().take(MAX_MISSING_BLOB_COUNT) {
                 page.cursor = cursor;
                 page.blobs.push(blob);
             }

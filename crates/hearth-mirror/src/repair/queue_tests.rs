@@ -34,7 +34,9 @@ fn fail_queries(
                 .then_some(blob),
         );
         if queue.find_unaddressed_blob(blob.id).is_some() {
-            queue.set_signers(blob.id, vec![(get_key(0), KeyIndex(0))]);
+            let signer = (KeyIndex(0), OperatorId(0));
+            queue.add_keys(vec![(get_key(0), signer)]);
+            queue.set_signers(blob.id, vec![signer]);
         }
     }
     *now = end;

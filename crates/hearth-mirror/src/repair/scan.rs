@@ -3,12 +3,16 @@
 use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{
+    AtomicU64,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::time::{Duration, Instant};
 
 use hearth_blob::BlobError;
 use hearth_core::BlobId;
-use tokio::time::sleep;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use super::Cause;
 use crate::Mirror;
@@ -18,6 +22,8 @@ const SCAN_STEP_ROW_COUNT: usize = 1_000;
 /// The pause after a step, as a multiple of its duration, while no damage has been found.
 const SCAN_PAUSE_FACTOR: u32 = 20;
 const MAX_SCAN_PAUSE: Duration = Duration::from_secs(2);
+/// The pause before a requested scan is repeated.
+const RESCAN_PAUSE: Duration = Duration::from_millis(200);
 const SCRUB_PAUSE: Duration = Duration::from_secs(20);
 /// The least that scrubbing one file counts for, since it costs a seek.
 const MIN_SCRUB_BYTES: u64 = 64 << 10;
@@ -29,38 +35,89 @@ struct ScanStep {
     has_found_damage: bool,
 }
 
+/// The requests to compare all that the mirror should hold with what it holds. It is unhealthy while
+/// one is pending.
+#[derive(Default)]
+pub(crate) struct ScanRequests {
+    requested_count: AtomicU64,
+    completed_count: AtomicU64,
+    added: Notify,
+}
+
+impl ScanRequests {
+    pub(crate) fn request_scan(&self) {
+        self.requested_count.fetch_add(1, SeqCst);
+        self.added.notify_one();
+    }
+
+    pub(crate) fn is_pending(&self) -> bool {
+        self.completed_count.load(SeqCst) < self.requested_count.load(SeqCst)
+    }
+}
+
 impl Mirror {
-    /// Looks for missing and changed files forever. This also applies a change to the set of
-    /// mirrors. After the start and after any damage, the whole table is scanned without pauses.
+    /// Looks for missing and changed files forever. After the start, any damage or a request, the
+    /// whole table is scanned without pauses.
     pub(crate) async fn run_scans(self: &Arc<Self>) {
-        let (mut start, mut urgent_pass_count) = (None, 1_u8);
+        let (mut start, mut is_urgent) = (None, true);
         loop {
             let started_at = Instant::now();
-            let result = self
-                .run_blocking(move |mirror| mirror.scan_rows(start))
-                .await;
+            let result = if self.scan_requests.is_pending() && self.has_caught_up.load(Relaxed) {
+                (self.run_requested_scan().await).map(|()| ScanStep::default())
+            } else if is_urgent {
+                self.scan_table().await.map(|()| ScanStep::default())
+            } else {
+                self.run_scan_step(start).await
+            };
             let step = result
                 .inspect_err(|error| self.report_disk_error(error))
                 .unwrap_or_default();
-            self.has_scanned.store(true, Relaxed);
-            if step.has_found_damage {
-                urgent_pass_count = 2;
-            }
-            start = step.next_start;
-            if start.is_none() {
-                urgent_pass_count = urgent_pass_count.saturating_sub(1);
-            }
-            match (urgent_pass_count, start) {
-                (0, None) => sleep(MAX_SCAN_PAUSE).await,
-                (0, _) => {
-                    sleep((started_at.elapsed() * SCAN_PAUSE_FACTOR).min(MAX_SCAN_PAUSE)).await
-                }
-                _ => {}
-            }
-            while self.repairs.lock().is_congested() {
-                sleep(MAX_SCAN_PAUSE).await;
-            }
+            (start, is_urgent) = (step.next_start, step.has_found_damage);
+            let pause = match start {
+                _ if is_urgent => continue,
+                None => MAX_SCAN_PAUSE,
+                Some(_) => (started_at.elapsed() * SCAN_PAUSE_FACTOR).min(MAX_SCAN_PAUSE),
+            };
+            let _ = timeout(pause, self.scan_requests.added.notified()).await;
         }
+    }
+
+    async fn run_requested_scan(self: &Arc<Self>) -> io::Result<()> {
+        let requested_count = self.scan_requests.requested_count.load(SeqCst);
+        let retain_outputs = |mirror: &Self| {
+            // The follower retains a reused output only while it is current and its writes last.
+            let live_ids = mirror.list_live_blobs()?;
+            mirror.retain_outputs(live_ids, Cause::Damage)?;
+            mirror.retain_primary_outputs()
+        };
+        self.run_blocking(retain_outputs).await?;
+        self.scan_table().await?;
+        // Variants and failure logs may not exist, so they count as missing only until one attempt has
+        // ended. The queue takes a limited number of them from each pass.
+        let is_copying = || self.repairs.lock().has_untried_optional_blobs();
+        while is_copying() {
+            sleep(RESCAN_PAUSE).await;
+            self.scan_table().await?;
+        }
+        (self.scan_requests.completed_count).store(requested_count, SeqCst);
+        Ok(())
+    }
+
+    async fn scan_table(self: &Arc<Self>) -> io::Result<()> {
+        let mut start = self.run_scan_step(None).await?.next_start;
+        while start.is_some() {
+            start = self.run_scan_step(start).await?.next_start;
+        }
+        Ok(())
+    }
+
+    async fn run_scan_step(self: &Arc<Self>, start: Option<BlobId>) -> io::Result<ScanStep> {
+        while self.repairs.lock().is_congested() {
+            sleep(MAX_SCAN_PAUSE).await;
+        }
+        let result = (self.run_blocking(move |mirror| mirror.scan_rows(start))).await;
+        self.has_scanned.store(true, Relaxed);
+        result
     }
 
     fn scan_rows(&self, start: Option<BlobId>) -> io::Result<ScanStep> {

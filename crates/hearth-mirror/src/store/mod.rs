@@ -5,6 +5,7 @@
 
 pub(crate) mod budget;
 mod database;
+mod limits;
 mod quota;
 mod rows;
 
@@ -20,9 +21,10 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 
 pub(crate) use database::{Database, Table, Writer};
+pub(crate) use limits::Limits;
 pub(crate) use quota::{Item, Owner, Pool};
-use rows::{BLOBS, Fingerprint, GROUP_ACTIONS};
-pub(crate) use rows::{BlobRow, Limits, Retention, Update, VARIANT_POOLS, VariantGroup};
+use rows::{BLOBS, DELEGATED_OUTPUTS, Fingerprint, GROUP_ACTIONS};
+pub(crate) use rows::{BlobRow, Retention, Update, VARIANT_POOLS, VariantGroup};
 
 const DATABASE_FILE: &str = "blobs.redb";
 /// Has its one row once the table reflects the whole log. Until then a blob without a row may be
@@ -54,7 +56,8 @@ impl BlobStore {
             directory: BlobDirectory::open_without_cleanup(
                 data_directory,
                 hearth_blob::Durability::Synced,
-            )?,
+            )?
+            .with_reserve(limits.min_free_bytes),
             database: Database::open(data_directory.join(DATABASE_FILE)),
             evicted_count: Counter::default(),
             limits,
@@ -64,7 +67,17 @@ impl BlobStore {
         if let Err(error) = store.database.write(quota::release_uploads) {
             tracing::warn!(%error, "cannot release the reservations of an earlier process");
         }
+        // Each flush repeats the measurement, and reports its failure.
+        let _ = store.measure_free_space();
         Ok(store)
+    }
+
+    /// Returns the free bytes of the file system, and adapts the limits to them.
+    pub(crate) fn measure_free_space(&self) -> io::Result<u64> {
+        let free_bytes = self.directory.read_free_bytes()?;
+        let used_bytes = (self.database).read(|reader| Pool::Unbound.read_used_size(reader));
+        (self.limits).raise_unbound_limit(free_bytes, used_bytes.unwrap_or(0));
+        Ok(free_bytes)
     }
 
     /// Applies `change` atomically, and deletes what it evicts.
@@ -73,7 +86,10 @@ impl BlobStore {
         change: impl FnOnce(&mut Update) -> io::Result<T>,
     ) -> io::Result<T> {
         self.database.write(|writer| {
-            let (limits, evicted) = (self.limits, Vec::new());
+            let (limits, evicted) = (&self.limits, Vec::new());
+            // Space may have been freed since the last flush.
+            let free_bytes = self.directory.read_free_bytes().unwrap_or(0);
+            limits.raise_unbound_limit(free_bytes, Pool::Unbound.read_used_size(writer)?);
             let mut update = Update {
                 writer,
                 limits,
@@ -122,6 +138,23 @@ impl BlobStore {
         max_count: usize,
     ) -> io::Result<Vec<(BlobId, BlobRow)>> {
         (self.database).read(|reader| reader.iter_after(BLOBS, start)?.take(max_count).collect())
+    }
+
+    /// As [`Self::list_rows`], for the evicted outputs whose last copy is on another mirror.
+    pub(crate) fn list_delegated_outputs(
+        &self,
+        start: Option<BlobId>,
+        max_count: usize,
+    ) -> io::Result<Vec<BlobId>> {
+        self.database.read(|reader| {
+            let rows = reader.iter_after(DELEGATED_OUTPUTS, start)?.take(max_count);
+            rows.map(|row| Ok(row?.0)).collect()
+        })
+    }
+
+    /// Returns the size of the file of `id`, verified or not, if there is one.
+    pub(crate) fn read_file_size(&self, id: BlobId) -> io::Result<Option<u64>> {
+        Ok(self.read_fingerprint(id)?.map(|file| file.size))
     }
 
     /// Whether the log refers to `blob` as a source or as an output that others depend on.

@@ -3,12 +3,14 @@
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ActionId, BlobId, BlobRef, OperatorId};
 
 use super::budget;
 use super::database::{Table, Writer};
+use super::limits::Limits;
 use super::quota::{Item, Owner, Pool};
 
 /// This many stored variants of each dispute are evicted only after every surplus variant. Two
@@ -21,6 +23,9 @@ pub(crate) const VARIANT_POOLS: [Pool; 3] =
     [Pool::PrimaryVariants, Pool::SurplusVariants, Pool::Pins];
 /// The primary variants of each group, or `None` once one of its outputs is accepted.
 const PRIMARY_VARIANTS: Table<VariantGroup, Option<Vec<BlobId>>> = Table::new(b'v');
+
+/// The evicted outputs whose last copy is on another mirror. They have no bound row in [`BLOBS`].
+pub(super) const DELEGATED_OUTPUTS: Table<BlobId, ()> = Table::new(b'd');
 
 pub(super) const GROUP_ACTIONS: Table<VariantGroup, ActionId> = Table::new(b'w');
 
@@ -96,7 +101,7 @@ impl Retention {
 /// The metadata of a file. Every write, truncation or replacement changes it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Fingerprint {
-    size: u64,
+    pub(super) size: u64,
     change_time: (i64, i64),
 }
 
@@ -117,18 +122,10 @@ pub(crate) struct BlobRow {
     pub(crate) file: Option<Fingerprint>,
 }
 
-/// The disk space for each class of blobs.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Limits {
-    pub(crate) max_unbound_bytes: u64,
-    pub(crate) max_variant_bytes: u64,
-    pub(crate) max_bound_bytes: u64,
-}
-
 /// One atomic change to the store.
 pub(crate) struct Update<'a, 'b> {
     pub(crate) writer: &'a mut Writer<'b>,
-    pub(super) limits: Limits,
+    pub(super) limits: &'a Limits,
     /// The files to delete and the uploads to cancel.
     pub(super) evicted: Vec<Item>,
 }
@@ -162,6 +159,7 @@ impl Update<'_, '_> {
         };
         self.write_row(blob.id, row, Vec::new())?;
         if retention.is_bound() {
+            self.writer.remove(DELEGATED_OUTPUTS, &blob.id)?;
             let size = row.file.map_or_else(estimate_size, |file| file.size);
             budget::charge_blob(
                 self.writer,
@@ -228,12 +226,18 @@ impl Update<'_, '_> {
         self.writer.insert(GROUP_ACTIONS, &group, &action)
     }
 
-    /// Deletes the output `id`, and stops expecting it.
-    pub(crate) fn evict_output(&mut self, id: BlobId) -> io::Result<()> {
+    /// Stops expecting the output `id`, and deletes its file if `has_file`. One that arrives meanwhile
+    /// may be the only copy.
+    pub(crate) fn evict_output(&mut self, id: BlobId, has_file: bool) -> io::Result<()> {
         budget::release_blob(self.writer, id)?;
         self.writer.remove(BLOBS, &id)?;
-        self.evicted.push(Item::Blob(id));
+        self.evicted.extend(has_file.then_some(Item::Blob(id)));
         Ok(())
+    }
+
+    /// Records that the last copy of the evicted output `id` is on its primary mirror.
+    pub(crate) fn record_delegation(&mut self, id: BlobId) -> io::Result<()> {
+        self.writer.insert(DELEGATED_OUTPUTS, &id, &())
     }
 
     /// Keeps `id` for as long as `owner` has space in its quota.
@@ -362,7 +366,7 @@ impl Update<'_, '_> {
                 capacity = capacity.saturating_sub(other.read_used_size(self.writer)?);
             }
         } else {
-            let capacity = self.limits.max_unbound_bytes;
+            let capacity = self.limits.max_unbound_bytes.load(Relaxed);
             evicted = pool.allocate(self.writer, capacity, owner, item, size)?;
         }
         for item in evicted {

@@ -33,6 +33,7 @@ pub(crate) struct Network {
     /// What the log's only replica serves.
     pub(crate) log_blobs: BlobDirectory,
     pub(crate) directories: Vec<BlobDirectory>,
+    pub(crate) stopped_status: Arc<Mutex<StatusCode>>,
     log: Log,
     configs: Vec<Config>,
     processes: Vec<ProcessSlot>,
@@ -115,15 +116,16 @@ impl MirrorProcess {
     }
 }
 
-/// Keeps a mirror's port bound across restarts. It answers 502 while the mirror is stopped.
-fn create_forwarding_router(slot: ProcessSlot) -> Router {
+/// Keeps a mirror's port bound across restarts. It answers `stopped_status` while the mirror is stopped.
+fn create_forwarding_router(slot: ProcessSlot, stopped_status: Arc<Mutex<StatusCode>>) -> Router {
     Router::new().fallback(async move |request: Request| {
         let task = (slot.lock().as_ref()).map(|process| {
             process
                 .runtime
                 .spawn(process.router.clone().oneshot(request))
         });
-        (task.ok_or(StatusCode::BAD_GATEWAY)?.await).map_err(|_| StatusCode::BAD_GATEWAY)
+        let status = *stopped_status.lock();
+        (task.ok_or(status)?.await).map_err(|_| StatusCode::BAD_GATEWAY)
     })
 }
 
@@ -187,6 +189,7 @@ impl Network {
         );
         tokio::spawn(log_listener.serve(log_router, CancellationToken::new()));
         let (mut directories, mut configs, mut processes) = (Vec::new(), Vec::new(), Vec::new());
+        let stopped_status = Arc::new(Mutex::new(StatusCode::BAD_GATEWAY));
         for (index, listener) in listeners.into_iter().enumerate() {
             let data_directory = get_path(&format!("mirror-{index}"));
             directories.push(BlobDirectory::open_read_only(&data_directory));
@@ -202,7 +205,7 @@ impl Network {
             configure(&mut config);
             let process = Arc::new(Mutex::new(Some(MirrorProcess::start(&config))));
             tokio::spawn(listener.serve(
-                create_forwarding_router(process.clone()),
+                create_forwarding_router(process.clone(), stopped_status.clone()),
                 CancellationToken::new(),
             ));
             processes.push(process);
@@ -214,6 +217,7 @@ impl Network {
             http,
             log_blobs,
             directories,
+            stopped_status,
             log,
             configs,
             processes,
@@ -229,6 +233,15 @@ impl Network {
 
     pub(crate) fn start_mirror(&self, index: usize) {
         *self.processes[index].lock() = Some(MirrorProcess::start(&self.configs[index]));
+    }
+
+    pub(crate) fn get_router(&self, index: usize) -> Router {
+        self.processes[index]
+            .lock()
+            .as_ref()
+            .unwrap()
+            .router
+            .clone()
     }
 
     /// Returns the body of a `GET`, whatever its status.

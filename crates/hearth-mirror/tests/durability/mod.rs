@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
+use futures::FutureExt;
 use hearth_api::mirror::{
     HAS_BLOBS_PATH, MAX_QUERIED_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage, SYNC_BLOBS_PATH,
     SyncRequest,
@@ -11,9 +12,10 @@ use hearth_blob::{BlobDirectory, Durability, get_blob_path};
 use hearth_core::{
     BlobRef, Entry, KeyIndex, Level, OperatorId, Outcome, Recipe, Record, Subscription,
 };
-use hearth_evidence::fixture::{create_recipe, get_channel};
+use hearth_evidence::fixture::{TestLog, create_recipe, get_channel};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
+use tower::ServiceExt;
 
 use crate::common::{Network, OPERATOR_COUNT, append_vote, get_key, wait_until};
 use crate::{AMPLE_BYTES, create_nar, list_lost_outputs, upload_output};
@@ -67,7 +69,7 @@ pub(crate) async fn wait_for_health(network: &Network, mirror_index: usize, expe
     .await;
 }
 
-async fn wait_for_copies(network: &Network, blobs: &[BlobRef]) {
+pub(crate) async fn wait_for_copies(network: &Network, blobs: &[BlobRef]) {
     for index in 0..network.directories.len() {
         wait_until(async || !check_blobs(network, index, blobs).await.contains(&false)).await;
     }
@@ -325,4 +327,53 @@ async fn long_queries_beyond_the_capacity_are_refused_while_uploads_go_on() {
     let (statuses, outputs) = tokio::join!(queries, store_outputs(&network, [100]));
     assert_eq!(BTreeSet::from_iter(statuses), [200, 429].into());
     assert_eq!(check_blobs(&network, 0, &outputs).await, [true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_blob_is_listed_for_every_key_of_the_operators_that_signed_it() {
+    let network = Network::start(1, AMPLE_BYTES).await;
+    let output = create_nar(100).0;
+    network.bind_output(output).await;
+    let rotate_keys = |log: &mut TestLog| [0, 4].map(|id| log.delegate_key(OperatorId(id)).0 as u8);
+    let [signer_key, other_key] = network.update_log(rotate_keys).await;
+    wait_until(async || list_missing_blobs(&network, 0, signer_key).await == [output]).await;
+    assert_eq!(list_missing_blobs(&network, 0, other_key).await, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_short_queries_displaces_no_upload() {
+    let network = Network::start(1, AMPLE_BYTES).await;
+    let body = bytes::Bytes::from(encode(&vec![create_nar(0).0.id; 500]));
+    let router = network.get_router(0);
+    let create_query = |_| {
+        let request = axum::http::Request::post(HAS_BLOBS_PATH);
+        let request = request.body(axum::body::Body::from(body.clone())).unwrap();
+        Box::pin(tokio::task::unconstrained(router.clone().oneshot(request)))
+    };
+    // A query that is polled once holds its position in the queue until it is dropped.
+    let mut queries = Vec::from_iter((0..2000).map(create_query));
+    queries.retain_mut(|query| query.now_or_never().is_none());
+    upload_output(&network, 0, 100).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peer_that_answers_429_does_not_keep_builders_from_being_asked() {
+    let network = Network::start(2, AMPLE_BYTES).await;
+    *network.stopped_status.lock() = axum::http::StatusCode::TOO_MANY_REQUESTS;
+    network.stop_mirror(1);
+    let output = create_nar(100).0;
+    network.bind_output(output).await;
+    wait_until(async || list_missing_blobs(&network, 0, 0).await == [output]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_upload_uses_the_reserve_and_the_mirror_still_follows_the_log() {
+    let network = Network::start_with(1, |config| config.min_free_bytes = Some(u64::MAX)).await;
+    for size in [100, 2_000_000] {
+        let error = upload_output(&network, 0, size).await.unwrap_err();
+        assert!(error.to_string().contains("no storage space"), "{error}");
+    }
+    network.bind_output(create_nar(100).0).await;
+    wait_until(async || (network.fetch_text(0, "/health").await).contains("the disk is full"))
+        .await;
 }

@@ -9,7 +9,7 @@ use hearth_evidence::fixture::{convert_to_v1, create_recipe, parse_name};
 use hearth_io::wire::fetch_borsh;
 
 use crate::common::{Network, append_vote, bind_outputs, wait_until};
-use crate::durability::{check_blobs, list_missing_blobs, wait_for_health};
+use crate::durability::{check_blobs, list_missing_blobs, wait_for_copies, wait_for_health};
 use crate::{AMPLE_BYTES, create_nar, list_lost_outputs, upload_output};
 
 async fn list_unavailable_packages(
@@ -33,7 +33,10 @@ async fn list_unavailable_packages(
         .collect()
 }
 
-async fn upload_outputs<const N: usize>(network: &Network, first_size: usize) -> [BlobRef; N] {
+pub(crate) async fn upload_outputs<const N: usize>(
+    network: &Network,
+    first_size: usize,
+) -> [BlobRef; N] {
     let mut outputs = Vec::new();
     for index in 0..N {
         outputs.push(upload_output(network, 0, first_size + index).await.unwrap());
@@ -216,7 +219,7 @@ async fn a_package_is_unavailable_while_no_mirror_stores_an_output_of_its_runtim
 }
 
 /// Its first dependency is its root.
-fn create_command(name: &str, dependencies: &[&str], profile: SandboxProfile) -> Recipe {
+pub(crate) fn create_command(name: &str, dependencies: &[&str], profile: SandboxProfile) -> Recipe {
     let job = CommandJob {
         script: String::new(),
         environment: Default::default(),
@@ -232,7 +235,7 @@ fn create_command(name: &str, dependencies: &[&str], profile: SandboxProfile) ->
 }
 
 /// Binds each of `outputs` in a release of `recipes`.
-async fn bind_release(network: &Network, recipes: &[Recipe], outputs: &[BlobRef]) {
+pub(crate) async fn bind_release(network: &Network, recipes: &[Recipe], outputs: &[BlobRef]) {
     network
         .update_log(|log| {
             log.publish_release(recipes);
@@ -243,7 +246,7 @@ async fn bind_release(network: &Network, recipes: &[Recipe], outputs: &[BlobRef]
         .await;
 }
 
-async fn replace_release(network: &Network) {
+pub(crate) async fn replace_release(network: &Network) {
     let recipes = [create_recipe("other", &[])];
     network
         .update_log(|log| log.publish_release(&recipes))
@@ -252,7 +255,7 @@ async fn replace_release(network: &Network) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_output_is_evicted_only_if_it_is_sealed_and_its_inputs_can_be_had() {
-    let network = Network::start_with(1, |config| config.max_bound_bytes = Some(1)).await;
+    let network = Network::start_with(2, |config| config.max_bound_bytes = Some(1)).await;
     let [root, isolated, orphan, sealed] = upload_outputs(&network, 100).await;
     let recipes = [
         create_recipe("root", &[]),
@@ -264,12 +267,12 @@ async fn an_output_is_evicted_only_if_it_is_sealed_and_its_inputs_can_be_had() {
     let outputs = [root, isolated, create_nar(0).0, orphan, sealed];
     bind_release(&network, &recipes, &outputs).await;
     wait_until(async || list_lost_outputs(&network, 0).await.len() == 1).await;
+    wait_for_copies(&network, &[root, isolated, orphan, sealed]).await;
+    wait_until(async || list_lost_outputs(&network, 1).await.len() == 1).await;
     replace_release(&network).await;
-    wait_until(async || !network.directories[0].contains(sealed.id)).await;
-    assert_eq!(
-        check_blobs(&network, 0, &outputs).await,
-        [false, true, false, true, false]
-    );
+    let count_copies = || outputs.map(|output| network.count_intact_copies(output));
+    wait_until(async || matches!(count_copies(), [0, .., 0 | 1])).await;
+    assert_eq!(count_copies(), [0, 2, 0, 2, 1]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -356,4 +359,23 @@ async fn absent_outputs_beyond_the_budget_are_not_rebuilt_although_their_inputs_
         .await;
     wait_until(async || list_lost_outputs(&network, 0).await.len() == 1).await;
     assert_eq!(list_lost_outputs(&network, 0).await[0].output, base);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_evicted_output_that_a_release_reused_during_an_outage_is_expected_again() {
+    let network = Network::start_with(1, |config| config.max_bound_bytes = Some(1)).await;
+    let [output] = upload_outputs(&network, 100).await;
+    let recipes = [create_recipe("library", &[])];
+    bind_release(&network, &recipes, &[output]).await;
+    replace_release(&network).await;
+    wait_until(async || !network.directories[0].contains(output.id)).await;
+    network.stop_mirror(0);
+    bind_release(&network, &recipes, &[]).await;
+    network.start_mirror(0);
+    wait_until(async || {
+        let text = network.fetch_text(0, "/health").await;
+        assert_ne!(text, "ok\n");
+        text.starts_with("missing or damaged blobs: 1;")
+    })
+    .await;
 }

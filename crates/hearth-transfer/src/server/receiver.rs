@@ -91,6 +91,7 @@ impl PartialBlob {
         if self.table.lock().remaining_bytes == 0 {
             return Ok(());
         }
+        directory.check_free_space(bytes.len() as u64)?;
         let path = match &mut *file {
             Some(path) => path,
             empty => empty.insert(
@@ -251,10 +252,12 @@ impl BlobReceiver {
                     self.directory.clone(),
                 );
                 let store_part = move || guard.0.store_part(&directory, part_index, &part);
-                Workload::Disk
-                    .run(store_part)
-                    .await
-                    .map_err(convert_upload_error)?;
+                let result = Workload::Disk.run(store_part).await;
+                if let Err(BlobError::Io(_)) = result {
+                    // The partial file would keep a full disk full for as long as uploaders retry.
+                    partial.cancellation.cancel();
+                }
+                result.map_err(convert_upload_error)?;
             }
         }
         Ok(())

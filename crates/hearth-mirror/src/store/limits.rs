@@ -1,0 +1,50 @@
+//! Divides the disk between the classes of blobs, and the reserve for evidence and tables.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::Config;
+
+/// The reserve is this large by default, or one part in the next many of a smaller file system.
+const DEFAULT_MIN_FREE_BYTES: u64 = 256 << 20;
+const DEFAULT_MIN_FREE_DIVISOR: u64 = 16;
+/// Unbound uploads may take one part in this many of the free disk space by default.
+const DEFAULT_UNBOUND_DIVISOR: u64 = 4;
+/// Variants may take one part in this many of the file system by default.
+const DEFAULT_VARIANT_DIVISOR: u64 = 8;
+/// The same for bound blobs.
+const DEFAULT_BOUND_DIVISOR: u64 = 2;
+
+#[derive(Debug)]
+pub(crate) struct Limits {
+    /// The default only grows, so a disk that is full for a while deletes no failure log.
+    pub(crate) max_unbound_bytes: Arc<AtomicU64>,
+    has_default_unbound_limit: bool,
+    pub(crate) max_variant_bytes: u64,
+    pub(crate) max_bound_bytes: u64,
+    pub(crate) min_free_bytes: u64,
+}
+
+impl Limits {
+    pub(crate) fn from_config(config: &Config) -> io::Result<Self> {
+        let status = rustix::fs::statvfs(&config.data_directory)?;
+        let size = status.f_blocks * status.f_frsize;
+        Ok(Self {
+            max_unbound_bytes: Arc::new(config.max_unbound_bytes.unwrap_or(0).into()),
+            has_default_unbound_limit: config.max_unbound_bytes.is_none(),
+            max_variant_bytes: (config.max_variant_bytes).unwrap_or(size / DEFAULT_VARIANT_DIVISOR),
+            max_bound_bytes: (config.max_bound_bytes).unwrap_or(size / DEFAULT_BOUND_DIVISOR),
+            min_free_bytes: (config.min_free_bytes)
+                .unwrap_or(DEFAULT_MIN_FREE_BYTES.min(size / DEFAULT_MIN_FREE_DIVISOR)),
+        })
+    }
+
+    /// Adapts the default of `max_unbound_bytes` to `free_bytes`. Unbound blobs take `used_bytes`.
+    pub(super) fn raise_unbound_limit(&self, free_bytes: u64, used_bytes: u64) {
+        if self.has_default_unbound_limit {
+            let limit = ((free_bytes + used_bytes) / DEFAULT_UNBOUND_DIVISOR).max(used_bytes);
+            self.max_unbound_bytes.fetch_max(limit, Relaxed);
+        }
+    }
+}

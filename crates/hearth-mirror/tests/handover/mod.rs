@@ -1,0 +1,91 @@
+//! The last copies of evicted outputs, and changes to the set of mirrors.
+
+use hearth_core::{BlobRef, CharterChange, SandboxProfile};
+use hearth_evidence::fixture::{create_recipe, derive_key};
+use hearth_transfer::rank_mirrors;
+
+use crate::AMPLE_BYTES;
+use crate::common::{Network, wait_until};
+use crate::durability::{check_blobs, wait_for_copies, wait_for_health};
+use crate::releases::{bind_release, create_command, replace_release, upload_outputs};
+
+/// Amends the charter to list only the mirrors with `indexes`.
+async fn amend_mirrors(network: &Network, indexes: &[usize]) {
+    let mut services = network.charter.services.clone();
+    services.mirror_urls = (indexes.iter().map(|&index| network.get_url(index, ""))).collect();
+    let change = CharterChange::Services(services);
+    network
+        .update_log(|log| log.amend_charter(&[derive_key("curator")], change))
+        .await;
+}
+
+/// Supersedes the outputs of a command with `profile`, and of a later sealed one. Returns both once
+/// the second has been evicted.
+async fn supersede_commands(network: &Network, profile: SandboxProfile) -> [BlobRef; 2] {
+    let outputs @ [_, first, second] = upload_outputs(network, 100).await;
+    let recipes = [
+        create_recipe("root", &[]),
+        create_command("first", &["root"], profile),
+        create_command("second", &["root"], SandboxProfile::default()),
+    ];
+    bind_release(network, &recipes, &outputs).await;
+    wait_for_copies(network, &outputs).await;
+    replace_release(network).await;
+    wait_until(async || network.count_intact_copies(second) <= 1).await;
+    [first, second]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_copy_of_a_command_output_is_kept_and_follows_the_charter() {
+    let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
+    let [_, output] = supersede_commands(&network, SandboxProfile::default()).await;
+    let ranks = rank_mirrors(output.id, &network.charter.services.mirror_urls);
+    assert_eq!(check_blobs(&network, ranks[0], &[output]).await, [true]);
+    for rank in 1..3 {
+        amend_mirrors(&network, &ranks[rank..]).await;
+        wait_for_health(&network, ranks[rank], "ok").await;
+        network.stop_mirror(ranks[rank - 1]);
+        assert_eq!(check_blobs(&network, ranks[rank], &[output]).await, [true]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_output_is_not_evicted_while_its_primary_mirror_is_down() {
+    let network = Network::start_with(2, |config| config.max_bound_bytes = Some(1)).await;
+    let outputs @ [_, command, synthetic] = upload_outputs(&network, 100).await;
+    let recipes = [
+        create_recipe("root", &[]),
+        create_command("command", &["root"], SandboxProfile::default()),
+        create_recipe("synthetic", &[]),
+    ];
+    bind_release(&network, &recipes, &outputs).await;
+    wait_for_copies(&network, &outputs).await;
+    let ranks = rank_mirrors(command.id, &network.charter.services.mirror_urls);
+    network.stop_mirror(ranks[0]);
+    replace_release(&network).await;
+    wait_until(async || !network.directories[ranks[1]].contains(synthetic.id)).await;
+    assert_eq!(check_blobs(&network, ranks[1], &[command]).await, [true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_of_an_earlier_sandbox_keeps_three_copies() {
+    let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
+    let SandboxProfile::Sealed(mut parameters) = SandboxProfile::default() else {
+        panic!("the default profile is not `sealed`");
+    };
+    parameters.version -= 1;
+    let [output, _] = supersede_commands(&network, SandboxProfile::Sealed(parameters)).await;
+    assert_eq!(network.count_intact_copies(output), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_is_healthy_only_once_it_has_copied_its_new_share_from_removed_mirrors() {
+    let network = Network::start(6, AMPLE_BYTES).await;
+    let outputs: [_; 24] = upload_outputs(&network, 100).await;
+    let recipes = outputs.map(|output| create_recipe(&format!("package-{:.16}", output.id), &[]));
+    bind_release(&network, &recipes, &outputs).await;
+    wait_for_health(&network, 0, "ok").await;
+    amend_mirrors(&network, &[0]).await;
+    wait_for_health(&network, 0, "ok").await;
+    assert_eq!(check_blobs(&network, 0, &outputs).await, [true; 24]);
+}
