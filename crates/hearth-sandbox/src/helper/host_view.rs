@@ -1,10 +1,14 @@
 //! Shows an installed program the host's file system plus `/pkg/<name>`. It confines nothing.
 
 use std::io;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::CWD;
-use rustix::mount::{MountPropagationFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
+use rustix::mount::{
+    MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, mount_remount, move_mount,
+    open_tree,
+};
 use rustix::process::{getegid, geteuid};
 
 use super::namespaces;
@@ -21,11 +25,9 @@ pub fn enter_host_view(packages: &[Mount]) -> Result<(), HostError> {
     enter_namespaces().map_err(|error| HostError::NamespacesRestricted(error.to_string()))?;
     let package_directory = Path::new(PACKAGE_DIRECTORY);
     if !(package_directory.symlink_metadata()).is_ok_and(|metadata| metadata.is_dir()) {
-        let working_directory = std::env::current_dir();
+        let directory = resolve_working_directory().context("resolve the working directory")?;
         replace_root()?;
-        if let Ok(directory) = working_directory {
-            std::env::set_current_dir(&directory).context(directory.display())?;
-        }
+        std::env::set_current_dir(&directory).context(directory.display())?;
     }
     namespaces::mount_tmpfs(package_directory)?;
     for package in packages {
@@ -33,6 +35,20 @@ pub fn enter_host_view(packages: &[Mount]) -> Result<(), HostError> {
     }
     let attributes = libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID;
     Ok(namespaces::restrict_mounts(package_directory, attributes)?)
+}
+
+/// Fails if no path leads to the working directory, as after its deletion or an unmount. In any other
+/// directory, the program's relative paths would name the wrong files.
+fn resolve_working_directory() -> io::Result<PathBuf> {
+    let path = std::env::current_dir()?;
+    let get_identity = |path: &Path| fs_err::metadata(path).map(|each| (each.dev(), each.ino()));
+    if get_identity(&path)? != get_identity(Path::new("."))? {
+        return Err(io::Error::other(format!(
+            "{} names another directory",
+            path.display()
+        )));
+    }
+    Ok(path)
 }
 
 /// A user namespace would hide other users from root, so it is used only where it is needed.
@@ -43,7 +59,7 @@ fn enter_namespaces() -> io::Result<()> {
     })
 }
 
-/// Switches to a root with the host's entries and an empty `/pkg`.
+/// Switches to a read-only root with the host's entries and an empty `/pkg`.
 fn replace_root() -> io::Result<()> {
     let root = Path::new(STAGING_DIRECTORY);
     let clone_flags = OpenTreeFlags::OPEN_TREE_CLONE
@@ -66,5 +82,8 @@ fn replace_root() -> io::Result<()> {
         }
     }
     fs_err::create_dir(root.join("pkg"))?;
+    // A new top-level entry would be lost with the namespace. The host's mounts stay writable.
+    let flags = MountFlags::BIND | MountFlags::RDONLY | MountFlags::NOSUID;
+    mount_remount(root, flags, "").context("make the new root read-only")?;
     namespaces::switch_root(root)
 }

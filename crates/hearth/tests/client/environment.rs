@@ -294,3 +294,22 @@ fn program_of_the_default_profile_keeps_the_environment_of_a_project() {
         assert_eq!(output, [expected; 3].join(" "), "{script}");
     }
 }
+
+#[test]
+fn replaced_root_neither_becomes_the_working_directory_nor_accepts_files() {
+    // A host with this directory keeps its root.
+    let has_mount_point = std::fs::symlink_metadata("/pkg").is_ok_and(|each| each.is_dir());
+    let Some(network) = start_network().filter(|_| !has_mount_point) else {
+        return;
+    };
+    let script = "for path in / .; do test -w $path && echo writable || echo read-only; done";
+    network.publish(&[create_package(
+        &network,
+        "probe",
+        &[],
+        &[("bin/probe", script)],
+    )]);
+    network.run("install probe");
+    let script = "$bin/probe; mkdir deleted; cd deleted; rmdir ../deleted; $bin/probe || echo $?";
+    assert_eq!(run_script(&network, script), "read-only writable 126");
+}
