@@ -1,14 +1,17 @@
 //! Recomputes everything in a client's data directory that can be recomputed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
 
-use hearth_blob::hash_path;
-use hearth_core::NetworkId;
+use hearth_blob::{BlobError, hash_path};
+use hearth_core::{BlobId, NetworkId};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::directories::list_parsed_names;
 use crate::state::{get_networks_directory, get_state_directory, read_state};
+use crate::store::StoreWriter;
 use crate::{ClientError, Directories, Profile, Store, TreeId};
 
 /// The result of [`check_store`]. The store is valid if `problems` is empty.
@@ -49,12 +52,13 @@ pub fn check_store(
         ..StoreReport::default()
     };
     report.record_error(crate::yanks::list_yanks(directories, Default::default()));
-    let mut union_parts = BTreeMap::new();
+    let (mut union_parts, mut are_all_generations_read) = (BTreeMap::new(), true);
     for profile in Profile::list_profiles(directories)? {
         report.record_error(profile.read_current());
         for number in profile.list_generation_numbers()? {
             report.generation_count += 1;
             let Some(generation) = report.record_error(profile.read_generation(number)) else {
+                are_all_generations_read = false;
                 continue;
             };
             let unions = generation.manifest.list_unions();
@@ -75,46 +79,99 @@ pub fn check_store(
             }));
         }
     }
-    let check_tree = |id: TreeId| -> anyhow::Result<()> {
-        let expected = match (id, union_parts.get(&id)) {
-            (TreeId::Fetched(expected) | TreeId::Local(expected), _) => expected,
-            (TreeId::Union(_), Some(parts)) => {
-                let path = writer.get_staging_path(id);
-                hearth_io::remove_tree(&path)?;
-                store.write_union(parts, &path)?;
-                let expected = hash_path(&path)?.id;
-                hearth_io::remove_tree(&path)?;
-                expected
-            }
-            (TreeId::Union(_), None) => return Ok(()),
+    let (union_ids, output_ids): (Vec<TreeId>, Vec<_>) =
+        ids.iter().partition(|id| matches!(id, TreeId::Union(_)));
+    let check_trees = |ids: &[TreeId]| -> Vec<_> {
+        let check_tree = |id: TreeId| {
+            let expected = match id {
+                TreeId::Fetched(expected) | TreeId::Local(expected) => expected,
+                TreeId::Union(_) => hash_union(&store, &writer, id, &union_parts[&id])?,
+            };
+            find_corruption(&store.get_path(id), expected)
         };
-        let path = store.get_path(id);
-        let actual = hash_path(&path)?.id;
-        anyhow::ensure!(actual == expected, "{} hashes to {actual}", path.display());
-        Ok(())
+        ids.par_iter().map(|id| (*id, check_tree(*id))).collect()
     };
-    let (mut corrupt_ids, problems): (Vec<_>, Vec<_>) = ids
-        .par_iter()
-        .filter_map(|id| Some((*id, check_tree(*id).err()?.to_string())))
-        .unzip();
-    report.problems.extend(problems);
+    let mut findings = Findings::default();
+    findings.add_results(check_trees(&output_ids));
+    let (mut obsolete_ids, mut checkable_ids) = (Vec::new(), Vec::new());
+    for id in union_ids {
+        match union_parts.get(&id) {
+            // A union shares the files of its parts.
+            Some(parts) if (findings.corrupt_trees.keys()).any(|each| parts.contains(each)) => {
+                obsolete_ids.push(id)
+            }
+            Some(parts) if parts.iter().all(|part| ids.binary_search(part).is_ok()) => {
+                checkable_ids.push(id)
+            }
+            // A generation that could not be read may need it.
+            None if are_all_generations_read || !findings.corrupt_trees.is_empty() => {
+                obsolete_ids.push(id)
+            }
+            _ => {}
+        }
+    }
+    findings.add_results(check_trees(&checkable_ids));
     for network in list_parsed_names::<NetworkId>(&get_networks_directory(directories))? {
         report.record_error(read_state(&get_state_directory(directories, &network)));
     }
+    if removes_corrupt_trees {
+        // The unions go first, because one whose part is missing cannot be checked.
+        obsolete_ids.extend(findings.corrupt_trees.keys());
+        writer.remove_trees(&obsolete_ids)?;
+    }
+    report.problems.extend(findings.corrupt_trees.into_values());
+    if report.problems.is_empty()
+        && let Some(error) = findings.errors.pop()
+    {
+        return Err(error.into());
+    }
+    (report.problems).extend(findings.errors.iter().map(io::Error::to_string));
     report.problems.sort();
     report.problems.dedup();
-    if removes_corrupt_trees {
-        // A union shares the files of its parts.
-        let has_corrupt_part = |id: &TreeId| {
-            union_parts
-                .get(id)
-                .is_none_or(|parts| corrupt_ids.iter().any(|each| parts.contains(each)))
-        };
-        let unions = ids
-            .into_iter()
-            .filter(|id| matches!(id, TreeId::Union(_)) && !corrupt_ids.contains(id));
-        corrupt_ids.extend(Vec::from_iter(unions.filter(has_corrupt_part)));
-        writer.remove_trees(&corrupt_ids)?;
-    }
     Ok(report)
+}
+
+#[derive(Default)]
+struct Findings {
+    corrupt_trees: BTreeMap<TreeId, String>,
+    /// One for each tree that is neither shown to be intact nor to be corrupt.
+    errors: Vec<io::Error>,
+}
+
+impl Findings {
+    fn add_results(&mut self, results: Vec<(TreeId, io::Result<Option<String>>)>) {
+        for (id, result) in results {
+            match result {
+                Ok(problem) => self.corrupt_trees.extend(problem.map(|text| (id, text))),
+                Err(error) => {
+                    let message = format!("cannot check tree {id}: {error}");
+                    self.errors.push(io::Error::new(error.kind(), message));
+                }
+            }
+        }
+    }
+}
+
+/// Describes how the tree at `path` differs from `expected`. An error says nothing about the tree.
+fn find_corruption(path: &Path, expected: BlobId) -> io::Result<Option<String>> {
+    match hash_path(path) {
+        Ok(blob) if blob.id == expected => Ok(None),
+        Ok(blob) => Ok(Some(format!("{} hashes to {}", path.display(), blob.id))),
+        Err(BlobError::Io(error)) => Err(error),
+        Err(error) => Ok(Some(error.to_string())),
+    }
+}
+
+/// Returns the hash that the union `id` of `parts` must have.
+fn hash_union(
+    store: &Store,
+    writer: &StoreWriter,
+    id: TreeId,
+    parts: &BTreeSet<TreeId>,
+) -> io::Result<BlobId> {
+    let path = writer.get_staging_path(id);
+    hearth_io::remove_tree(&path)?;
+    let result = (store.write_union(parts, &path)).and_then(|()| Ok(hash_path(&path)?.id));
+    hearth_io::remove_tree(&path)?;
+    result
 }

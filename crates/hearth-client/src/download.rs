@@ -130,8 +130,9 @@ impl<'a> Downloader<'a> {
             .filter(|blob| seen_ids.insert(blob.id) && !store.contains(blob.id))
             .collect();
         if !missing_blobs.is_empty() && !self.is_staging_known {
-            let (writer, ids) = (self.writer.clone(), &seen_ids | &self.staged_ids);
-            self.staged_ids = run_blocking(move || writer.recover_staged(&ids)).await?;
+            let (writer, own_ids) = (self.writer.clone(), self.staged_ids.clone());
+            self.staged_ids =
+                run_blocking(move || writer.recover_staged(&seen_ids, &own_ids)).await?;
             self.is_staging_known = true;
         }
         let mut blobs = missing_blobs.clone();

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a tree has a name in `store/` only while it is complete, verified and on stable
 //! storage. It is unpacked in `staging/`, flushed, and only then renamed; it is renamed away before
-//! it is deleted. Nothing in `staging/` is trusted without being hashed again.
+//! it is deleted. Nothing in `staging/` from another process is used without being written
+//! and hashed again.
 
 use std::collections::HashSet;
 use std::fs::Permissions;
@@ -14,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use hearth_blob::hash_path;
 use hearth_core::BlobId;
-use hearth_executor::LocalStore;
+use hearth_executor::{LocalStore, copy_tree};
 use hearth_io::fs::{
     DirectoryLock, create_directory, ignore_not_found, sync_directory, sync_file_system,
 };
@@ -106,6 +107,22 @@ impl Store {
     }
 }
 
+/// Copies the tree at `source`, and fails unless the copy hashes to `expected`.
+pub(crate) fn copy_verified_tree(
+    source: &Path,
+    destination: &Path,
+    expected: BlobId,
+) -> io::Result<()> {
+    copy_tree(source, destination).map_err(io::Error::other)?;
+    match hash_path(destination)?.id {
+        actual if actual == expected => Ok(()),
+        actual => Err(io::Error::other(format!(
+            "the copy of {} hashes to {actual}, expected {expected}",
+            source.display()
+        ))),
+    }
+}
+
 /// Exclusive write access to the data directory: the store, the profiles and the verified state.
 #[derive(Debug)]
 pub(crate) struct StoreWriter {
@@ -126,31 +143,55 @@ impl StoreWriter {
     }
 
     /// Returns the trees among `ids` that an interrupted install left complete in `staging/`, and
-    /// deletes everything else there.
-    pub(crate) fn recover_staged(&self, ids: &HashSet<BlobId>) -> io::Result<HashSet<BlobId>> {
+    /// deletes everything else there. `own_ids` are the trees that this process has written.
+    pub(crate) fn recover_staged(
+        &self,
+        ids: &HashSet<BlobId>,
+        own_ids: &HashSet<BlobId>,
+    ) -> io::Result<HashSet<BlobId>> {
         let entries =
             fs_err::read_dir(self.get_staging_directory())?.collect::<io::Result<Vec<_>>>()?;
         if entries.is_empty() {
             return Ok(HashSet::new());
         }
-        let recover_entry = |entry: &fs_err::DirEntry| {
+        let select_entry = |entry: &fs_err::DirEntry| {
             let id = entry
                 .file_name()
                 .to_str()
                 .and_then(|name| name.parse::<BlobId>().ok());
-            let is_intact = |id: &BlobId| {
-                ids.contains(id) && hash_path(&entry.path()).is_ok_and(|blob| blob.id == *id)
-            };
-            match id.filter(is_intact) {
+            match id.filter(|id| ids.contains(id) || own_ids.contains(id)) {
                 Some(id) => Some(Ok(id)),
                 None => remove_tree(&entry.path()).err().map(Err),
             }
         };
-        entries.par_iter().filter_map(recover_entry).collect()
+        let found_ids: Vec<_> =
+            (entries.par_iter().filter_map(select_entry)).collect::<io::Result<_>>()?;
+        let recover_tree =
+            |id| Ok((own_ids.contains(&id) || self.rewrite_staged(id)?).then_some(id));
+        (found_ids.into_par_iter())
+            .filter_map(|id| recover_tree(id).transpose())
+            .collect()
+    }
+
+    /// Replaces the staged tree `id` with a verified copy, or else deletes it and returns false.
+    ///
+    /// After a failed writeback the kernel marks the pages clean. They still read correctly, but no
+    /// later flush writes them, and none reports an error.
+    fn rewrite_staged(&self, id: BlobId) -> io::Result<bool> {
+        let path = self.get_staging_path(id);
+        let copy_path = path.with_extension("copy");
+        let is_intact = copy_verified_tree(&path, &copy_path, id).is_ok();
+        remove_tree(&path)?;
+        match is_intact {
+            true => fs_err::rename(copy_path, path)?,
+            false => remove_tree(&copy_path)?,
+        }
+        Ok(is_intact)
     }
 
     pub(crate) fn clear_staging(&self) -> io::Result<()> {
-        self.recover_staged(&HashSet::new()).map(drop)
+        self.recover_staged(&HashSet::new(), &HashSet::new())
+            .map(drop)
     }
 
     /// Flushes the file system repeatedly until the result is dropped, so that little is left
@@ -173,7 +214,8 @@ impl StoreWriter {
     /// Flushes the staged trees `ids`, whose archives have `total_bytes`, to stable storage.
     pub(crate) fn sync_staged(&self, ids: &[TreeId], total_bytes: u64) -> io::Result<()> {
         let paths = ids.iter().map(|id| self.get_staging_path(*id));
-        sync_trees(paths, total_bytes, &self.staging)
+        // The usual cause of a failure is a full disk, which needs the space.
+        sync_trees(paths, total_bytes, &self.staging).inspect_err(|_| drop(self.clear_staging()))
     }
 
     /// Moves trees that [`Self::sync_staged`] has flushed into the store, durably.

@@ -180,3 +180,22 @@ fn check_finds_a_modified_tree_and_an_upgrade_restores_it() {
     assert_eq!(network.run_json("upgrade")["fetched_blob_count"], 1);
     network.assert_valid_store();
 }
+
+/// The pages of a file whose writeback failed read correctly, and no flush writes them again.
+#[test]
+fn staged_files_of_another_process_are_written_again() {
+    let network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.run("install data");
+    let store = Store::new(&network.get_directories().data);
+    let id = store.list_ids().unwrap()[0];
+    let staging_path = network.get_path(&format!("home/data/staging/{id}"));
+    let writable = std::os::unix::fs::PermissionsExt::from_mode(0o755);
+    std::fs::set_permissions(store.get_path(id), writable).unwrap();
+    std::fs::rename(store.get_path(id), &staging_path).unwrap();
+    let staged_file = std::fs::File::open(staging_path.join("data")).unwrap();
+    network.run("install data");
+    network.assert_valid_store();
+    let link_count = std::os::unix::fs::MetadataExt::nlink(&staged_file.metadata().unwrap());
+    assert_eq!(link_count, 0);
+}
