@@ -13,7 +13,7 @@ use hearth_core::{
     CommandJob, Content, DependencyKind, Job, Level, OutputName, OutputRef, Recipe, SandboxProfile,
     resolve_action,
 };
-use hearth_executor::{LocalStore, Options, create_task};
+use hearth_executor::{LocalCopies, LocalStore, Options, create_task};
 use hearth_sandbox::{Console, Limits};
 
 fn main() -> Result<()> {
@@ -86,9 +86,14 @@ fn main() -> Result<()> {
     }
 
     let (siblings, mut listed_actions) = (BTreeMap::new(), HashSet::new());
+    let mut copies = LocalCopies::default();
     for task in &tasks {
-        store.find_copy(task, &siblings)?;
-        store.list_blobs(task, &listed_actions)?;
+        copies.add_task(task, &siblings)?;
+    }
+    let copies = Arc::new(copies);
+    for task in &tasks {
+        store.find_copy(task.build.compute_action_id(), &copies)?;
+        store.list_blobs(task, &copies, &listed_actions)?;
         listed_actions.insert(task.build.compute_action_id());
     }
     for task in &tasks {
@@ -97,10 +102,10 @@ fn main() -> Result<()> {
             cancel: &Default::default(),
             console: Console::Capture,
         };
-        store.build_copy(task, &siblings, options)?;
+        store.build_copy(task, &copies, options)?;
     }
     for task in &tasks {
-        (store.find_copy(task, &siblings)?).context("a copy is missing")?;
+        (store.find_copy(task.build.compute_action_id(), &copies)?).context("a copy is missing")?;
     }
     Ok(())
 }

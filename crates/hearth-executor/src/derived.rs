@@ -17,7 +17,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use hearth_core::{OutputName, Outputs};
+use hearth_core::{OutputName, Outputs, hash_in_domain};
 use hearth_io::CancellationToken;
 use hearth_io::fs::ignore_not_found;
 use hearth_sandbox::{HostError, normalize_tree};
@@ -29,6 +29,18 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct DerivedKey(pub [u8; 32]);
+
+/// The length of the prefix that a key shares with its variants. A collision only delays a removal.
+const KEY_PREFIX_BYTES: usize = 8;
+
+impl DerivedKey {
+    /// Returns the key of the same build against the local inputs whose hash is `inputs_hash`.
+    pub(crate) fn to_variant(self, inputs_hash: &[u8; 32]) -> Self {
+        let mut key = hash_in_domain("derived-variant", &(self.0, inputs_hash));
+        key[..KEY_PREFIX_BYTES].copy_from_slice(&self.0[..KEY_PREFIX_BYTES]);
+        Self(key)
+    }
+}
 
 type VerifiedTrees = BTreeMap<OutputName, VerifiedTree>;
 
@@ -44,6 +56,10 @@ pub struct DerivedTrees {
 impl DerivedTrees {
     pub(crate) fn get_inputs_path(&self) -> PathBuf {
         self.directory.join("inputs")
+    }
+
+    pub(crate) fn has_inputs(&self, inputs_hash: &[u8; 32]) -> io::Result<bool> {
+        has_inputs(&self.directory, inputs_hash)
     }
 
     /// Flushes this entry alone, because `syncfs` also waits for the writes of every other program.
@@ -122,12 +138,9 @@ impl DerivedCache {
         }
     }
 
-    /// Returns the outputs that the entry had when this process last verified it.
-    pub(crate) fn find_outputs(&self, key: DerivedKey) -> io::Result<Option<Outputs>> {
-        if let Some((outputs, _)) = self.verified_entries.lock().get(&self.get_entry_path(key)) {
-            return Ok(Some(outputs.clone()));
-        }
-        Ok(self.find_trees(key)?.map(|trees| trees.outputs))
+    /// Whether the entry exists, and records `inputs_hash`.
+    pub(crate) fn has_inputs(&self, key: DerivedKey, inputs_hash: &[u8; 32]) -> io::Result<bool> {
+        has_inputs(&self.get_entry_path(key), inputs_hash)
     }
 
     /// Returns the entry, after calling `build` if it is absent. Concurrent calls share one build.
@@ -205,16 +218,19 @@ impl DerivedCache {
         self.remove_entry(&trees.directory)
     }
 
-    /// Removes each entry that has none of `keys` and whose outputs fail `is_needed`.
+    /// Removes each entry that has none of `keys` or of their variants, and whose outputs fail `is_needed`.
     pub(crate) fn retain_entries(
         &self,
         keys: impl Iterator<Item = DerivedKey>,
         is_needed: impl Fn(&Outputs) -> bool,
     ) -> io::Result<()> {
-        let kept_paths: HashSet<_> = keys.map(|key| self.get_entry_path(key)).collect();
+        let kept_prefixes: HashSet<_> =
+            keys.map(|key| key.0[..KEY_PREFIX_BYTES].to_vec()).collect();
         for entry in fs_err::read_dir(&self.directory)? {
             let path = entry?.path();
-            if !kept_paths.contains(&path)
+            let key =
+                blake3::Hash::from_hex(path.file_name().unwrap_or_default().as_encoded_bytes());
+            if !key.is_ok_and(|key| kept_prefixes.contains(&key.as_bytes()[..KEY_PREFIX_BYTES]))
                 && !read_manifest(&path).is_some_and(|outputs| is_needed(&outputs))
             {
                 self.remove_entry(&path)?;
@@ -259,6 +275,11 @@ impl DerivedCache {
         }
         Ok(())
     }
+}
+
+fn has_inputs(directory: &Path, inputs_hash: &[u8; 32]) -> io::Result<bool> {
+    let recorded = ignore_not_found(fs_err::read(directory.join("inputs")))?;
+    Ok(recorded.is_some_and(|recorded| recorded == inputs_hash))
 }
 
 fn read_manifest(directory: &Path) -> Option<Outputs> {

@@ -7,12 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context as _, anyhow};
 use hearth_blob::BlobError;
-use hearth_core::{BlobRef, CommandJob, Content, Format, Job, OutputName};
+use hearth_core::{ActionId, BlobRef, CommandJob, Content, Format, Job};
 use hearth_io::CancellationToken;
 use hearth_sandbox::{Build, Console, HostError, Input, Limits, Mount, Outcome, Target, run_build};
 
+use crate::copies::LocalCopy;
 use crate::outputs::split_tree;
-use crate::plan::LocalCopy;
 use crate::read_watch::{IS_OVERLAY_OBSERVABLE, ReadWatch};
 use crate::resolve::{Mounts, ResolvedBuild};
 use crate::root::{ComposedRoot, reduce_changes_to_layer, reduce_to_layer};
@@ -133,24 +133,31 @@ impl Execution<'_> {
     }
 
     /// Returns this machine's copy of the plan's own action. It may have failed to reproduce
-    /// `siblings`, the outputs to be used with it.
-    pub fn build_own_copy(
-        &self,
-        siblings: &BTreeMap<OutputName, Content>,
-    ) -> anyhow::Result<DerivedTrees> {
+    /// the outputs to be used with it.
+    pub fn build_own_copy(&self) -> anyhow::Result<DerivedTrees> {
         let _pins = self.build_missing_copies()?;
-        self.build_copy(&LocalCopy {
-            action: self.plan.action,
-            outputs: siblings.clone(),
-        })
+        self.select_copy(self.plan.action)
     }
 
     fn build_missing_copies(&self) -> anyhow::Result<Vec<DerivedTrees>> {
         self.plan
             .missing_copies
             .iter()
-            .map(|copy| self.build_copy(copy))
+            .map(|action| self.select_copy(*action))
             .collect()
+    }
+
+    /// Builds `action` against the selected inputs unless that is cached, and selects the result.
+    fn select_copy(&self, action: ActionId) -> anyhow::Result<DerivedTrees> {
+        let (copies, name) = (&self.plan.copies, &self.plan.builds[&action].recipe.name);
+        let copy = (copies.describe_copy(action))
+            .with_context(|| format!("a local input of {name} is not built"))?;
+        let trees = self.build_copy(&copy)?;
+        anyhow::ensure!(
+            copies.select_variant(action, &trees),
+            "the local copy of {name} was replaced while in use"
+        );
+        Ok(trees)
     }
 
     /// The console for the builds that precede the requested one.
@@ -194,7 +201,7 @@ impl Execution<'_> {
                 )
             })
         };
-        let [shared_key, own_key] = copy.list_keys();
+        let [shared_key, own_key] = copy.list_keys(self.cache)?;
         let is_new = self.cache.find_trees(shared_key)?.is_none();
         match get_or_build(shared_key)? {
             trees if trees.outputs.matches(&copy.outputs) => Ok(trees),
@@ -236,14 +243,11 @@ impl Execution<'_> {
     fn mount_packages(&self, mounts: &Mounts) -> anyhow::Result<MountedInputs> {
         let (mut inputs, mut trees, mut pins) = (Vec::new(), Vec::new(), Vec::new());
         for (name, package) in mounts {
-            let local_copy = package.find_local_action().map(|action| LocalCopy {
-                action,
-                outputs: package.outputs.clone(),
-            });
+            let local_copy = package.find_local_action();
             let cached_copy =
                 (local_copy.as_ref()).and_then(|key| self.plan.cached_copies.get(key));
-            let find_copy = |copy: LocalCopy| {
-                (copy.find_trees(self.cache)?)
+            let find_copy = |action| {
+                (self.plan.copies.find_trees(action, self.cache)?)
                     .with_context(|| format!("the local copy of {name} is damaged"))
             };
             let new_copy = local_copy.filter(|_| cached_copy.is_none());
@@ -311,7 +315,9 @@ impl Execution<'_> {
                 };
                 mounted.run_verified(|| self.run_root_script(build, &root))
             };
-            let key = root.compute_next_key(layer);
+            let layer_key = self.plan.copies.compute_layer_key(layer);
+            let key =
+                root.compute_next_key(layer_key.context("a local input of the root is not built")?);
             match (self.cache).get_or_build(key, self.options.cancel, run_script)? {
                 Ok(trees) => root.layers.push(trees),
                 Err(log) => return Ok(Err(log)),

@@ -4,6 +4,7 @@
 //! fetches them. An [`Execution`] then builds the local inputs, composes the root, runs the job and
 //! splits its tree into named outputs.
 
+mod copies;
 mod derived;
 mod error;
 mod execution;
@@ -17,6 +18,7 @@ pub mod synthetic;
 mod task;
 mod verified;
 
+pub use copies::LocalCopies;
 pub use derived::{DerivedCache, DerivedTrees};
 pub use error::InvalidTask;
 pub use execution::{Execution, JobOutcome, Options, PreparedJob, copy_tree};

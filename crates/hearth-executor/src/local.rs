@@ -10,25 +10,26 @@
 //!
 //! Several processes may share the directory. Nothing is synced, so a tree is hashed before use.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context as _;
 use hearth_api::scheduler::Task;
 use hearth_blob::{Tree, hash_path, unpack_nar};
-use hearth_core::{ActionId, BlobRef, Job, Level, OutputName, Outputs, PackageName};
+use hearth_core::{ActionId, BlobRef, Job, Level, Outputs, PackageName};
 use hearth_io::remove_tree;
 use hearth_sandbox::normalize_tree;
 use hearth_transfer::{Content, Destination, Fetcher};
 use parking_lot::Mutex;
 
-use crate::derived::DerivedKey;
+use crate::copies::compute_copy_key;
 use crate::execution::copy_tree;
-use crate::plan::LocalCopy;
 use crate::{
-    DerivedCache, DerivedTrees, Execution, JobOutcome, Options, Plan, TemporaryTree, VerifiedTree,
+    DerivedCache, DerivedTrees, Execution, JobOutcome, LocalCopies, Options, Plan, TemporaryTree,
+    VerifiedTree,
 };
 
 /// The total size of the local inputs and composed roots that are kept.
@@ -228,7 +229,10 @@ impl LocalStore {
 
     /// Also fails if this machine cannot run a command of the plan.
     pub fn create_plan(&self, task: &Task) -> anyhow::Result<Plan> {
-        let plan = Plan::new(task, &self.derived)?;
+        self.probe_plan(Plan::new(task, &self.derived)?)
+    }
+
+    fn probe_plan(&self, plan: Plan) -> anyhow::Result<Plan> {
         for build in plan.builds.values() {
             if let Job::Command(job) = &build.recipe.job {
                 // Without the probe, a `noexec` cache directory would look like the recipe's failure.
@@ -296,60 +300,51 @@ impl LocalStore {
     pub fn list_blobs(
         &self,
         task: &Task,
+        copies: &Arc<LocalCopies>,
         listed_actions: &HashSet<ActionId>,
     ) -> anyhow::Result<Vec<BlobRef>> {
-        Ok(Plan::without_copies(task, &self.derived, listed_actions)?.list_blobs())
+        Ok(Plan::without_copies(task, &self.derived, copies, listed_actions)?.list_blobs())
     }
 
-    /// Returns what [`Self::build_copy`] built. It may have failed to reproduce `siblings`. A copy
-    /// that was built against other copies of its local inputs than the present ones is removed.
-    /// Call it for those inputs first, which removes the damaged ones.
+    /// Returns and selects what [`Self::build_copy`] built against the selected `copies`, so call it
+    /// for the inputs first. The result may have failed to reproduce its siblings.
     pub fn find_copy(
         &self,
-        task: &Task,
-        siblings: &BTreeMap<OutputName, hearth_core::Content>,
+        action: ActionId,
+        copies: &LocalCopies,
     ) -> io::Result<Option<DerivedTrees>> {
-        let copy = LocalCopy {
-            action: task.build.compute_action_id(),
-            outputs: siblings.clone(),
+        let Some(copy) = copies.describe_copy(action) else {
+            return Ok(None);
         };
         while let Some(trees) = copy.find_trees(&self.derived)? {
-            let inputs = self.hash_local_inputs(task)?;
-            if std::fs::read(trees.get_inputs_path()).is_ok_and(|recorded| recorded == inputs) {
-                return Ok(Some(trees));
+            if trees.has_inputs(&copy.hash_inputs())? {
+                return Ok(copies.select_variant(action, &trees).then_some(trees));
             }
             self.remove_copy(trees)?;
         }
         Ok(None)
     }
 
-    /// Durably builds the copy of the task's action that later builds in this store use too. The
-    /// task's blobs are in the store. It blocks, and several threads may call it.
+    /// Durably builds and selects the copy of the task's action that later builds in this store use
+    /// too. The task's blobs are in the store. It blocks, and several threads may call it.
     pub fn build_copy(
         &self,
         task: &Task,
-        siblings: &BTreeMap<OutputName, hearth_core::Content>,
+        copies: &Arc<LocalCopies>,
         options: Options<'_>,
     ) -> anyhow::Result<()> {
-        let plan = self.create_plan(task)?;
-        let trees = self.execute_plan(&plan, options, |execution| {
-            execution.build_own_copy(siblings)
-        })?;
-        fs_err::write(trees.get_inputs_path(), self.hash_local_inputs(task)?)?;
+        let plan = self.probe_plan(Plan::without_copies(
+            task,
+            &self.derived,
+            copies,
+            &HashSet::new(),
+        )?)?;
+        let trees = self.execute_plan(&plan, options, |execution| execution.build_own_copy())?;
+        let copy = copies
+            .describe_copy(plan.action)
+            .expect("the inputs of a built copy are selected");
+        fs_err::write(trees.get_inputs_path(), copy.hash_inputs())?;
         Ok(trees.sync_entry()?)
-    }
-
-    fn hash_local_inputs(&self, task: &Task) -> io::Result<[u8; 32]> {
-        let mut inputs = BTreeMap::new();
-        for node in &task.closure {
-            if let hearth_core::Content::Local(action) = node.content {
-                inputs.insert(
-                    action,
-                    self.derived.find_outputs(compute_shared_key(action))?,
-                );
-            }
-        }
-        Ok(hearth_core::hash_in_domain("local-inputs", &inputs))
     }
 
     pub fn remove_copy(&self, trees: DerivedTrees) -> io::Result<()> {
@@ -363,20 +358,12 @@ impl LocalStore {
         actions: &HashSet<ActionId>,
         is_installed: impl Fn(hearth_core::BlobId) -> bool,
     ) -> io::Result<()> {
-        let keys = actions.iter().copied().map(compute_shared_key);
+        let keys = actions.iter().map(|action| compute_copy_key(*action, None));
         self.derived.retain_entries(keys, |outputs| {
             outputs.values().any(|blob| is_installed(blob.id))
         })?;
         remove_tree(&self.directory.join("trees"))
     }
-}
-
-fn compute_shared_key(action: ActionId) -> DerivedKey {
-    LocalCopy {
-        action,
-        outputs: BTreeMap::new(),
-    }
-    .list_keys()[0]
 }
 
 impl Drop for LocalStore {

@@ -19,7 +19,7 @@ use rayon::prelude::*;
 use crate::derived::DerivedKey;
 use crate::outputs::{hash_trees, remove_empty_directory};
 use crate::resolve::RootLayer;
-use crate::{DerivedCache, DerivedTrees, OutputTrees, TemporaryTree};
+use crate::{DerivedCache, DerivedTrees, LocalCopies, OutputTrees, TemporaryTree};
 
 const COMPARISON_BUFFER_BYTES: usize = 64 << 10;
 
@@ -35,10 +35,17 @@ pub(crate) struct ComposedRoot {
 
 impl ComposedRoot {
     /// Returns the longest prefix of `layers` that is cached.
-    pub(crate) fn find_cached(layers: &[RootLayer], cache: &DerivedCache) -> io::Result<Self> {
+    pub(crate) fn find_cached(
+        layers: &[RootLayer],
+        copies: &LocalCopies,
+        cache: &DerivedCache,
+    ) -> io::Result<Self> {
         let mut root = Self::default();
-        for layer in layers {
-            match cache.find_trees(root.compute_next_key(layer))? {
+        for layer_key in layers
+            .iter()
+            .map_while(|layer| copies.compute_layer_key(layer))
+        {
+            match cache.find_trees(root.compute_next_key(layer_key))? {
                 Some(trees) => root.layers.push(trees),
                 None => break,
             }
@@ -46,11 +53,11 @@ impl ComposedRoot {
         Ok(root)
     }
 
-    /// The key covers this root's content, so `layer` is never stacked on another result of an earlier
+    /// The key covers this root's content, so a layer is never stacked on another result of an earlier
     /// script than the one on which it ran.
-    pub(crate) fn compute_next_key(&self, layer: &RootLayer) -> DerivedKey {
+    pub(crate) fn compute_next_key(&self, layer_key: DerivedKey) -> DerivedKey {
         let contents = Vec::from_iter(self.layers.iter().map(|layer| &layer.outputs));
-        DerivedKey(hash_in_domain("root-stack", &(contents, layer.key.0)))
+        DerivedKey(hash_in_domain("root-stack", &(contents, layer_key.0)))
     }
 
     /// Returns the trees whose union is the root. The first takes precedence.

@@ -645,3 +645,52 @@ fn corruption_that_changes_no_metadata_voids_the_run_that_reads_it() {
         }
     }
 }
+
+#[test]
+fn rebuilt_local_input_invalidates_the_copies_and_layers_that_used_it() {
+    let mut fixture = Fixture::new();
+    let all_outputs = ["out", "doc", "html"];
+    let base = create_command("base", &[], "echo base; date +%s%N > $out/base-id");
+    fixture.bind_outputs(&base, &all_outputs);
+    let script = "echo wrapper; cat /pkg/base/base-id > $out/id";
+    fixture.bind_outputs(&create_command("wrapper", &["base"], script), &all_outputs);
+    let script = "test $(cat /pkg/base/base-id) = $(cat /pkg/wrapper/id)";
+    let direct = create_command("app", &["base", "wrapper"], script);
+    let mut layered = create_layered_command(
+        &["echo layer; cat /pkg/base/base-id > /etc/id"],
+        "test $(cat /etc/id) = $(cat /pkg/wrapper/id)",
+    );
+    layered.dependencies.extend([
+        ("base".parse().unwrap(), DependencyKind::Root(0)),
+        ("wrapper".parse().unwrap(), DependencyKind::Build),
+    ]);
+    for _ in 0..2 {
+        for (recipe, expected_log) in [
+            (&direct, "base\nwrapper\n"),
+            (&layered, "layer\n"),
+            (&direct, ""),
+            (&layered, ""),
+        ] {
+            fixture.build_recipe(recipe);
+            assert_eq!(fixture.log, expected_log);
+        }
+        std::fs::remove_file(&fixture.find_stored_files("base-id")[0]).unwrap();
+    }
+}
+
+#[test]
+fn every_build_of_a_task_mounts_one_run_of_a_local_input() {
+    let mut fixture = Fixture::new();
+    let script = "cd $out; mkdir -p share/doc; date +%s%N > id; cat id > share/doc/id";
+    fixture.bind_outputs(&create_command("base", &[], script), &["doc"]);
+    let script = "cat /pkg/base/share/doc/id > $out/id";
+    let wrapper = create_command("wrapper", &["base:doc"], script);
+    fixture.bind_outputs(&wrapper, &["out", "doc", "html"]);
+    // The run of `base` that this caches does not reproduce `base:out`, so `second` gets another.
+    fixture.build_recipe(&create_command("first", &["wrapper"], "true"));
+    fixture.build_recipe(&create_command(
+        "second",
+        &["base", "base:doc", "wrapper"],
+        "test $(cat /pkg/base/id) = $(cat /pkg/wrapper/id)",
+    ));
+}

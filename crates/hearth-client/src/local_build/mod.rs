@@ -1,7 +1,8 @@
 //! Builds the outputs that do not reproduce, with the user's consent.
 //!
 //! `local/` in the data directory keeps this machine's one copy of each such action for as long as
-//! a generation needs it. Installs and later builds both use that copy, so variants never mix.
+//! a generation needs it. An install and all of its builds use one [`LocalCopies`], so variants
+//! never mix.
 
 mod plan;
 mod run;
@@ -12,13 +13,13 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use hearth_api::build_times::fetch_build_seconds;
 use hearth_core::{ActionId, BlobRef, PackageName};
-use hearth_executor::{LocalStore, copy_tree};
+use hearth_executor::{LocalCopies, LocalStore};
 use hearth_transfer::run_blocking;
 use hearth_verify::{ClosurePackage, VerifiedGraph};
 use serde::Serialize;
 
 use self::plan::{PlannedBuild, estimate_total_seconds, plan_builds};
-use crate::store::StoreWriter;
+use crate::store::{StoreWriter, copy_verified_tree};
 use crate::{Client, ClientError, LocalRun, Reporter, Store, TreeId};
 
 /// What an install would build on this machine.
@@ -57,6 +58,8 @@ pub(crate) struct LocalBuilder<'a> {
 struct MissingWork {
     builds: Vec<Arc<PlannedBuild>>,
     blobs: Vec<BlobRef>,
+    /// The variants of the whole plan. Those of `builds` are not selected yet.
+    copies: Arc<LocalCopies>,
 }
 
 /// The build that failed, and the cause.
@@ -152,9 +155,15 @@ impl<'a> LocalBuilder<'a> {
                 })?;
         }
         let local_store = Arc::new(local_store);
-        run::run_builds(&local_store, work.builds, machine, self.reporter)
-            .await
-            .map_err(convert_failure)?;
+        run::run_builds(
+            &local_store,
+            work.builds,
+            &work.copies,
+            machine,
+            self.reporter,
+        )
+        .await
+        .map_err(convert_failure)?;
         let (writer, planned, mut packages) =
             (self.writer.clone(), builds.clone(), closure.clone());
         let install_builds = run_blocking(move || {
@@ -163,7 +172,8 @@ impl<'a> LocalBuilder<'a> {
                 .iter()
                 .filter(|build| !build.installed_outputs.is_empty())
             {
-                let run = install_outputs(&local_store, &writer, build, &mut packages);
+                let run =
+                    install_outputs(&local_store, &work.copies, &writer, build, &mut packages);
                 runs.push((build.action, run.map_err(|error| (build.clone(), error))?));
             }
             Ok((packages, runs))
@@ -203,10 +213,18 @@ fn find_missing_work(
 ) -> Result<MissingWork, BuildFailure> {
     let (mut missing_builds, mut blobs) = (Vec::new(), BTreeSet::new());
     let mut listed_actions = HashSet::new();
+    let mut copies = LocalCopies::default();
+    for build in &builds {
+        (copies.add_task(&build.task, &build.installed_outputs))
+            .map_err(|error| (build.clone(), error))?;
+    }
+    let copies = Arc::new(copies);
     for build in builds {
-        let list_missing_blobs = || match store.find_copy(&build.task, &build.installed_outputs)? {
+        let list_missing_blobs = || match store.find_copy(build.action, &copies)? {
             Some(_) => Ok(None),
-            None => store.list_blobs(&build.task, &listed_actions).map(Some),
+            None => store
+                .list_blobs(&build.task, &copies, &listed_actions)
+                .map(Some),
         };
         if let Some(missing_blobs) = list_missing_blobs().map_err(|error| (build.clone(), error))? {
             blobs.extend(missing_blobs);
@@ -217,6 +235,7 @@ fn find_missing_work(
     Ok(MissingWork {
         builds: missing_builds,
         blobs: Vec::from_iter(blobs),
+        copies,
     })
 }
 
@@ -233,12 +252,12 @@ fn copy_installed_inputs(store: &Store, local_store: LocalStore, blobs: &[BlobRe
 
 fn install_outputs(
     local_store: &LocalStore,
+    copies: &LocalCopies,
     writer: &StoreWriter,
     build: &PlannedBuild,
     closure: &mut [ClosurePackage],
 ) -> anyhow::Result<LocalRun> {
-    let copy = (local_store.find_copy(&build.task, &build.installed_outputs)?)
-        .context("its result was modified")?;
+    let copy = (local_store.find_copy(build.action, copies)?).context("its result was modified")?;
     if !copy.outputs.matches(&build.installed_outputs) {
         local_store.remove_copy(copy)?;
         anyhow::bail!("it did not reproduce the accepted outputs that are installed with it");
@@ -250,7 +269,7 @@ fn install_outputs(
         package.output = copy.outputs.get(&package.output_name).copied();
         if let Some((blob, source)) = package.output.zip(copy.get_path(&package.output_name)) {
             writer.insert_tree(TreeId::Local(blob.id), |path| {
-                copy_tree(&source, path).map_err(std::io::Error::other)
+                copy_verified_tree(&source, path, blob.id)
             })?;
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_core::Resources;
-use hearth_executor::{LocalStore, Options};
+use hearth_executor::{LocalCopies, LocalStore, Options};
 use hearth_io::CancellationToken;
 use hearth_sandbox::{Console, Limits};
 use hearth_transfer::run_blocking;
@@ -21,6 +21,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) async fn run_builds(
     store: &Arc<LocalStore>,
     mut waiting: Vec<Arc<PlannedBuild>>,
+    copies: &Arc<LocalCopies>,
     machine: Resources,
     reporter: &dyn Reporter,
 ) -> Result<(), (Arc<PlannedBuild>, anyhow::Error)> {
@@ -40,8 +41,9 @@ pub(super) async fn run_builds(
             }
             running.push(build.clone());
             let (store, build, cancel) = (store.clone(), build.clone(), cancel.clone());
+            let copies = copies.clone();
             results.push(run_blocking(move || {
-                (run_build(&store, &build, machine, &cancel), build)
+                (run_build(&store, &build, &copies, machine, &cancel), build)
             }));
             false
         });
@@ -74,6 +76,7 @@ fn has_capacity(machine: Resources, running: &[Arc<PlannedBuild>], build: &Plann
 fn run_build(
     store: &LocalStore,
     build: &PlannedBuild,
+    copies: &Arc<LocalCopies>,
     machine: Resources,
     cancel: &CancellationToken,
 ) -> anyhow::Result<()> {
@@ -87,5 +90,5 @@ fn run_build(
         cancel,
         console: Console::Capture,
     };
-    store.build_copy(&build.task, &build.installed_outputs, options)
+    store.build_copy(&build.task, copies, options)
 }
