@@ -108,9 +108,15 @@ pub fn load_policy(name: &str, directory: &Path) -> Result<Policy, Diagnostic> {
         None => error.with_hint("a policy is `default`, `three` or the path of a policy file"),
     })?;
     // A truncated file must not stand for the default policy, which may be weaker.
-    if file.text.trim().is_empty() {
-        return Err(Diagnostic::new(&file.path, "the policy file is empty")
-            .with_hint("write `base = \"default\"` for the default policy"));
+    let is_setting = |(key, value): (&String, &toml::Value)| {
+        key != "version" && value.as_table().is_none_or(|table| !table.is_empty())
+    };
+    let policy = file.parse()?;
+    if !file.parse::<toml::Table>()?.iter().any(is_setting) {
+        return Err(
+            Diagnostic::new(&file.path, "the policy file is empty: it has no setting")
+                .with_hint("write `base = \"default\"` for the default policy"),
+        );
     }
-    file.parse()
+    Ok(policy)
 }

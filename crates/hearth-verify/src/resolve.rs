@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    ActionId, BlobId, Content, Format, OperatorId, OutputName, OutputRef, Package, PackageName,
-    resolve_action,
+    ActionId, BlobId, Content, Format, OutputName, OutputRef, Package, PackageName, resolve_action,
 };
 
 use crate::assess::Assessor;
@@ -13,9 +12,6 @@ use crate::client_state::PolicyResults;
 use crate::log_view::{ActionEntries, LogView};
 use crate::signatures::SignatureQueue;
 use crate::{EvidenceError, OutputReport, PackageReport, Policy, Query, RecordReport, Status};
-
-/// Who supplies the local outputs of a runtime closure: waived operators, and `None` for this machine.
-type Suppliers = BTreeSet<Option<OperatorId>>;
 
 pub(crate) struct Resolver<'a> {
     policy: &'a Policy,
@@ -25,8 +21,8 @@ pub(crate) struct Resolver<'a> {
     assessor: Assessor<'a>,
     packages: Vec<PackageReport>,
     package_indexes: HashMap<PackageName, usize>,
-    /// Only for outputs whose runtime closure holds a local one.
-    suppliers: HashMap<OutputRef, Suppliers>,
+    /// The outputs whose runtime closure holds a local one.
+    locally_dependent_outputs: HashSet<OutputRef>,
 }
 
 impl<'a> Resolver<'a> {
@@ -44,7 +40,7 @@ impl<'a> Resolver<'a> {
             assessor: Assessor::new(policy, view, signatures),
             packages: Vec::new(),
             package_indexes: HashMap::new(),
-            suppliers: HashMap::new(),
+            locally_dependent_outputs: HashSet::new(),
         }
     }
 
@@ -175,11 +171,8 @@ impl<'a> Resolver<'a> {
             .get_v1_output()
             .map(|blob| (OutputName::get_default().clone(), Content::Blob(blob)));
         if report.outputs[0].status == Status::Disputed
-            && let Some(record) = self.find_waived_record(
-                report,
-                &fixed_output.into_iter().collect(),
-                &Suppliers::new(),
-            )
+            && let Some(record) =
+                self.find_waived_record(report, &fixed_output.into_iter().collect())
         {
             let output = &mut report.outputs[0];
             self.waive_output(output, &record);
@@ -192,20 +185,17 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    /// Takes every local output from one run, by the operator that supplies all local runtime inputs.
+    /// Takes every local output from one run, unless the package needs another local output at run
+    /// time: the operator built it against a private copy of that input, which no record names.
     fn waive_local_outputs(&mut self, report: &mut PackageReport, entries: &ActionEntries) {
         let is_local = |output: &OutputReport| output.content.is_some_and(|each| each.is_local());
         let has_local_output = report.outputs.iter().any(is_local);
-        if !has_local_output && self.suppliers.is_empty() {
+        if !has_local_output && self.locally_dependent_outputs.is_empty() {
             return;
         }
-        let inputs = report.recipe.list_runtime_dependencies();
-        let input_suppliers: Suppliers = inputs
-            .filter_map(|input| self.suppliers.get(input))
-            .flatten()
-            .copied()
-            .collect();
-        let record = has_local_output.then(|| {
+        let has_local_input = (report.recipe.list_runtime_dependencies())
+            .any(|input| self.locally_dependent_outputs.contains(input));
+        let record = (has_local_output && !has_local_input).then(|| {
             let known_outputs = report
                 .outputs
                 .iter()
@@ -214,25 +204,17 @@ impl<'a> Resolver<'a> {
                 .bindings
                 .iter()
                 .flat_map(|each| each.outputs.clone());
-            self.find_waived_record(
-                report,
-                &bound_outputs.chain(known_outputs).collect(),
-                &input_suppliers,
-            )
+            self.find_waived_record(report, &bound_outputs.chain(known_outputs).collect())
         });
         let record = record.flatten();
         for output in &mut report.outputs {
-            let mut suppliers = input_suppliers.clone();
-            if is_local(output) {
-                suppliers.insert(record.as_ref().map(|record| record.operator));
-                record
-                    .iter()
-                    .for_each(|record| self.waive_output(output, record));
+            if let Some(record) = record.as_ref().filter(|_| is_local(output)) {
+                self.waive_output(output, record);
             }
-            if !suppliers.is_empty() {
+            if has_local_input || is_local(output) {
                 let (package, output) = (report.recipe.name.clone(), output.name.clone());
-                self.suppliers
-                    .insert(OutputRef { package, output }, suppliers);
+                self.locally_dependent_outputs
+                    .insert(OutputRef { package, output });
             }
         }
     }
@@ -243,7 +225,6 @@ impl<'a> Resolver<'a> {
         &self,
         report: &PackageReport,
         bound_outputs: &BTreeMap<OutputName, Content>,
-        input_suppliers: &Suppliers,
     ) -> Option<RecordReport> {
         let mut waivers = self
             .policy
@@ -262,11 +243,6 @@ impl<'a> Resolver<'a> {
                         .into_iter()
                         .flat_map(|run| run.values());
                     blobs.all(|blob| !self.unavailable_variants.contains(&blob.id))
-                })
-                .filter(|record| {
-                    input_suppliers
-                        .iter()
-                        .all(|supplier| *supplier == Some(record.operator))
                 })
                 .min_by_key(|record| record.level)
                 .cloned()

@@ -265,7 +265,7 @@ async fn withheld_entries_never_change_a_status() {
 }
 
 #[tokio::test]
-async fn only_an_old_checkpoint_makes_an_install_ask_further() {
+async fn only_an_old_checkpoint_makes_a_query_for_a_current_one_ask_further() {
     let (mut old_log, recipes) = build_pair(4);
     let mut log = old_log.clone();
     log.publish_release(&recipes);

@@ -234,7 +234,7 @@ fn no_policy_accepts_another_output_than_the_bound_one() {
 }
 
 #[test]
-fn a_waiver_needs_one_operator_for_every_local_runtime_input() {
+fn no_waiver_applies_above_a_local_runtime_input() {
     let mut app = create_recipe("app", &["wrapper"]);
     app.dependencies
         .insert(parse_name("tool"), DependencyKind::Build);
@@ -273,7 +273,7 @@ fn a_waiver_needs_one_operator_for_every_local_runtime_input() {
         (&[(1, "app"), (2, "lib")], ["operator-2", "local"]),
         (
             &[(1, "app"), (2, "app"), (2, "lib")],
-            ["operator-2", "operator-2"],
+            ["operator-2", "local"],
         ),
     ] {
         let expected = [

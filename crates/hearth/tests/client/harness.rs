@@ -58,6 +58,16 @@ impl Workspace {
         String::from_utf8(output.stdout).unwrap()
     }
 
+    #[track_caller]
+    pub(crate) fn assert_failure(&self, line: &str, expected_status: u8, expected_text: &str) {
+        let transcript = self.record(&[line]);
+        assert!(
+            transcript.contains(&format!("[exit status: {expected_status}]"))
+                && transcript.contains(expected_text),
+            "{transcript}"
+        );
+    }
+
     pub(crate) fn run_json(&self, line: &str) -> serde_json::Value {
         serde_json::from_str(&self.run(&format!("--json {line}"))).unwrap()
     }
@@ -78,6 +88,8 @@ impl Workspace {
                 && !line.starts_with("Uploaded ")
                 && !line.starts_with("Downloaded ")
                 && !line.contains("locally; building")
+                // A loaded log can miss the timeout of 1 s. freshness.rs tests this warning.
+                && !line.contains("is unconfirmed, because the log did not answer")
         }) {
             writeln!(text, "! {line}").unwrap();
         }

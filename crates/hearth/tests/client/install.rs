@@ -223,3 +223,20 @@ fn peer_that_a_mirror_names_serves_the_outputs() {
     });
     assert!(matches!(peer_bytes, [None, Some(2000..)]), "{peer_bytes:?}");
 }
+
+#[test]
+fn policy_file_without_a_setting_is_refused() {
+    let network = TestNetwork::start();
+    let line = "init --trust-file network/trust.toml --policy policy.toml";
+    for text in [
+        "",
+        "# The policy of",
+        "version = 1\n",
+        "version = 1\n[draw]\n",
+    ] {
+        network.write_file("policy.toml", text);
+        network.assert_failure(line, 2, "the policy file is empty");
+    }
+    network.write_file("policy.toml", "# A comment.\nbase = 'default'\n");
+    network.run(line);
+}

@@ -236,3 +236,19 @@ fn two_valued_packages_are_bound_on_three_operators() {
         );
     }
 }
+
+#[test]
+fn no_waiver_applies_to_a_package_that_embeds_a_local_runtime_input() {
+    let network = TestNetwork::start_with_operators(OPERATOR_COUNT);
+    publish_library(&network, "1");
+    let root_key = network.devnet.operators[0].root_key.public_key();
+    network.write_file(
+        "waiver.toml",
+        format!("[[waivers]]\nroot_key = '{root_key}'\n"),
+    );
+    network.assert_failure(
+        "install static --policy waiver.toml",
+        3,
+        "building library, static on this machine needs your consent",
+    );
+}
