@@ -45,6 +45,11 @@ impl Client {
             }
         }
         let client = Self::new(directories, genesis.clone(), settings.clone())?;
+        // Damaged files of the previous network must not prevent its replacement.
+        let is_replaced = |trusted: &_| *trusted != genesis.compute_network_id();
+        if let Err(error) = migrate_profile_yanks(directories, is_replaced) {
+            tracing::warn!("cannot save the yanks of the previous network: {error}");
+        }
         hearth_io::fs::write_user_file(&trust_path, format_trust_file(genesis).as_bytes())?;
         settings.write(directories)?;
         Ok(client)
@@ -168,12 +173,11 @@ impl Client {
         get_recency: impl Fn(&VerifiedGraph) -> Recency,
         on_preview: impl Fn(Preview, &Charter) + Clone + Send + Sync + 'static,
     ) -> Result<VerifiedGraph, ClientError> {
-        let path = get_state_directory(&self.directories, &self.genesis.compute_network_id());
-        let directories = self.directories.clone();
+        let (directories, network) = (self.directories.clone(), self.genesis.compute_network_id());
         let (directory, state) = run_blocking(move || {
-            let directory = StateDirectory::lock(path)?;
-            let mut state = directory.read_state()?;
-            migrate_profile_yanks(&directories, &directory, &mut state).map(|()| (directory, state))
+            migrate_profile_yanks(&directories, |trusted| *trusted == network)?;
+            let directory = StateDirectory::lock(get_state_directory(&directories, &network))?;
+            directory.read_state().map(|state| (directory, state))
         })
         .await?;
         let verifier = Arc::new(Verifier::new(

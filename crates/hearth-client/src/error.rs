@@ -28,6 +28,18 @@ pub enum ClientError {
     Yanked(Box<Yank>),
     #[error("it is not known whether this advisory still holds: {0}")]
     UnconfirmedYank(Box<Yank>),
+    #[error(
+        "the log reports a yanked version of {0}, and no source serves the advisory that names it"
+    )]
+    UnseenYank(PackageName),
+    #[error(
+        "the log has release {latest_sequence}, but the newest that a source serves is {sequence}"
+    )]
+    OutdatedRelease { sequence: u64, latest_sequence: u64 },
+    #[error(
+        "hearth.lock has release {locked_sequence}, but the newest that a source serves is {sequence}"
+    )]
+    LockAhead { sequence: u64, locked_sequence: u64 },
     #[error("building {} on this machine needs your consent", Vec::from_iter(.0.builds.iter().map(|build| build.name.as_str())).join(", "))]
     NoConsent(LocalBuildPlan),
     /// `package` is an installed package that needs the build which failed.
@@ -98,6 +110,7 @@ impl ClientError {
         match self {
             Self::Download { package, .. }
             | Self::LocalBuild { package, .. }
+            | Self::UnseenYank(package)
             | Self::OtherVariant(package) => [package.clone()].into(),
             Self::Yanked(yank) | Self::UnconfirmedYank(yank) => [yank.package.clone()].into(),
             Self::NoConsent(plan) => plan.builds.iter().map(|build| build.name.clone()).collect(),

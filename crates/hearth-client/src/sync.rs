@@ -86,6 +86,10 @@ impl Client {
 
         let mut transaction =
             Transaction::new(self, &profile, Operation::Sync, options, &*reporter);
+        let locked_sequence = (old_lock.as_ref())
+            .filter(|lock| lock.network == network && lock.channel == *channel)
+            .map_or(0, |lock| lock.release);
+        transaction.locked_sequence = locked_sequence;
         let release_sequence = kept_lock.map(|lock| lock.release);
         let is_complete = locked.len() == file.packages.len();
         let installed = match kept_lock.filter(|_| is_complete) {

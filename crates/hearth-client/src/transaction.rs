@@ -36,6 +36,8 @@ pub(crate) struct Transaction<'a> {
     client: &'a Client,
     operation: Operation,
     allows_yanked: bool,
+    /// The release of the project's lock file, or 0. No older one is installed.
+    pub(crate) locked_sequence: u64,
     reporter: &'a dyn Reporter,
     profile: &'a LockedProfile,
     manifest: Cow<'a, Manifest>,
@@ -99,6 +101,7 @@ impl<'a> Transaction<'a> {
             manifest: Cow::Borrowed(&profile.current.manifest),
             downloader: Downloader::new(client, profile.writer.clone(), &profile.current.manifest),
             allows_yanked: options.allows_yanked,
+            locked_sequence: 0,
             local_builder: LocalBuilder::new(client, profile.writer.clone(), reporter, has_consent),
             staged_blobs: BTreeSet::new(),
             roots: BTreeSet::new(),
@@ -173,6 +176,7 @@ impl<'a> Transaction<'a> {
             return Ok(());
         }
         let (graph, mut prefetch) = self.fetch_graph(query.clone()).await?;
+        self.check_release(&graph)?;
         let mut roots = graph.roots.clone();
         for root in &graph.roots {
             if roots.contains(root)
@@ -227,24 +231,49 @@ impl<'a> Transaction<'a> {
         (graph.ok()?.to_closure().ok()?.iter().any(is_waived)).then_some(query)
     }
 
-    /// Fails if `root` is refused, or if its closure would gain a yanked version.
+    /// Fails if `root` is refused, or if its closure would gain a build of a yanked version.
     fn check_root(&self, graph: &VerifiedGraph, root: &OutputRef) -> Result<(), ClientError> {
         if let Some(refusal) = graph.find_root_refusal(root) {
             return Err(Box::new(refusal).into());
         }
-        if self.allows_yanked || graph.advisories.is_empty() {
+        if self.allows_yanked || graph.advisories.is_empty() && graph.unseen_yanks.is_empty() {
             return Ok(());
         }
         let manifest = &self.profile.current.manifest;
-        (graph.to_closure_of([root])?.iter())
-            .find_map(|package| manifest.find_added_yank(graph, &root.package, package))
-            .map_or(Ok(()), |advisory| {
+        for package in graph.to_closure_of([root])? {
+            if let Some(advisory) = manifest.find_added_yank(graph, &root.package, &package) {
                 let yank = Box::new(advisory.into());
-                Err(match graph.freshness.is_conclusive() {
+                return Err(match graph.freshness.is_conclusive() {
                     true => ClientError::Yanked(yank),
                     false => ClientError::UnconfirmedYank(yank),
+                });
+            }
+            if graph.unseen_yanks.contains(&package.name)
+                && !manifest.has_build(&root.package, &package)
+            {
+                return Err(ClientError::UnseenYank(package.name));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a newer release than that of `graph` is known to exist. An upgrade still moves as
+    /// far as its sources allow, and its report shows that the release is outdated.
+    fn check_release(&self, graph: &VerifiedGraph) -> Result<(), ClientError> {
+        let sequence = graph.release.sequence;
+        match graph.newer_sequence {
+            Some(latest_sequence) if self.operation != Operation::Upgrade => {
+                Err(ClientError::OutdatedRelease {
+                    sequence,
+                    latest_sequence,
                 })
-            })
+            }
+            _ if sequence < self.locked_sequence => Err(ClientError::LockAhead {
+                sequence,
+                locked_sequence: self.locked_sequence,
+            }),
+            _ => Ok(()),
+        }
     }
 
     /// Builds the local outputs of `closure` and stages the others. Returns those that it staged.

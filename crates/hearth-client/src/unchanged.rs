@@ -11,7 +11,8 @@ use hearth_verify::{ClosurePackage, Query, VerifiedGraph};
 use crate::{Client, ClientError, Generation, InstalledRoot, Manifest, Store};
 
 /// Returns `unchanged_recency` if `graph` leaves a package of `manifest` as it is, because that
-/// answer claims that no newer release exists.
+/// answer claims that no newer release exists. Any other graph needs a brief request to the log,
+/// because a source can omit a yank or a release under a current checkpoint.
 pub(crate) fn select_recency(
     graph: &VerifiedGraph,
     manifest: &Manifest,
@@ -21,10 +22,9 @@ pub(crate) fn select_recency(
         let closure_id = graph.get_output(name).and_then(|output| output.closure_id);
         (manifest.roots.get(name)).is_some_and(|root| Some(root.closure_id) == closure_id)
     });
-    match unchanged_recency {
-        _ if is_any_unchanged => unchanged_recency,
-        Recency::RequireConfirmed => Recency::PreferConfirmed,
-        _ => Recency::Current,
+    match is_any_unchanged {
+        true => unchanged_recency,
+        false => Recency::PreferConfirmed,
     }
 }
 

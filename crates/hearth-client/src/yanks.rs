@@ -1,12 +1,12 @@
 //! The yanks that a client knows of. They are outside every profile, so a rollback keeps them.
 
 use hearth_api::read_trust_file;
-use hearth_core::{Advisory, ChannelName, OutputRef, PackageName, is_covered_by_yank};
+use hearth_core::{Advisory, ChannelName, NetworkId, OutputRef, PackageName, is_covered_by_yank};
 use hearth_io::fs::ignore_not_found;
 use hearth_verify::{ClientState, ClosurePackage, VerifiedGraph};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{SavedState, StateDirectory};
+use crate::state::{StateDirectory, get_state_directory};
 use crate::{
     ClientError, Directories, InstalledPackage, InstalledRoot, Manifest, Profile,
     read_verified_state,
@@ -44,12 +44,19 @@ impl From<&Advisory> for Yank {
 
 /// Returns every yank that a query in `directories` has seen, and whose withdrawal none has seen.
 pub fn read_yanks(directories: &Directories) -> Result<Vec<Yank>, ClientError> {
+    match read_trusted_network(directories)? {
+        Some(network) => list_yanks(directories, read_verified_state(directories, &network)?),
+        None => Ok(Vec::new()),
+    }
+}
+
+/// Returns the network of the stored trust file, from which the profiles are installed.
+fn read_trusted_network(directories: &Directories) -> Result<Option<NetworkId>, ClientError> {
     let trust_path = directories.get_trust_path();
     if !trust_path.try_exists()? {
-        return Ok(Vec::new());
+        return Ok(None);
     }
-    let network = read_trust_file(&trust_path)?.compute_network_id();
-    list_yanks(directories, read_verified_state(directories, &network)?)
+    Ok(Some(read_trust_file(&trust_path)?.compute_network_id()))
 }
 
 pub(crate) fn list_yanks(
@@ -60,17 +67,23 @@ pub(crate) fn list_yanks(
     Ok(state.advisories.list_yanks().map(Yank::from).collect())
 }
 
-/// Moves the yanks that version 2 of the state kept in each profile into `state`. A crash before
-/// the files are deleted only repeats this.
+/// Moves the yanks that version 2 of the state kept in each profile into the state of the trusted
+/// network, if it satisfies `is_selected`. A crash before the files are deleted only repeats this.
 pub(crate) fn migrate_profile_yanks(
     directories: &Directories,
-    directory: &StateDirectory,
-    state: &mut SavedState,
+    is_selected: impl FnOnce(&NetworkId) -> bool,
 ) -> Result<(), ClientError> {
-    let profiles = add_profile_yanks(directories, &mut state.verified)?;
-    if !profiles.is_empty() {
-        directory.write_state(state)?;
+    let has_yanks = |profile: &Profile| profile.get_yanks_path().exists();
+    if !Profile::list_profiles(directories)?.iter().any(has_yanks) {
+        return Ok(());
     }
+    let Some(network) = read_trusted_network(directories)?.filter(is_selected) else {
+        return Ok(());
+    };
+    let directory = StateDirectory::lock(get_state_directory(directories, &network))?;
+    let mut state = directory.read_state()?;
+    let profiles = add_profile_yanks(directories, &mut state.verified)?;
+    directory.write_state(&state)?;
     for profile in profiles {
         ignore_not_found(fs_err::remove_file(profile.get_yanks_path()))?;
     }
@@ -132,7 +145,13 @@ impl Manifest {
         selected
     }
 
-    /// Returns a yank of `package`, unless the installed closure of `root_name` has the same version
+    /// Whether the installed closure of `root_name` has this build of `package`. A version alone
+    /// identifies no build: another channel or release may give it other bytes.
+    pub(crate) fn has_build(&self, root_name: &PackageName, package: &ClosurePackage) -> bool {
+        !self.list_build_outputs(root_name, package).is_empty()
+    }
+
+    /// Returns a yank of `package`, unless the installed closure of `root_name` has the same build
     /// under that yank.
     pub(crate) fn find_added_yank<'a>(
         &self,
@@ -141,18 +160,27 @@ impl Manifest {
         package: &ClosurePackage,
     ) -> Option<&'a Advisory> {
         let is_installed = |yank: &Advisory| {
-            (self
-                .list_closure_packages(self.list_roots_of(root_name))
-                .iter())
-            .any(|each| {
-                each.version == package.version
-                    && yank.covers_output(&each.name, &each.version, each.output)
-            })
+            (self.list_build_outputs(root_name, package).iter())
+                .any(|each| yank.covers_output(&each.name, &each.version, each.output))
         };
         graph.advisories.values().find(|yank| {
             yank.covers_output(&package.name, &package.version, package.output)
                 && !is_installed(yank)
         })
+    }
+
+    fn list_build_outputs(
+        &self,
+        root_name: &PackageName,
+        package: &ClosurePackage,
+    ) -> Vec<&InstalledPackage> {
+        let mut outputs = self.list_closure_packages(self.list_roots_of(root_name));
+        outputs.retain(|installed| {
+            (&installed.name, &installed.version) == (&package.name, &package.version)
+                && (installed.action == package.action
+                    || !package.is_built_locally && installed.output == package.output)
+        });
+        outputs
     }
 
     /// Returns the packages in the closures of `roots`, as the release of each describes them.

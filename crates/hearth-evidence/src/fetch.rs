@@ -34,7 +34,8 @@ const MAX_CONFIRMATION_COUNT: usize = 16;
 /// What an installable graph needs besides valid evidence. A refusal always needs the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Recency {
-    /// A current checkpoint. With an older one, the log and the other sources are asked.
+    /// A current checkpoint. With an older one, the log and the other sources are asked. A source can
+    /// omit a yank or a release under a current checkpoint, so this is not enough for an install.
     Current,
     /// The log is asked briefly, even if the checkpoint is current.
     PreferConfirmed,
@@ -185,6 +186,10 @@ impl<'a> GraphFetcher<'a> {
         // Another source may have shown an advisory that this one omits.
         graph.merge_advisories(&self.verifier.get_state().advisories);
         graph.freshness = self.get_freshness(&graph);
+        if let Some(confirmations) = &self.confirmations {
+            graph.unseen_yanks = confirmations.list_unseen_yanks(&graph);
+            graph.newer_sequence = confirmations.find_newer_sequence(&graph);
+        }
         if self.charter.is_some() {
             graph.has_all_votes = (self.confirmations.as_ref()).is_some_and(|confirmations| {
                 confirmations.confirms_release(&graph)

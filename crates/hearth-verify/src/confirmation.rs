@@ -204,6 +204,32 @@ impl Confirmations {
         })
     }
 
+    /// The value of [`VerifiedGraph::unseen_yanks`]: each reported package, unless a majority confirms
+    /// that `graph` has all of its yanks.
+    pub fn list_unseen_yanks(&self, graph: &VerifiedGraph) -> BTreeSet<PackageName> {
+        let mut report_counts = BTreeMap::<_, usize>::new();
+        for response in self.responses.values() {
+            let unseen =
+                (response.yanks.iter()).filter(|(index, _)| !graph.advisories.contains_key(index));
+            for name in BTreeSet::from_iter(unseen.map(|(_, name)| name)) {
+                *report_counts.entry(name).or_default() += 1;
+            }
+        }
+        (report_counts.into_iter())
+            .filter(|(_, count)| self.responses.len() - count < self.majority)
+            .filter(|(name, _)| graph.packages.is_empty() || graph.get_package(name).is_some())
+            .map(|(name, _)| name.clone())
+            .collect()
+    }
+
+    /// The value of [`VerifiedGraph::newer_sequence`].
+    pub fn find_newer_sequence(&self, graph: &VerifiedGraph) -> Option<u64> {
+        self.get_lower_bound(|response| response.latest_sequence)
+            .filter(|latest| {
+                self.request.release_sequence.is_none() && *latest > graph.release.sequence
+            })
+    }
+
     /// Whether the status of `package` was judged on every entry that the log had for its action.
     pub fn confirms_package(&self, package: &PackageReport) -> bool {
         let summary = package.summarize_action();

@@ -44,6 +44,10 @@ pub struct VerifiedGraph {
     /// The current yanks of any version of `packages` by leaf index, or of the whole channel if
     /// there is no package. It includes those that the client saw in earlier bundles.
     pub advisories: BTreeMap<u64, Advisory>,
+    /// The packages for which the log reports a yank that `advisories` lacks. It names no version.
+    pub unseen_yanks: BTreeSet<PackageName>,
+    /// The latest release that the log reports, if the query is for the latest and `release` is older.
+    pub newer_sequence: Option<u64>,
     /// Each operator's latest subscription, for a detailed query.
     pub subscriptions: BTreeMap<OperatorId, Subscription>,
     pub roots: BTreeSet<OutputRef>,

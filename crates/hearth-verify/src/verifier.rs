@@ -179,6 +179,8 @@ impl Verifier {
             freshness: Freshness::AsOf,
             has_all_votes: true,
             advisories: Default::default(),
+            unseen_yanks: BTreeSet::new(),
+            newer_sequence: None,
             known_advisories: view.advisories,
             charter: view.charter,
             roster: view.roster,

@@ -108,9 +108,14 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
         ClientError::Refused(refusal) if !refusal.status.is_known() => {
             (Unavailable, NOT_KNOWN_HINT)
         }
-        ClientError::Evidence(FetchError::NotKnown { .. }) | ClientError::UnconfirmedYank(_) => {
-            (Unavailable, NOT_KNOWN_HINT)
-        }
+        ClientError::Evidence(FetchError::NotKnown { .. })
+        | ClientError::UnconfirmedYank(_)
+        | ClientError::UnseenYank(_)
+        | ClientError::OutdatedRelease { .. } => (Unavailable, NOT_KNOWN_HINT),
+        ClientError::LockAhead { .. } => (
+            Unavailable,
+            "retry with a current source, or delete hearth.lock to accept an older release",
+        ),
         ClientError::Refused(refusal) => {
             let release_options =
                 format_release_options(options.channel.as_ref(), options.release_sequence);

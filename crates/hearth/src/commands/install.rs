@@ -161,6 +161,12 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
             release.cosigned_at,
             context,
         );
+        if release.freshness == hearth_verify::Freshness::Current {
+            context.print_warning(format_args!(
+                "{channel} release {sequence} is unconfirmed, because the log did not answer: it \
+                 may not be the latest, and may have yanked versions"
+            ));
+        }
         if release.is_stale {
             context.print_warning(format_args!(
                 "{channel} release {sequence} is stale: it has expired, and the sources may be \

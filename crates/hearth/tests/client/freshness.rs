@@ -168,3 +168,37 @@ fn waiting_continues_while_a_later_release_still_builds_the_packages() {
             .contains("1 of 1 packages installable")
     );
 }
+
+#[test]
+fn install_never_ignores_a_yank_or_a_release_that_the_log_reports() {
+    let mut network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.copy_mirror("old");
+    network.run("yank libc 2.36 --channel stable --message CVE");
+    network.publish(&list_sample_recipes("2.37"));
+    for home in ["first", "second", "home"] {
+        network.run(&format!(
+            "--home {home} init --trust-file network/trust.toml --source old"
+        ));
+    }
+    network.assert_failure("--home first install lua --release 1", 3, "is yanked");
+    assert_eq!(
+        network.run("--home second install libc"),
+        "Installed libc 2.37\n"
+    );
+
+    stop_role(&mut network, Role::Mirror);
+    network.assert_failure("install lua --release 1", 4, "a yanked version of libc");
+    network.assert_failure("install data", 4, "the log has release 2");
+    assert_eq!(network.run("list"), "");
+    network.run("install data --release 1");
+    network.run("install lua --release 1 --allow-yanked");
+
+    stop_role(&mut network, Role::Log);
+    let output = network.create_command("install zlib").output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && stderr.contains("the log did not answer"),
+        "{stderr}"
+    );
+}

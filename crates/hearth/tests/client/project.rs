@@ -82,3 +82,19 @@ fn lock_file_is_checked_against_its_release_and_written_through_a_symlink() {
             .contains("release = 2")
     );
 }
+
+#[test]
+fn update_never_moves_the_lock_file_to_an_older_release() {
+    let mut network = TestNetwork::start();
+    network.publish(&list_sample_recipes("2.36"));
+    network.copy_mirror("old");
+    network.publish(&list_sample_recipes("2.37"));
+    network.write_file("hearth.toml", "packages = ['lua']");
+    network.run("sync");
+    let read_lock = || std::fs::read_to_string(network.get_path("hearth.lock")).unwrap();
+    let expected_lock = read_lock();
+    network.run("--home other init --trust-file network/trust.toml --source old --no-mirrors");
+    network.assert_failure("--home other sync --update", 4, "hearth.lock has release 2");
+    assert_eq!(read_lock(), expected_lock);
+    assert_eq!(network.run("--home other list --project"), "");
+}

@@ -217,3 +217,43 @@ fn yank_applies_to_a_version_whose_bytes_a_later_one_shares() {
     let transcript = network.record(&["upgrade zlib"]);
     assert!(transcript.contains("libc 2.36 is yanked"), "{transcript}");
 }
+
+#[test]
+fn installed_version_does_not_exempt_another_build_from_its_yank() {
+    let network = TestNetwork::start();
+    let recipe = "[[package]]\nname = 'libc'\nversion = '1'\nimport.path = 'sources/libc'\n";
+    network.write_file("recipes/sources/libc", "good");
+    network.publish(&[recipe.to_owned()]);
+    network.run("install libc");
+    network.write_file("recipes/sources/libc", "bad");
+    for channel in ["staging", "stable"] {
+        network.run(&format!(
+            "publish recipes --channel {channel} --wait --timeout 120"
+        ));
+        network.run(&format!("yank libc 1 --channel {channel} --message CVE"));
+        network.wait_for_mirror();
+        network.assert_failure(&format!("install libc --channel {channel}"), 3, "is yanked");
+    }
+}
+
+#[test]
+fn yanks_of_a_profile_stay_with_its_network() {
+    let (network, other_network) = (TestNetwork::start(), TestNetwork::start());
+    network.publish(&list_sample_recipes("2.36"));
+    other_network.publish(&list_sample_recipes("2.36"));
+    let other_trust_path = other_network.get_path("network/trust.toml");
+    let yanks = r#"[{"channel":"stable","package":"libc","version":"2.36","message":"CVE"}]"#;
+    for (home, command) in [("first", "why data"), ("second", "init --force")] {
+        let run_command = |line: &str| network.run(&format!("--home {home} {line}"));
+        run_command("init --trust-file network/trust.toml");
+        run_command("install libc");
+        network.write_file(&format!("{home}/data/profiles/default/yanks.json"), yanks);
+        run_command(&format!(
+            "{command} --channel stable --trust-file {}",
+            other_trust_path.display()
+        ));
+        run_command("info data");
+        run_command("init --force --trust-file network/trust.toml");
+        assert!(run_command("list").contains("yanked"), "{command}");
+    }
+}
