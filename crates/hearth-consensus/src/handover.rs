@@ -1,6 +1,7 @@
-//! Moves the leadership away from a replica with a slow disk. Such a leader still sends heartbeats,
-//! so no election would replace it, and every acknowledgement waits for it.
+//! Moves the leadership away from a replica that sends heartbeats but cannot serve, which no
+//! election would replace: its disk is slow, its peers cannot dial it, or it is being removed.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -19,8 +20,77 @@ const MAX_STALL_COUNT: u32 = u32::BITS / 2;
 /// How much less a majority must stall. Where the load slows all replicas, an election gains nothing.
 const MIN_IMPROVEMENT_FACTOR: u32 = 4;
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A tracked operation is stuck after 3 s.
+const MAX_OPERATION_SAMPLE_COUNT: u64 = 30;
+/// A follower dials its leader every 0.4 s, so it cannot if it has been silent for 5 s.
+const MAX_SILENT_SAMPLE_COUNT: u64 = 50;
+/// How long a replica that could not serve as the leader does not campaign. It is bounded because
+/// that replica may have the only log that can win.
+const CAMPAIGN_DELAY: Duration = Duration::from_secs(10);
+
+/// Times are counted in samples, so that a pause of this process is no evidence.
+#[derive(Default)]
+pub(crate) struct Activity {
+    sample_count: u64,
+    /// The last sample at which this replica did not lead.
+    leadership_start: u64,
+    /// When each peer's last request arrived.
+    request_times: BTreeMap<u64, u64>,
+    /// The start of each tracked operation in progress.
+    operation_starts: Vec<u64>,
+}
+
+impl Activity {
+    pub(crate) fn record_request(&mut self, sender_id: u64) {
+        self.request_times.insert(sender_id, self.sample_count);
+    }
+
+    fn is_dialed_by_majority(&self, own_id: u64, voter_ids: &BTreeSet<u64>) -> bool {
+        let has_dialed = |id: &&u64| {
+            let request_time = self.request_times.get(id).copied().unwrap_or(0);
+            **id == own_id
+                || self.sample_count - request_time.max(self.leadership_start)
+                    <= MAX_SILENT_SAMPLE_COUNT
+        };
+        voter_ids.iter().filter(has_dialed).count() > voter_ids.len() / 2
+    }
+}
 
 impl Consensus {
+    /// Runs a blocking `operation` that the service needs, and that normally takes milliseconds.
+    /// A leader gives up the leadership while one is stuck.
+    pub fn track_operation<T>(&self, operation: impl FnOnce() -> T) -> T {
+        let mut activity = self.0.activity.lock();
+        let start = activity.sample_count;
+        activity.operation_starts.push(start);
+        let output = parking_lot::MutexGuard::unlocked(&mut activity, operation);
+        let index = activity
+            .operation_starts
+            .partition_point(|other| *other < start);
+        activity.operation_starts.remove(index);
+        output
+    }
+
+    /// Returns why this replica cannot serve although it takes part in Raft.
+    pub fn find_service_failure(&self) -> Option<&'static str> {
+        let (own_id, status) = (self.0.transport.config.id, self.get_status());
+        let is_member =
+            (self.0.progress.borrow().desired_members.iter()).any(|member| member.id == own_id);
+        let activity = self.0.activity.lock();
+        let is_stuck = |start: &u64| activity.sample_count - start > MAX_OPERATION_SAMPLE_COUNT;
+        if !is_member {
+            Some("the charter does not list this replica")
+        } else if activity.operation_starts.first().is_some_and(is_stuck) {
+            Some("a read of this replica's index is stuck")
+        } else if status.role == Role::Leader
+            && !activity.is_dialed_by_majority(own_id, &status.voter_ids)
+        {
+            Some("most replicas cannot connect to this leader")
+        } else {
+            None
+        }
+    }
+
     pub(crate) fn count_stalls(&self) -> u32 {
         self.0.stall_samples.load(Relaxed).count_ones()
     }
@@ -37,7 +107,7 @@ impl Consensus {
                 ),
             ]
         };
-        let mut has_handed_over = false;
+        let (mut has_handed_over, mut campaign_time) = (false, Instant::now());
         loop {
             let before = read_indexes();
             tokio::time::sleep(SAMPLE_INTERVAL).await;
@@ -49,12 +119,29 @@ impl Consensus {
             let samples = &self.0.stall_samples;
             samples.store(samples.load(Relaxed) << 1 | u32::from(is_stalled), Relaxed);
             let (status, stall_count) = (self.get_status(), self.count_stalls());
-            if has_handed_over {
+            {
+                let mut activity = self.0.activity.lock();
+                activity.sample_count += 1;
+                if status.role != Role::Leader {
+                    activity.leadership_start = activity.sample_count;
+                }
+            }
+            if status.role == Role::Leader
+                && Instant::now() >= campaign_time
+                && let Some(cause) = self.find_service_failure()
+                && let Some(successor_id) = self.find_successor(MAX_STALL_COUNT).await
+            {
+                tracing::warn!("giving up the leadership: {cause}");
+                campaign_time = Instant::now() + CAMPAIGN_DELAY;
+                let _ = raft.trigger().transfer_leader(successor_id).await;
+            } else if has_handed_over {
                 // It campaigns again once it is idle or fast, so a group is never left without a candidate.
                 has_handed_over = stall_count > 0;
             } else if status.role == Role::Leader
                 && stall_count > MAX_STALL_COUNT
-                && let Some(successor_id) = self.find_successor(stall_count).await
+                && let Some(successor_id) = self
+                    .find_successor(stall_count / MIN_IMPROVEMENT_FACTOR)
+                    .await
             {
                 tracing::warn!(
                     stall_count,
@@ -67,19 +154,19 @@ impl Consensus {
             let mut backoff = self.0.election_backoff.lock();
             let may_campaign = backoff.allows_campaign(status.term, Instant::now());
             raft.runtime_config()
-                .elect(may_campaign && !has_handed_over);
+                .elect(may_campaign && !has_handed_over && Instant::now() >= campaign_time);
         }
     }
 
-    /// Returns a voter, if a majority stalls much less than this replica.
-    async fn find_successor(&self, stall_count: u32) -> Option<u64> {
+    /// Returns a voter, if a majority without this replica has stalled at most `max_stall_count` times.
+    async fn find_successor(&self, max_stall_count: u32) -> Option<u64> {
         let (transport, voter_ids) = (&self.0.transport, self.get_status().voter_ids);
         let check_peer = async |&id: &u64| {
             let count: u32 = transport
                 .call(id, &Request::CountStalls, PEER_TIMEOUT)
                 .await
                 .ok()?;
-            (count * MIN_IMPROVEMENT_FACTOR <= stall_count).then_some(id)
+            (count <= max_stall_count).then_some(id)
         };
         let peer_ids = voter_ids.iter().filter(|id| **id != transport.config.id);
         let faster_ids = Vec::from_iter(

@@ -41,6 +41,8 @@ pub(crate) enum Request {
     PipelinedAppend(AppendRequest),
     /// Answered by the number of recent samples in which the replica was stalled.
     CountStalls,
+    /// Answered by the total bytes of the sender's large requests that have arrived, even in part.
+    CountReceivedBytes,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::absence::Absences;
 use crate::apply::{Applier, Progress, SharedStateMachine};
 use crate::election_backoff::ElectionBackoff;
+use crate::handover::Activity;
 use crate::messages::Request;
 use crate::network::Network;
 use crate::override_file::remove_override;
@@ -89,6 +90,9 @@ pub(crate) struct Shared {
     pub history_abandoned: Notify,
     /// One bit for each recent sample, the newest lowest.
     pub stall_samples: AtomicU32,
+    pub activity: Mutex<Activity>,
+    /// The bytes of large requests that have arrived from each peer.
+    pub received_bytes: Mutex<BTreeMap<u64, u64>>,
     pub election_backoff: Mutex<ElectionBackoff>,
     pub progress: watch::Sender<Progress>,
     /// Present from the end of recovery until shutdown.
@@ -156,6 +160,8 @@ impl Consensus {
             loss_acceptances: Mutex::default(),
             history_abandoned: Notify::new(),
             stall_samples: 0.into(),
+            activity: Mutex::default(),
+            received_bytes: Mutex::default(),
             election_backoff: ElectionBackoff::new(0, Instant::now()).into(),
             transport: Arc::new(Transport::new(config, store.clone(), progress.subscribe())?),
             store,

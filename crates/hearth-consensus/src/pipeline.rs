@@ -19,7 +19,7 @@ const MAX_IN_FLIGHT_COUNT: usize = 64;
 /// No request is added beyond this size, which allows 50 MB/s at a round-trip time of 80 ms.
 const MAX_IN_FLIGHT_BYTES: usize = 2 * BATCH_BYTES;
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
-/// Entries extend the timeout at this rate, so a slow link still makes progress.
+/// Entries extend the timeout at this rate. On a slower link the transport checks their progress.
 const MIN_BYTES_PER_SECOND: f64 = 500_000.0;
 
 pub(crate) fn compute_timeout(byte_count: usize) -> Duration {

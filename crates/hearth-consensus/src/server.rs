@@ -10,10 +10,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::Request as HttpRequest;
 use axum::http::header::AUTHORIZATION;
 use axum::routing::{get, post};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use hearth_io::wire::encode;
 use hearth_io::{Borsh, HttpError};
 use openraft::raft::{self, VoteRequest};
@@ -23,7 +25,7 @@ use crate::authentication::{Credential, Purpose};
 use crate::messages::{
     AppendRequest, AppendResponse, Fence, ProbeResponse, Request, VoteDecision, VoteResponse,
 };
-use crate::transport::{MAX_BODY_BYTES, MEMBERS_PATH, PEER_PATH};
+use crate::transport::{LARGE_REQUEST_BYTES, MAX_BODY_BYTES, MEMBERS_PATH, PEER_PATH};
 use crate::types::{Position, Raft, RaftTypes, Vote};
 use crate::{Consensus, RestartReason};
 
@@ -86,7 +88,23 @@ impl Consensus {
                     "replica {sender_id} is not a member of this group under that key"
                 ))
             })?;
-            let body = axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES)
+            consensus.0.activity.lock().record_request(sender_id);
+            let (receiver, mut byte_count) = (consensus.clone(), 0);
+            let chunks = request
+                .into_body()
+                .into_data_stream()
+                .inspect_ok(move |chunk| {
+                    byte_count += chunk.len();
+                    if byte_count > LARGE_REQUEST_BYTES {
+                        *receiver
+                            .0
+                            .received_bytes
+                            .lock()
+                            .entry(sender_id)
+                            .or_default() += chunk.len() as u64;
+                    }
+                });
+            let body = axum::body::to_bytes(Body::from_stream(chunks), MAX_BODY_BYTES)
                 .await
                 .map_err(HttpError::bad_request)?;
             let body = (key.open(Purpose::Request(&credential), &body)).ok_or_else(|| {
@@ -158,7 +176,14 @@ impl Consensus {
             Request::Append(request) | Request::PipelinedAppend(request) => {
                 self.append_entries(request).await?
             }
-            Request::CountStalls => encode(&self.count_stalls()),
+            Request::CountStalls => {
+                // A recovering replica cannot help to elect a successor.
+                self.get_raft_for_peer()?;
+                encode(&self.count_stalls())
+            }
+            Request::CountReceivedBytes => {
+                encode(self.0.received_bytes.lock().get(&sender_id).unwrap_or(&0))
+            }
             Request::PreVote { vote, last } => {
                 let result = self
                     .get_raft_for_peer()?

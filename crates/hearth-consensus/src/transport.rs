@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use hearth_core::PublicKey;
+use hearth_io::wire::{check_status, read_body_with_progress};
 use hearth_io::{ClientOptions, RequestError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -23,6 +25,10 @@ pub(crate) const MEMBERS_PATH: &str = "/v1/members";
 const MEMBERS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The largest application message, with its enum tag, length and authentication tag.
 pub(crate) const MAX_BODY_BYTES: usize = MAX_PEER_MESSAGE_BYTES + 1024;
+/// The sender of a larger request asks for its progress before it gives up.
+pub(crate) const LARGE_REQUEST_BYTES: usize = 16 << 10;
+/// Bounds a request that keeps making progress: 32 MiB at 56 kB/s.
+const MAX_REQUEST_DURATION: Duration = Duration::from_secs(600);
 
 /// Why a peer gave no authentic response. It may still have handled the request.
 #[derive(Debug, thiserror::Error)]
@@ -80,7 +86,10 @@ impl Transport {
         store: Arc<Store>,
         progress: watch::Receiver<Progress>,
     ) -> anyhow::Result<Self> {
-        let client = hearth_io::build_client(&ClientOptions::default())?;
+        let client = hearth_io::build_client(&ClientOptions {
+            read_timeout: MAX_REQUEST_DURATION,
+            ..ClientOptions::default()
+        })?;
         Ok(Self {
             config,
             client,
@@ -167,6 +176,7 @@ impl Transport {
         Some((alternative.unwrap_or(member).url.clone(), key))
     }
 
+    /// Fails once no byte of the request or the response has arrived for `timeout`.
     pub(crate) async fn call<T: BorshDeserialize>(
         &self,
         id: u64,
@@ -174,7 +184,9 @@ impl Transport {
         timeout: Duration,
     ) -> Result<T, PeerError> {
         let (url, key) = self.find_peer(id).ok_or(PeerError::UnknownReplica(id))?;
-        let result = self.send_request(id, &url, key, request, timeout).await;
+        let result = self
+            .send_until_stalled(id, &url, key, request, timeout)
+            .await;
         let mut failures = self.failures.lock();
         if result.is_err() {
             failures.insert(
@@ -190,7 +202,7 @@ impl Transport {
         result
     }
 
-    async fn send_request<T: BorshDeserialize>(
+    async fn send_until_stalled<T: BorshDeserialize>(
         &self,
         id: u64,
         url: &str,
@@ -198,17 +210,59 @@ impl Transport {
         request: &Request,
         timeout: Duration,
     ) -> Result<T, PeerError> {
+        let (body, has_response_grown) = (hearth_io::wire::encode(request), AtomicBool::new(false));
+        let is_large = body.len() > LARGE_REQUEST_BYTES;
+        let wait_for_stall = async {
+            let mut received_bytes: Option<u64> = None;
+            loop {
+                tokio::time::sleep(timeout).await;
+                if has_response_grown.swap(false, Relaxed) {
+                    continue;
+                } else if !is_large {
+                    return;
+                }
+                // Socket buffers and proxies hide a request's progress from its sender.
+                let query = hearth_io::wire::encode(&Request::CountReceivedBytes);
+                let answer = Box::pin(self.send_request(id, url, key, query, |_| {}));
+                let answer = tokio::time::timeout(timeout, answer)
+                    .await
+                    .ok()
+                    .and_then(Result::ok);
+                if answer <= received_bytes {
+                    return;
+                }
+                received_bytes = answer;
+            }
+        };
+        let record_chunk = |_| has_response_grown.store(true, Relaxed);
+        tokio::select! {
+            biased;
+            result = self.send_request(id, url, key, body, record_chunk) => result,
+            () = wait_for_stall => Err(RequestError::TimedOut(timeout).into()),
+        }
+    }
+
+    async fn send_request<T: BorshDeserialize>(
+        &self,
+        id: u64,
+        url: &str,
+        key: PairKey,
+        body: Vec<u8>,
+        on_chunk: impl FnMut(usize),
+    ) -> Result<T, PeerError> {
         let credential = key.create_credential(self.config.id);
-        let body = key.seal(
-            Purpose::Request(&credential),
-            hearth_io::wire::encode(request),
-        );
+        let body = key.seal(Purpose::Request(&credential), body);
         let request = self
             .client
             .post([url, PEER_PATH].concat())
             .header(reqwest::header::AUTHORIZATION, credential.to_header());
+        let response = request
+            .body(body)
+            .send()
+            .await
+            .map_err(RequestError::from)?;
         let response =
-            hearth_io::wire::fetch_bytes(request.body(body).timeout(timeout), MAX_BODY_BYTES)
+            read_body_with_progress(check_status(response).await?, MAX_BODY_BYTES, on_chunk)
                 .await?;
         let body = key
             .open(Purpose::Response(&credential), &response)

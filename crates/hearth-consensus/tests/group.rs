@@ -521,3 +521,56 @@ async fn a_corrupt_or_missing_last_entry_is_damage_once_committed() {
     group.restart_replicas(&[], &[0, 1, 2]).await;
     wait_for_reason(&group, 1, "--accept-data-loss").await;
 }
+
+async fn wait_for_other_leader(group: &Group, leader_id: u64) {
+    wait_until("another replica leads", async || {
+        group.wait_for_leader().await != leader_id
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_its_peers_cannot_dial_hands_over() {
+    let group = start_with_command(3).await;
+    let leader_id = group.wait_for_leader().await;
+    group.replicas[&leader_id]
+        .is_unreachable
+        .store(true, Relaxed);
+    wait_for_other_leader(&group, leader_id).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_leader_hands_over_before_its_successor_joins() {
+    let group = start_with_command(3).await;
+    let leader_id = group.wait_for_leader().await;
+    let ids: Vec<u8> = (0..4).filter(|id| u64::from(*id) != leader_id).collect();
+    group.commit([MEMBERS_PREFIX, &ids].concat()).await;
+    wait_for_other_leader(&group, leader_id).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_with_a_stuck_operation_hands_over() {
+    let group = start_with_command(3).await;
+    let leader_id = group.wait_for_leader().await;
+    let leader = &group.replicas[&leader_id].consensus;
+    let ((sender, receiver), consensus) = (std::sync::mpsc::channel::<()>(), leader.clone());
+    let thread = std::thread::spawn(move || consensus.track_operation(|| receiver.recv()));
+    wait_for_other_leader(&group, leader_id).await;
+    wait_until("the failure is reported", async || {
+        leader.find_service_failure().is_some()
+    })
+    .await;
+    sender.send(()).unwrap();
+    thread.join().unwrap().unwrap();
+    wait_until("the failure ends", async || {
+        leader.find_service_failure().is_none()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_commits_although_its_transfer_outlasts_the_timeout() {
+    let group = start_with_command(3).await;
+    (group.replicas.values()).for_each(|replica| replica.has_slow_link.store(true, Relaxed));
+    group.commit(vec![0; 100_000]).await;
+}

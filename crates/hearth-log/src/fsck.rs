@@ -12,7 +12,8 @@ use hearth_io::{WithHint, remove_tree};
 use serde::Serialize;
 
 use crate::node::{
-    apply_command, decode_command, find_damaged_blobs, list_required_blobs, verify_commands,
+    apply_command, decode_command, discard_damaged_blob, find_damaged_blobs, list_required_blobs,
+    verify_commands,
 };
 use crate::storage::ExpectedRoot;
 use crate::{DiskLogStore, Layout, LogMachine, LogStore, StoreError, layout};
@@ -29,8 +30,14 @@ pub struct FsckReport {
     pub problems: Vec<String>,
 }
 
-/// The Raft index of a snapshot, and a hash of its rows and leaves.
-type Fingerprint = (u64, [u8; 32]);
+/// The Raft index of a snapshot, and a hash of its content.
+#[derive(Clone, Copy)]
+struct Fingerprint {
+    applied_index: u64,
+    /// False for an index of another version, whose rows the next start rebuilds.
+    includes_rows: bool,
+    hash: [u8; 32],
+}
 
 struct Replay {
     machine: LogMachine<DiskLogStore>,
@@ -47,16 +54,19 @@ impl Replay {
         let index = command.index;
         self.command_bytes += command.bytes.len();
         self.commands.push(command);
-        let is_snapshot = self
+        let snapshot = self
             .unconfirmed
-            .is_some_and(|(applied_index, _)| applied_index == index);
-        if is_snapshot || self.command_bytes >= REPLAY_BATCH_BYTES {
+            .filter(|stored| stored.applied_index == index);
+        if snapshot.is_some() || self.command_bytes >= REPLAY_BATCH_BYTES {
             self.apply_commands()?;
         }
-        if is_snapshot {
+        if let Some(Fingerprint { includes_rows, .. }) = snapshot {
             self.machine.save().sync(index)?;
-            let computed = (index, self.machine.get_store().compute_fingerprint()?);
-            self.unconfirmed.take_if(|stored| *stored == computed);
+            let computed = self
+                .machine
+                .get_store()
+                .compute_fingerprint(includes_rows)?;
+            self.unconfirmed.take_if(|stored| stored.hash == computed);
         }
         Ok(())
     }
@@ -84,11 +94,14 @@ fn read_fingerprint(index_directory: &Path) -> Result<Option<Fingerprint>, Store
     if !index_directory.exists() {
         return Ok(None);
     }
-    let store = DiskLogStore::open(index_directory)?;
-    let applied_index = store.read_applied_index()?;
-    (applied_index > 0)
-        .then(|| Ok((applied_index, store.compute_fingerprint()?)))
-        .transpose()
+    let store = DiskLogStore::open_any_version(index_directory)?;
+    let (applied_index, includes_rows) = (store.read_applied_index()?, !store.is_outdated()?);
+    let hash = (applied_index > 0).then(|| store.compute_fingerprint(includes_rows));
+    Ok(hash.transpose()?.map(|hash| Fingerprint {
+        applied_index,
+        includes_rows,
+        hash,
+    }))
 }
 
 /// Checks a stopped replica. With `should_repair` it removes a wrong index and damaged blobs. The
@@ -128,7 +141,7 @@ pub fn check_directory(
     let leaf_count = machine.get_store().count_leaves();
     drop(machine);
     fs_err::remove_dir_all(&scratch_directory)?;
-    if let Some((applied_index, _)) = unconfirmed {
+    if let Some(Fingerprint { applied_index, .. }) = unconfirmed {
         index_problem = Some(format!(
             "the index differs from the Raft log's commands up to {applied_index}"
         ));
@@ -160,10 +173,12 @@ fn check_blobs(
     report
         .problems
         .extend(missing.map(|blob| format!("blob {} is missing", blob.id)));
-    for id in find_damaged_blobs(&blobs, || false)? {
-        report.problems.push(format!("blob {id} is damaged"));
+    for (id, error) in find_damaged_blobs(&blobs, || false)? {
+        report
+            .problems
+            .push(format!("blob {id} is damaged: {error}"));
         if should_repair {
-            blobs.remove(id)?;
+            discard_damaged_blob(&blobs, id, &error)?;
         }
     }
     Ok(())

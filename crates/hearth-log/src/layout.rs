@@ -4,8 +4,10 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use hearth_io::fs::{ignore_not_found, sync_directory};
-use hearth_io::remove_tree;
+use hearth_io::fs::{ignore_not_found, sync_directory, write_durable};
+use hearth_io::{WithHint, remove_tree};
+
+const FOUNDING_MARKER_NAME: &str = "founding";
 
 pub struct Layout {
     pub raft_directory: PathBuf,
@@ -24,6 +26,23 @@ impl Layout {
     pub fn write_founding_marker(&self) -> io::Result<()> {
         hearth_consensus::write_founding_marker(&self.raft_directory)
     }
+}
+
+/// As [`Layout::write_founding_marker`], but beside the replica's key file, because the operator may
+/// still mount or choose the data directory.
+pub fn mark_founder(key_directory: &Path) -> io::Result<()> {
+    write_durable(&key_directory.join(FOUNDING_MARKER_NAME), &[])
+}
+
+/// Moves the marker of [`mark_founder`], if there is one, into the data directory.
+pub(crate) fn move_founding_marker(config: &crate::Config) -> anyhow::Result<()> {
+    let path = std::path::absolute(&config.key_file)?.with_file_name(FOUNDING_MARKER_NAME);
+    if path.try_exists()? {
+        Layout::new(&config.data_directory).write_founding_marker()?;
+        fs_err::remove_file(&path).with_hint("delete that file, and start the replica again")?;
+        sync_directory(&path.with_file_name(""))?;
+    }
+    Ok(())
 }
 
 /// Removes the index, by a rename first so that a crash leaves all of it or none.

@@ -19,7 +19,7 @@ pub use config::{Config, CosignerConfig, Options, Quota};
 pub use fsck::{FsckReport, check_directory};
 pub use hearth_store::StoreError;
 pub use keys::{ReplicaKeys, describe_replica};
-pub use layout::Layout;
+pub use layout::{Layout, mark_founder};
 pub use node::run;
 pub use operation::{Operation, verify_operations};
 pub use seed::{SeedInput, SeedProposal, VerifiedShare};

@@ -31,6 +31,12 @@ pub struct State<S> {
 }
 
 impl<S: Store> State<S> {
+    /// Whether another version of the program wrote the tables in `store`.
+    pub fn has_outdated_tables(store: &S) -> Result<bool, StoreError> {
+        let header = HeaderKey().read_row(store)?;
+        Ok(header.is_some_and(|(version, ..)| version != TABLES_VERSION))
+    }
+
     /// Resumes from the last [`Self::save`] of `store`, or starts before entry 0.
     pub fn open(genesis: &Charter, store: S) -> Result<Self, StoreError> {
         let network = genesis.compute_network_id();

@@ -7,7 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
 use bytes::Bytes;
+use futures::StreamExt;
 use hearth_consensus::{Command, Config, Consensus, Member, Role, StateMachine};
 use hearth_core::{NetworkId, SecretKey};
 use hearth_io::{CancellationToken, Listener, ServerLimits};
@@ -63,6 +67,10 @@ pub(crate) struct Replica {
     pub max_batch_length: Arc<AtomicUsize>,
     /// Makes applying take as long as on a disk with 20 operations a second.
     pub is_slow: Arc<AtomicBool>,
+    /// Makes every incoming request fail, while outgoing ones work.
+    pub is_unreachable: Arc<AtomicBool>,
+    /// Limits each incoming request to 20 kB/s.
+    pub has_slow_link: Arc<AtomicBool>,
     pub task: JoinHandle<anyhow::Result<()>>,
     shutdown: CancellationToken,
 }
@@ -85,6 +93,26 @@ pub(crate) async fn wait_until(description: &str, mut is_done: impl AsyncFnMut()
         );
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+}
+
+async fn inject_link_faults(
+    State((is_unreachable, has_slow_link)): State<(Arc<AtomicBool>, Arc<AtomicBool>)>,
+    request: Request,
+) -> Result<Request, StatusCode> {
+    if is_unreachable.load(Relaxed) {
+        return Err(StatusCode::BAD_GATEWAY);
+    } else if !has_slow_link.load(Relaxed) {
+        return Ok(request);
+    }
+    let (parts, body) = request.into_parts();
+    let bytes =
+        (axum::body::to_bytes(body, usize::MAX).await).map_err(|_| StatusCode::BAD_GATEWAY)?;
+    let packets = Vec::from_iter(bytes.chunks(1_000).map(<[u8]>::to_vec));
+    let packets = futures::stream::iter(packets).then(async |packet| {
+        tokio::time::sleep(Duration::from_micros(50) * packet.len() as u32).await;
+        std::io::Result::Ok(packet)
+    });
+    Ok(Request::from_parts(parts, Body::from_stream(packets)))
 }
 
 impl Group {
@@ -145,6 +173,12 @@ impl Group {
         let router = consensus.create_router(|sender_id, bytes| async move {
             Ok([&[sender_id as u8], &bytes[..]].concat().into())
         });
+        let (is_unreachable, has_slow_link) = <(Arc<AtomicBool>, Arc<AtomicBool>)>::default();
+        let faults = (is_unreachable.clone(), has_slow_link.clone());
+        let router = router.layer(axum::middleware::map_request_with_state(
+            faults,
+            inject_link_faults,
+        ));
         let (commands, shutdown) = (
             Arc::<Mutex<Vec<Bytes>>>::default(),
             CancellationToken::new(),
@@ -176,6 +210,8 @@ impl Group {
                 commands,
                 max_batch_length,
                 is_slow,
+                is_unreachable,
+                has_slow_link,
                 task,
                 shutdown,
             },

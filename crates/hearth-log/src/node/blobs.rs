@@ -21,11 +21,13 @@ use hearth_transfer::server::{
 use hearth_transfer::{
     ChunkRequest, ChunkResponse, Destination, Fetcher, Source, UploadAuthorization,
 };
+use rustix::io::Errno;
 
 use super::peer::PeerRequest;
 use super::{Node, NodeError};
 use crate::Operation;
 
+const UNREADABLE_DIRECTORY: &str = "unreadable";
 const BLOB_CACHE_BYTES: u64 = 32 << 20;
 /// Blob ids in one peer message.
 const PAGE_LENGTH: usize = 65_536;
@@ -185,18 +187,41 @@ pub(super) async fn find_missing_blobs(
         .collect())
 }
 
-/// Reads every blob and returns those whose content is damaged.
+/// Reads every blob and returns those that are corrupt or unreadable.
 pub(crate) fn find_damaged_blobs(
     blobs: &BlobDirectory,
     is_cancelled: impl Fn() -> bool,
-) -> std::io::Result<Vec<BlobId>> {
+) -> std::io::Result<Vec<(BlobId, BlobError)>> {
     let ids = blobs
         .list_ids()?
         .into_iter()
         .take_while(|_| !is_cancelled());
     Ok(ids
-        .filter(|id| matches!(blobs.verify(*id), Err(error) if !matches!(error, BlobError::Io(_))))
+        .filter_map(|id| Some((id, blobs.verify(id).err()?)))
+        .filter(|(_, error)| !error.is_not_found())
         .collect())
+}
+
+/// Makes a blob that failed with `error` absent, so that it is copied again. A file with a bad
+/// sector may be the last copy, and is moved aside. Other I/O errors say nothing about the file.
+pub(crate) fn discard_damaged_blob(
+    blobs: &BlobDirectory,
+    id: BlobId,
+    error: &BlobError,
+) -> std::io::Result<()> {
+    if !matches!(error, BlobError::Io(_)) {
+        return blobs.remove(id);
+    }
+    // `error` has lost its error number.
+    let path = blobs.get_path(id);
+    let read = std::fs::File::open(&path)
+        .and_then(|mut file| std::io::copy(&mut file, &mut std::io::sink()));
+    if read.is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::IO)) {
+        let directory = blobs.get_root().join(UNREADABLE_DIRECTORY);
+        hearth_io::fs::create_directory(&directory)?;
+        fs_err::rename(path, directory.join(id.to_string()))?;
+    }
+    Ok(())
 }
 
 impl Node {
@@ -240,7 +265,19 @@ impl Node {
             .collect())
     }
 
-    /// Copies every blob that replica `peer_id` has and this one lacks.
+    /// Stores those of `blobs` that are absent.
+    async fn fetch_blobs(&self, blobs: &[BlobRef], sources: Vec<Source>) -> Result<(), NodeError> {
+        let jobs = (blobs.iter().filter(|blob| !self.blobs.contains(blob.id)))
+            .map(|blob| (*blob, Destination::Directory(self.blobs.clone())))
+            .collect();
+        let count_blob = |_| _ = self.metrics.repaired_blobs.inc();
+        (Fetcher::new(self.http.clone(), sources).fetch_many(jobs, count_blob))
+            .await
+            .map_err(NodeError::unavailable)
+    }
+
+    /// Copies every blob that replica `peer_id` has and this one lacks. If that replica cannot
+    /// deliver one, any other may.
     pub(super) async fn copy_blobs(self: &Arc<Self>, peer_id: u64) -> Result<(), NodeError> {
         let url = self
             .consensus
@@ -270,15 +307,16 @@ impl Node {
                     .into_iter()
                     .flatten()
                     .filter(|blob| blob.size <= MAX_BLOB_BYTES);
-                let jobs = blobs
-                    .map(|blob| (blob, Destination::Directory(self.blobs.clone())))
-                    .collect();
-                let fetcher = Fetcher::new(self.http.clone(), vec![Source::parse(&url)]);
-                let count_blob = |_| _ = self.metrics.repaired_blobs.inc();
-                fetcher
-                    .fetch_many(jobs, count_blob)
+                let blobs = Vec::from_iter(blobs);
+                if self
+                    .fetch_blobs(&blobs, vec![Source::parse(&url)])
                     .await
-                    .map_err(NodeError::unavailable)?;
+                    .is_err()
+                {
+                    let sources = (self.consensus.list_peer_ids().into_iter())
+                        .filter_map(|id| Some(Source::parse(&self.consensus.get_peer_url(id)?)));
+                    self.fetch_blobs(&blobs, sources.collect()).await?;
+                }
             }
             if after.is_none() {
                 return Ok(());
@@ -313,9 +351,9 @@ pub(super) async fn run_repair(node: Arc<Node>) {
 /// Removes damaged blobs, at start and then daily, so that [`run_repair`] replaces them.
 pub(super) async fn run_scrub(node: Arc<Node>) {
     let scrub = |node: &Node| {
-        for id in find_damaged_blobs(&node.blobs, || node.stop.is_cancelled())? {
-            tracing::warn!(%id, "removing a damaged blob");
-            node.blobs.remove(id)?;
+        for (id, error) in find_damaged_blobs(&node.blobs, || node.stop.is_cancelled())? {
+            tracing::warn!(%id, %error, "a blob is damaged or unreadable");
+            discard_damaged_blob(&node.blobs, id, &error)?;
         }
         Ok(())
     };

@@ -295,7 +295,9 @@ impl Node {
             ));
         }
         let sign = move |node: &Node| {
-            let (charter, checkpoint) = node.compute_checkpoint(size)?;
+            let (charter, checkpoint) = node
+                .consensus
+                .track_operation(|| node.compute_checkpoint(size))?;
             let unix_seconds = SystemTime::now()
                 .duration_since(UNIX_EPOCH)
                 .unwrap_or_default()

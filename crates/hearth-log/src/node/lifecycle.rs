@@ -50,6 +50,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     );
     let data_directory = &config.data_directory.clone();
     let _lock = DirectoryLock::acquire(data_directory)?;
+    layout::move_founding_marker(&config)?;
     let mut process = Process {
         discovery: Discovery::new(&genesis, config.url_overrides.clone())?,
         config,
@@ -286,6 +287,9 @@ fn create_router(node: &Arc<Node>) -> axum::Router {
         health_node
             .check_recovered()
             .map_err(|error| error.to_string())?;
+        if let Some(cause) = health_node.consensus.find_service_failure() {
+            return Err(cause.to_owned());
+        }
         match health_node.consensus.get_status().waiting_for {
             Some(cause) => Err(format!("waiting for {cause}")),
             None if health_node.checkpoint.borrow().is_none() => {

@@ -3,10 +3,16 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
+use axum::body::{Body, HttpBody};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use axum::routing::MethodRouter;
+use bytes::Bytes;
+use hearth_io::HttpError;
 use hearth_io::load::RequestQueue;
 use hearth_state::{State, Store};
 use parking_lot::RwLockReadGuard;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Node, NodeError};
 use crate::{LogMachine, StoreError};
@@ -14,6 +20,53 @@ use crate::{LogMachine, StoreError};
 /// Each queue runs this many reads at once, or one for every four cores if that is more.
 const MIN_CONCURRENCY: usize = 2;
 const MAX_FULL_PAGE_COUNT: usize = 32;
+/// The large responses of one route that wait for their readers.
+const MAX_UNSENT_BYTES: u32 = 128 << 20;
+const SMALL_RESPONSE_BYTES: u64 = 128 << 10;
+
+/// Holds a permit until the response is sent.
+pub(super) struct PageBody<T> {
+    pub bytes: T,
+    pub _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl<T: AsRef<[u8]>> AsRef<[u8]> for PageBody<T> {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes.as_ref()
+    }
+}
+
+/// Answers 429 in place of a large response while `route` has [`MAX_UNSENT_BYTES`] of those.
+pub(super) fn limit_unsent_bytes<S: Clone + Send + Sync + 'static>(
+    route: MethodRouter<S>,
+) -> MethodRouter<S> {
+    let budget = Arc::new(Semaphore::new(MAX_UNSENT_BYTES as usize));
+    route.layer(axum::middleware::map_response(move |response| {
+        charge_response(budget.clone(), response)
+    }))
+}
+
+async fn charge_response(budget: Arc<Semaphore>, response: Response) -> Response {
+    let size = response.body().size_hint().lower();
+    if size <= SMALL_RESPONSE_BYTES {
+        return response;
+    }
+    let Ok(permit) = budget.try_acquire_many_owned(size.min(MAX_UNSENT_BYTES.into()) as u32) else {
+        let error = HttpError::overloaded("too many large responses wait for their readers");
+        return ([(header::CACHE_CONTROL, "no-store")], error).into_response();
+    };
+    let (parts, body) = response.into_parts();
+    match axum::body::to_bytes(body, usize::MAX).await {
+        Ok(bytes) => {
+            let body = Bytes::from_owner(PageBody {
+                bytes,
+                _permit: Some(permit),
+            });
+            Response::from_parts(parts, Body::from(body))
+        }
+        Err(error) => HttpError::internal(error).into_response(),
+    }
+}
 
 pub(super) struct ReadQueues {
     /// The newest entries, which the planner and the mirrors wait for.
@@ -60,5 +113,21 @@ impl Node {
         read: impl FnOnce(&Self) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, NodeError> {
         self.run_read(&self.reads.queries, read).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_large_response_holds_its_budget_until_it_is_sent() {
+        let budget = Arc::new(Semaphore::new(1 << 20));
+        let respond = |size| charge_response(budget.clone(), vec![0u8; size].into_response());
+        let unsent = respond(1 << 20).await;
+        assert_eq!(respond(1 << 20).await.status(), 429);
+        assert_eq!(respond(1 << 10).await.status(), 200);
+        drop(unsent);
+        assert_eq!(respond(1 << 20).await.status(), 200);
     }
 }

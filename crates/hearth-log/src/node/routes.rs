@@ -23,9 +23,9 @@ use hearth_io::{Borsh, HttpError};
 use hearth_tlog::{SignedCheckpoint, TileId, TileKind, split_bundle};
 use hearth_verify::Verdict;
 use serde_json::json;
-use tokio::sync::OwnedSemaphorePermit;
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
+use super::reads::{PageBody, limit_unsent_bytes};
 use super::{Node, NodeError};
 use crate::StoreError;
 
@@ -54,18 +54,24 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route(HEARTBEATS_PATH, post(exchange_heartbeats))
         .route(ENTRIES_PATH, get(get_entries))
         .route(CHECKPOINT_PATH, get(get_checkpoint))
-        .route("/tile/{*path}", get(get_tile).layer(compression))
-        .route(STATE_PATH, get(get_state))
-        .route(AMENDMENTS_PATH, get(get_amendments))
+        .route(
+            "/tile/{*path}",
+            limit_unsent_bytes(get(get_tile)).layer(compression),
+        )
+        .route(STATE_PATH, limit_unsent_bytes(get(get_state)))
+        .route(AMENDMENTS_PATH, limit_unsent_bytes(get(get_amendments)))
         .route(REVOKED_KEYS_PATH, post(list_revoked_keys))
-        .route(RECORDS_PATH, post(list_records))
+        .route(RECORDS_PATH, limit_unsent_bytes(post(list_records)))
         .merge(super::confirmations::create_router())
         .merge(super::release_status::create_router())
         .route(STATUS_PATH, get(get_status))
         .route(BUILD_COUNTS_PATH, post(list_build_counts))
         .route(HAS_OBJECTS_PATH, post(check_objects))
-        .route(SUBTREES_PATH, post(list_subtrees))
-        .route(&format!("{ACTIONS_PATH}/{{action}}"), get(get_action))
+        .route(SUBTREES_PATH, limit_unsent_bytes(post(list_subtrees)))
+        .route(
+            &format!("{ACTIONS_PATH}/{{action}}"),
+            limit_unsent_bytes(get(get_action)),
+        )
         .layer(DefaultBodyLimit::max(MAX_QUERY_BYTES))
         .with_state(node)
 }
@@ -81,17 +87,6 @@ async fn exchange_heartbeats(
     let (charter, table) = (node.get_charter(), &node.scheduler_heartbeats);
     table.insert_heartbeat(&node.network, &charter.services.schedulers, &heartbeat);
     Borsh(table.list_heartbeats(&charter.services.schedulers))
-}
-
-struct PageBody {
-    bytes: Vec<u8>,
-    _permit: Option<OwnedSemaphorePermit>,
-}
-
-impl AsRef<[u8]> for PageBody {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }
 
 async fn get_entries(

@@ -19,6 +19,7 @@ use crate::StoreError;
 
 const OFFSET_BYTES: usize = 12;
 const HASH_BYTES: u64 = 32;
+const TILE_BYTES: u64 = TILE_WIDTH * HASH_BYTES;
 /// Enough tile levels for 2^48 leaves.
 const LEVEL_COUNT: usize = 6;
 
@@ -30,6 +31,8 @@ pub(crate) struct LeafFiles {
     leaves: File,
     offsets: File,
     hashes: Vec<File>,
+    /// For each level, the bytes after its last full tile. They have no parent hash yet.
+    partial_tiles: parking_lot::Mutex<Vec<Tail>>,
 }
 
 fn read_range(file: &File, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
@@ -104,27 +107,29 @@ impl LeafFiles {
         )
     }
 
-    /// Returns a tile. A full hash tile is checked against its parent hash; the partial ones are
-    /// what the root is computed from.
+    /// Returns a tile. A hash tile of any width is checked against the parent hash of the full tile,
+    /// or against the copy in memory while that is not full.
     pub(crate) fn read_tile(&self, tile: TileId) -> Result<Vec<u8>, StoreError> {
         let TileKind::Hashes { level } = tile.kind else {
             return self.read_bundle(tile.get_range(), u64::MAX);
         };
-        let bytes = self.read_hashes(level, tile.get_range())?;
-        if tile.is_full() {
+        let range = tile.get_range();
+        let partial_tile = (self.partial_tiles.lock().get(usize::from(level)))
+            .filter(|partial| partial.offset == range.start * HASH_BYTES)
+            .map(|partial| partial.bytes.clone());
+        let mut bytes;
+        let is_intact = if let Some(partial_tile) = partial_tile {
+            bytes = self.read_hashes(level, range)?;
+            partial_tile.starts_with(&bytes)
+        } else {
+            bytes = self.read_hashes(level, range.start..range.start + TILE_WIDTH)?;
             let mut frontier = Frontier::default();
-            bytes
-                .as_chunks()
-                .0
-                .iter()
-                .for_each(|hash| frontier.push(*hash));
-            if self.read_hashes(level + 1, tile.index..tile.index + 1)? != frontier.compute_root() {
-                return Err(StoreError::Corrupt(format!(
-                    "{tile} does not match its parent hash"
-                )));
-            }
-        }
-        Ok(bytes)
+            (bytes.as_chunks().0.iter()).for_each(|hash| frontier.push(*hash));
+            bytes.truncate(((range.end - range.start) * HASH_BYTES) as usize);
+            self.read_hashes(level + 1, tile.index..tile.index + 1)? == frontier.compute_root()
+        };
+        (is_intact.then_some(bytes))
+            .ok_or_else(|| StoreError::Corrupt(format!("{tile} does not match the tree")))
     }
 
     /// Runs `prove` over the tree of `size` leaves.
@@ -214,8 +219,16 @@ impl LeafWriter {
         };
         let hashes = (0..LEVEL_COUNT)
             .map(|level| open(&format!("hashes-{level}")))
-            .collect::<Result<_, _>>()?;
+            .collect::<Result<Vec<_>, _>>()?;
+        // The caller checks the root, which these determine.
+        let read_partial_tile = |(level, file)| {
+            let end = size / TILE_WIDTH.pow(level) * HASH_BYTES;
+            let offset = end - end % TILE_BYTES;
+            read_range(file, offset..end).map(|bytes| Tail { offset, bytes })
+        };
+        let partial_tiles: Result<Vec<_>, _> = (0..).zip(&hashes).map(read_partial_tile).collect();
         let files = Arc::new(LeafFiles {
+            partial_tiles: partial_tiles?.into(),
             leaves: open("leaves")?,
             offsets: open("offsets")?,
             hashes,
@@ -284,11 +297,41 @@ impl LeafWriter {
     pub(super) fn flush(&mut self) -> std::io::Result<u64> {
         self.leaves.flush(&self.files.leaves)?;
         self.offsets.flush(&self.files.offsets)?;
+        for (partial, tail) in self.files.partial_tiles.lock().iter_mut().zip(&self.hashes) {
+            partial.bytes.extend(&tail.bytes);
+            let full_bytes = partial.bytes.len() as u64 / TILE_BYTES * TILE_BYTES;
+            partial.bytes.drain(..full_bytes as usize);
+            partial.offset += full_bytes;
+        }
         self.hashes
             .iter_mut()
             .zip(&self.files.hashes)
             .try_for_each(|(tail, file)| tail.flush(file))?;
         self.flushed_size = self.frontier.size();
         Ok(self.flushed_size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_hash_is_found_at_every_tile_width() {
+        for size in [200, 300] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut writer = LeafWriter::open(directory.path(), 0).unwrap();
+            (0..size).for_each(|index: u64| writer.append(&index.to_le_bytes()));
+            writer.flush().unwrap();
+            let files = writer.get_files();
+            files.compute_root(100).unwrap();
+            files.hashes[0]
+                .write_all_at(&[0; 32], 7 * HASH_BYTES)
+                .unwrap();
+            assert!(matches!(
+                files.compute_root(100),
+                Err(StoreError::Corrupt(_))
+            ));
+        }
     }
 }

@@ -44,16 +44,31 @@ pub type DiskLogStore = StoreWithLeaves<DiskStore, LeafWriter>;
 impl DiskLogStore {
     /// Opens the last snapshot in `directory`, or an empty store.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        let store = Self::open_any_version(directory)?;
+        match store.read_version()? {
+            INDEX_VERSION => Ok(store),
+            version => Err(StoreError::Corrupt(format!(
+                "its version is {version}, not {INDEX_VERSION}"
+            ))),
+        }
+    }
+
+    fn read_version(&self) -> Result<u32, StoreError> {
+        Ok((HeaderKey.read_row(self)?).map_or(INDEX_VERSION, |header| header.version))
+    }
+
+    /// Whether another version of the program wrote the rows. The leaves are the same in all.
+    pub(crate) fn is_outdated(&self) -> Result<bool, StoreError> {
+        Ok(
+            self.read_version()? != INDEX_VERSION
+                || hearth_state::State::has_outdated_tables(self)?,
+        )
+    }
+
+    pub(crate) fn open_any_version(directory: &Path) -> Result<Self, StoreError> {
         hearth_io::fs::create_directory(directory)?;
         let rows = DiskStore::open(&directory.join(ROWS_FILE_NAME))?;
-        let header = match HeaderKey.read_row(&rows)? {
-            Some(Header { version, .. }) if version != INDEX_VERSION => {
-                return Err(StoreError::Corrupt(format!(
-                    "its version is {version}, not {INDEX_VERSION}"
-                )));
-            }
-            header => header.unwrap_or_default(),
-        };
+        let header = HeaderKey.read_row(&rows)?.unwrap_or_default();
         let leaves = LeafWriter::open(directory, header.size)?;
         if header.size > 0 && leaves.get_frontier().compute_root() != header.root {
             return Err(StoreError::Corrupt(
@@ -78,7 +93,8 @@ impl DiskLogStore {
 
     /// Reads the whole store, which must have no change since its last snapshot, and returns a hash
     /// of its rows. They include the root, against which every leaf and tile is checked.
-    pub(crate) fn compute_fingerprint(&self) -> Result<[u8; 32], StoreError> {
+    /// Without `includes_rows` it returns that root.
+    pub(crate) fn compute_fingerprint(&self, includes_rows: bool) -> Result<[u8; 32], StoreError> {
         let files = self.get_files();
         for tile in hearth_tlog::list_new_tiles(0, self.count_leaves()) {
             let bytes = files.read_tile(tile)?;
@@ -100,7 +116,10 @@ impl DiskLogStore {
                 }
             }
         }
-        self.rows.hash_rows()
+        match includes_rows {
+            true => self.rows.hash_rows(),
+            false => Ok(self.compute_root()),
+        }
     }
 
     /// Takes a snapshot and waits until it is durable.

@@ -14,7 +14,7 @@ use hearth_io::hint::add_hint;
 use serde::Serialize;
 
 use super::NodeDirectory;
-use super::node_directory::{DATA_DIRECTORY_NAME, TRUST_FILE_NAME, ensure_key_file};
+use super::node_directory::{TRUST_FILE_NAME, ensure_key_file};
 
 /// Fewer founders become a minority when the log grows to five. Restored from early backups, they
 /// would know no other replica and continue a log of their own.
@@ -152,8 +152,7 @@ impl Founding {
         genesis.validate()?;
         nodes.values().try_for_each(|node| node.write(&genesis))?;
         for replica in &genesis.replicas {
-            hearth_log::Layout::new(&nodes[&replica.url].path.join(DATA_DIRECTORY_NAME))
-                .write_founding_marker()?;
+            hearth_log::mark_founder(&nodes[&replica.url].path)?;
         }
         hearth_io::fs::write_durable(&trust_file, format_trust_file(&genesis).as_bytes())?;
         Ok(FoundingReport {

@@ -163,3 +163,28 @@ fn client_keeps_installing_while_every_key_but_the_replicas_rotates() {
     workspace.run("install tool");
     roll_out(&workspace, "version-2", "publisher.key");
 }
+
+#[test]
+fn a_network_of_fewer_than_three_replicas_is_refused() {
+    let workspace = Workspace::new();
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_hearth"))
+        .args([
+            "network",
+            "create",
+            "--origin",
+            "example.org/test",
+            "--directory",
+        ])
+        .arg(workspace.get_path("network"))
+        .args(["--log", "http://127.0.0.1:1", "--log", "http://127.0.0.1:2"])
+        .args([
+            "--scheduler",
+            "http://127.0.0.1:3",
+            "--mirror",
+            "http://127.0.0.1:4",
+        ])
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("at least 3 log replicas"));
+}
