@@ -81,6 +81,11 @@ publish_again() {
   local old_action
   old_action=$(read_action_id new)
   publish_recipes
+  if [ "$1" -eq 3 ]; then
+    # Its changed recipes give other bytes to the yanked version that the client has.
+    expect_refusal 'did not upgrade tool: tool 0 is yanked' "$HEARTH" --home client upgrade
+    "$HEARTH" --home client upgrade tool --allow-yanked
+  fi
   "$HEARTH" --home client upgrade
   "$HEARTH" --home client run hello
   [ "$(read_action_id client)" != "$old_action" ] || report_failure "the new release adopted an older draw"
@@ -101,5 +106,5 @@ for version in 1 2 3; do
   cd "$HEARTH_TEST_DIRECTORY/v$version"
   open_fixture "$version" "${yanked_counts[version]}"
   "check_version_$version"
-  publish_again
+  publish_again "$version"
 done
