@@ -185,19 +185,26 @@ fn collection_keeps_the_closure_of_a_process_without_the_pin() {
     publish_callers(&network, "old");
     network.write_file(
         "daemon.pl",
-        "use POSIX; POSIX::close($_) for 3..1023; exit if fork; exec 'sh', '-c', 'echo >started; read line <collected; first'",
+        "use POSIX; POSIX::close($_) for 3..1023; exit if fork; exec 'sh', '-c', 'echo $$ >started; read line <collected; first'",
     );
     network.run("install first");
-    let script = "mkfifo started collected; hearth run -p perl first daemon.pl; read line <started
-        { hearth remove first; hearth gc --keep 0; hearth gc --keep 0; } >/dev/null; echo >collected";
+    let script = "mkfifo started collected; hearth run -p perl first daemon.pl; read pid <started
+        { hearth remove first; hearth gc --keep 0; hearth gc --keep 0; } >/dev/null; echo >collected
+        while [ -e /proc/$pid/ns/mnt ]; do sleep 0.01; done";
     assert_eq!(run_script(&network, script), "old");
 
     // A process of the host uses one tree, and may need its dependency.
-    let file =
-        std::fs::File::open(network.get_path("home/data/profiles/default/1/pkg/first/bin/first"))
-            .unwrap();
+    // The test opens no such file itself, because the forks of other tests would inherit it.
+    let mut process = std::process::Command::new("sh")
+        .args(["-c", "exec 3<\"$0\"; echo; read line"])
+        .arg(network.get_path("home/data/profiles/default/1/pkg/first/bin/first"))
+        .stdin(std::process::Stdio::piped())
+        .stdout(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    std::io::Read::read_exact(process.stdout.as_mut().unwrap(), &mut [0]).unwrap();
     assert_eq!(network.run_json("gc --keep 0")["removed_tree_count"], 0);
-    drop(file);
+    process.wait().unwrap();
     assert_eq!(network.run_json("gc --keep 0")["removed_tree_count"], 2);
 }
 
