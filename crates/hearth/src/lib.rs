@@ -15,6 +15,7 @@ mod governance;
 mod inspection;
 mod launch;
 mod local_build;
+mod logging;
 mod network;
 mod progress;
 mod release_status;
@@ -29,7 +30,6 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
-use tracing_subscriber::EnvFilter;
 
 use crate::commands::Command;
 use crate::context::Context;
@@ -85,7 +85,7 @@ pub fn run(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> 
             return ExitCode::from(error.exit_code() as u8);
         }
     };
-    initialize_logging(&command);
+    let log_queue = logging::initialize_logging(command.is_server());
     // The user's program would inherit the limit, and `select` fails above 1,024 descriptors.
     if !matches!(
         command,
@@ -94,25 +94,16 @@ pub fn run(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> 
         hearth_io::fs::raise_open_file_limit();
     }
     let context = Context::new(global);
-    match command.run(&context) {
+    let result = command.run(&context);
+    let timeout_status = ExitCode::from(u8::from(result.is_err()));
+    let report_result = move || match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report_error(&error, &context),
-    }
-}
-
-/// Logs to stderr. `$HEARTH_LOG` sets the filter, and `$HEARTH_LOG_FORMAT=json` the format.
-fn initialize_logging(command: &Command) {
-    let filter = EnvFilter::try_from_env("HEARTH_LOG")
-        .unwrap_or_else(|_| EnvFilter::new(command.get_default_log_filter()));
-    let builder = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .with_ansi(is_color_enabled());
-    // A program that embeds this library may have installed its own subscriber.
-    let _ = match std::env::var("HEARTH_LOG_FORMAT").as_deref() {
-        Ok("json") => builder.json().try_init(),
-        _ => builder.try_init(),
     };
+    match log_queue {
+        Some(queue) => queue.flush_and_report(timeout_status, report_result),
+        None => report_result(),
+    }
 }
 
 /// Whether stderr is a terminal and `$NO_COLOR` is unset or empty. Stdout never has color.

@@ -83,7 +83,7 @@ impl Activity {
 /// Returns the length of the longest part of `window` that holds none of `times`.
 fn measure_max_gap_ms(times: &[Instant], window: &Range<Instant>) -> f64 {
     let mut boundaries = vec![window.start, window.end];
-    boundaries.extend(times.iter().filter(|time| window.contains(time)));
+    boundaries.extend(times.iter().filter(|time| window.contains(*time)));
     boundaries.sort_unstable();
     (boundaries.windows(2))
         .map(|pair| measure_ms(pair[0], pair[1]))

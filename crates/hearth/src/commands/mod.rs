@@ -132,10 +132,7 @@ define_commands! {
 
 impl Command {
     /// Returns the `tracing` filter that applies when `$HEARTH_LOG` is unset.
-    pub(crate) fn get_default_log_filter(&self) -> &'static str {
-        match self {
-            Self::Node(_) | Self::Dashboard(_) => "info,openraft=off",
-            _ => "error",
-        }
+    pub(crate) fn is_server(&self) -> bool {
+        matches!(self, Self::Node(_) | Self::Dashboard(_))
     }
 }

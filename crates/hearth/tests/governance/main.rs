@@ -2,6 +2,7 @@
 
 mod devnet;
 mod domains;
+mod logging;
 mod roster_file;
 mod rotation;
 mod workspace;

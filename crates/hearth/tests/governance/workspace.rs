@@ -26,7 +26,7 @@ impl Workspace {
         hearth_io::fs::write_atomic(&self.get_path(name), text.as_bytes()).unwrap();
     }
 
-    fn create_command(&self, arguments: &str) -> Command {
+    pub(crate) fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_hearth"));
         (command
             .args(arguments.split_whitespace())
