@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use hearth_core::{
-    ActionId, Binding, Content, Format, KeyIndex, Level, OutputName, Platform, Recipe, Record,
-    Signable, VoteStatus,
+    ActionId, Binding, Content, DrawPolicy, Format, KeyIndex, Level, OutputName, Platform, Recipe,
+    Record, Signable, VoteStatus, encode,
 };
 
 use crate::log_view::{ActionEntries, LogView};
@@ -22,12 +22,15 @@ pub(crate) struct Assessment {
     pub(crate) records: Vec<RecordReport>,
 }
 
+/// A roster's sequence, a platform, a format and an encoded [`DrawPolicy`].
+type RuleKey = (u32, Platform, Format, Vec<u8>);
+
 /// Its results hold only once the signatures that it queues are verified.
 pub(crate) struct Assessor<'a> {
     policy: &'a Policy,
     view: &'a LogView,
     signatures: &'a mut SignatureQueue,
-    rules: HashMap<(u32, Platform, Format), Arc<DrawRule>>,
+    rules: HashMap<RuleKey, Arc<DrawRule>>,
 }
 
 /// One action with its verified records.
@@ -36,6 +39,8 @@ struct ResolvedAction<'a> {
     recipe: &'a Recipe,
     entries: &'a ActionEntries,
     draw: ActionDraw,
+    /// That of the first binding, or else the latest.
+    target_policy: DrawPolicy,
     records: &'a [RecordReport],
     votes: Vec<Vote>,
     repeats: Vec<Vote>,
@@ -73,14 +78,17 @@ impl<'a> Assessor<'a> {
                 records,
             });
         };
+        let latest_policy = self.view.charter.services.target_policy;
+        let target_policy = *entries.binding_policies.first().unwrap_or(&latest_policy);
         let resolved = ResolvedAction {
+            target_policy,
             action,
             recipe,
             entries,
             draw: ActionDraw {
                 seed,
                 roster_sequence,
-                rule: self.get_rule(roster_sequence, recipe)?,
+                rule: self.get_rule(roster_sequence, recipe, target_policy)?,
             },
             records: &records,
             votes: records.iter().filter_map(RecordReport::to_vote).collect(),
@@ -97,20 +105,23 @@ impl<'a> Assessor<'a> {
         })
     }
 
+    /// `target_policy` applies only if the client's policy has no draw rule.
     fn get_rule(
         &mut self,
         roster_sequence: u32,
         recipe: &Recipe,
+        target_policy: DrawPolicy,
     ) -> Result<Arc<DrawRule>, EvidenceError> {
+        let policy = self.policy.draw.unwrap_or(target_policy);
         let key = (
             roster_sequence,
             recipe.platform.clone(),
             recipe.get_format(),
+            encode(&policy),
         );
         if let Some(rule) = self.rules.get(&key) {
             return Ok(rule.clone());
         }
-        let policy = (self.policy.draw).unwrap_or(self.view.charter.services.target_policy);
         let rule = Arc::new(DrawRule::new(
             self.view.get_weights(roster_sequence, &recipe.platform)?,
             &policy,
@@ -118,6 +129,18 @@ impl<'a> Assessor<'a> {
         ));
         self.rules.insert(key, rule.clone());
         Ok(rule)
+    }
+
+    /// Returns the rules by which the log judges an unbound output: for the draw's roster, and for the latest.
+    fn get_current_rules(
+        &mut self,
+        resolved: &ResolvedAction<'_>,
+    ) -> Result<[Arc<DrawRule>; 2], EvidenceError> {
+        let policy = self.view.charter.services.target_policy;
+        Ok([
+            self.get_rule(resolved.draw.roster_sequence, resolved.recipe, policy)?,
+            self.get_rule(self.view.roster.sequence, resolved.recipe, policy)?,
+        ])
     }
 
     /// Resolves each key to its operator and queues each signature. A binding's witnesses come first.
@@ -186,11 +209,13 @@ impl<'a> Assessor<'a> {
         let mut statuses = Vec::new();
         for name in resolved.recipe.list_output_names() {
             let mut status = None;
-            for binding in &resolved.entries.bindings {
+            for (binding, policy) in
+                (resolved.entries.bindings.iter()).zip(&resolved.entries.binding_policies)
+            {
                 if binding.outputs.contains_key(name)
                     && !status.as_ref().is_some_and(Status::is_usable)
                 {
-                    let result = self.assess_binding(resolved, binding, name)?;
+                    let result = self.assess_binding(resolved, binding, *policy, name)?;
                     status = status.filter(|_| !result.is_usable()).or(Some(result));
                 }
             }
@@ -206,9 +231,9 @@ impl<'a> Assessor<'a> {
         let unbound_outputs = names
             .clone()
             .filter(|name| !bound_outputs.contains_key(*name));
-        let latest_rule = self.get_rule(self.view.roster.sequence, resolved.recipe)?;
+        let [rule, latest_rule] = self.get_current_rules(resolved)?;
         let judge = resolved
-            .create_judge()
+            .create_judge(&rule)
             .with_later_rule(&latest_rule)
             .with_repeats(&resolved.repeats);
         let decision = judge.decide_action(&ActionVotes {
@@ -230,10 +255,12 @@ impl<'a> Assessor<'a> {
             .collect())
     }
 
+    /// `target_policy` is that at the index of `binding`, so that no amendment withdraws an acceptance.
     fn assess_binding(
         &mut self,
         resolved: &ResolvedAction<'_>,
         binding: &Binding,
+        target_policy: DrawPolicy,
         name: &OutputName,
     ) -> Result<Status, EvidenceError> {
         let content = binding.outputs[name];
@@ -243,7 +270,7 @@ impl<'a> Assessor<'a> {
                 .is_disputed(&resolved.votes, Level::Base, name)
         };
         if (content.is_local() || binding.level == Level::Serial)
-            && !self.check_draw_rule(resolved, is_disputed)?
+            && !self.check_draw_rule(resolved, target_policy, is_disputed)?
         {
             let rule = format!(
                 "{}, as a proof of the dispute",
@@ -285,8 +312,8 @@ impl<'a> Assessor<'a> {
                 Some(rule) => first_unmet_rule.get_or_insert(rule),
             };
         }
-        let latest_rule = self.get_rule(self.view.roster.sequence, resolved.recipe)?;
-        let judge = resolved.create_judge().with_later_rule(&latest_rule);
+        let [rule, latest_rule] = self.get_current_rules(resolved)?;
+        let judge = resolved.create_judge(&rule).with_later_rule(&latest_rule);
         Ok(
             match (
                 judge.judge_output(&resolved.votes, Level::Base, name),
@@ -316,7 +343,9 @@ impl<'a> Assessor<'a> {
                 .check_outputs(&resolved.votes, level, outputs)
                 .is_some()
         };
-        if self.policy.draw.is_some() && !self.check_draw_rule(resolved, passes)? {
+        if self.policy.draw.is_some()
+            && !self.check_draw_rule(resolved, resolved.target_policy, passes)?
+        {
             return Ok(Some(resolved.describe_draw_rule()));
         }
         Ok(self.policy.rules.iter().find_map(|rule| {
@@ -338,15 +367,19 @@ impl<'a> Assessor<'a> {
     fn check_draw_rule(
         &mut self,
         resolved: &ResolvedAction<'_>,
+        target_policy: DrawPolicy,
         passes: impl Fn(Judge<'_>) -> bool,
     ) -> Result<bool, EvidenceError> {
-        let (draw, judge) = (&resolved.draw, resolved.create_judge());
+        let draw = &resolved.draw;
+        let rule = self.get_rule(draw.roster_sequence, resolved.recipe, target_policy)?;
+        let judge = resolved.create_judge(&rule);
         if passes(judge) {
             return Ok(true);
         }
-        if resolved.votes.len() > draw.rule.colluder_count() {
+        if resolved.votes.len() > rule.colluder_count() {
             for sequence in (draw.roster_sequence..self.view.roster.sequence).rev() {
-                if passes(judge.with_later_rule(&*self.get_rule(sequence + 1, resolved.recipe)?)) {
+                let later_rule = self.get_rule(sequence + 1, resolved.recipe, target_policy)?;
+                if passes(judge.with_later_rule(&later_rule)) {
                     return Ok(true);
                 }
             }
@@ -356,8 +389,8 @@ impl<'a> Assessor<'a> {
 }
 
 impl ResolvedAction<'_> {
-    fn create_judge(&self) -> Judge<'_> {
-        self.draw.rule.create_judge(self.draw.seed, self.action)
+    fn create_judge<'a>(&self, rule: &'a DrawRule) -> Judge<'a> {
+        rule.create_judge(self.draw.seed, self.action)
     }
 
     fn describe_draw_rule(&self) -> String {

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use hearth_core::{
-    ActionId, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, Entry, KeyIndex,
-    LoggedRecord, NetworkId, OperatorId, Platform, PublicKey, Release, Roster, RosterUpdate, Seed,
-    Signable, Signed, Subscription, TrustDomains, decode,
+    ActionId, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, DrawPolicy, Entry,
+    KeyIndex, LoggedRecord, NetworkId, OperatorId, Platform, PublicKey, Release, Roster,
+    RosterUpdate, Seed, Signable, Signed, Subscription, TrustDomains, decode,
 };
 
 use crate::signatures::SignatureQueue;
@@ -27,6 +27,8 @@ pub(crate) struct BuilderKey {
 #[derive(Debug, Default)]
 pub(crate) struct ActionEntries {
     pub(crate) bindings: Vec<Binding>,
+    /// The target policy at the index of each of `bindings`.
+    pub(crate) binding_policies: Vec<DrawPolicy>,
     pub(crate) provisional: Option<BlobRef>,
     pub(crate) records: Vec<LoggedRecord>,
 }
@@ -184,11 +186,8 @@ impl LogView {
                 self.seeds.insert(entry.schedule_index, entry.seed);
             }
             Entry::Record(logged) => self.get_entries(logged.record.action).records.push(logged),
-            Entry::Binding(binding) => self.get_entries(binding.action).bindings.push(binding),
-            Entry::EvidenceV1(evidence) => self
-                .get_entries(evidence.action)
-                .bindings
-                .push(evidence.to_binding()),
+            Entry::Binding(binding) => self.add_binding(binding),
+            Entry::EvidenceV1(evidence) => self.add_binding(evidence.to_binding()),
             Entry::ProvisionalV1(Signed { body, .. }) => {
                 self.get_entries(body.action)
                     .provisional
@@ -201,6 +200,13 @@ impl LogView {
             }
         }
         Ok(())
+    }
+
+    fn add_binding(&mut self, binding: Binding) {
+        let policy = self.charter.services.target_policy;
+        let entries = self.get_entries(binding.action);
+        entries.bindings.push(binding);
+        entries.binding_policies.push(policy);
     }
 
     fn get_entries(&mut self, action: ActionId) -> &mut ActionEntries {

@@ -1,7 +1,7 @@
 //! Named outputs, escalation, local outputs and waivers of them.
 
 use hearth_core::{DependencyKind, Entry, KeyIndex, OperatorId, Outcome, OutputName, Record};
-use hearth_evidence::fixture::compute_output;
+use hearth_evidence::fixture::{compute_output, derive_key};
 use hearth_verify::EvidenceError;
 
 use crate::policies::{create_waiver, format_root_key, parse_policy};
@@ -386,4 +386,26 @@ fn a_version_1_client_state_keeps_its_checkpoint_and_acceptances() {
         hearth_core::decode::<ClientState>(&bytes).unwrap(),
         expected
     );
+}
+
+#[test]
+fn a_stricter_target_policy_withdraws_no_acceptance_under_a_named_rule() {
+    let recipes = [create_recipe("racy", &[])];
+    let mut log = publish_recipes(16, &recipes);
+    let action = log.build_recipe_with(&recipes[0], |level, _, operator| match level {
+        Level::Base => operator.0,
+        Level::Serial => 1000,
+    });
+    let root_key = format_root_key(log.list_drawn_keys(&action, 1)[0].0);
+    let policy = parse_policy(&format!(
+        "base = 'none'\n[[rules]]\nname = 'own'\nthreshold = 1\nroot_keys = [{root_key}]"
+    ));
+    assert!(is_accepted(&log, &policy, "racy"));
+    let mut services = log.charter.services.clone();
+    services.target_policy.max_colluding_fraction = 0.4;
+    log.amend_charter(
+        &[derive_key("curator")],
+        hearth_core::CharterChange::Services(services),
+    );
+    assert!(is_accepted(&log, &policy, "racy"));
 }
