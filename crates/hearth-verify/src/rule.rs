@@ -88,7 +88,9 @@ impl DrawRule {
         let Some((lightest, _)) = operators.min_by_key(|(_, weight)| **weight) else {
             return false;
         };
-        self.count_passing_vouchers(std::iter::repeat(lightest)) < self.count_threshold()
+        // The score alone needs `min_operators` vouchers, so the walk is no longer than the roster.
+        (self.min_operators as usize) < self.count_threshold()
+            && self.count_passing_vouchers(std::iter::repeat(lightest)) < self.count_threshold()
     }
 
     /// Returns how many operators of `order` pass by either clause if all of them vouch.

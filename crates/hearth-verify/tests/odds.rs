@@ -342,3 +342,24 @@ proptest! {
         }
     }
 }
+
+#[test]
+#[expect(
+    clippy::disallowed_methods,
+    reason = "only a second thread can bound the time"
+)]
+fn the_largest_min_operators_gives_a_rule_without_a_walk_of_that_length() {
+    let policy = DrawPolicy {
+        min_operators: u32::MAX,
+        ..DrawPolicy::DEFAULT
+    };
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(DrawRule::new(vec![1; 4], &policy, Format::V3)));
+    let rule = receiver
+        .recv_timeout(std::time::Duration::from_secs(20))
+        .unwrap();
+    assert_eq!(
+        (rule.threshold(), rule.get_required_odds()),
+        (u32::MAX, None)
+    );
+}

@@ -145,9 +145,10 @@ pub(crate) fn convert_log_error(error: LogError) -> anyhow::Error {
             ExitStatus::Unavailable,
             "`hearth replica status` shows what the replicas wait for. After most of them were down, start all of them or run `hearth replica declare-lost`. A retry is safe",
         ),
-        LogError::Rejected(Rejection::RateLimited) => {
-            (ExitStatus::Unavailable, "retry in a minute")
-        }
+        LogError::Rejected(Rejection::RateLimited) => (
+            ExitStatus::Unavailable,
+            "retry in a minute, or in a day for a channel's amendment",
+        ),
         // The source was uploaded just before, so a replica that held it has failed since.
         LogError::Rejected(Rejection::MissingBlob(_)) => {
             (ExitStatus::Unavailable, "a retry uploads the source again")

@@ -5,13 +5,19 @@
 use std::collections::HashMap;
 use std::time::Instant;
 
-use hearth_core::{ChannelName, OperatorId, Submission};
+use hearth_core::{ChannelName, CharterChange, CharterHash, OperatorId, Submission};
 use hearth_state::{State, Store};
 
 use crate::{Options, Quota};
 
 /// About what the state stores for each derivation that a release adds.
 const DERIVATION_BYTES: u64 = 256;
+/// Every bundle of every channel holds a channel's amendments, so it gets 16 at once and one a day.
+const AMENDMENT_COST: u64 = 24 * 60 * 60;
+const CHANNEL_AMENDMENT_QUOTA: Quota = Quota {
+    per_second: 1,
+    burst: 16 * AMENDMENT_COST,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) enum Account {
@@ -21,17 +27,26 @@ pub(super) enum Account {
     OperatorBytes(OperatorId),
     Schedules,
     ChannelBytes(ChannelName),
+    ChannelAmendments(ChannelName),
+}
+
+pub(super) struct Charge {
+    account: Account,
+    cost: u64,
+    /// The charter that an amendment changes. The log admits one amendment of it, so an account pays once.
+    amended_charter: Option<CharterHash>,
 }
 
 /// Returns who pays for an admissible submission, and how much. Revocations
-/// are bounded by the entries that they refer to; quorums are not limited.
+/// are bounded by the entries that they refer to; curators and replicas are not limited.
 pub(super) fn find_charge(
     state: &State<impl Store>,
     options: &Options,
     submission: &Submission,
-) -> Option<(Account, u64)> {
+) -> Option<Charge> {
     let count_bytes = || borsh::object_length(submission).unwrap_or(0) as u64;
-    Some(match submission {
+    let mut amended_charter = None;
+    let (account, cost) = match submission {
         Submission::Record(record) => {
             let key = state.get_registry().find_key(&record.signer)?;
             match key.revocation_index {
@@ -67,26 +82,41 @@ pub(super) fn find_charge(
                 cost.max(count_bytes()),
             )
         }
-        Submission::Amendment(_)
-        | Submission::Roster(_)
+        Submission::Amendment(signed) => match &signed.body.change {
+            CharterChange::Publishers { channel, .. } | CharterChange::Domain { channel, .. } => {
+                amended_charter = Some(signed.body.previous);
+                (Account::ChannelAmendments(channel.clone()), AMENDMENT_COST)
+            }
+            _ => return None,
+        },
+        Submission::Roster(_)
         | Submission::Revocation(_)
         | Submission::ScheduleV1(_)
         | Submission::ProvisionalV1(_) => {
             return None;
         }
+    };
+    Some(Charge {
+        account,
+        cost,
+        amended_charter,
     })
 }
 
-/// Each account's tokens at an instant. Accounts exist only for parties in the charter or roster.
+/// Each account's tokens at an instant, and the charter that it last paid to amend. Accounts exist
+/// only for parties in the charter or roster.
 #[derive(Default)]
-pub(super) struct Buckets(HashMap<Account, (f64, Instant)>);
+pub(super) struct Buckets(HashMap<Account, (f64, Instant, Option<CharterHash>)>);
 
 impl Buckets {
     pub(super) fn try_charge(
         &mut self,
         options: &Options,
-        account: Account,
-        cost: u64,
+        Charge {
+            account,
+            cost,
+            amended_charter,
+        }: Charge,
         now: Instant,
     ) -> bool {
         let Quota { per_second, burst } = match account {
@@ -94,13 +124,19 @@ impl Buckets {
             Account::OperatorBytes(_) => options.operator_byte_quota,
             Account::Schedules => options.schedule_quota,
             Account::ChannelBytes(_) => options.channel_byte_quota,
+            Account::ChannelAmendments(_) => CHANNEL_AMENDMENT_QUOTA,
         };
-        let (tokens, update_time) = self.0.entry(account).or_insert((burst as f64, now));
+        let (tokens, update_time, paid_charter) =
+            self.0.entry(account).or_insert((burst as f64, now, None));
+        if amended_charter.is_some() && amended_charter == *paid_charter {
+            return true;
+        }
         let refill = now.saturating_duration_since(*update_time).as_secs_f64() * per_second as f64;
         (*tokens, *update_time) = ((*tokens + refill).min(burst as f64), now.max(*update_time));
         let is_affordable = *tokens >= cost as f64;
         if is_affordable {
             *tokens -= cost as f64;
+            *paid_charter = amended_charter;
         }
         is_affordable
     }
@@ -125,8 +161,11 @@ mod tests {
         let mut charge = |operator, cost, seconds| {
             buckets.try_charge(
                 &options,
-                Account::Records(OperatorId(operator)),
-                cost,
+                Charge {
+                    account: Account::Records(OperatorId(operator)),
+                    cost,
+                    amended_charter: None,
+                },
                 start + Duration::from_secs(seconds),
             )
         };

@@ -4,17 +4,18 @@
 //! Screening keeps duplicates and invalid submissions out of the Raft log, where they would use
 //! disk for ever. It never admits a submission: the state machine does.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
 use hearth_api::log::{AppendResult, Rejection};
-use hearth_core::{ObjectId, Submission};
+use hearth_core::{CharterChange, ObjectId, Submission};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::quota::{Account, find_charge};
+use super::quota::{Charge, find_charge};
 use super::{Node, NodeError};
 use crate::operation::verify_signatures;
+use crate::state::check_remaining_majority;
 use crate::{LogMachine, LogStore, Operation, StoreError};
 
 /// A group closes at this size, and a command takes no submission past it.
@@ -123,6 +124,7 @@ impl Round {
     /// the request continues in the next round.
     fn screen_request(
         &mut self,
+        node: &Node,
         machine: &LogMachine<impl LogStore>,
         request_index: usize,
         request: &mut Request,
@@ -135,7 +137,8 @@ impl Round {
             && let Slot::Waiting(operation) = slot
         {
             let slot_index = request.next_index;
-            let screened = machine.screen_operation(operation)?;
+            let screened = (machine.screen_operation(operation)?)
+                .or_else(|| check_voters(node, operation).err().map(Err));
             let (duplicate, dependency) = match screened {
                 // Waiting for the earlier batch would cost one commit for each batch of a trie.
                 // The publisher's quota pays if the submission has a further defect.
@@ -204,11 +207,22 @@ impl Round {
     }
 }
 
+/// The state does not know which replicas of the charter have become voters.
+fn check_voters(node: &Node, operation: &Operation) -> Result<(), Rejection> {
+    if let Operation::Submit(Submission::Amendment(amendment)) = operation
+        && let CharterChange::Replicas(replicas) = &amendment.body.change
+    {
+        let voter_ids = BTreeSet::from_iter(node.consensus.get_status().voter_ids);
+        check_remaining_majority(replicas, &voter_ids)?;
+    }
+    Ok(())
+}
+
 /// A round whose signatures are not verified yet, with one item of each list for each operation.
 struct ScreenedRound {
     round: Round,
     duplicates: Vec<Option<AppendResult>>,
-    charges: Vec<Option<(Account, u64)>>,
+    charges: Vec<Option<Charge>>,
 }
 
 fn screen_round(
@@ -219,7 +233,14 @@ fn screen_round(
 ) -> Result<ScreenedRound, StoreError> {
     let (mut round, mut duplicates) = (Round::default(), Vec::new());
     for (request_index, request) in requests.iter_mut().enumerate() {
-        round.screen_request(machine, request_index, request, is_current, &mut duplicates)?;
+        round.screen_request(
+            node,
+            machine,
+            request_index,
+            request,
+            is_current,
+            &mut duplicates,
+        )?;
     }
     let charges = round.operations.iter().map(|operation| match operation {
         Operation::Submit(submission) => {
@@ -244,8 +265,8 @@ impl ScreenedRound {
                 return Some(Err(Rejection::InvalidSignature));
             }
             self.duplicates[index].take().or_else(|| {
-                let (account, cost) = self.charges[index].take()?;
-                (!buckets.try_charge(&node.options, account, cost, now))
+                let charge = self.charges[index].take()?;
+                (!buckets.try_charge(&node.options, charge, now))
                     .then_some(Err(Rejection::RateLimited))
             })
         });

@@ -1,13 +1,12 @@
 //! The admission rules of [`Submission`]. Nothing here changes the state.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use hearth_api::log::Rejection;
 use hearth_core::{
-    ChannelName, CharterChange, CharterError, Delegation, Entry, Format, MAX_ENTRY_BYTES,
-    MAX_PACKAGE_BYTES, Object, ObjectBatch, ObjectId, OperatorId, Package, PublicKey, QuorumError,
-    Release, Revocation, RosterError, Schedule, Signed, Submission, Subscription, TrieLink,
-    hash_in_domain,
+    ChannelName, CharterError, Delegation, Entry, Format, MAX_ENTRY_BYTES, MAX_PACKAGE_BYTES,
+    Object, ObjectBatch, ObjectId, OperatorId, Package, PublicKey, QuorumError, Release,
+    Revocation, RosterError, Schedule, Signed, Submission, Subscription, TrieLink, hash_in_domain,
 };
 use hearth_store::Key;
 
@@ -115,35 +114,6 @@ impl<S: LogStore> LogMachine<S> {
                 "the log admits no new entry before format version {}: upgrade `hearth` and publish the collection again",
                 Format::LATEST as u8
             ))
-        })
-    }
-
-    /// Refuses an amendment that gives a used replica id to another node, which openraft forbids: a
-    /// new key under a voter's id skips the learner phase, and a majority of them stops the log.
-    ///
-    /// Only the leader checks this, so that a log that holds such an amendment still replays. The
-    /// check is exact, because an amendment applies only to the charter that it names.
-    pub(super) fn check_replica_ids(&self, entry: &Entry) -> Result<(), Rejection> {
-        let Entry::Amendment(amendment) = entry else {
-            return Ok(());
-        };
-        let CharterChange::Replicas(replicas) = &amendment.body.change else {
-            return Ok(());
-        };
-        let used_ids: BTreeSet<_> = (self.get_registry().list_charters())
-            .flat_map(|charter| &charter.replicas)
-            .map(|replica| replica.id)
-            .collect();
-        let next_id = used_ids.last().map_or(0, |id| id.saturating_add(1));
-        replicas.iter().try_for_each(|replica| {
-            let is_current = (self.get_registry().get_charter().replicas.iter())
-                .any(|current| (current.id, current.key) == (replica.id, replica.key));
-            require(is_current || !used_ids.contains(&replica.id), || {
-                Rejection::Invalid(format!(
-                    "replica id {} was removed or belongs to another key; use id {next_id}",
-                    replica.id
-                ))
-            })
         })
     }
 

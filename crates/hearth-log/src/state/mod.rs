@@ -5,6 +5,7 @@
 //! [`crate::verify_operations`].
 
 mod admission;
+mod amendments;
 mod history;
 mod records;
 mod rows;
@@ -18,6 +19,7 @@ use hearth_core::{Charter, Entry, ObjectId, Signature, decode, encode};
 use hearth_state::{Event, Registry, State};
 use hearth_store::{Key, StoreError};
 
+pub(crate) use amendments::check_remaining_majority;
 pub use records::MAX_RECORDS_PER_OPERATOR;
 use rows::SeedKey;
 pub use store::{LogStore, MemoryLogStore, StoreWithLeaves};
@@ -139,7 +141,7 @@ impl<S: LogStore> LogMachine<S> {
             .and_then(|entry| {
                 Ok(self
                     .check_format(&entry)
-                    .and(self.check_replica_ids(&entry))?)
+                    .and(self.check_amendment(&entry))?)
             })
             .err()
             .map(NoAppend::into_result)

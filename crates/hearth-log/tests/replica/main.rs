@@ -1,5 +1,6 @@
 //! Tests of the state machine, and of replicas that run in this process.
 
+mod amendments;
 mod client;
 mod cluster;
 mod recovery;

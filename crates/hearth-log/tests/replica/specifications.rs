@@ -127,7 +127,7 @@ fn the_leader_refuses_to_reuse_a_replica_id() {
         (2, 4, true),
         (3, 4, true),
         (3, 3, false),
-        (4, 2, false),
+        (4, 4, false),
     ] {
         let result = machine.screen_operation(&replace_last(&charter, id, key_index));
         match result.unwrap() {

@@ -1,0 +1,174 @@
+//! Refuses valid amendments that would stop the network or harm another channel.
+//!
+//! Only the leader checks these, so that a log that holds such an amendment still replays. A check
+//! of the charter is exact, because an amendment applies only to the charter that it names.
+
+use std::collections::BTreeSet;
+
+use hearth_api::log::Rejection;
+use hearth_core::{
+    Amendment, ChannelName, CharterChange, Entry, MAX_OPERATOR_COUNT, MultiSigned, Replica,
+    Services,
+};
+
+use super::admission::require;
+use super::{LogMachine, LogStore};
+
+/// Every bundle holds every amendment. This bounds a publisher's to about 4 KiB.
+const MAX_PUBLISHER_KEY_COUNT: usize = 32;
+
+/// Refuses `replicas` unless those among `voter_ids` are a majority of them. Any other replica may
+/// never start, and only a majority of `replicas` can sign a checkpoint or a correction. A single
+/// replica has no other way to change.
+pub(crate) fn check_remaining_majority(
+    replicas: &[Replica],
+    voter_ids: &BTreeSet<u64>,
+) -> Result<(), Rejection> {
+    let voter_count = replicas
+        .iter()
+        .filter(|each| voter_ids.contains(&each.id))
+        .count();
+    require(
+        voter_ids.len() == 1 || voter_count > replicas.len() / 2,
+        || {
+            Rejection::Invalid(format!(
+                "only {voter_count} of the {} replicas are voters now, and the log needs a majority; \
+             add or replace fewer at a time, and wait until each is a voter",
+                replicas.len()
+            ))
+        },
+    )
+}
+
+fn check_services(services: &Services) -> Result<(), Rejection> {
+    let policy = &services.target_policy;
+    let operator_count = policy.min_operators.max(policy.threshold.unwrap_or(0));
+    require(operator_count as usize <= MAX_OPERATOR_COUNT, || {
+        Rejection::Invalid(format!(
+            "target_policy needs {operator_count} operators, and a roster has at most {MAX_OPERATOR_COUNT}"
+        ))
+    })?;
+    let mut seen_urls = BTreeSet::new();
+    let scheduler_urls = services.schedulers.iter().map(|each| &each.url);
+    (services.mirror_urls.iter().chain(scheduler_urls)).try_for_each(|url| {
+        require(seen_urls.insert(url), || {
+            Rejection::Invalid(format!("the services list {url} twice"))
+        })
+    })
+}
+
+impl<S: LogStore> LogMachine<S> {
+    pub(super) fn check_amendment(&self, entry: &Entry) -> Result<(), Rejection> {
+        let Entry::Amendment(amendment) = entry else {
+            return Ok(());
+        };
+        match &amendment.body.change {
+            CharterChange::Replicas(replicas) => {
+                self.check_replica_ids(replicas)?;
+                self.check_growth(replicas)
+            }
+            CharterChange::Services(services) => check_services(services),
+            CharterChange::Publishers { channel, .. } | CharterChange::Domain { channel, .. } => {
+                self.check_channel_change(channel, amendment)
+            }
+            CharterChange::Curators(_) => Ok(()),
+        }
+    }
+
+    /// Refuses to give a used replica id to another node, which openraft forbids: a new key under a
+    /// voter's id skips the learner phase. A replica finds its id by its key, so no key gets a second id.
+    fn check_replica_ids(&self, replicas: &[Replica]) -> Result<(), Rejection> {
+        let charters = self.get_registry().list_charters();
+        let used_replicas = Vec::from_iter(charters.flat_map(|charter| &charter.replicas));
+        let next_id = used_replicas
+            .iter()
+            .map(|used| used.id.saturating_add(1))
+            .max()
+            .unwrap_or(0);
+        let is_new = |replica: &&Replica| {
+            !(self.get_registry().get_charter().replicas.iter())
+                .any(|current| (current.id, current.key) == (replica.id, replica.key))
+        };
+        replicas.iter().filter(is_new).try_for_each(|replica| {
+            require(used_replicas.iter().all(|used| used.id != replica.id), || {
+                Rejection::Invalid(format!(
+                    "replica id {} was removed or belongs to another key; use id {next_id}",
+                    replica.id
+                ))
+            })?;
+            require(used_replicas.iter().all(|used| used.key != replica.key), || {
+                Rejection::Invalid(format!(
+                    "the key of replica {} has had another id; generate a new key, or keep that id and change only its URL",
+                    replica.id
+                ))
+            })
+        })
+    }
+
+    /// Refuses to make all the replicas of one charter a minority. Restored from backups of that
+    /// time, they would know no other replica, and fork the log.
+    fn check_growth(&self, replicas: &[Replica]) -> Result<(), Rejection> {
+        let current_count = self.get_registry().get_charter().replicas.len();
+        self.get_registry().list_charters().try_for_each(|charter| {
+            let ids = Vec::from_iter(charter.replicas.iter().map(|each| each.id));
+            let becomes_minority = (current_count / 2 + 1..=replicas.len() / 2)
+                .contains(&ids.len())
+                && ids
+                    .iter()
+                    .all(|id| replicas.iter().any(|each| each.id == *id));
+            require(current_count == 1 || !becomes_minority, || {
+                Rejection::Invalid(format!(
+                    "replicas {ids:?} have been the whole log, and would be a minority of {}; \
+                     add fewer, and replace one of them before adding the rest",
+                    replicas.len()
+                ))
+            })
+        })
+    }
+
+    fn check_channel_change(
+        &self,
+        channel: &ChannelName,
+        amendment: &MultiSigned<Amendment>,
+    ) -> Result<(), Rejection> {
+        let (charter, domains) = (
+            self.get_registry().get_charter(),
+            self.get_registry().get_domains(),
+        );
+        let next_keys = match &amendment.body.change {
+            CharterChange::Publishers { keys, .. } => Some(keys),
+            _ => charter.channels.get(channel),
+        };
+        let key_count = next_keys.map_or(0, BTreeSet::len);
+        require(key_count <= MAX_PUBLISHER_KEY_COUNT, || {
+            Rejection::Invalid(format!(
+                "channel {channel} would have {key_count} publisher keys, and the limit is {MAX_PUBLISHER_KEY_COUNT}"
+            ))
+        })?;
+        let mut next_domains = domains.clone();
+        next_domains.apply_change(&amendment.body.change);
+        require(
+            (next_keys, &next_domains) != (charter.channels.get(channel), domains),
+            || {
+                Rejection::Invalid(format!(
+                    "the amendment changes nothing for channel {channel}"
+                ))
+            },
+        )?;
+        // Equal keys resume a suspended domain, also for a channel whose publishers did not sign.
+        charter.channels.iter().try_for_each(|(other, keys)| {
+            let domain = domains.get_domain(other);
+            let has_published = (self.state.get_channels().get(other))
+                .is_some_and(|latest| latest.release.body.domain == domain);
+            let signer_count = amendment.signatures.keys().filter(|key| keys.contains(key)).count();
+            let is_allowed =
+                next_domains.get_domain(other) == domain || !has_published || 2 * signer_count >= keys.len();
+            require(is_allowed, || {
+                Rejection::Unauthorized(format!(
+                    "the amendment would move channel {other} out of the trust domain in which it has published; \
+                     first give {channel} a new domain with `hearth network propose-domain`"
+                ))
+            })
+        })
+    }
+}
