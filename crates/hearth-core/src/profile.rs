@@ -96,6 +96,11 @@ impl SandboxProfile {
         }
     }
 
+    /// Returns whether the sandbox must reproduce version 2, with the defects that docs/sandbox.md lists.
+    pub fn is_version_2(&self) -> bool {
+        self.get_version() == 2
+    }
+
     /// Returns `None` for `isolated`, the only profile without a supervisor.
     pub fn get_seal_parameters(&self) -> Option<&SealParameters> {
         match self {

@@ -94,7 +94,9 @@ pub(crate) fn resolve_build(
         let root = OutputRef::from(job.root.clone());
         for (index, script) in job.root_scripts.iter().enumerate() {
             let inputs = select_inputs(&|output, kind| {
-                *output == root || u8::try_from(index).map(DependencyKind::Root) == Ok(kind)
+                *output == root
+                    || output.package == job.root && !job.profile.is_version_2()
+                    || u8::try_from(index).map(DependencyKind::Root) == Ok(kind)
             });
             let profile = job.profile.to_root_profile().to_level(build.level);
             let key_domain = match recipe.get_format() {

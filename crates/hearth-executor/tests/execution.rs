@@ -694,3 +694,23 @@ fn every_build_of_a_task_mounts_one_run_of_a_local_input() {
         "test $(cat /pkg/base/id) = $(cat /pkg/wrapper/id)",
     ));
 }
+
+#[test]
+fn root_layer_keeps_the_other_outputs_of_the_root() {
+    let mut fixture = Fixture::new();
+    let script = "cd /pkg/root; for path in bin/* lib*/* lib*/*/* usr/lib*/* usr/lib*/*/*; do
+            if [ -f $path ]; then mkdir -p $out/${path%/*}; cat $path > $out/$path; chmod +x $out/$path; fi
+        done; mkdir -p $out/share/doc; echo manual > $out/share/doc/file";
+    fixture.bind_outputs(&create_command("split", &[], script), &[]);
+    let mut recipe = create_command(
+        "app",
+        &["split", "split:doc"],
+        "cat /pkg/split/share/doc/file",
+    );
+    if let Job::Command(job) = &mut recipe.job {
+        job.root = "split".parse().unwrap();
+        job.root_scripts = vec![":".into(), ":".into()];
+    }
+    fixture.build_recipe(&recipe);
+    assert_eq!(fixture.log, "manual\n");
+}

@@ -86,6 +86,17 @@ pub struct Build<'a> {
 }
 
 impl Build<'_> {
+    /// Fails if the build is cancelled, or its timeout has passed since `started`.
+    pub(crate) fn check_interruption(&self, started: Instant) -> Result<(), HostError> {
+        if self.cancel.is_cancelled() {
+            return Err(HostError::Cancelled);
+        }
+        if started.elapsed().as_secs() >= self.limits.timeout_seconds {
+            return Err(create_limit_error(self, Resource::Time));
+        }
+        Ok(())
+    }
+
     pub(crate) fn is_root_writable(&self) -> bool {
         !matches!(self.target, Target::Package(_))
     }
@@ -135,6 +146,7 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
     let generated_trees = (GENERATED_TREES.iter())
         .map(|name| TreeSnapshot::new(build.scratch_directory.join(name)))
         .collect::<io::Result<Vec<_>>>()?;
+    let started = Instant::now();
     let (report, mut log) = run_watched(build, &request, cgroup.as_ref())?;
     (generated_trees.iter()).try_for_each(TreeSnapshot::check_unchanged)?;
     match report {
@@ -157,7 +169,7 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
         .and_then(|()| check_path_lengths(&output_directory, build.format))
     {
         Ok(()) if build.is_root_writable() => Vec::new(),
-        Ok(()) => list_missing_dependencies(build, &output_directory)?,
+        Ok(()) => list_missing_dependencies(build, &output_directory, started)?,
         Err(error) if error.kind() == io::ErrorKind::InvalidData => vec![error.to_string()],
         Err(error) => return Err(error.into()),
     };
@@ -238,12 +250,7 @@ fn wait_for_report(
     let mut log = LogTail::new(build.limits.log_bytes);
     let mut buffer = vec![0; 64 << 10];
     loop {
-        if build.cancel.is_cancelled() {
-            return Err(HostError::Cancelled);
-        }
-        if started.elapsed().as_secs() >= build.limits.timeout_seconds {
-            return Err(create_limit_error(build, Resource::Time));
-        }
+        build.check_interruption(started)?;
         // The pipe closes when the monitor exits, by which time its report is in the socket.
         let descriptor = log_pipe.as_ref().map_or(control.as_fd(), AsFd::as_fd);
         let mut descriptors = [PollFd::new(&descriptor, PollFlags::IN)];

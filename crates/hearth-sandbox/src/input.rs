@@ -6,6 +6,11 @@ use std::fs::{FileType, Metadata};
 use std::io;
 use std::path::{Component, Path, PathBuf};
 
+use hearth_core::SandboxProfile;
+
+/// The most symbolic links that Linux follows in one path.
+const MAX_LINK_COUNT: u32 = 40;
+
 #[derive(Debug, Clone)]
 pub struct Input {
     /// One path component.
@@ -56,10 +61,58 @@ impl Input {
         Ok((self.find_entry(path)?).is_some_and(|(_, metadata)| metadata.is_dir()))
     }
 
+    /// Returns the path without symbolic links of the directory at `path`, if that is in this input.
+    /// Version 2 follows no link.
+    pub(crate) fn resolve_directory(
+        &self,
+        path: &str,
+        profile: &SandboxProfile,
+    ) -> io::Result<Option<PathBuf>> {
+        if profile.is_version_2() || !self.has_directory("")? {
+            return Ok(self.has_directory(path)?.then(|| path.into()));
+        }
+        let prefix = Path::new("/pkg").join(&self.name);
+        let (mut resolved, mut remaining, mut link_count) =
+            (prefix.clone(), PathBuf::from(path), 0);
+        loop {
+            let mut components = remaining.components();
+            match components.next() {
+                None => return Ok(resolved.strip_prefix(&prefix).ok().map(Path::to_owned)),
+                Some(Component::ParentDir) => drop(resolved.pop()),
+                Some(Component::CurDir) => {}
+                Some(component) => resolved.push(component),
+            }
+            remaining = components.as_path().to_owned();
+            let entry = match resolved.strip_prefix(&prefix) {
+                Ok(relative_path) => self.find_entry(relative_path)?,
+                Err(_) if prefix.starts_with(&resolved) => continue,
+                Err(_) => None,
+            };
+            match entry {
+                Some((_, metadata)) if metadata.is_dir() => {}
+                Some((host_path, metadata))
+                    if metadata.is_symlink() && link_count < MAX_LINK_COUNT =>
+                {
+                    remaining = fs_err::read_link(host_path)?.join(remaining);
+                    resolved.pop();
+                    link_count += 1;
+                }
+                _ => return Ok(None),
+            }
+        }
+    }
+
     /// Returns no entries if `path` is not a directory.
-    pub(crate) fn list_directory(&self, path: &str) -> io::Result<BTreeMap<OsString, FileType>> {
+    pub(crate) fn list_directory(
+        &self,
+        path: &str,
+        profile: &SandboxProfile,
+    ) -> io::Result<BTreeMap<OsString, FileType>> {
+        let path = self
+            .resolve_directory(path, profile)?
+            .unwrap_or_else(|| path.into());
         let mut entries = BTreeMap::new();
-        for (directory, metadata) in self.find_all(Path::new(path))? {
+        for (directory, metadata) in self.find_all(&path)? {
             if !metadata.is_dir() {
                 continue;
             }

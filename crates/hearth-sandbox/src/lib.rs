@@ -13,6 +13,7 @@
 //! The monitor is executed, not only forked, so no sandbox process holds the caller's memory or keys.
 
 mod build;
+mod elf_limits;
 mod environment;
 mod error;
 mod helper;

@@ -13,7 +13,7 @@ use crate::limits::MAX_DIRECTORY_DEPTH;
 use crate::{Limits, Resource};
 
 /// The writable directories besides the output: each one's name in the scratch directory, its path
-/// relative to the sandbox's root, and its mode.
+/// relative to the sandbox's root, and its mode. The file clock relies on `build` being created first.
 pub(crate) const WORK_DIRECTORIES: [(&str, &str, u32); 5] = [
     ("build", "build", 0o755),
     ("lock", "run/lock", 0o1777),

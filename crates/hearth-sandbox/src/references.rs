@@ -9,13 +9,15 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
+use std::time::Instant;
 
-use goblin::elf::Elf;
 use goblin::elf::program_header::PT_LOAD;
 use hearth_core::OutputName;
 
+use crate::elf_limits::{ElfError, parse_elf};
+use crate::scratch::LINK_DIRECTORY;
 use crate::search_paths::{LINK_PACKAGE, list_searched_inputs};
-use crate::{Build, Input};
+use crate::{Build, HostError, Input, find_in_tree};
 
 const MAX_REPORTED_COUNT: usize = 20;
 const MAX_PATH_BYTES: usize = 4096;
@@ -26,7 +28,8 @@ const PATH_DELIMITERS: &[u8] = b"\"'`:;,()[]{}<>|&$\\*";
 pub(crate) fn list_missing_dependencies(
     build: &Build<'_>,
     output_directory: &Path,
-) -> io::Result<Vec<String>> {
+    started: Instant,
+) -> Result<Vec<String>, HostError> {
     let inputs: Vec<_> = list_searched_inputs(build)
         .into_iter()
         .flat_map(Input::split_trees)
@@ -42,10 +45,26 @@ pub(crate) fn list_missing_dependencies(
             .insert(0, input);
         libraries.extend(
             input
-                .list_directory("lib")?
+                .list_directory("lib", build.profile)?
                 .into_keys()
                 .map(|name| (name, input)),
         );
+    }
+    // No search path has `lib64`, so it counts only for a library that no `lib` has.
+    let mut lib64_libraries = HashMap::<_, &Input>::new();
+    for input in inputs.iter().filter(|_| !build.profile.is_version_2()) {
+        for name in input.list_directory("lib64", build.profile)?.into_keys() {
+            let provider = lib64_libraries.entry(name).or_insert(input);
+            if input.is_runtime() {
+                *provider = input;
+            }
+        }
+    }
+    for (name, input) in lib64_libraries
+        .into_iter()
+        .filter(|(_, input)| !input.is_runtime())
+    {
+        libraries.entry(name).or_insert(input);
     }
     let files = list_files(output_directory)?;
     let mut own_names = HashMap::new();
@@ -57,6 +76,8 @@ pub(crate) fn list_missing_dependencies(
         *known = output.and(*known);
     }
     let checker = Checker {
+        build,
+        started,
         inputs: inputs_by_name,
         libraries,
         own_names,
@@ -72,7 +93,7 @@ pub(crate) fn list_missing_dependencies(
         messages.extend(
             needs
                 .iter()
-                .map(|need| format!("{} needs {need}", path.display())),
+                .map(|need| format!("{} {need}", path.display())),
         );
         if messages.len() >= MAX_REPORTED_COUNT {
             break;
@@ -109,6 +130,8 @@ fn list_files(root: &Path) -> io::Result<BTreeSet<PathBuf>> {
 }
 
 struct Checker<'a> {
+    build: &'a Build<'a>,
+    started: Instant,
     /// Each input has one tree, and those that are installed with the output come first.
     inputs: BTreeMap<&'a OsStr, Vec<&'a Input>>,
     /// The input in which the linker finds each library.
@@ -123,10 +146,15 @@ impl Checker<'_> {
         host_path: &Path,
         sandbox_path: &Path,
         is_in_default_output: bool,
-    ) -> io::Result<BTreeSet<String>> {
+    ) -> Result<BTreeSet<String>, HostError> {
+        self.build.check_interruption(self.started)?;
         let directory = sandbox_path.parent().unwrap_or(sandbox_path);
         if fs_err::symlink_metadata(host_path)?.is_symlink() {
             let target = fs_err::read_link(host_path)?;
+            if let Some(path) = self.strip_link_directory(&directory.join(&target)) {
+                let replacement = self.resolve_search_link(&path)?;
+                return Ok([describe_link_need(&target, replacement.as_deref())].into());
+            }
             let input = self
                 .split_path(&directory.join(&target))
                 .map(|(input, _)| input);
@@ -138,16 +166,21 @@ impl Checker<'_> {
         }
         // SAFETY: the build's processes have ended, so nothing changes the file while it is mapped.
         let content = unsafe { memmap2::Mmap::map(fs_err::File::open(host_path)?.file()) }?;
+        let mut needs = BTreeSet::new();
         if content.starts_with(b"#!") {
-            let mut needs = self.check_paths(&content, 0o400)?;
+            self.check_paths(&content, 0o400, &mut needs)?;
             needs.extend(self.check_env_interpreter(&content)?);
             return Ok(needs);
         }
-        let mut needs = BTreeSet::new();
-        let Ok(elf) = Elf::parse(&content) else {
-            return Ok(needs);
-        };
         let origin = directory.to_string_lossy();
+        let elf = match parse_elf(&content, &origin) {
+            Ok(elf) => elf,
+            // Version 2 has no such limits, so its file stays unchecked.
+            Err(ElfError::Oversized(excess)) if !self.build.profile.is_version_2() => {
+                return Ok([excess].into());
+            }
+            Err(_) => return Ok(needs),
+        };
         let run_path: Vec<_> = (elf.runpaths.iter().chain(&elf.rpaths))
             .flat_map(|list| list.split(':'))
             .map(|path| {
@@ -161,7 +194,7 @@ impl Checker<'_> {
             needs.extend(match self.own_names.get(OsStr::new(library)) {
                 None => self.check_library(Path::new(library), &run_path)?,
                 Some(Some(output)) if is_in_default_output => Some(format!(
-                    "{library} from the output {output}, which is not installed with it; move both to one output"
+                    "needs {library} from the output {output}, which is not installed with it; move both to one output"
                 )),
                 Some(_) => None,
             });
@@ -172,17 +205,23 @@ impl Checker<'_> {
             .iter()
             .filter(|segment| segment.p_type == PT_LOAD)
         {
+            self.build.check_interruption(self.started)?;
             let bytes = content.get(segment.file_range()).unwrap_or_default();
-            needs.extend(self.check_paths(bytes, 0o100)?);
+            self.check_paths(bytes, 0o100, &mut needs)?;
         }
         Ok(needs)
     }
 
     /// Resolves `library` as the dynamic loader would, during the build and after installation.
-    fn check_library(&self, library: &Path, run_path: &[PathBuf]) -> io::Result<Option<String>> {
+    fn check_library(
+        &self,
+        library: &Path,
+        run_path: &[PathBuf],
+    ) -> Result<Option<String>, HostError> {
         let mut provider = None;
         let candidates = run_path.iter().map(|directory| directory.join(library));
         for candidate in candidates.chain([library.to_owned()]) {
+            self.build.check_interruption(self.started)?;
             if let Some((input, path)) = self.split_path(&candidate)
                 && input.find_entry(path)?.is_some()
             {
@@ -197,7 +236,7 @@ impl Checker<'_> {
             match provider.or(self.libraries.get(library.as_os_str()).copied()) {
                 Some(input) if !input.is_runtime() => Some(describe_need(library, input)),
                 Some(input) if run_path.contains(&link_directory) => Some(format!(
-                    "{} from {1}, but its run path lacks /pkg/{1}/lib; add {1} to runtime_dependencies, \
+                    "needs {} from {1}, but its run path lacks /pkg/{1}/lib; add {1} to runtime_dependencies, \
                  or that directory to LDFLAGS",
                     library.display(),
                     input.name
@@ -208,24 +247,65 @@ impl Checker<'_> {
     }
 
     /// Checks each path in `content` that names a link, or a file with one of the `mode` bits.
-    fn check_paths(&self, content: &[u8], mode: u32) -> io::Result<BTreeSet<String>> {
+    fn check_paths(
+        &self,
+        content: &[u8],
+        mode: u32,
+        needs: &mut BTreeSet<String>,
+    ) -> Result<(), HostError> {
         let is_delimiter = |byte: &u8| *byte <= b' ' || PATH_DELIMITERS.contains(byte);
-        let mut needs = BTreeSet::new();
         for start in memchr::memmem::find_iter(content, b"/pkg/") {
+            self.build.check_interruption(self.started)?;
             let text = &content[start..content.len().min(start + MAX_PATH_BYTES)];
             let path = Path::new(OsStr::from_bytes(
                 text.split(is_delimiter).next().unwrap_or(text),
             ));
-            if let Some((input, relative_path)) = self.split_path(path)
-                && !input.is_runtime()
+            let target = match self.strip_link_directory(path) {
+                Some(link_path) => self.resolve_search_link(&link_path)?,
+                None => None,
+            };
+            if let Some((input, relative_path)) = self.split_path(target.as_deref().unwrap_or(path))
+                && (target.is_some() || !input.is_runtime())
                 && let Some((_, metadata)) = input.find_entry(relative_path)?
                 && !metadata.is_dir()
                 && metadata.mode() & mode != 0
             {
-                needs.insert(describe_need(path, input));
+                needs.insert(match target {
+                    Some(target) => describe_link_need(path, Some(&target)),
+                    None => describe_need(path, input),
+                });
+                if needs.len() > MAX_REPORTED_COUNT {
+                    needs.pop_last();
+                }
             }
         }
-        Ok(needs)
+        Ok(())
+    }
+
+    /// Returns the part of `path` below the directory of links, which version 2 does not check.
+    fn strip_link_directory(&self, path: &Path) -> Option<PathBuf> {
+        let path = normalize_path(path);
+        let suffix = path
+            .strip_prefix(Path::new("/pkg").join(LINK_PACKAGE))
+            .ok()?;
+        (!self.build.profile.is_version_2()).then(|| suffix.to_owned())
+    }
+
+    /// Returns the path in an input to which `path`, in the directory of links, leads.
+    fn resolve_search_link(&self, path: &Path) -> io::Result<Option<PathBuf>> {
+        let mut directory = self.build.scratch_directory.join(LINK_DIRECTORY);
+        let mut components = path.iter();
+        while let Some(name) = components.next()
+            && let Some((host_path, metadata)) = find_in_tree(&directory, Path::new(name))?
+        {
+            if metadata.is_symlink() {
+                let mut target = fs_err::read_link(host_path)?;
+                target.extend(components);
+                return Ok(Some(target));
+            }
+            directory = host_path;
+        }
+        Ok(None)
     }
 
     /// Checks the program that a `#!/usr/bin/env PROGRAM` line searches for in `PATH`.
@@ -244,7 +324,9 @@ impl Checker<'_> {
         };
         let mut need = None;
         for input in self.inputs.values().flatten() {
-            if input.find_entry(Path::new("bin").join(program))?.is_some() {
+            if let Some(directory) = input.resolve_directory("bin", self.build.profile)?
+                && input.find_entry(directory.join(program))?.is_some()
+            {
                 if input.is_runtime() {
                     return Ok(None);
                 }
@@ -256,13 +338,7 @@ impl Checker<'_> {
 
     /// Splits an absolute path of the sandbox into an input and a path in that input.
     fn split_path(&self, path: &Path) -> Option<(&Input, PathBuf)> {
-        let mut normalized = PathBuf::new();
-        for component in path.components() {
-            match component {
-                Component::ParentDir => drop(normalized.pop()),
-                component => normalized.push(component),
-            }
-        }
+        let normalized = normalize_path(path);
         let mut components = normalized.strip_prefix("/pkg").ok()?.iter();
         let trees = self.inputs.get(components.next()?)?;
         let path = components.as_path();
@@ -273,9 +349,28 @@ impl Checker<'_> {
     }
 }
 
+fn normalize_path(path: &Path) -> PathBuf {
+    let mut normalized = PathBuf::new();
+    for component in path.components() {
+        match component {
+            Component::ParentDir => drop(normalized.pop()),
+            component => normalized.push(component),
+        }
+    }
+    normalized
+}
+
+fn describe_link_need(path: &Path, target: Option<&Path>) -> String {
+    format!(
+        "needs {}, which exists only during the build; use {} of a runtime dependency",
+        path.display(),
+        target.map_or("the path".into(), Path::to_string_lossy)
+    )
+}
+
 fn describe_need(path: &Path, input: &Input) -> String {
     format!(
-        "{} from {1}, which is only a build dependency; add {1} to runtime_dependencies",
+        "needs {} from {1}, which is only a build dependency; add {1} to runtime_dependencies",
         path.display(),
         input.name
     )

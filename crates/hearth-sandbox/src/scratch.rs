@@ -19,8 +19,10 @@ use crate::tree::check_path_lengths;
 use crate::writable_root::copy_root;
 use crate::{Build, Input, Target, normalize_tree};
 
+/// The name in the scratch directory of [`LINK_PACKAGE`].
+pub(crate) const LINK_DIRECTORY: &str = "links";
 /// The read-only trees in the scratch directory.
-pub(crate) const GENERATED_TREES: [&str; 2] = ["links", "standard-files"];
+pub(crate) const GENERATED_TREES: [&str; 2] = [LINK_DIRECTORY, "standard-files"];
 
 /// Returns the root input. The inner error is a defect of the recipe, which every machine finds.
 pub(crate) fn validate_build<'a>(build: &Build<'a>) -> io::Result<Result<&'a Input, String>> {

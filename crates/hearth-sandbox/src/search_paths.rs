@@ -9,6 +9,8 @@ use std::ffi::OsString;
 use std::io;
 use std::path::Path;
 
+use hearth_core::SandboxProfile;
+
 use crate::{Build, Input};
 
 /// The name under `/pkg` of the directory of links. No package can have it.
@@ -40,7 +42,7 @@ pub(crate) fn create_search_paths(
     link_directory: &Path,
 ) -> io::Result<BTreeMap<&'static str, String>> {
     fs_err::create_dir(link_directory)?;
-    let links = Links(link_directory);
+    let links = Links(link_directory, build.profile);
     let inputs = list_searched_inputs(build);
     let (declared, indirect) = inputs.split_at(inputs.partition_point(|input| input.distance == 0));
 
@@ -50,7 +52,7 @@ pub(crate) fn create_search_paths(
     let pkg_config_path =
         links.list_or_link(&inputs, &["lib/pkgconfig", "share/pkgconfig"], "pkgconfig")?;
 
-    let libraries = list_directories(&inputs, &["lib"])?;
+    let libraries = list_directories(&inputs, &["lib"], build.profile)?;
     // libtool would record the directory in which it finds an archive as the library's location.
     let is_library = |name: &Path, is_directory: bool| {
         !is_directory && name.extension().is_none_or(|extension| extension != "la")
@@ -66,12 +68,12 @@ pub(crate) fn create_search_paths(
     }
     run_path.insert(0, format!("/pkg/{}/lib", build.get_output_name()));
 
-    let prefixes = list_directories(&inputs, &[""])?;
+    let prefixes = list_directories(&inputs, &[""], build.profile)?;
     let (mut prefix_path, unlisted) = split_at_length_limit(&prefixes);
     if !unlisted.is_empty() {
         let unlisted: Vec<_> = unlisted.iter().map(|directory| directory.input).collect();
         for subdirectory in ["include", "lib/cmake", "share/cmake", "lib", "share"] {
-            let directories = list_directories(&unlisted, &[subdirectory])?;
+            let directories = list_directories(&unlisted, &[subdirectory], build.profile)?;
             links.link_entries(&directories, &format!("prefix/{subdirectory}"), |_, _| true)?;
         }
         prefix_path.push(format!("/pkg/{LINK_PACKAGE}/prefix"));
@@ -107,11 +109,12 @@ impl InputDirectory<'_> {
 fn list_directories<'a>(
     inputs: &[&'a Input],
     subdirectories: &[&'static str],
+    profile: &SandboxProfile,
 ) -> io::Result<Vec<InputDirectory<'a>>> {
     let mut directories = Vec::new();
     for &input in inputs {
         for &subdirectory in subdirectories {
-            if input.has_directory(subdirectory)? {
+            if input.resolve_directory(subdirectory, profile)?.is_some() {
                 directories.push(InputDirectory {
                     input,
                     subdirectory,
@@ -137,8 +140,8 @@ fn split_at_length_limit<'a, 'b>(
     (paths, unlisted)
 }
 
-/// The host directory that the build sees as [`LINK_PACKAGE`].
-struct Links<'a>(&'a Path);
+/// The host directory that the build sees as [`LINK_PACKAGE`], and the build's profile.
+struct Links<'a>(&'a Path, &'a SandboxProfile);
 
 impl Links<'_> {
     fn list_or_link(
@@ -147,7 +150,7 @@ impl Links<'_> {
         subdirectories: &[&'static str],
         target: &str,
     ) -> io::Result<Vec<String>> {
-        let directories = list_directories(inputs, subdirectories)?;
+        let directories = list_directories(inputs, subdirectories, self.1)?;
         let (mut paths, unlisted) = split_at_length_limit(&directories);
         paths.extend(self.link_entries(unlisted, target, |_, _| true)?);
         Ok(paths)
@@ -168,7 +171,10 @@ impl Links<'_> {
         fs_err::create_dir_all(&target_directory)?;
         for directory in directories {
             let path = directory.format_path();
-            for (name, file_type) in directory.input.list_directory(directory.subdirectory)? {
+            for (name, file_type) in directory
+                .input
+                .list_directory(directory.subdirectory, self.1)?
+            {
                 if is_selected(Path::new(&name), file_type.is_dir())
                     && let Err(error) = fs_err::os::unix::fs::symlink(
                         Path::new(&path).join(&name),
@@ -188,8 +194,8 @@ impl Links<'_> {
     fn link_headers(&self, inputs: &[&Input]) -> io::Result<Vec<String>> {
         let mut names: HashSet<OsString> = HashSet::new();
         let mut groups = vec![Vec::new()];
-        for directory in list_directories(inputs, &["include"])? {
-            let entries = directory.input.list_directory("include")?;
+        for directory in list_directories(inputs, &["include"], self.1)? {
+            let entries = directory.input.list_directory("include", self.1)?;
             match entries.keys().any(|name| names.contains(name)) {
                 true => groups.push(vec![directory]),
                 false => groups[0].push(directory),

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use hearth_core::SandboxProfile;
 use libc::{
     BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_K, BPF_LD, BPF_MISC, BPF_RET, BPF_W, BPF_X,
 };
@@ -9,8 +10,8 @@ use libc::{EAFNOSUPPORT, ENOSYS, EOPNOTSUPP, EPERM, c_long, sock_filter};
 
 use super::resources::FIXED_LIMITS;
 use super::seal::{
-    EMULATED_CALLS, MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS, SIGNAL_CALLS, TIMESTAMP_OPTIONS,
-    TIMESTAMP_REQUESTS, is_stub_call,
+    EMULATED_CALLS, MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS, SIGNAL_CALLS, TIMEOUT_OPTIONS,
+    TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS, is_stub_call,
 };
 use crate::error::{Context, check_errno};
 
@@ -58,6 +59,18 @@ const UNSUPPORTED_CALLS: &[c_long] = &[
     libc::SYS_llistxattr,
     libc::SYS_flistxattr,
 ];
+/// The `ioctl` requests that allocate, share or list a file's extents, for the same reasons.
+const UNSUPPORTED_REQUESTS: [u32; 9] = [
+    0x4030_5828, // FS_IOC_RESVSP
+    0x4030_5829, // FS_IOC_UNRESVSP
+    0x4030_582a, // FS_IOC_RESVSP64
+    0x4030_582b, // FS_IOC_UNRESVSP64
+    0x4030_5839, // FS_IOC_ZERO_RANGE
+    0x4004_9409, // FICLONE
+    0x4020_940d, // FICLONERANGE
+    0xc018_9436, // FIDEDUPERANGE
+    0xc020_660b, // FS_IOC_FIEMAP
+];
 /// Calls that take user or group ids, and the indexes of those arguments.
 const IDENTITY_CALLS: &[(&[c_long], &[u32])] = &[
     (
@@ -76,7 +89,8 @@ const WALL_CLOCKS: [i32; 4] = [
     libc::CLOCK_TAI,
 ];
 
-pub(super) fn compile_filter(is_sealed: bool) -> Vec<sock_filter> {
+pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
+    let is_sealed = profile.get_seal_parameters().is_some();
     let mut filter = Filter(vec![
         load_word(ARCHITECTURE),
         jump_if(BPF_JEQ, AUDIT_ARCH_X86_64, 1, 0),
@@ -86,7 +100,7 @@ pub(super) fn compile_filter(is_sealed: bool) -> Vec<sock_filter> {
         return_action(fail_with(ENOSYS)),
     ]);
     if is_sealed {
-        filter.add_sealing_rules();
+        filter.add_sealing_rules(profile);
     }
     filter.add_unconditional(UNAVAILABLE_CALLS, fail_with(ENOSYS));
     filter.add_unconditional(UNSUPPORTED_CALLS, fail_with(EOPNOTSUPP));
@@ -136,6 +150,9 @@ pub(super) fn compile_filter(is_sealed: bool) -> Vec<sock_filter> {
         .to_vec();
     if is_sealed {
         actions.extend(TIMESTAMP_REQUESTS.map(|(request, _)| (request, TRACE)));
+    }
+    if !profile.is_version_2() {
+        actions.extend(UNSUPPORTED_REQUESTS.map(|request| (request, fail_with(EOPNOTSUPP))));
     }
     let mut body = vec![load_word(ARGUMENTS + 8)];
     for (request, action) in actions {
@@ -193,7 +210,7 @@ pub(super) fn install_filter(filter: &[sock_filter], flags: libc::c_ulong) -> io
 struct Filter(Vec<sock_filter>);
 
 impl Filter {
-    fn add_sealing_rules(&mut self) {
+    fn add_sealing_rules(&mut self, profile: &SandboxProfile) {
         // The stub marks its own calls: the high half of the sixth argument is the low half of the
         // instruction pointer.
         let allow_marked_call = [
@@ -227,6 +244,10 @@ impl Filter {
         for &(call, index) in MILLISECOND_TIMEOUTS {
             self.add_conditional(call, index as u32, BPF_JEQ, &[0, u32::MAX], ALLOW, TRACE);
         }
+        let mut socket_options = TIMESTAMP_OPTIONS.map(|(option, _)| option as i32).to_vec();
+        if !profile.is_version_2() {
+            socket_options.extend(TIMEOUT_OPTIONS);
+        }
         for (call, index, values) in [
             (libc::SYS_clock_gettime, 0, &WALL_CLOCKS[..]),
             (libc::SYS_setitimer, 0, &[libc::ITIMER_REAL]),
@@ -241,11 +262,7 @@ impl Filter {
                     libc::PR_SET_PDEATHSIG,
                 ],
             ),
-            (
-                libc::SYS_setsockopt,
-                2,
-                &TIMESTAMP_OPTIONS.map(|(option, _)| option as i32),
-            ),
+            (libc::SYS_setsockopt, 2, &socket_options),
         ] {
             let values: Vec<_> = values.iter().map(|value| *value as u32).collect();
             self.add_conditional(call, index, BPF_JEQ, &values, TRACE, ALLOW);

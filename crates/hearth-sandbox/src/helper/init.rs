@@ -103,7 +103,8 @@ fn run_shell(
             supervisor.run()?
         }
         None => {
-            let mut watch = SignalWatch::attach(shell_pid, &shell_socket, child_signals)?;
+            let mut watch =
+                SignalWatch::attach(shell_pid, &request.profile, &shell_socket, child_signals)?;
             shell_socket.write_all(&[0])?;
             watch.run()?
         }
@@ -178,7 +179,7 @@ fn execute_shell(
     };
     let arguments = convert_strings(&request.arguments)?;
     let environment = convert_strings(&request.environment)?;
-    let filter = filter::compile_filter(is_sealed);
+    let filter = filter::compile_filter(&request.profile);
 
     if request.is_interactive {
         rustix::stdio::dup2_stdin(io::stderr())?;

@@ -158,3 +158,87 @@ fn trees_of_one_input_are_merged() {
         "1\n1\n2\n"
     );
 }
+
+fn read_failure_log(fixture: &Fixture, script: &str) -> String {
+    match fixture.run_script(script).unwrap() {
+        Outcome::Failure { log, .. } => String::from_utf8(log).unwrap(),
+        outcome => panic!("{script}: {outcome:?}"),
+    }
+}
+
+#[test]
+fn directory_behind_a_symbolic_link_is_searched() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    build_input(
+        &mut fixture,
+        "tool",
+        "cd $out; mkdir -p usr/bin lib64/pkgconfig; ln -s ./lib64/../usr/bin bin; ln -s /pkg/tool/lib64 lib
+        ln -s /usr/include include; ln -s share share
+        echo 'echo tool' > bin/seq; chmod +x bin/seq; echo library > lib64/libtool.so",
+    );
+    assert_eq!(
+        fixture
+            .read_log("seq 1; cat $LIBRARY_PATH/libtool.so; echo $PKG_CONFIG_PATH ${CPATH:-none}"),
+        "tool\nlibrary\n/pkg/tool/lib/pkgconfig none\n"
+    );
+    let log = read_failure_log(&fixture, "echo '#!/usr/bin/env seq' > $out/file");
+    assert!(log.contains("file needs seq from tool"), "{log}");
+}
+
+#[test]
+fn output_that_needs_a_search_link_fails() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    build_library(&mut fixture, 1).runtime_tree_count = 1;
+    for script in [
+        "ln -s $LIBRARY_PATH/libfoo.so $out/file",
+        "printf '#!/bin/sh\\ncat %s' $LIBRARY_PATH/libfoo.so > $out/file",
+    ] {
+        let log = read_failure_log(&fixture, script);
+        assert!(
+            log.contains("file needs") && log.contains("/pkg/libfoo-1/lib/libfoo.so"),
+            "{log}"
+        );
+    }
+    fixture.read_log("printf '#!/bin/sh\\necho %s' \"$LDFLAGS -I$CPATH\" > $out/config");
+}
+
+#[test]
+fn output_that_needs_a_build_only_library_in_lib64_fails() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    let script =
+        "mkdir $out/lib64; echo 'int main(void) {}' | cc -x c -shared - -o $out/lib64/libfoo.so";
+    build_input(&mut fixture, "foo", script);
+    let script = "cc -L/pkg/foo/lib64 -lfoo -o $out/file";
+    let log = read_failure_log(&fixture, script);
+    assert!(log.contains("file needs libfoo.so from foo"), "{log}");
+    fixture.inputs.last_mut().unwrap().runtime_tree_count = 1;
+    fixture.read_log(script);
+}
+
+#[test]
+fn elf_file_with_oversized_tables_fails() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    build_library(&mut fixture, 1);
+    // Each `DT_RUNPATH` entry names the whole string table.
+    let create_script = |strings: &str, entry_count: u32| {
+        format!(
+            r#"perl -e '$strings = {strings}; $dynamic = pack "Q*", 5, 176, 10, length $strings, (29, 0) x {entry_count}, 0, 0;
+            $offset = 176 + length $strings; $size = $offset + length $dynamic;
+            print pack("a16 SSL QQQ L S6", "\x7fELF\2\1\1", 3, 62, 1, 0, 64, 0, 0, 64, 56, 2, 64, 0, 0),
+                pack("(LLQ6)2", 1, 4, 0, 0, 0, $size, $size, 4096, 2, 4, ($offset) x 3, (length $dynamic) x 2, 8),
+                $strings, $dynamic' > $out/file"#
+        )
+    };
+    let colons = r#"":" x 100000 . "\0" x 8"#;
+    fixture.read_log(&create_script(colons, 1));
+    for script in [
+        create_script(colons, 100),
+        create_script(r#""\0" x 9000000"#, 0),
+    ] {
+        let log = read_failure_log(&fixture, &script);
+        assert!(
+            log.contains("file has") && log.contains("the limit is"),
+            "{log}"
+        );
+    }
+}

@@ -193,3 +193,15 @@ fn no_process_survives_success_or_cancellation() {
         assert_eq!(count_survivors(), 0);
     }
 }
+
+#[test]
+fn preallocation_request_is_unsupported() {
+    // The request is `FS_IOC_RESVSP64`, for 1 MiB.
+    let script = r#"perl -e 'open FILE, ">file"; $range = pack "x16 q x24", 1 << 20; ioctl FILE, 0x4030582a, $range or print $! + 0'"#;
+    for profile in crate::list_profiles() {
+        assert_eq!(
+            Fixture::new(profile).read_log(script),
+            libc::EOPNOTSUPP.to_string()
+        );
+    }
+}

@@ -7,6 +7,8 @@ use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 
+use iced_x86::{Decoder, DecoderError, DecoderOptions};
+
 use super::Shared;
 use super::process::Process;
 use super::programs::Program;
@@ -20,6 +22,9 @@ use crate::error::Context;
 const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
 /// The code before a return address that identifies a call site. It ends with the `syscall`.
 const CONTEXT_BYTES: usize = 32;
+/// The code before a return address that is decoded to find the boundaries of its instructions.
+const DECODED_BYTES: usize = 128;
+const MAX_INSTRUCTION_BYTES: usize = 15;
 const MAX_CACHED_SITES_PER_PROGRAM: usize = 32;
 const MAX_CACHED_PROGRAMS: usize = 4096;
 /// Covers the code of a C library, and the runtime at the start of a Go executable.
@@ -50,6 +55,19 @@ impl CallSite {
         };
         Some(&code[code.len() - length..])
     }
+
+    /// Returns false if the displaced code can be the end of a longer instruction.
+    fn has_whole_instructions(&self, tracee: Tracee, program: &Program) -> bool {
+        let address = self.return_address.saturating_sub(DECODED_BYTES as u64);
+        let code = tracee.read_memory(address, DECODED_BYTES);
+        code.len() == DECODED_BYTES
+            && self.get_displaced_code(program).is_some_and(|displaced| {
+                is_instruction_boundary(
+                    &code,
+                    DECODED_BYTES - SYSCALL_INSTRUCTION.len() - displaced.len(),
+                )
+            })
+    }
 }
 
 /// The call sites at which each executable has trapped. Addresses are not randomized, so the next
@@ -60,6 +78,7 @@ pub(super) struct CallSiteCache(HashMap<Vec<u8>, Vec<CallSite>>);
 #[derive(Clone, Default)]
 pub(super) struct AddressSpace {
     stub_address: u64,
+    is_version_2: bool,
     /// Unused space for trampolines: near the libraries, and near a static executable.
     trampoline_ranges: [Range<u64>; 2],
     /// Another thread could execute a half-written instruction, so such a process is not patched.
@@ -79,12 +98,13 @@ impl AddressSpace {
         stub_address: u64,
         registers: &mut Registers,
     ) -> io::Result<Self> {
-        let (image, program) = (get_stub_image(), &process.program);
+        let (image, program) = (get_stub_image(shared.is_version_2), &process.program);
         let writer = tracee.open_code(&shared.mounts.procfs);
         (writer.write_code(stub_address, image.bytes)).context("write the stub")?;
         let cached_sites = shared.call_sites.0.get(&program.path);
         let mut address_space = Self {
             stub_address,
+            is_version_2: shared.is_version_2,
             trampoline_ranges: [
                 stub_address + image.bytes.len() as u64..stub_address + PAGE_BYTES,
                 LOW_TRAMPOLINES_ADDRESS..LOW_TRAMPOLINES_ADDRESS + PAGE_BYTES,
@@ -125,7 +145,7 @@ impl AddressSpace {
     }
 
     pub(super) fn get_substitute_path_address(&self) -> u64 {
-        self.stub_address + get_stub_image().substitute_path_offset
+        self.stub_address + get_stub_image(self.is_version_2).substitute_path_offset
     }
 
     pub(super) fn set_watch_start(&mut self, tracee: Tracee, watch_start: u64) {
@@ -138,7 +158,7 @@ impl AddressSpace {
 
     /// Changes the registers of a trapped call so that the stub makes it instead.
     pub(super) fn redirect_call(&self, registers: &mut Registers) {
-        let entry_address = self.stub_address + get_stub_image().entry_offset;
+        let entry_address = self.stub_address + get_stub_image(self.is_version_2).entry_offset;
         registers.rax = std::mem::replace(&mut registers.orig_rax, u64::MAX);
         registers.rcx = std::mem::replace(&mut registers.rip, entry_address);
     }
@@ -188,6 +208,10 @@ impl AddressSpace {
             {
                 continue;
             }
+            // A static executable can keep constants among its code, so only a trap shows a site there.
+            if !self.is_version_2 && mapping.contains(&program.entry_address) && !program.is_go() {
+                continue;
+            }
             let length = (mapping.end - mapping.start).min(MAX_SCANNED_BYTES);
             let code = tracee.read_memory(mapping.start, length as usize);
             let sites =
@@ -222,7 +246,9 @@ impl AddressSpace {
         let mut sites = std::mem::take(&mut self.pending_sites);
         sites.retain(|site| {
             let mapped_site = read_call_site(tracee, site.return_address);
-            if mapped_site.as_ref() == Some(site) {
+            if mapped_site.as_ref() == Some(site)
+                && (self.is_version_2 || site.has_whole_instructions(tracee, program))
+            {
                 // A site that cannot be patched keeps trapping, which is slower but equivalent.
                 self.patch_site(program, writer, site);
             }
@@ -247,7 +273,7 @@ impl AddressSpace {
         trampoline.extend([0x48, 0x8d, 0x0d]); // lea rcx, [rip + displacement]
         let next_address = range.start + trampoline.len() as u64 + 4;
         trampoline.extend(compute_displacement(next_address, site.return_address)?);
-        let entry_address = self.stub_address + get_stub_image().entry_offset;
+        let entry_address = self.stub_address + get_stub_image(self.is_version_2).entry_offset;
         trampoline.extend(encode_jump(next_address, entry_address).unwrap_or_else(|| {
             // mov r11, ADDRESS; jmp r11
             [
@@ -262,6 +288,26 @@ impl AddressSpace {
         writer.write_code(address, &trampoline).ok()?;
         (writer.write_code(jump_address, &encode_jump(jump_address, address)?)).ok()
     }
+}
+
+/// An instruction starts in the first [`MAX_INSTRUCTION_BYTES`] of `code`. Returns whether every valid
+/// decoding from one of those offsets has an instruction that starts at `offset`.
+fn is_instruction_boundary(code: &[u8], offset: usize) -> bool {
+    let mut is_start = [false; DECODED_BYTES];
+    is_start[..MAX_INSTRUCTION_BYTES].fill(true);
+    for start in 0..offset {
+        if !is_start[start] {
+            continue;
+        }
+        let mut decoder = Decoder::new(64, &code[start..], DecoderOptions::NONE);
+        let end = start + decoder.decode().len();
+        match decoder.last_error() {
+            DecoderError::InvalidInstruction => {}
+            DecoderError::None if end <= offset => is_start[end] = true,
+            _ => return false,
+        }
+    }
+    is_start[offset]
 }
 
 fn read_call_site(tracee: Tracee, return_address: u64) -> Option<CallSite> {

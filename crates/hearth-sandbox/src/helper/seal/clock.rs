@@ -19,6 +19,8 @@ const START_DURATION: u64 = 2 * MILLISECOND;
 /// computing until a deadline. Its own time then advances with the real time, so that it ends.
 const STALL_READ_COUNT: u64 = 32;
 const STALL_TIMEOUT: u64 = 30 * SECOND;
+/// Shorter waits count for this purpose only once they add up to a second.
+const MIN_COUNTED_WAIT: u64 = MILLISECOND;
 
 /// The clocks at the start of a wait, or at the fork of a child that may wait.
 #[derive(Clone, Copy, Default)]
@@ -30,6 +32,7 @@ pub(super) struct WaitStart {
 
 #[derive(Clone, Default)]
 pub(super) struct ProcessClock {
+    pub is_version_2: bool,
     /// The start of the program, or the time of the newest file that it has written or seen.
     base_time: u64,
     own_time: u64,
@@ -50,6 +53,8 @@ pub(super) struct ProcessClock {
     read_count: u64,
     first_read_time: u64,
     last_read_time: u64,
+    /// The sum of the waits that have not reset `read_count`.
+    short_wait_time: u64,
 }
 
 impl ProcessClock {
@@ -154,8 +159,11 @@ impl ProcessClock {
     /// Accounts for an expired timeout or timer.
     pub(super) fn advance_own_time(&mut self, time: u64) {
         if time > self.own_time {
-            self.own_time = time;
-            self.read_count = 0;
+            let duration = time - std::mem::replace(&mut self.own_time, time);
+            self.short_wait_time += duration.min(SECOND);
+            if self.is_version_2 || duration >= MIN_COUNTED_WAIT || self.short_wait_time >= SECOND {
+                (self.read_count, self.short_wait_time) = (0, 0);
+            }
         }
     }
 
@@ -217,6 +225,22 @@ impl ProcessClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_version_2_lets_a_short_sleep_hide_a_stall() {
+        for is_version_2 in [false, true] {
+            let mut clock = ProcessClock {
+                is_version_2,
+                ..ProcessClock::default()
+            };
+            let deadline = clock.read_time(0) + 2 * SECOND;
+            let has_ended = (1..4000).any(|index| {
+                clock.finish_sleep(clock.start_wait(0), MICROSECOND);
+                clock.read_time(index * 10 * MILLISECOND) >= deadline
+            });
+            assert_eq!(has_ended, !is_version_2);
+        }
+    }
 
     #[test]
     fn computation_until_a_deadline_ends_after_the_stall_timeout() {

@@ -1,5 +1,6 @@
 //! Returns directory entries in name order, whatever the host's file system.
 //!
+//! [`super::directory_positions`] has the offsets of version 3, and this module those of version 2.
 //! The first read of a directory takes a sorted snapshot. The supervisor shares the build's open file
 //! and keeps its cursor in that file's offset, so `dup`, `fork`, `rewinddir` and `close` need no
 //! tracking. An offset is `snapshot id << INDEX_BITS | entry index`.
@@ -19,16 +20,67 @@ const INDEX_BITS: u32 = 22;
 /// Offsets stay below 2^31, the most that procfs accepts.
 const MAX_SNAPSHOT_ID: u64 = (1 << (31 - INDEX_BITS)) - 1;
 /// The offset after the last entry. No snapshot has id 0.
-const END_OFFSET: u64 = (1 << INDEX_BITS) - 1;
+pub(super) const END_OFFSET: u64 = (1 << INDEX_BITS) - 1;
 /// Bounds the memory of snapshots that their readers abandoned. An evicted one is taken again.
-const MAX_RETAINED_ENTRIES: usize = 4 << 20;
+pub(super) const MAX_RETAINED_ENTRIES: usize = 4 << 20;
 /// The offset of `d_name` in `struct linux_dirent64`.
 const NAME_OFFSET: usize = 19;
 
-struct Entry {
-    name: Vec<u8>,
+pub(super) struct Entry {
+    pub name: Vec<u8>,
     inode: u64,
     entry_type: u8,
+}
+
+impl Entry {
+    pub(super) fn get_record_length(&self) -> usize {
+        (NAME_OFFSET + self.name.len() + 1).next_multiple_of(8)
+    }
+
+    /// Appends a `struct linux_dirent64`.
+    pub(super) fn append_record(&self, records: &mut Vec<u8>, next_offset: u64) {
+        let end = records.len() + self.get_record_length();
+        records.extend(self.inode.to_le_bytes());
+        records.extend(next_offset.to_le_bytes());
+        records.extend((self.get_record_length() as u16).to_le_bytes());
+        records.push(self.entry_type);
+        records.extend(&self.name);
+        records.resize(end, 0);
+    }
+}
+
+/// An open file that the supervisor shares with the build.
+pub(super) struct OpenDirectory {
+    pub descriptor: OwnedFd,
+    /// The device and the inode.
+    pub id: (u64, u64),
+    pub offset: u64,
+}
+
+impl OpenDirectory {
+    /// Returns `None` if the kernel should report the caller's error.
+    pub(super) fn duplicate(
+        tracee: Tracee,
+        process_id: i32,
+        descriptor: i32,
+    ) -> io::Result<Option<Self>> {
+        let directory = match tracee.duplicate_descriptor(process_id, descriptor) {
+            Err(Errno::BADF) => return Ok(None),
+            result => result.context("pidfd_getfd")?,
+        };
+        let status = rustix::fs::fstat(&directory)?;
+        if !hearth_io::tree::is_directory(&status) {
+            return Ok(None);
+        }
+        let Ok(offset) = rustix::fs::tell(&directory) else {
+            return Ok(None);
+        };
+        Ok(Some(Self {
+            descriptor: directory,
+            id: (status.st_dev, status.st_ino),
+            offset,
+        }))
+    }
 }
 
 struct Snapshot {
@@ -49,27 +101,18 @@ impl DirectorySnapshots {
     /// Returns the result of `getdents64`, or `None` if the kernel should report the caller's error.
     pub(super) fn read_entries(
         &mut self,
-        tracee: Tracee,
-        process_id: i32,
-        descriptor: i32,
+        directory: OpenDirectory,
         capacity: usize,
     ) -> io::Result<Option<Vec<u8>>> {
-        let directory = match tracee.duplicate_descriptor(process_id, descriptor) {
-            Err(Errno::BADF) => return Ok(None),
-            result => result.context("pidfd_getfd")?,
-        };
-        let status = rustix::fs::fstat(&directory)?;
-        if !hearth_io::tree::is_directory(&status) {
-            return Ok(None);
-        }
-        let Ok(offset) = rustix::fs::tell(&directory) else {
-            return Ok(None);
-        };
+        let OpenDirectory {
+            descriptor: directory,
+            id: directory_id,
+            offset,
+        } = directory;
         if offset == END_OFFSET {
             return Ok(Some(Vec::new()));
         }
         let (id, mut index) = (offset >> INDEX_BITS, (offset & END_OFFSET) as usize);
-        let directory_id = (status.st_dev, status.st_ino);
         let entries = match self.take_entries(id, directory_id) {
             Some(entries) => entries,
             None => match list_sorted_entries(&directory) {
@@ -85,19 +128,12 @@ impl DirectorySnapshots {
         }
         let mut records = Vec::new();
         while let Some(entry) = entries.get(index) {
-            let length = (NAME_OFFSET + entry.name.len() + 1).next_multiple_of(8);
-            let end = records.len() + length;
-            if end > capacity {
+            if records.len() + entry.get_record_length() > capacity {
                 break;
             }
             index += 1;
-            records.extend(entry.inode.to_le_bytes());
             // With id 0, `seekdir` takes a new snapshot, and `telldir` reveals no scheduling.
-            records.extend((index as u64).to_le_bytes());
-            records.extend((length as u16).to_le_bytes());
-            records.push(entry.entry_type);
-            records.extend(&entry.name);
-            records.resize(end, 0);
+            entry.append_record(&mut records, index as u64);
         }
         let next_offset = match index >= entries.len() {
             true => END_OFFSET,
@@ -142,7 +178,7 @@ impl DirectorySnapshots {
     }
 }
 
-fn list_sorted_entries(directory: &OwnedFd) -> Result<Vec<Entry>, Errno> {
+pub(super) fn list_sorted_entries(directory: &OwnedFd) -> Result<Vec<Entry>, Errno> {
     seek(directory, SeekFrom::Start(0))?;
     let mut buffer = [MaybeUninit::uninit(); 32 << 10];
     let mut reader = RawDir::new(directory, &mut buffer);

@@ -1,16 +1,19 @@
 //! Answers the system calls that the filter sends to the supervisor.
 
 use std::io;
+use std::time::Duration;
 
 use libc::c_long;
 use rustix::fs::FileType;
 
 use super::Shared;
+use super::directory::OpenDirectory;
 use super::file_clock::{MICROSECOND, SECOND};
 use super::process::Task;
 use super::scheduling::is_process_absent;
+use super::socket_timeouts::{TIMEOUT_OPTIONS, read_socket_timeout};
 use super::stub::{self, NOTIFICATION_CALL, is_stub_call};
-use super::tracee::{Registers, Tracee, encode_words};
+use super::tracee::{Registers, Tracee, encode_words, rewind_call};
 use super::waits::Wait;
 use crate::helper::init::{DOMAIN_NAME, HOST_NAME};
 use crate::helper::procfs::{KERNEL_RELEASE, KERNEL_VERSION, MEMORY_BYTES};
@@ -43,8 +46,6 @@ pub(in crate::helper) const EMULATED_CALLS: &[c_long] = &[
 ];
 /// The most that one `getrandom` returns, as on Linux before 5.18.
 const MAX_GETRANDOM_BYTES: u64 = (32 << 20) - 1;
-/// Below the stack pointer, this much belongs to the interrupted function.
-const RED_ZONE_BYTES: u64 = 128;
 
 /// A thread that is stopped at the entry or the exit of a system call.
 pub(super) struct Call<'a, 'b> {
@@ -72,7 +73,12 @@ pub(super) enum Completion {
     RestoreArguments,
     Wait(Wait),
     ReplaceTimestamps,
-    ConnectRandomStream,
+    /// If `is_drained`, the supervisor discards what the build writes to the stream.
+    ConnectRandomStream {
+        is_drained: bool,
+    },
+    /// Another call ran in place of the program's, which runs next.
+    RepeatCall,
 }
 
 impl<'a, 'b> Call<'a, 'b> {
@@ -154,13 +160,37 @@ impl<'a, 'b> Call<'a, 'b> {
         };
         match completion {
             Completion::Wait(wait) => self.finish_wait(wait, result as i64),
-            Completion::ConnectRandomStream if result as i64 >= 0 => {
-                self.connect_random_stream(result as i32)?
+            Completion::ConnectRandomStream { is_drained } if result as i64 >= 0 => {
+                self.connect_random_stream(result as i32, is_drained)?
             }
+            Completion::RepeatCall => rewind_call(&mut self.registers),
             Completion::ReplaceTimestamps if result as i64 >= 0 => self.replace_timestamps(result),
             _ => {}
         }
         self.tracee.set_registers(&self.registers)
+    }
+
+    /// Handles the exit of a call that [`super::restarts`] has repeated.
+    pub(super) fn handle_restarted_exit(mut self, has_timeout: bool) {
+        let result = self.registers.rax;
+        if let Some(wait) = self
+            .task
+            .waits
+            .find_interrupted_wait(self.number)
+            .filter(|_| has_timeout)
+        {
+            self.finish_wait(wait, result as i64);
+        }
+        if matches!(self.number, libc::SYS_recvmsg | libc::SYS_recvmmsg)
+            && self.shared.has_socket_timestamps
+            && result as i64 >= 0
+        {
+            self.replace_timestamps(result);
+        }
+    }
+
+    pub(super) fn read_socket_timeout(&self) -> Option<Duration> {
+        read_socket_timeout(self.tracee, self.task.process.borrow().id, &self.registers)
     }
 
     pub(super) fn get_arguments(&self) -> [u64; 5] {
@@ -196,10 +226,8 @@ impl<'a, 'b> Call<'a, 'b> {
 
     /// Makes argument `index` point to a copy of `words` on the thread's stack.
     pub(super) fn replace_argument(&mut self, index: usize, words: &[u64]) -> Option<()> {
-        let address =
-            (self.registers.rsp).checked_sub(RED_ZONE_BYTES + size_of_val(words) as u64)?;
-        (self.tracee.write_memory(address, &encode_words(words)))
-            .then(|| self.set_argument(index, address))
+        (self.tracee.write_below_stack(self.registers.rsp, words))
+            .map(|address| self.set_argument(index, address))
     }
 
     fn decide_disposition(&mut self) -> io::Result<Disposition> {
@@ -249,9 +277,18 @@ impl<'a, 'b> Call<'a, 'b> {
             }
             libc::SYS_getdents64 => {
                 let (process_id, capacity) = (self.task.process.borrow().id, third as u32 as usize);
-                let directories = &mut self.shared.directories;
-                match directories.read_entries(tracee, process_id, first as i32, capacity)? {
-                    Some(entries) => write_result(second, &entries, entries.len()),
+                let records = match OpenDirectory::duplicate(tracee, process_id, first as i32)? {
+                    Some(directory) if self.shared.is_version_2 => self
+                        .shared
+                        .directories
+                        .read_entries(directory, capacity)?
+                        .map(Ok),
+                    Some(directory) => self.shared.listings.read_entries(directory, capacity)?,
+                    None => None,
+                };
+                match records {
+                    Some(Ok(records)) => write_result(second, &records, records.len()),
+                    Some(Err(error)) => fail_with(error.raw_os_error()),
                     None => Disposition::Run,
                 }
             }
@@ -292,12 +329,15 @@ impl<'a, 'b> Call<'a, 'b> {
                 }
                 Disposition::Run
             }
+            libc::SYS_setsockopt if TIMEOUT_OPTIONS.contains(&(third as i32)) => {
+                self.install_socket_filter().unwrap_or(Disposition::Run)
+            }
             libc::SYS_setsockopt => {
                 self.shared.has_socket_timestamps = true;
                 Disposition::Run
             }
             libc::SYS_recvmsg | libc::SYS_recvmmsg if !self.shared.has_socket_timestamps => {
-                Disposition::Run
+                self.start_wait().unwrap_or(Disposition::Run)
             }
             // The build must not make the supervisor's segment writable.
             libc::SYS_shmctl
@@ -328,6 +368,14 @@ impl<'a, 'b> Call<'a, 'b> {
                 if detail & stub::CHANGED_IN_CURRENT_STEP != 0 {
                     self.shared.file_clock.end_step()?;
                 }
+            }
+            stub::EVENT_ADDRESS_CONFLICT => {
+                let message = format!(
+                    "{} occupies the supervisor's 32 MiB at address {:#x}; link it with -pie, or use the isolated profile",
+                    self.task.process.borrow().program.path.escape_ascii(),
+                    stub::PRIVATE_ADDRESS
+                );
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
             // A character device is `/dev/full`.
             stub::EVENT_NO_SPACE => {

@@ -3,7 +3,9 @@
 //! The kernel stamps files with the real time, however they are changed. The supervisor divides
 //! real time into steps, and the stub reports each stamp as the logical time of its step. The mapping
 //! never decreases, so a file is never older than one that was written before it.
+//! An explicit time that could be taken for a stamp is stored as a token, which no stamp can equal.
 
+use std::collections::HashMap;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering;
@@ -21,8 +23,10 @@ pub(super) const SECOND: u64 = 1_000_000_000;
 /// Wall clocks round the file time up to a multiple of this, so they do not show how many
 /// microsecond steps parallel jobs have taken.
 const WALL_CLOCK_ROUNDING: u64 = 10 * MILLISECOND;
-/// The sandbox's writable directories are created at most this long before the first step.
+/// Version 2 takes any time from this long before the first step for one of the kernel's stamps.
 const MAX_SETUP_TIME: u64 = 3600 * SECOND;
+/// The stub takes no later time for one of the kernel's stamps.
+const MAX_KERNEL_TIME: u64 = SECOND << 33;
 const KERNEL_TICK_POLL_INTERVAL: Duration = Duration::from_micros(100);
 
 pub(super) const CURRENT_TIMESTAMPS: Timestamps = {
@@ -42,10 +46,13 @@ pub(super) struct FileClock {
     data: &'static mut SharedData,
     /// An anonymous file, which shows the stamp that the kernel assigns now.
     stamp_file: OwnedFd,
+    is_version_2: bool,
+    /// The index in `data.steps` of each explicit time that has a token.
+    token_indexes: HashMap<u64, usize>,
 }
 
 impl FileClock {
-    pub(super) fn new(epoch: u64, procfs: impl AsFd) -> io::Result<Self> {
+    pub(super) fn new(epoch: u64, procfs: impl AsFd, is_version_2: bool) -> io::Result<Self> {
         // A process can attach a System V segment without a path and without a free descriptor.
         // SAFETY: the segment is as large as `SharedData`, for which zero bytes are valid, and is
         // never detached. Its mode lets only the supervisor's capabilities attach it for writing.
@@ -59,7 +66,12 @@ impl FileClock {
             (id, &mut *address.cast::<SharedData>())
         };
         data.epoch = epoch;
-        data.earliest_kernel_time = read_clock(ClockId::Realtime) - MAX_SETUP_TIME;
+        data.earliest_kernel_time = match is_version_2 {
+            true => read_clock(ClockId::Realtime) - MAX_SETUP_TIME,
+            // It is the first of the writable directories to be created.
+            false => get_real_modification_time(&rustix::fs::stat("/build")?),
+        };
+        data.first_time_token = (data.earliest_kernel_time / SECOND - 1) * SECOND + 1;
         let device = rustix::fs::fstat(procfs)?.st_dev;
         data.procfs_device = device;
         data.procfs_device_pair = [rustix::fs::major(device), rustix::fs::minor(device)];
@@ -69,6 +81,8 @@ impl FileClock {
             segment_id,
             data,
             stamp_file: rustix::fs::memfd_create("stamp", MemfdFlags::CLOEXEC)?,
+            is_version_2,
+            token_indexes: HashMap::new(),
         };
         clock.add_step(epoch * SECOND)?;
         clock.check_resolution()?;
@@ -121,6 +135,9 @@ impl FileClock {
     fn add_step(&mut self, logical_time: u64) -> io::Result<()> {
         let real_time = self.wait_for_new_stamp()?;
         let index = self.get_steps().len();
+        if !self.token_indexes.is_empty() {
+            self.check_free_entry()?;
+        }
         let step = self.data.steps.get_mut(index).ok_or_else(|| {
             io::Error::new(
                 io::ErrorKind::InvalidData,
@@ -133,6 +150,16 @@ impl FileClock {
         };
         (self.data.step_count).store(index as u64 + 1, Ordering::Release);
         Ok(())
+    }
+
+    /// Which times need a token depends on the real time, so the error is not the recipe's.
+    fn check_free_entry(&self) -> io::Result<()> {
+        match self.get_steps().len() + self.token_indexes.len() < MAX_STEP_COUNT {
+            true => Ok(()),
+            false => Err(io::Error::other(format!(
+                "the build needs more than {MAX_STEP_COUNT} file times, with those that it sets in the future"
+            ))),
+        }
     }
 
     /// Returns a stamp above every one that the kernel has assigned, and not above any later one.
@@ -161,16 +188,37 @@ impl FileClock {
     pub(super) fn get_modification_time(&self, status: &Stat) -> u64 {
         let time = get_real_modification_time(status);
         if !self.has_kernel_stamp(status) {
-            return time;
+            let index =
+                (time.checked_sub(self.data.first_time_token)).filter(|_| !self.is_version_2);
+            let entry = index.and_then(|index| self.data.steps.get(index as usize));
+            return entry.map_or(time, |entry| entry.logical_time);
         }
         let steps = self.get_steps();
         let count = steps.partition_point(|step| step.real_time <= time);
         steps[count.saturating_sub(1)].logical_time
     }
 
-    /// Returns the value to store so that a file shows the explicit `logical_time`. It differs only
-    /// if the epoch is so recent that the value would be taken for one of the kernel's stamps.
-    pub(super) fn get_stored_time(&self, logical_time: u64) -> u64 {
+    /// Returns the value to store so that a file shows the explicit `logical_time`.
+    pub(super) fn encode_explicit_time(&mut self, logical_time: u64) -> io::Result<u64> {
+        if self.is_version_2 {
+            return Ok(self.get_stored_time(logical_time));
+        }
+        if !(self.data.first_time_token..MAX_KERNEL_TIME).contains(&logical_time)
+            || logical_time.is_multiple_of(SECOND)
+        {
+            return Ok(logical_time);
+        }
+        if !self.token_indexes.contains_key(&logical_time) {
+            self.check_free_entry()?;
+            let index = MAX_STEP_COUNT - 1 - self.token_indexes.len();
+            self.data.steps[index].logical_time = logical_time;
+            self.token_indexes.insert(logical_time, index);
+        }
+        Ok(self.data.first_time_token + self.token_indexes[&logical_time] as u64)
+    }
+
+    /// Version 2 rounds a time that would be taken for one of the kernel's stamps down to a step.
+    fn get_stored_time(&self, logical_time: u64) -> u64 {
         if !self.is_kernel_time(logical_time) || logical_time > self.get_time() {
             return logical_time;
         }

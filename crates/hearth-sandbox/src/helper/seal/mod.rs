@@ -7,6 +7,7 @@
 mod address_space;
 mod clock;
 mod directory;
+mod directory_positions;
 mod emulate;
 mod exec;
 mod file_clock;
@@ -16,9 +17,11 @@ mod processor;
 mod programs;
 mod random;
 mod random_device;
+mod restarts;
 mod scheduling;
 pub(super) mod signal_watch;
 mod signals;
+mod socket_timeouts;
 mod stub;
 mod substitute;
 mod timestamps;
@@ -38,6 +41,7 @@ use rustix::process::Pid;
 
 use self::address_space::CallSiteCache;
 use self::directory::DirectorySnapshots;
+use self::directory_positions::DirectoryListings;
 use self::emulate::Call;
 pub(super) use self::emulate::EMULATED_CALLS;
 use self::file_clock::{FileClock, SECOND};
@@ -45,8 +49,10 @@ use self::placement::Placement;
 use self::process::{Process, Task};
 pub(super) use self::processor::pin_processor;
 use self::random::RandomStream;
+use self::restarts::Restarts;
 use self::signals::OwnKills;
 pub(super) use self::signals::SIGNAL_CALLS;
+pub(super) use self::socket_timeouts::TIMEOUT_OPTIONS;
 pub(super) use self::stub::is_stub_call;
 pub(super) use self::timestamps::{TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS};
 use self::tracee::{Registers, Tracee};
@@ -66,6 +72,7 @@ const MAX_PIPELINE_LENGTH: usize = 3;
 struct Shared<'a> {
     parameters: &'a SealParameters,
     is_serial: bool,
+    is_version_2: bool,
     mounts: SupervisorMounts,
     file_clock: FileClock,
     writes: WriteHistory,
@@ -77,7 +84,9 @@ struct Shared<'a> {
     /// The build has tried to rename a directory of a lower layer of its writable root.
     has_moved_lower_directory: bool,
     own_kills: OwnKills,
+    /// Version 2 uses the first, and later versions the second.
     directories: DirectorySnapshots,
+    listings: DirectoryListings,
     call_sites: CallSiteCache,
     /// Each open stream of a random device holds a clone.
     random_stream_token: Arc<()>,
@@ -91,6 +100,7 @@ pub(super) struct Supervisor<'a> {
     shared: Shared<'a>,
     tasks: HashMap<Tracee, Task>,
     placement: Placement,
+    restarts: Restarts,
     /// New tasks that stopped before their parent reported them. They stay stopped until it does.
     unclaimed_tasks: HashSet<Tracee>,
 }
@@ -109,11 +119,15 @@ impl<'a> Supervisor<'a> {
             processor::restrict_to_one_cpu(shell_pid)?;
         }
         let process = Rc::new(RefCell::new(Process::new(shell.0)));
+        let is_version_2 = request.profile.is_version_2();
+        process.borrow_mut().clock.is_version_2 = is_version_2;
         let task = Task::new(process, RandomStream::from_seed(parameters.seed));
         let shared = Shared {
             parameters,
             is_serial,
-            file_clock: FileClock::new(parameters.epoch, &mounts.procfs)?,
+            is_version_2,
+            listings: DirectoryListings::default(),
+            file_clock: FileClock::new(parameters.epoch, &mounts.procfs, is_version_2)?,
             mounts,
             writes: WriteHistory::default(),
             has_socket_timestamps: false,
@@ -131,6 +145,7 @@ impl<'a> Supervisor<'a> {
             limits: &request.limits,
             shared,
             placement: Placement::new()?,
+            restarts: Restarts::new(&request.profile),
             tasks: HashMap::from([(shell, task)]),
             unclaimed_tasks: HashSet::new(),
         })
@@ -197,6 +212,14 @@ impl<'a> Supervisor<'a> {
             self.unclaimed_tasks.insert(tracee);
             return Ok(());
         };
+        if let Some(has_timeout) = self.restarts.finish_call(tracee, status)? {
+            Call::new(&mut self.shared, tracee, task)?.handle_restarted_exit(has_timeout);
+        }
+        if (self.restarts).handle_stop(tracee, status, |call| {
+            task.waits.measure_interrupted_wait(call)
+        })? {
+            return Ok(());
+        }
         match event {
             libc::PTRACE_EVENT_SECCOMP => {
                 return Call::new(&mut self.shared, tracee, task)?.handle_entry();
@@ -249,6 +272,7 @@ impl<'a> Supervisor<'a> {
 
     fn handle_exit(&mut self, tracee: Tracee, status: i32) -> io::Result<()> {
         self.unclaimed_tasks.remove(&tracee);
+        self.restarts.remove_thread(tracee);
         let Some(mut task) = self.tasks.remove(&tracee) else {
             return Ok(());
         };

@@ -41,6 +41,8 @@ pub(super) struct Process {
     pub timers: Timers,
     pub writer: WriterState,
     pub is_non_dumpable: bool,
+    /// Its calls that can wait on a socket are trapped.
+    pub has_socket_filter: bool,
     /// The latest result of the call `time`, in seconds.
     pub time_call_result: Option<u64>,
     /// The latest end of any thread's timeout.
@@ -101,6 +103,7 @@ impl Task {
                 },
                 clock: parent.clock.copy_for_fork(),
                 is_non_dumpable: parent.is_non_dumpable,
+                has_socket_filter: parent.has_socket_filter,
                 watch_start: parent.watch_start,
                 is_watch_inherited: parent.watch_start != 0,
                 fork_time: parent.clock.start_child(file_time),

@@ -27,16 +27,25 @@ impl Call<'_, '_> {
             libc::SYS_socket,
             &[libc::AF_UNIX as u64, socket_type as u64, 0],
         );
-        Disposition::RunUntilExit(Completion::ConnectRandomStream)
+        let is_drained = flags & libc::O_ACCMODE != libc::O_RDONLY && !self.shared.is_version_2;
+        Disposition::RunUntilExit(Completion::ConnectRandomStream { is_drained })
     }
 
-    pub(super) fn connect_random_stream(&mut self, descriptor: i32) -> io::Result<()> {
+    pub(super) fn connect_random_stream(
+        &mut self,
+        descriptor: i32,
+        is_drained: bool,
+    ) -> io::Result<()> {
         let process_id = self.task.process.borrow().id;
         // Another thread may have closed the descriptor.
         let Ok(socket) = self.tracee.duplicate_descriptor(process_id, descriptor) else {
             return Ok(());
         };
         let mut writer = connect_socket(&socket).context("connect a random stream")?;
+        if is_drained {
+            let mut reader = writer.try_clone()?;
+            std::thread::Builder::new().spawn(move || io::copy(&mut reader, &mut io::sink()))?;
+        }
         let seed = self.task.random.read_bytes(32);
         let mut stream = blake3::Hasher::new().update(&seed).finalize_xof();
         let token = Arc::clone(&self.shared.random_stream_token);

@@ -7,13 +7,16 @@ use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
+use hearth_core::SandboxProfile;
 use libc::{c_long, seccomp_notif};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::Pid;
 
+use super::restarts::Restarts;
 use super::signals::{OwnKills, SIGNAL_CALLS};
-use super::tracee::{Tracee, poll_task};
+use super::tracee::{SYSCALL_STOP_SIGNAL, Tracee, poll_task};
 use crate::Resource;
 use crate::error::{Context, check_errno};
 use crate::helper::filter::{compile_notification_filter, install_filter};
@@ -54,6 +57,7 @@ pub(in crate::helper) struct SignalWatch {
     listener: OwnedFd,
     child_signals: OwnedFd,
     own_kills: OwnKills,
+    restarts: Restarts,
     /// The traced threads that lead a process.
     processes: HashSet<Tracee>,
     /// Each thread to detach from at its next stop, with the ids of the calls that wait for that.
@@ -63,6 +67,7 @@ pub(in crate::helper) struct SignalWatch {
 impl SignalWatch {
     pub(in crate::helper) fn attach(
         shell_pid: Pid,
+        profile: &SandboxProfile,
         mut socket: &UnixStream,
         child_signals: OwnedFd,
     ) -> io::Result<Self> {
@@ -76,6 +81,7 @@ impl SignalWatch {
             listener: listener.context("take the seccomp listener")?,
             child_signals,
             own_kills: OwnKills::default(),
+            restarts: Restarts::new(profile),
             processes: HashSet::from([shell]),
             pending_detaches: HashMap::new(),
         })
@@ -154,6 +160,8 @@ impl SignalWatch {
             let _ = self.handle_stop(tracee, status, waiting_calls.is_some());
         } else if tracee == self.shell {
             return Some(create_exit_report(status));
+        } else {
+            self.restarts.remove_thread(tracee);
         }
         (waiting_calls.into_iter().flatten()).for_each(|id| self.continue_call(id));
         None
@@ -170,10 +178,20 @@ impl SignalWatch {
             _ => None,
         };
         (self.processes).extend(new_thread.filter(|thread| thread.is_process()));
-        if event == 0 {
+        self.restarts.finish_call(tracee, status)?;
+        if is_detaching {
+            self.restarts.cancel_call(tracee)?;
+        } else if self
+            .restarts
+            .handle_stop(tracee, status, |_| Duration::ZERO)?
+        {
+            return Ok(());
+        }
+        let is_delivery = event == 0 && signal != SYSCALL_STOP_SIGNAL;
+        if is_delivery {
             restart_notified_call(tracee)?;
         }
-        let delivered_signal = if event == 0 { signal } else { 0 };
+        let delivered_signal = if is_delivery { signal } else { 0 };
         if is_detaching {
             self.processes.remove(&tracee);
             tracee.detach(delivered_signal)

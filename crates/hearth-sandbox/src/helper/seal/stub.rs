@@ -18,7 +18,7 @@ use super::clock::READ_DURATION;
 pub(super) const PAGE_BYTES: u64 = 4096;
 /// Within a 32-bit jump of a static executable, above its heap, and below the address sanitizer's
 /// shadow memory.
-const PRIVATE_ADDRESS: u64 = 0x7800_0000;
+pub(super) const PRIVATE_ADDRESS: u64 = 0x7800_0000;
 pub(super) const LOW_TRAMPOLINES_ADDRESS: u64 = PRIVATE_ADDRESS + PAGE_BYTES;
 const SHARED_ADDRESS: u64 = PRIVATE_ADDRESS + 2 * PAGE_BYTES;
 
@@ -35,6 +35,8 @@ pub(super) const MONOTONIC_READINGS_ADDRESS: u64 =
 
 pub(super) const MAX_STEP_COUNT: usize = 2 << 20;
 const CALL_COUNT: usize = 448;
+/// An open with any of these flags can change a file.
+pub(super) const WRITE_FLAGS: i32 = libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC;
 /// A number that Linux reserves and does not implement. The stub calls it to report an event.
 pub(super) const NOTIFICATION_CALL: c_long = libc::SYS_tuxcall;
 /// The call in the low 16 bits of r9 is about to change a file.
@@ -45,6 +47,8 @@ pub(super) const CHANGED_IN_CURRENT_STEP: u64 = 1;
 pub(super) const CHANGED_DURING_SLEEP: u64 = 2;
 /// The call in the low 16 bits of r9 failed with ENOSPC or EDQUOT.
 pub(super) const EVENT_NO_SPACE: u64 = 3;
+/// The program occupies the addresses of the stub's regions.
+pub(super) const EVENT_ADDRESS_CONFLICT: u64 = 4;
 
 /// The stub's variables in one address space. All times are nanoseconds.
 #[repr(C)]
@@ -72,7 +76,10 @@ pub(super) struct SharedData {
     pub procfs_device_pair: [u32; 2],
     pub call_classes: [u8; CALL_COUNT],
     pub step_count: AtomicU64,
+    /// The last entries are no steps: each holds an explicit time as its `logical_time`.
     pub steps: [Step; MAX_STEP_COUNT],
+    /// A modification time of `first_time_token + index` stands for `steps[index].logical_time`.
+    pub first_time_token: u64,
 }
 
 /// Files that change from `real_time` until the next step's have `logical_time`.
@@ -146,50 +153,6 @@ pub(in crate::helper) fn is_stub_call(call: c_long) -> bool {
     classify_call(call).is_some_and(|class| class != CallClass::RuntimeWait)
 }
 
-std::arch::global_asm!(
-    include_str!("stub.s"),
-    arch_prctl = const libc::SYS_arch_prctl,
-    clock_gettime = const libc::SYS_clock_gettime,
-    getcpu = const libc::SYS_getcpu,
-    gettimeofday = const libc::SYS_gettimeofday,
-    time = const libc::SYS_time,
-    gettid = const libc::SYS_gettid,
-    mmap = const libc::SYS_mmap,
-    shmat = const libc::SYS_shmat,
-    notification_call = const NOTIFICATION_CALL,
-    eacces = const libc::EACCES,
-    edquot = const libc::EDQUOT,
-    enospc = const libc::ENOSPC,
-    write_flags = const libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC,
-    event_write = const EVENT_WRITE,
-    event_status = const EVENT_STATUS,
-    event_no_space = const EVENT_NO_SPACE,
-    call_count = const CALL_COUNT,
-    class_stat = const CallClass::Stat as u8,
-    class_stat_at = const CallClass::StatAt as u8,
-    class_statx = const CallClass::Statx as u8,
-    class_open = const CallClass::Open as u8,
-    class_open_at = const CallClass::OpenAt as u8,
-    class_write = const CallClass::Write as u8,
-    class_replace = const CallClass::Replace as u8,
-    class_runtime_wait = const CallClass::RuntimeWait as u8,
-    private_address = const PRIVATE_ADDRESS,
-    watch_start = const WATCH_START_ADDRESS,
-    latest_file_time = const LATEST_FILE_TIME_ADDRESS,
-    read_duration = const READ_DURATION,
-    next_reading = const NEXT_READING_ADDRESS,
-    reading_limit = const READING_LIMIT_ADDRESS,
-    monotonic_readings = const MONOTONIC_READINGS_ADDRESS,
-    shared_address = const SHARED_ADDRESS,
-    epoch = const get_shared_address(offset_of!(SharedData, epoch)),
-    earliest_kernel_time = const get_shared_address(offset_of!(SharedData, earliest_kernel_time)),
-    procfs_device = const get_shared_address(offset_of!(SharedData, procfs_device)),
-    procfs_device_pair = const get_shared_address(offset_of!(SharedData, procfs_device_pair)),
-    call_classes = const get_shared_address(offset_of!(SharedData, call_classes)),
-    step_count = const get_shared_address(offset_of!(SharedData, step_count)),
-    steps = const get_shared_address(offset_of!(SharedData, steps)),
-);
-
 const fn get_shared_address(offset: usize) -> u64 {
     SHARED_ADDRESS + offset as u64
 }
@@ -203,22 +166,93 @@ pub(super) struct StubImage {
     pub substitute_path_offset: u64,
 }
 
-pub(super) fn get_stub_image() -> StubImage {
-    unsafe extern "C" {
-        static hearth_stub_start: u8;
-        static hearth_stub_bootstrap: u8;
-        static hearth_stub_entry: u8;
-        static hearth_stub_path: u8;
-        static hearth_stub_end: u8;
-    }
-    let start = &raw const hearth_stub_start;
-    let get_offset = |label: *const u8| label as u64 - start as u64;
-    let length = get_offset(&raw const hearth_stub_end) as usize;
-    StubImage {
-        // SAFETY: the two symbols delimit one read-only section of this binary.
-        bytes: unsafe { std::slice::from_raw_parts(start, length) },
-        bootstrap_offset: get_offset(&raw const hearth_stub_bootstrap),
-        entry_offset: get_offset(&raw const hearth_stub_entry),
-        substitute_path_offset: get_offset(&raw const hearth_stub_path),
+/// Assembles the stub of one sandbox version, and defines the function that returns it.
+macro_rules! assemble_stub {
+    ($version:literal, $get_image:ident) => {
+        std::arch::global_asm!(
+            include_str!("stub.s"),
+            version = const $version,
+            eexist = const libc::EEXIST,
+            einval = const libc::EINVAL,
+            event_address_conflict = const EVENT_ADDRESS_CONFLICT,
+            max_step_count = const MAX_STEP_COUNT,
+            stored_file_time = const hearth_core::STORED_FILE_TIME,
+            first_time_token = const get_shared_address(offset_of!(SharedData, first_time_token)),
+            arch_prctl = const libc::SYS_arch_prctl,
+            clock_gettime = const libc::SYS_clock_gettime,
+            getcpu = const libc::SYS_getcpu,
+            gettimeofday = const libc::SYS_gettimeofday,
+            time = const libc::SYS_time,
+            gettid = const libc::SYS_gettid,
+            mmap = const libc::SYS_mmap,
+            shmat = const libc::SYS_shmat,
+            notification_call = const NOTIFICATION_CALL,
+            eacces = const libc::EACCES,
+            edquot = const libc::EDQUOT,
+            enospc = const libc::ENOSPC,
+            write_flags = const WRITE_FLAGS,
+            event_write = const EVENT_WRITE,
+            event_status = const EVENT_STATUS,
+            event_no_space = const EVENT_NO_SPACE,
+            call_count = const CALL_COUNT,
+            class_stat = const CallClass::Stat as u8,
+            class_stat_at = const CallClass::StatAt as u8,
+            class_statx = const CallClass::Statx as u8,
+            class_open = const CallClass::Open as u8,
+            class_open_at = const CallClass::OpenAt as u8,
+            class_write = const CallClass::Write as u8,
+            class_replace = const CallClass::Replace as u8,
+            class_runtime_wait = const CallClass::RuntimeWait as u8,
+            private_address = const PRIVATE_ADDRESS,
+            watch_start = const WATCH_START_ADDRESS,
+            latest_file_time = const LATEST_FILE_TIME_ADDRESS,
+            read_duration = const READ_DURATION,
+            next_reading = const NEXT_READING_ADDRESS,
+            reading_limit = const READING_LIMIT_ADDRESS,
+            monotonic_readings = const MONOTONIC_READINGS_ADDRESS,
+            shared_address = const SHARED_ADDRESS,
+            epoch = const get_shared_address(offset_of!(SharedData, epoch)),
+            earliest_kernel_time = const get_shared_address(offset_of!(SharedData, earliest_kernel_time)),
+            procfs_device = const get_shared_address(offset_of!(SharedData, procfs_device)),
+            procfs_device_pair = const get_shared_address(offset_of!(SharedData, procfs_device_pair)),
+            call_classes = const get_shared_address(offset_of!(SharedData, call_classes)),
+            step_count = const get_shared_address(offset_of!(SharedData, step_count)),
+            steps = const get_shared_address(offset_of!(SharedData, steps)),
+        );
+
+        fn $get_image() -> StubImage {
+            unsafe extern "C" {
+                #[link_name = concat!("hearth_stub_", $version, "_start")]
+                static hearth_stub_start: u8;
+                #[link_name = concat!("hearth_stub_", $version, "_bootstrap")]
+                static hearth_stub_bootstrap: u8;
+                #[link_name = concat!("hearth_stub_", $version, "_entry")]
+                static hearth_stub_entry: u8;
+                #[link_name = concat!("hearth_stub_", $version, "_path")]
+                static hearth_stub_path: u8;
+                #[link_name = concat!("hearth_stub_", $version, "_end")]
+                static hearth_stub_end: u8;
+            }
+            let start = &raw const hearth_stub_start;
+            let get_offset = |label: *const u8| label as u64 - start as u64;
+            let length = get_offset(&raw const hearth_stub_end) as usize;
+            StubImage {
+                // SAFETY: the two symbols delimit one read-only section of this binary.
+                bytes: unsafe { std::slice::from_raw_parts(start, length) },
+                bootstrap_offset: get_offset(&raw const hearth_stub_bootstrap),
+                entry_offset: get_offset(&raw const hearth_stub_entry),
+                substitute_path_offset: get_offset(&raw const hearth_stub_path),
+            }
+        }
+    };
+}
+
+assemble_stub!(2, get_version_2_image);
+assemble_stub!(3, get_version_3_image);
+
+pub(super) fn get_stub_image(is_version_2: bool) -> StubImage {
+    match is_version_2 {
+        true => get_version_2_image(),
+        false => get_version_3_image(),
     }
 }

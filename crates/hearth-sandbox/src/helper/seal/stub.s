@@ -2,6 +2,8 @@
 //
 // It is a complete ELF shared object, so every reader of the auxiliary vector finds valid symbols,
 // and an unwinder finds the frame of a thread that is cancelled in a blocking call.
+//
+// It is assembled once for each sandbox version, so every label has the version in its name.
 
 // Makes the call with the marker that the seccomp filter allows: the low half of the instruction
 // pointer in the high half of r9. No call that the stub handles has a wider sixth argument.
@@ -37,7 +39,7 @@
 // Corrects the structure at rcx, whose layout the arguments give, and returns 0 to the caller.
 .macro hearth_fix_status mode, size, blocks, block_size, device, procfs_device, access, modification, change, birth
     test rax, rax
-    jnz .Lhearth_return
+    jnz .L{version}_hearth_return
     // Bit 0 of r11d: the file has content whose next change needs a new time. Bit 1: it is a regular
     // file, for which a polling loop may have waited. Neither holds in procfs.
     xor r11d, r11d
@@ -46,6 +48,9 @@
     cmp r9d, 0x4000                     // S_IFDIR
     jne 7f
     mov qword ptr [rcx + \size], 4096
+.if {version} >= 3
+    mov dword ptr [rcx + 16], 1         // the link count, which depends on the file system
+.endif
     inc r11d
 7:
     cmp r9d, 0x8000                     // S_IFREG
@@ -62,29 +67,29 @@
     cmp r9, [\procfs_device]
     cmove r11d, eax
     mov eax, \access | \modification << 8 | \change << 16 | \birth << 24
-    call .Lhearth_fix_times
+    call .L{version}_hearth_fix_times
     xor eax, eax
-    jmp .Lhearth_return
+    jmp .L{version}_hearth_return
 .endm
 
 .macro hearth_segment type, start, end, alignment
     .long \type, 5
-    .quad \start - hearth_stub_start, \start - hearth_stub_start, \start - hearth_stub_start
+    .quad \start - hearth_stub_{version}_start, \start - hearth_stub_{version}_start, \start - hearth_stub_{version}_start
     .quad \end - \start, \end - \start, \alignment
 .endm
 
 .macro hearth_symbol name, code
-    .long \name - .Lhearth_strings
+    .long \name - .L{version}_hearth_strings
     .byte 0x12, 0                       // a global function
     .short 1
-    .quad \code - hearth_stub_start, 0
+    .quad \code - hearth_stub_{version}_start, 0
 .endm
 
 .pushsection .rodata.hearth_stub, "a"
-.globl hearth_stub_start, hearth_stub_bootstrap, hearth_stub_entry, hearth_stub_path, hearth_stub_end
-.hidden hearth_stub_start, hearth_stub_bootstrap, hearth_stub_entry, hearth_stub_path, hearth_stub_end
+.globl hearth_stub_{version}_start, hearth_stub_{version}_bootstrap, hearth_stub_{version}_entry, hearth_stub_{version}_path, hearth_stub_{version}_end
+.hidden hearth_stub_{version}_start, hearth_stub_{version}_bootstrap, hearth_stub_{version}_entry, hearth_stub_{version}_path, hearth_stub_{version}_end
 .balign 16
-hearth_stub_start:
+hearth_stub_{version}_start:
     .byte 0x7f, 0x45, 0x4c, 0x46, 2, 1, 1, 0
     .quad 0
     .short 3, 62                        // ET_DYN, EM_X86_64
@@ -92,56 +97,71 @@ hearth_stub_start:
     .quad 0, 64, 0
     .long 0
     .short 64, 56, 3, 64, 0, 0
-    hearth_segment 1, hearth_stub_start, hearth_stub_end, 4096                 // PT_LOAD
-    hearth_segment 2, .Lhearth_dynamic, .Lhearth_symbols, 8                    // PT_DYNAMIC
-    hearth_segment 0x6474e550, .Lhearth_frame_header, .Lhearth_common_frame, 4 // PT_GNU_EH_FRAME
-.Lhearth_dynamic:
-    .quad 4, .Lhearth_hash - hearth_stub_start                                 // DT_HASH
-    .quad 5, .Lhearth_strings - hearth_stub_start                              // DT_STRTAB
-    .quad 6, .Lhearth_symbols - hearth_stub_start                              // DT_SYMTAB
-    .quad 10, hearth_stub_path - .Lhearth_strings                              // DT_STRSZ
+    hearth_segment 1, hearth_stub_{version}_start, hearth_stub_{version}_end, 4096                 // PT_LOAD
+    hearth_segment 2, .L{version}_hearth_dynamic, .L{version}_hearth_symbols, 8                    // PT_DYNAMIC
+    hearth_segment 0x6474e550, .L{version}_hearth_frame_header, .L{version}_hearth_common_frame, 4 // PT_GNU_EH_FRAME
+.L{version}_hearth_dynamic:
+    .quad 4, .L{version}_hearth_hash - hearth_stub_{version}_start                                 // DT_HASH
+    .quad 5, .L{version}_hearth_strings - hearth_stub_{version}_start                              // DT_STRTAB
+    .quad 6, .L{version}_hearth_symbols - hearth_stub_{version}_start                              // DT_SYMTAB
+    .quad 10, hearth_stub_{version}_path - .L{version}_hearth_strings                              // DT_STRSZ
     .quad 11, 24                                                               // DT_SYMENT
-    .quad 14, .Lhearth_library_name - .Lhearth_strings                         // DT_SONAME
-    .quad 0x6ffffffc, .Lhearth_versions - hearth_stub_start                    // DT_VERDEF
-    .quad 0x6ffffff0, .Lhearth_symbol_versions - hearth_stub_start             // DT_VERSYM
+    .quad 14, .L{version}_hearth_library_name - .L{version}_hearth_strings                         // DT_SONAME
+    .quad 0x6ffffffc, .L{version}_hearth_versions - hearth_stub_{version}_start                    // DT_VERDEF
+    .quad 0x6ffffff0, .L{version}_hearth_symbol_versions - hearth_stub_{version}_start             // DT_VERSYM
     .quad 0, 0
-.Lhearth_symbols:
+.L{version}_hearth_symbols:
     .quad 0, 0, 0
-    hearth_symbol .Lhearth_clock_gettime_name, .Lhearth_clock_gettime
-    hearth_symbol .Lhearth_getcpu_name, .Lhearth_getcpu
-    hearth_symbol .Lhearth_gettimeofday_name, .Lhearth_gettimeofday
-    hearth_symbol .Lhearth_time_name, .Lhearth_time
-.Lhearth_hash:
+    hearth_symbol .L{version}_hearth_clock_gettime_name, .L{version}_hearth_clock_gettime
+    hearth_symbol .L{version}_hearth_getcpu_name, .L{version}_hearth_getcpu
+    hearth_symbol .L{version}_hearth_gettimeofday_name, .L{version}_hearth_gettimeofday
+    hearth_symbol .L{version}_hearth_time_name, .L{version}_hearth_time
+.L{version}_hearth_hash:
     .long 1, 5, 1, 0, 2, 3, 4, 0        // one bucket, whose chain has all symbols
-.Lhearth_versions:                      // Go requires one
+.L{version}_hearth_versions:                      // Go requires one
     .short 1, 0, 2, 1
-    .long 0x03ae75f6, 20, 0, .Lhearth_version_name - .Lhearth_strings, 0
-.Lhearth_symbol_versions:
+    .long 0x03ae75f6, 20, 0, .L{version}_hearth_version_name - .L{version}_hearth_strings, 0
+.L{version}_hearth_symbol_versions:
     .short 0, 2, 2, 2, 2, 0
-.Lhearth_frame_header:
+.L{version}_hearth_frame_header:
     .byte 1, 0x1b, 0xff, 0xff           // a relative pointer to the frames, and no search table
     .long 4
-.Lhearth_common_frame:
+.L{version}_hearth_common_frame:
     .long 20, 0
     .byte 1, 0x7a, 0x52, 0, 1, 0x78, 16, 1, 0x1b
+.if {version} >= 3
+    .byte 0x0c, 7, 0xa0, 1              // the caller's stack pointer is rsp + 160
+    .byte 0x90, 18, 0                   // its instruction pointer is stored 144 bytes below that
+.else
     .byte 0x0c, 7, 0x98, 1              // the caller's stack pointer is rsp + 152
     .byte 0x90, 17, 0                   // its instruction pointer is stored 136 bytes below that
+.endif
     .long 16, 28
-    .long .Lhearth_dispatch - ., .Lhearth_return + 1 - .Lhearth_dispatch, 0
+    .long .L{version}_hearth_dispatch - ., .L{version}_hearth_return + 1 - .L{version}_hearth_dispatch, 0
     .long 0
-.Lhearth_strings:
+.L{version}_hearth_strings:
     .byte 0
-.Lhearth_library_name: .asciz "linux-vdso.so.1"
-.Lhearth_version_name: .asciz "LINUX_2.6"
-.Lhearth_clock_gettime_name: .asciz "__vdso_clock_gettime"
-.Lhearth_getcpu_name: .asciz "__vdso_getcpu"
-.Lhearth_gettimeofday_name: .asciz "__vdso_gettimeofday"
-.Lhearth_time_name: .asciz "__vdso_time"
-hearth_stub_path: .asciz "/dev/.hearth/substitute"
+.L{version}_hearth_library_name: .asciz "linux-vdso.so.1"
+.L{version}_hearth_version_name: .asciz "LINUX_2.6"
+.L{version}_hearth_clock_gettime_name: .asciz "__vdso_clock_gettime"
+.L{version}_hearth_getcpu_name: .asciz "__vdso_getcpu"
+.L{version}_hearth_gettimeofday_name: .asciz "__vdso_gettimeofday"
+.L{version}_hearth_time_name: .asciz "__vdso_time"
+hearth_stub_{version}_path: .asciz "/dev/.hearth/substitute"
+
+// Reports that the program's own mappings are in the way, if the call failed with `error`.
+.macro hearth_check_mapping error
+.if {version} >= 3
+    cmp rax, -\error
+    jne 9f
+    hearth_notify {event_address_conflict}
+9:
+.endif
+.endm
 
 // Runs before the program's entry point, which is in r12. r13 holds the id of the shared segment,
 // and r14 the value of `watch_start`. If r15 is not 0, `cpuid` is made to fault.
-hearth_stub_bootstrap:
+hearth_stub_{version}_bootstrap:
     mov edi, {private_address}
     mov esi, 8192
     mov edx, 7                          // PROT_READ | PROT_WRITE | PROT_EXEC
@@ -149,11 +169,13 @@ hearth_stub_bootstrap:
     xor r9d, r9d
     mov eax, {mmap}
     syscall
+    hearth_check_mapping {eexist}
     mov edi, r13d
     mov esi, {shared_address}
     mov edx, 0x1000                     // SHM_RDONLY
     mov eax, {shmat}
     syscall
+    hearth_check_mapping {einval}
     test r14, r14
     jz 2f
     mov [{watch_start}], r14
@@ -169,9 +191,9 @@ hearth_stub_bootstrap:
     xor edx, edx                        // no finalizer
     jmp r12
 
-.Lhearth_getcpu:
+.L{version}_hearth_getcpu:
     mov ecx, {getcpu}
-.Lhearth_call_from_vdso:
+.L{version}_hearth_call_from_vdso:
     mov eax, ecx
     syscall
     ret
@@ -193,22 +215,22 @@ hearth_stub_bootstrap:
     div r8
 .endm
 
-.Lhearth_time:
+.L{version}_hearth_time:
     mov ecx, {time}
-    hearth_take_reading .Lhearth_call_from_vdso
+    hearth_take_reading .L{version}_hearth_call_from_vdso
     test rdi, rdi
     jz 2f
     mov [rdi], rax
 2:
     ret
 
-.Lhearth_gettimeofday:
+.L{version}_hearth_gettimeofday:
     mov ecx, {gettimeofday}
     test rdi, rdi
-    jz .Lhearth_call_from_vdso
+    jz .L{version}_hearth_call_from_vdso
     test rsi, rsi
-    jnz .Lhearth_call_from_vdso
-    hearth_take_reading .Lhearth_call_from_vdso
+    jnz .L{version}_hearth_call_from_vdso
+    hearth_take_reading .L{version}_hearth_call_from_vdso
     mov [rdi], rax
     mov eax, edx
     xor edx, edx
@@ -220,7 +242,7 @@ hearth_stub_bootstrap:
 
 // A monotonic reading is recorded, so that the supervisor can tell the exact duration of a wait whose
 // deadline was computed from it.
-.Lhearth_clock_gettime:
+.L{version}_hearth_clock_gettime:
     test edi, edi                       // CLOCK_REALTIME
     jnz 2f
     hearth_take_reading 2f
@@ -246,111 +268,127 @@ hearth_stub_bootstrap:
 
 // Runs in place of a `syscall` instruction. rax holds the call's number, and rcx the address at
 // which to continue. As with a real system call, only rax, rcx and r11 change.
-hearth_stub_entry:
+hearth_stub_{version}_entry:
     lea rsp, [rsp - 128]                // skip the caller's red zone
+.if {version} >= 3
+    pushfq
+.endif
     push rcx
     push r9
     push rax
-.Lhearth_dispatch:
+.L{version}_hearth_dispatch:
     cmp rax, {call_count}
-    jae .Lhearth_unmarked_call
+    jae .L{version}_hearth_unmarked_call
     movzx ecx, byte ptr [{call_classes} + rax]
     cmp ecx, {class_stat_at}
-    je .Lhearth_stat_at
+    je .L{version}_hearth_stat_at
     cmp ecx, {class_open_at}
-    je .Lhearth_open_at
+    je .L{version}_hearth_open_at
     cmp ecx, {class_write}
-    je .Lhearth_write
+    je .L{version}_hearth_write
     cmp ecx, {class_stat}
-    je .Lhearth_stat
+    je .L{version}_hearth_stat
     cmp ecx, {class_statx}
-    je .Lhearth_statx
+    je .L{version}_hearth_statx
     cmp ecx, {class_open}
-    je .Lhearth_open
+    je .L{version}_hearth_open
     cmp ecx, {class_replace}
-    je .Lhearth_announce_write
+    je .L{version}_hearth_announce_write
     cmp ecx, {class_runtime_wait}
-    je .Lhearth_run_write
-.Lhearth_unmarked_call:                 // the filter decides, as for any other code
+    je .L{version}_hearth_run_write
+.L{version}_hearth_unmarked_call:                 // the filter decides, as for any other code
     mov rax, [rsp]
     mov r9, [rsp + 8]
     syscall
-    jmp .Lhearth_return
+    jmp .L{version}_hearth_return
 
-.Lhearth_stat:
+.L{version}_hearth_stat:
     hearth_marked_syscall
     mov rcx, rsi
-    jmp .Lhearth_fix_stat
-.Lhearth_stat_at:
+    jmp .L{version}_hearth_fix_stat
+.L{version}_hearth_stat_at:
     hearth_marked_syscall
     mov rcx, rdx
-.Lhearth_fix_stat:
+.L{version}_hearth_fix_stat:
     hearth_fix_status 24, 48, 64, 56, 0, {procfs_device}, 72, 88, 104, 0
-.Lhearth_statx:
+.L{version}_hearth_statx:
+.if {version} >= 3
+    mov [rsp - 8], r10
+    or r10d, 0xc0                       // STATX_MTIME | STATX_CTIME, from which the other times follow
     hearth_marked_syscall
+    mov r10, [rsp - 8]
+.else
+    hearth_marked_syscall
+.endif
     mov rcx, r8
     hearth_fix_status 28, 40, 48, 4, 136, {procfs_device_pair}, 64, 112, 96, 80
 
 // The supervisor answers an open only if the path starts with "/pr" or the kernel returns EACCES,
 // as it does for the random devices. It is told of every open for writing, except of "/dev/null".
-.Lhearth_open:
+.L{version}_hearth_open:
     mov rcx, rdi
     mov r11d, esi
-    jmp .Lhearth_check_path
-.Lhearth_open_at:
+    jmp .L{version}_hearth_check_path
+.L{version}_hearth_open_at:
     mov rcx, rsi
     mov r11d, edx
-.Lhearth_check_path:
+.L{version}_hearth_check_path:
     cmp rcx, 4096
-    jl .Lhearth_run_open
+    jl .L{version}_hearth_run_open
     xor eax, eax                        // collects up to 7 bytes of the path, the first one highest
 2:
     shl rax, 8
     or al, [rcx]
     jz 3f
     cmp rax, 0x2f7072
-    je .Lhearth_unmarked_call
+    je .L{version}_hearth_unmarked_call
     inc rcx
     mov r9, rax
     shr r9, 48
     jz 2b
     movabs r9, 0x2f6465762f6e75
     cmp rax, r9
-    je .Lhearth_run_open
+    je .L{version}_hearth_run_open
 3:
     test r11d, {write_flags}
-    jz .Lhearth_run_open
+    jz .L{version}_hearth_run_open
     hearth_notify_about_call {event_write}
-.Lhearth_run_open:
+.L{version}_hearth_run_open:
     hearth_marked_syscall
     cmp rax, -{eacces}
-    je .Lhearth_unmarked_call
-    jmp .Lhearth_check_space
+    je .L{version}_hearth_unmarked_call
+    jmp .L{version}_hearth_check_space
 
-.Lhearth_write:
+.L{version}_hearth_write:
     cmp qword ptr [{watch_start}], 0
-    je .Lhearth_run_write
-.Lhearth_announce_write:
+    je .L{version}_hearth_run_write
+.L{version}_hearth_announce_write:
     hearth_notify_about_call {event_write}
-.Lhearth_run_write:
+.L{version}_hearth_run_write:
     hearth_marked_syscall
-.Lhearth_check_space:
+.L{version}_hearth_check_space:
     cmp rax, -{enospc}
     je 2f
     cmp rax, -{edquot}
-    jne .Lhearth_return
+    jne .L{version}_hearth_return
 2:
     hearth_notify_about_call {event_no_space}
     mov rax, -{enospc}                  // the supervisor returns only for "/dev/full"
-.Lhearth_return:
+.L{version}_hearth_return:
     mov r9, [rsp + 8]
     mov rcx, [rsp + 16]
+.if {version} >= 3
+    push qword ptr [rsp + 24]
+    popfq
+    lea rsp, [rsp + 160]
+.else
     lea rsp, [rsp + 152]
+.endif
     jmp rcx
 
 // Replaces the timestamps in the structure at rcx. The bytes of eax are their offsets, and r11d has
 // the bits above. `FileClock::get_modification_time` applies the same rules in the supervisor.
-.Lhearth_fix_times:
+.L{version}_hearth_fix_times:
     push rbx
     push rdx
     push rsi
@@ -368,7 +406,7 @@ hearth_stub_entry:
     cmovz r8, rax
     hearth_load_time rsi
     cmp rax, [{steps}]
-    jb .Lhearth_clamp_times
+    jb .L{version}_hearth_clamp_times
     imul rdx, [{step_count}], 16
     cmp rax, [{steps} - 16 + rdx]
     jae 2f
@@ -387,23 +425,38 @@ hearth_stub_entry:
 2:
     hearth_load_time rsi
     push rax
-    call .Lhearth_map_time
+    call .L{version}_hearth_map_time
     cmp r11, [{latest_file_time}]
     jbe 2f
     mov [{latest_file_time}], r11
     mov qword ptr [{reading_limit}], 0
 2:
     mov rsi, rdi
-    call .Lhearth_load_kernel_time
+    call .L{version}_hearth_load_kernel_time
     pop rdx
     cmp rax, rdx                        // a time after the change time was set explicitly
     ja 2f
-    call .Lhearth_map_time
+    call .L{version}_hearth_map_time
+.if {version} >= 3
+    jmp 3f
 2:
-    mov rsi, rbx                        // whether reads update this one depends on the host
-    call .Lhearth_load_kernel_time
+    mov rax, [rsi]
+    shr rax, 33
+    jnz 3f
+    hearth_load_time rsi
+    sub rax, [{first_time_token}]
+    cmp rax, {max_step_count}
+    jae 3f
+    mov ecx, eax
+    call .L{version}_hearth_store_step_time
+3:                                      // whether reads update the access time depends on the host
+.else
+2:
+    mov rsi, rbx
+    call .L{version}_hearth_load_kernel_time
     inc rax
     jz 2f
+.endif
     mov rax, [rdi]
     mov [rbx], rax
     mov eax, [rdi + 8]
@@ -411,21 +464,31 @@ hearth_stub_entry:
 2:
     mov rsi, r8
     test r8, r8
-    jz .Lhearth_times_fixed
-    call .Lhearth_map_time
-    jmp .Lhearth_times_fixed
-.Lhearth_clamp_times:                   // the build has not changed this file
-    call .Lhearth_clamp_time
+    jz .L{version}_hearth_times_fixed
+    call .L{version}_hearth_map_time
+    jmp .L{version}_hearth_times_fixed
+.L{version}_hearth_clamp_times:                   // the build has not changed this file
+.if {version} >= 3
+    mov rax, [rdi]                      // any time but that of an input is the host's
+    cmp rax, {stored_file_time}
+    cmovne rax, [{epoch}]
+    mov [rdi], rax
+    mov dword ptr [rdi + 8], 0
+    mov [rsi], rax
+    mov dword ptr [rsi + 8], 0
+.else
+    call .L{version}_hearth_clamp_time
     mov rsi, rdi
-    call .Lhearth_clamp_time
+    call .L{version}_hearth_clamp_time
     mov rax, [rdi]
+.endif
     mov [rbx], rax
     mov dword ptr [rbx + 8], 0
     test r8, r8
-    jz .Lhearth_times_fixed
+    jz .L{version}_hearth_times_fixed
     mov [r8], rax
     mov dword ptr [r8 + 8], 0
-.Lhearth_times_fixed:
+.L{version}_hearth_times_fixed:
     pop r8
     pop rdi
     pop rsi
@@ -433,8 +496,9 @@ hearth_stub_entry:
     pop rbx
     ret
 
+.if {version} < 3
 // Clamps the timestamp at rsi to the epoch.
-.Lhearth_clamp_time:
+.L{version}_hearth_clamp_time:
     mov rax, [{epoch}]
     cmp [rsi], rax
     jl 2f
@@ -442,9 +506,10 @@ hearth_stub_entry:
     mov dword ptr [rsi + 8], 0
 2:
     ret
+.endif
 
 // Sets rax to the timestamp at rsi if the kernel can have assigned it, and otherwise to -1.
-.Lhearth_load_kernel_time:
+.L{version}_hearth_load_kernel_time:
     mov rax, [rsi]
     shr rax, 33
     jnz 2f
@@ -459,7 +524,7 @@ hearth_stub_entry:
     ret
 
 // Replaces the real timestamp at rsi with the logical time of its step, which r11 also receives.
-.Lhearth_map_time:
+.L{version}_hearth_map_time:
     hearth_load_time rsi
     xor ecx, ecx
     mov r9, [{step_count}]
@@ -474,6 +539,7 @@ hearth_stub_entry:
     cmovb r9, rdx
     jmp 2b
 3:
+.L{version}_hearth_store_step_time:              // of the step with index rcx
     shl rcx, 4
     mov r11, [{steps} + 8 + rcx]
     mov rax, r11
@@ -484,5 +550,15 @@ hearth_stub_entry:
     mov [rsi + 8], edx
     ret
 .balign 8
-hearth_stub_end:
+hearth_stub_{version}_end:
 .popsection
+
+.purgem hearth_marked_syscall
+.purgem hearth_notify
+.purgem hearth_notify_about_call
+.purgem hearth_load_time
+.purgem hearth_fix_status
+.purgem hearth_segment
+.purgem hearth_symbol
+.purgem hearth_check_mapping
+.purgem hearth_take_reading

@@ -2,13 +2,16 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::path::Path;
 
-use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags};
 
 use super::emulate::{Call, Completion};
+use super::stub::WRITE_FLAGS;
 use super::tracee;
 
 const SUBSTITUTE_NAME: &str = "substitute";
+const RANDOM_DEVICES: [u64; 2] = [libc::makedev(1, 8), libc::makedev(1, 9)];
 
 impl Call<'_, '_> {
     /// Handles `open` or `openat`, and resumes the thread.
@@ -18,14 +21,30 @@ impl Call<'_, '_> {
         let path = path.unwrap_or_default();
         let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
         let flags = self.get_arguments()[path_index + 1] as i32;
-        let content = match name {
-            _ if path.starts_with(b"/proc/") => self.create_procfs_content(name),
-            b"random" | b"urandom" => {
-                let disposition = self.open_random_device(flags);
-                return self.resume_with(disposition);
+        let mut is_procfs_entry = path.starts_with(b"/proc/");
+        let is_random_device;
+        if self.shared.is_version_2 {
+            is_random_device = !is_procfs_entry && matches!(name, b"random" | b"urandom");
+        } else {
+            let arguments = self.get_arguments();
+            let directory = [libc::AT_FDCWD as u64, arguments[0]][path_index];
+            let target = self
+                .read_path(directory, arguments[path_index])
+                .unwrap_or_default();
+            is_procfs_entry = is_procfs_entry && is_in_procfs(&target);
+            is_random_device = has_random_device_number(&target);
+            // The stub does not announce a write to a path with this prefix.
+            if path.starts_with(b"/pr") && flags & WRITE_FLAGS != 0 {
+                self.prepare_write()?;
             }
-            _ => None,
-        };
+        }
+        if is_random_device {
+            let disposition = self.open_random_device(flags);
+            return self.resume_with(disposition);
+        }
+        let content = is_procfs_entry
+            .then(|| self.create_procfs_content(name))
+            .flatten();
         let Some(content) = content else {
             return self.tracee.resume(0);
         };
@@ -75,6 +94,19 @@ impl Call<'_, '_> {
             _ => return None,
         })
     }
+}
+
+/// Returns false for a path that leaves `/proc` through a link such as `cwd`.
+fn is_in_procfs(path: &Path) -> bool {
+    (path.canonicalize())
+        .is_ok_and(|target| target.starts_with("/proc") && target.file_name() == path.file_name())
+}
+
+fn has_random_device_number(path: &Path) -> bool {
+    rustix::fs::stat(path).is_ok_and(|status| {
+        FileType::from_raw_mode(status.st_mode).is_char_device()
+            && RANDOM_DEVICES.contains(&status.st_rdev)
+    })
 }
 
 fn format_uuid(random_bytes: &[u8]) -> String {

@@ -21,6 +21,14 @@ pub(super) type Registers = libc::user_regs_struct;
 /// The stop signal at the exit of a system call, under `PTRACE_O_TRACESYSGOOD`.
 pub(super) const SYSCALL_STOP_SIGNAL: i32 = libc::SIGTRAP | 0x80;
 
+/// Below the stack pointer, this much belongs to the interrupted function.
+const RED_ZONE_BYTES: u64 = 128;
+
+/// Changes the registers at the exit of a call so that the thread executes its `syscall` again.
+pub(super) fn rewind_call(registers: &mut Registers) {
+    (registers.rax, registers.rip) = (registers.orig_rax, registers.rip - 2);
+}
+
 /// The id of a traced thread.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Tracee(pub i32);
@@ -185,6 +193,13 @@ impl Tracee {
             libc::process_vm_writev(self.0, &raw const local, 1, &raw const remote, 1, 0)
         };
         count == bytes.len() as isize
+    }
+
+    /// Copies `words` to the unused part of the stack, and returns their address.
+    pub(super) fn write_below_stack(self, stack_pointer: u64, words: &[u64]) -> Option<u64> {
+        let address = stack_pointer.checked_sub(RED_ZONE_BYTES + size_of_val(words) as u64)?;
+        self.write_memory(address, &encode_words(words))
+            .then_some(address)
     }
 
     /// Returns `None` if the string is unreadable or longer than a path can be.

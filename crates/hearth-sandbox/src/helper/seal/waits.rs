@@ -4,6 +4,7 @@
 //! wait expires.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use libc::c_long;
 use rustix::time::ClockId;
@@ -17,6 +18,8 @@ use super::stub::{LATEST_FILE_TIME_ADDRESS, MONOTONIC_READINGS_ADDRESS};
 const RESTART_RESULTS: std::ops::RangeInclusive<i64> = -516..=-512;
 /// No monotonic clock reaches the earliest epoch, so a deadline's value identifies its clock.
 const MIN_WALL_TIME: u64 = hearth_core::MIN_EPOCH * SECOND;
+/// The kernel rounds a socket's timeout up to its tick. This is a multiple of every usual tick.
+const SOCKET_TIMEOUT_ROUNDING: u64 = 20 * MILLISECOND;
 
 /// The calls with a timeout in a `timespec` or `timeval`, and the index of that argument.
 pub(in crate::helper) const POINTER_TIMEOUTS: &[(c_long, usize)] = &[
@@ -40,6 +43,7 @@ pub(in crate::helper) const MILLISECOND_TIMEOUTS: &[(c_long, usize)] = &[
 
 #[derive(Clone, Copy)]
 pub(super) struct Wait {
+    call: c_long,
     start: WaitStart,
     duration: u64,
     real_start_time: u64,
@@ -60,11 +64,23 @@ pub(super) struct ThreadWaits {
     interrupted_wait: Option<Wait>,
     /// The latest wall clock deadline and its real time, which a repeated wait must keep.
     translated_deadline: (u64, u64),
+    /// The logical time at which `translated_deadline` was computed.
+    translation_time: u64,
     /// The monotonic time at which the latest wait ended.
     monotonic_end_time: u64,
 }
 
 impl ThreadWaits {
+    pub(super) fn find_interrupted_wait(&self, call: c_long) -> Option<Wait> {
+        self.interrupted_wait.filter(|wait| wait.call == call)
+    }
+
+    pub(super) fn measure_interrupted_wait(&self, call: c_long) -> Duration {
+        Duration::from_nanos(self.find_interrupted_wait(call).map_or(0, |wait| {
+            read_clock(ClockId::Realtime).saturating_sub(wait.real_start_time)
+        }))
+    }
+
     pub(super) fn apply_to_clock(&mut self, clock: &mut ProcessClock) {
         clock.advance_own_time(self.end_time);
         if let Some(wait) = self.long_timeout.take() {
@@ -123,7 +139,11 @@ impl Call<'_, '_> {
     /// Returns `None` if the call has no valid timeout, so that the kernel alone handles it.
     pub(super) fn start_wait(&mut self) -> Option<Disposition> {
         let [first, second, ..] = self.get_arguments();
+        let socket_timeout = (!self.shared.is_version_2)
+            .then(|| self.read_socket_timeout())
+            .flatten();
         let (is_sleep, is_absolute, expiry_error) = match self.number {
+            _ if socket_timeout.is_some() => (false, false, libc::EAGAIN),
             libc::SYS_restart_syscall => {
                 let wait = self.task.waits.interrupted_wait.take()?;
                 return Some(Disposition::RunUntilExit(Completion::Wait(wait)));
@@ -157,6 +177,10 @@ impl Call<'_, '_> {
                 let is_timeval = self.number == libc::SYS_select;
                 decode_time(seconds, fraction, if is_timeval { MICROSECOND } else { 1 })?
             }
+            None if let Some(timeout) = socket_timeout => {
+                to_nanoseconds(timeout.as_secs(), timeout.subsec_nanos().into())
+                    .next_multiple_of(SOCKET_TIMEOUT_ROUNDING)
+            }
             None => {
                 let milliseconds = self.get_arguments()[find_index(MILLISECOND_TIMEOUTS)?] as i32;
                 // Go rounds the time until its next timer down.
@@ -168,6 +192,7 @@ impl Call<'_, '_> {
             return None;
         }
         Some(Disposition::RunUntilExit(Completion::Wait(Wait {
+            call: self.number,
             start,
             duration,
             real_start_time: read_clock(ClockId::Realtime),
@@ -278,11 +303,16 @@ impl Call<'_, '_> {
             deadline.saturating_sub(start_time),
             read_clock(ClockId::Realtime),
         );
-        let translation = &mut self.task.waits.translated_deadline;
-        if translation.0 != deadline {
-            *translation = (deadline, now + duration);
+        let waits = &mut self.task.waits;
+        // A program that rounds its readings computes an equal deadline from a later one.
+        let is_recomputed = !self.shared.is_version_2
+            && waits.translation_time != start_time
+            && deadline.is_multiple_of(MILLISECOND);
+        if waits.translated_deadline.0 != deadline || is_recomputed {
+            (waits.translated_deadline, waits.translation_time) =
+                ((deadline, now + duration), start_time);
         }
-        let real_deadline = translation.1;
+        let real_deadline = waits.translated_deadline.1;
         (*seconds, *nanoseconds) = (real_deadline / SECOND, real_deadline % SECOND);
         self.replace_argument(index, &words)?;
         let real_duration = real_deadline.saturating_sub(now);

@@ -141,8 +141,22 @@ impl Call<'_, '_> {
         (self.tracee).get_descriptor_status(self.task.process.borrow().id, descriptor as i32)
     }
 
-    fn read_path(&self, directory: u64, address: u64) -> Option<PathBuf> {
-        (self.tracee).read_path(self.task.process.borrow().id, directory as i32, address)
+    /// Returns the path by which the supervisor reaches the file that the thread names.
+    pub(super) fn read_path(&self, directory: u64, address: u64) -> Option<PathBuf> {
+        let process_id = self.task.process.borrow().id;
+        let path = (self.tracee).read_path(process_id, directory as i32, address)?;
+        let process_directory = Path::new("/proc").join(process_id.to_string());
+        Some(if self.shared.is_version_2 {
+            path
+        } else if let Ok(suffix) = path.strip_prefix("/proc/self") {
+            process_directory.join(suffix)
+        } else if let Ok(suffix) = path.strip_prefix("/proc/thread-self") {
+            process_directory
+                .join(format!("task/{}", self.tracee.0))
+                .join(suffix)
+        } else {
+            path
+        })
     }
 
     fn is_parallel_job(&self) -> bool {
@@ -313,7 +327,7 @@ impl Call<'_, '_> {
             self.shared.file_clock.advance_to(time)?;
         }
         drop(process);
-        let stored_time = self.shared.file_clock.get_stored_time(time);
+        let stored_time = self.shared.file_clock.encode_explicit_time(time)?;
         words[2..].copy_from_slice(&[stored_time / SECOND, stored_time % SECOND]);
         Ok(
             match stored_time != time && self.replace_argument(2, &words).is_some() {

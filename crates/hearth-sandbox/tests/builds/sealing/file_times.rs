@@ -151,3 +151,57 @@ fn bytecode_matches_the_input_time_only_if_it_matched_its_source() {
         }
     }
 }
+
+#[test]
+fn archived_times_near_the_real_time_are_kept() {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let times = [now + 600, now + 1, now, now - 1, now - 2, now - 600]
+        .map(|seconds| format!("{seconds}.500000000\n{seconds}.002097152\n"))
+        .concat();
+    let log = run_sealed(&format!(
+        "times='{times}'; mkdir copy; for time in $times; do echo > $time; touch -d @$time $time; done
+        tar -c --format=pax $times | tar -x -C copy --warning=no-timestamp; cd copy; chmod 600 *; stat -c %.9Y $times"
+    ));
+    assert_eq!(log, times);
+}
+
+#[test]
+fn directories_of_the_sandbox_show_no_real_time_after_a_change_of_mode() {
+    assert_eq!(
+        run_sealed("chmod 700 $out /tmp /build; stat -c %Y $out /tmp /build | uniq"),
+        "1704067200\n"
+    );
+}
+
+#[test]
+fn access_time_is_the_modification_time() {
+    let script = "touch -m -d @1600000000 file; touch -a -d @1650000000 file; stat -c %X file";
+    assert_eq!(run_sealed(script), "1600000000\n");
+}
+
+#[test]
+fn directory_has_one_link() {
+    assert_eq!(
+        run_sealed("mkdir -p a/b a/c; stat -c %h a /run; find a -prune -printf %n"),
+        "1\n1\n1"
+    );
+}
+
+#[test]
+fn recent_epoch_shows_no_time_of_the_host() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    let path = fixture.directory.join("source");
+    std::fs::write(&path, "").unwrap();
+    hearth_sandbox::normalize_tree(&path).unwrap();
+    fixture.sources.push(create_mount("source", &path));
+    std::thread::sleep(Duration::from_secs(1));
+    let epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    fixture.profile = SandboxProfile::Sealed(SealParameters {
+        epoch,
+        ..SealParameters::default()
+    });
+    assert_eq!(
+        fixture.read_log("stat -c '%Y %.9Z' /src/source /dev/zero"),
+        format!("{MIN_EPOCH} {MIN_EPOCH}.000000000\n{epoch} {epoch}.000000000\n")
+    );
+}

@@ -1,0 +1,108 @@
+//! A sealed program computes what it does outside the sandbox.
+
+use std::process::Command;
+
+use hearth_core::SandboxProfile;
+use hearth_sandbox::Outcome;
+
+use super::run_sealed;
+use crate::{Fixture, list_profiles};
+
+/// Runs one mode of `fidelity.c` on the host and in each profile.
+fn check_behavior(mode: &str) {
+    for flags in [&["-w"][..], &["-w", "-static"]] {
+        let mut fixture = Fixture::new(SandboxProfile::default());
+        fixture.add_c_program("fidelity", include_str!("fidelity.c"), flags);
+        let mut command = Command::new(fixture.directory.join("fidelity"));
+        let output = command
+            .arg(mode)
+            .current_dir(&fixture.directory)
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "on the host: {output:?}");
+        for profile in list_profiles() {
+            fixture.profile = profile;
+            fixture.read_log(&format!("/src/fidelity {mode}"));
+        }
+    }
+}
+
+#[test]
+fn instruction_that_ends_like_a_call_site_is_not_patched() {
+    check_behavior("call-sites");
+}
+
+#[test]
+fn scan_before_the_first_thread_patches_only_call_sites() {
+    check_behavior("call-sites-in-thread");
+}
+
+#[test]
+fn system_call_preserves_the_flags() {
+    check_behavior("flags");
+}
+
+#[test]
+fn ignored_signal_interrupts_no_call() {
+    check_behavior("ignored-signals");
+}
+
+#[test]
+fn directory_position_survives_removals() {
+    check_behavior("directory-positions");
+}
+
+#[test]
+fn directory_buffer_below_one_entry_is_an_error() {
+    check_behavior("small-buffer");
+}
+
+#[test]
+fn socket_timeout_advances_the_clock() {
+    check_behavior("socket-timeout");
+}
+
+#[test]
+fn recomputed_deadline_lasts_its_duration() {
+    check_behavior("repeated-deadline");
+}
+
+#[test]
+fn only_a_random_device_opens_as_a_random_stream() {
+    let log = run_sealed(
+        "echo old > random; chmod 444 random; echo new > other; cp -f other random; cat random
+        ln -s /dev/urandom link; head -c 5 link | wc -c; head -c 6 /proc/self/root/dev/random | wc -c",
+    );
+    assert_eq!(log, "new\n5\n6\n");
+}
+
+#[test]
+fn random_device_accepts_a_large_write() {
+    run_sealed("timeout 30 head -c 10000000 /dev/zero > /dev/urandom");
+}
+
+#[test]
+fn own_file_is_not_substituted_behind_a_link_in_procfs() {
+    let log = run_sealed(
+        "echo 1 > limits; echo 2 > /proc/self/cwd/uuid; test uuid -nt limits; exec 3< .
+        cat /proc/self/cwd/limits /proc/self/fd/3/uuid /proc/thread-self/root/build/limits
+        cat /proc/self/limits /proc/$$/cgroup /proc/thread-self/cgroup /proc/self/root/proc/self/cgroup",
+    );
+    assert_eq!(log, "1\n2\n1\n0::/\n0::/\n0::/\n");
+}
+
+#[test]
+fn program_that_occupies_the_supervisors_addresses_fails_the_build() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    let code = "volatile char array[2096000000]; int main(void) { return array[0]; }";
+    fixture.add_c_program("large", code, &["-no-pie"]);
+    let outcome = fixture.run_script("/src/large || true").unwrap();
+    let Outcome::Failure { log, .. } = outcome else {
+        panic!("{outcome:?}");
+    };
+    let log = String::from_utf8(log).unwrap();
+    assert!(
+        log.contains("/src/large") && log.contains("0x78000000"),
+        "{log}"
+    );
+}
