@@ -34,7 +34,7 @@ pub fn create_confirmation<S: Store, G: Deref<Target = State<S>>>(
                 .filter(|record| record.leaf_index < size && record.vote_status.is_counted())
                 .map(|record| action.to_vote(record));
             let counts_repeats = (state.get_draw_at(id, &action, size))
-                .is_some_and(|draw| draw.rule.counts_repeated_runs());
+                .is_some_and(|draw| draw.create_judge().counts_repeated_runs());
             let repeats = (action.records.iter()).filter(|record| {
                 counts_repeats
                     && record.leaf_index < size

@@ -14,6 +14,8 @@ use crate::{
 
 /// The maximum size of a leaf, set by the tlog-tiles entry bundle format.
 pub const MAX_ENTRY_BYTES: usize = 65_535;
+/// The highest [`Entry::Rules`] that this program implements.
+pub const LATEST_RULES_VERSION: u32 = 1;
 
 define_bytes!(
     /// An ECVRF-RISTRETTO255-SHA512 proof.
@@ -102,6 +104,8 @@ pub enum Entry {
     },
     Binding(Binding),
     Advisory(Signed<Advisory>),
+    /// This version of the rules judges the actions of format 3 from here on. A log starts with version 0.
+    Rules(u32),
 }
 
 impl Entry {

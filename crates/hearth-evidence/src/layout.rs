@@ -201,6 +201,8 @@ pub(crate) fn index_leaf(
     let mut add = |key: Key<'_>| add_at(key, Location::new(offset, length));
     match entry {
         Entry::Genesis(_) | Entry::Amendment(_) | Entry::Roster(_) => add(Key::Governance),
+        // No bundle holds it.
+        Entry::Rules(_) => {}
         Entry::Delegation { key_index, .. } => add(Key::Delegation(*key_index)),
         Entry::Revocation(_) => add(Key::Revocations),
         Entry::Subscription(_) => add(Key::Subscriptions),

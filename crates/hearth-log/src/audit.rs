@@ -215,6 +215,7 @@ impl<S: LogStore + Send> Auditor<S> {
                     .map(Operation::Seed)
                     .ok_or("it names no unseeded schedule, or an unknown replica");
             }
+            Entry::Rules(version) => return Ok(Operation::Rules(version)),
             Entry::Amendment(amendment) => Submission::Amendment(amendment),
             Entry::Roster(update) => Submission::Roster(update),
             Entry::Delegation { delegation, .. } => Submission::Delegation(delegation),

@@ -17,6 +17,8 @@ const BATCH_LENGTH: usize = 256;
 pub enum Operation {
     Submit(Submission),
     Seed(SeedProposal),
+    /// Appends [`hearth_core::Entry::Rules`], unless the log has that version or a later one.
+    Rules(u32),
 }
 
 impl Operation {

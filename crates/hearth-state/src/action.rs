@@ -259,8 +259,15 @@ impl<S: Store> State<S> {
     pub fn get_draw_at(&self, id: &ActionId, action: &Action, log_size: u64) -> Option<Draw> {
         let (_, seed) = action.seed.filter(|(index, _)| *index < log_size)?;
         let charter = self.registry.get_charter_at(log_size);
+        let (_, version) = self.registry.get_rules_version_at(log_size);
         let get_rule = |sequence| {
-            (self.registry).get_rule(charter, sequence, &action.platform, action.get_format())
+            (self.registry).get_rule(
+                charter,
+                sequence,
+                &action.platform,
+                action.get_format(),
+                version,
+            )
         };
         let rule = get_rule(action.roster_sequence);
         let latest_rule = match self.registry.get_roster_sequence_at(log_size) {

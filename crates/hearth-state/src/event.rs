@@ -6,6 +6,7 @@ use crate::ActionStatus;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
+    /// The charter or the version of the rules has changed.
     Charter,
     Roster,
     /// The key was delegated or revoked.

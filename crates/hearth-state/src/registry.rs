@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
 use hearth_core::{
-    Amendment, Charter, Entry, Format, KeyIndex, MultiSigned, OperatorId, Platform, PublicKey,
-    Roster, RosterUpdate, Signed, Subscription, TrustDomains,
+    Amendment, Charter, Entry, Format, KeyIndex, LATEST_RULES_VERSION, MultiSigned, OperatorId,
+    Platform, PublicKey, Roster, RosterUpdate, Signed, Subscription, TrustDomains,
 };
 use hearth_store::StoreError;
 use hearth_verify::DrawRule;
@@ -32,8 +32,8 @@ impl BuilderKey {
     }
 }
 
-/// A charter's sequence, a roster's sequence, a platform and an action's format.
-type RuleKey = (u32, u32, Platform, Format);
+/// A charter's sequence, a roster's sequence, a platform, an action's format and a version of the rules.
+type RuleKey = (u32, u32, Platform, Format, u32);
 
 pub struct Registry {
     /// Each charter, with the index of the leaf that made it current.
@@ -46,6 +46,8 @@ pub struct Registry {
     key_indexes: HashMap<PublicKey, KeyIndex>,
     key_counts: HashMap<OperatorId, u32>,
     subscriptions: BTreeMap<OperatorId, Subscription>,
+    /// Each [`Entry::Rules`] with its leaf index.
+    rules_versions: Vec<(u64, u32)>,
     rules: Cache<RuleKey, Arc<DrawRule>>,
 }
 
@@ -61,6 +63,7 @@ impl Registry {
             key_indexes: HashMap::new(),
             key_counts: HashMap::new(),
             subscriptions: BTreeMap::new(),
+            rules_versions: Vec::new(),
             rules: Cache::new(MAX_CACHED_RULE_COUNT),
         }
     }
@@ -104,6 +107,14 @@ impl Registry {
             .partition_point(|(index, _)| *index < log_size) as u32
     }
 
+    /// Returns the leaf index and the version of the rules after `log_size` leaves.
+    pub fn get_rules_version_at(&self, log_size: u64) -> (u64, u32) {
+        let mut versions = self.rules_versions.iter().copied();
+        versions
+            .rfind(|(index, _)| *index < log_size)
+            .unwrap_or_default()
+    }
+
     /// Returns every builder key, indexed by [`KeyIndex`].
     pub fn get_keys(&self) -> &[BuilderKey] {
         &self.keys
@@ -129,6 +140,7 @@ impl Registry {
             self.roster.sequence,
             platform,
             Format::LATEST,
+            self.get_rules_version_at(u64::MAX).1,
         )
     }
 
@@ -139,8 +151,15 @@ impl Registry {
         roster_sequence: u32,
         platform: &Platform,
         format: Format,
+        version: u32,
     ) -> Arc<DrawRule> {
-        let key = (charter.sequence, roster_sequence, platform.clone(), format);
+        let key = (
+            charter.sequence,
+            roster_sequence,
+            platform.clone(),
+            format,
+            version,
+        );
         self.rules.get(&key).unwrap_or_else(|| {
             let updates = self.roster_updates.iter().take(roster_sequence as usize);
             let operators: BTreeMap<_, _> = updates
@@ -149,7 +168,8 @@ impl Registry {
             let weights = (operators.values())
                 .map(|operator| operator.weights.get(platform).copied().unwrap_or(0));
             let policy = &charter.services.target_policy;
-            let rule = Arc::new(DrawRule::new(weights.collect(), policy, format));
+            let rule =
+                Arc::new(DrawRule::new(weights.collect(), policy, format).with_version(version));
             self.rules.insert(key, rule.clone());
             rule
         })
@@ -201,6 +221,16 @@ impl Registry {
             Entry::Subscription(Signed { body, .. }) => {
                 self.subscriptions.insert(body.operator, body.clone());
                 Event::Subscription(body.operator)
+            }
+            Entry::Rules(version) if *version > LATEST_RULES_VERSION => {
+                let cause = format!(
+                    "leaf {index} selects version {version} of the rules; upgrade `hearth`"
+                );
+                return Err(std::io::Error::other(cause).into());
+            }
+            Entry::Rules(version) => {
+                self.rules_versions.push((index, *version));
+                Event::Charter
             }
             _ => return Err(refuse()),
         })

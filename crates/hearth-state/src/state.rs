@@ -85,9 +85,9 @@ impl<S: Store> State<S> {
                 let cause = "the log belongs to another network than the trust file";
                 return Err(std::io::Error::other(cause).into());
             }
-            Entry::Amendment(_) | Entry::Roster(_) => {
+            Entry::Amendment(_) | Entry::Roster(_) | Entry::Rules(_) => {
                 self.apply_registry_entry(entry)?;
-                self.judge_unbound_actions()?;
+                self.judge_unbound_actions(entry)?;
             }
             Entry::Delegation { .. } | Entry::Revocation(_) | Entry::Subscription(_) => {
                 self.apply_registry_entry(entry)?;

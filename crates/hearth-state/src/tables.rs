@@ -12,7 +12,7 @@ use hearth_store::Key;
 use crate::{Action, BuildCounts, Channel, Derivation, DerivationUse, LoggedRelease};
 
 /// Raise it when a row's encoding or meaning changes. Every role then rebuilds its state from the log.
-pub(crate) const TABLES_VERSION: u32 = 2;
+pub(crate) const TABLES_VERSION: u32 = 3;
 
 macro_rules! define_tables {
     ($($(#[$attribute:meta])* $table:literal: $name:ident($($field:ty),*) => $row:ty;)*) => {$(
@@ -79,4 +79,6 @@ define_tables! {
     19: BuildCountsKey(TrustDomain, TriePath) => BuildCounts;
     /// The id of each counted recipe, and a hash of each counted version.
     20: ReleasedKey([u8; 32]) => ();
+    /// The inconclusive actions of format 3.
+    21: InconclusiveActionKey(ActionId) => ();
 }

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 
 use hearth_core::{
-    ActionId, Binding, Content, Format, Level, LoggedRecord, OutputName, SeedEntry, TrustDomain, v1,
+    ActionId, Binding, CharterChange, Content, Entry, Format, Level, LoggedRecord, OutputName,
+    SeedEntry, TrustDomain, v1,
 };
 use hearth_store::{Key, Store, StoreError};
 use hearth_verify::{ActionVotes, Decision, Passage, Verdict};
 
 use crate::tables::{
-    ClosureKey, OpenActionKey, OtherProducersKey, Producer, ProducerKey, UnseededKey,
+    ClosureKey, InconclusiveActionKey, OpenActionKey, OtherProducersKey, Producer, ProducerKey,
+    UnseededKey,
 };
 use crate::{Action, ActionOrigin, ActionStatus, Draw, Event, RecordSummary, State};
 
@@ -40,7 +42,7 @@ impl Draw {
             };
             self.decide_action(&action) == Decision::Inconclusive
         };
-        self.rule.counts_repeated_runs()
+        self.create_judge().counts_repeated_runs()
             && action.status == ActionStatus::Building(Level::Base)
             && is_inconclusive_without()
     }
@@ -235,9 +237,19 @@ impl<S: Store> State<S> {
     }
 
     /// A new roster or target policy can complete a proof, or reopen an inconclusive action.
-    pub(crate) fn judge_unbound_actions(&mut self) -> Result<(), StoreError> {
+    pub(crate) fn judge_unbound_actions(&mut self, entry: &Entry) -> Result<(), StoreError> {
         let mut ids = self.open_actions.clone();
         ids.extend(self.tracker.list_actions());
+        let can_change_rule = match entry {
+            Entry::Amendment(amendment) => {
+                matches!(amendment.body.change, CharterChange::Services(_))
+            }
+            _ => true,
+        };
+        if can_change_rule && self.registry.get_rules_version_at(u64::MAX).1 > 0 {
+            let keys = InconclusiveActionKey::list_keys(&self.store)?;
+            ids.extend(keys.into_iter().map(|key| key.0));
+        }
         for id in ids {
             if let Some(action) = self.get_action(&id)? {
                 self.update_action(id, action)?;
@@ -272,6 +284,11 @@ impl<S: Store> State<S> {
         if status != previous_status {
             self.change_action(id, |action| action.status = status)?;
             self.index_status(id, format, status);
+            if format == Format::V3 && status == ActionStatus::Inconclusive {
+                InconclusiveActionKey(id).write_row(&mut self.store, &());
+            } else if previous_status == ActionStatus::Inconclusive {
+                InconclusiveActionKey(id).delete_row(&mut self.store);
+            }
             self.events.push(Event::StatusChanged(id, status));
         }
         Ok(status != previous_status)

@@ -122,11 +122,14 @@ impl<'a> Assessor<'a> {
         if let Some(rule) = self.rules.get(&key) {
             return Ok(rule.clone());
         }
-        let rule = Arc::new(DrawRule::new(
-            self.view.get_weights(roster_sequence, &recipe.platform)?,
-            &policy,
-            recipe.get_format(),
-        ));
+        let rule = Arc::new(
+            DrawRule::new(
+                self.view.get_weights(roster_sequence, &recipe.platform)?,
+                &policy,
+                recipe.get_format(),
+            )
+            .with_any_version(),
+        );
         self.rules.insert(key, rule.clone());
         Ok(rule)
     }

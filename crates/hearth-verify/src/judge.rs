@@ -64,13 +64,29 @@ impl<'a> Judge<'a> {
     }
 
     /// Also counts `repeats`, the records that follow their operators' first successes, toward a
-    /// dispute proof if [`DrawRule::counts_repeated_runs`]. They never vouch.
+    /// dispute proof if [`Judge::counts_repeated_runs`]. They never vouch.
     pub fn with_repeats(self, repeats: &'a [Vote]) -> Self {
         Self { repeats, ..self }
     }
 
-    pub(crate) fn counts_repeated_runs(&self) -> bool {
+    /// [`DrawRule::counts_repeated_runs`] for the draw's roster or, from version 1 on, for the later one.
+    pub fn counts_repeated_runs(&self) -> bool {
         self.rule.counts_repeated_runs()
+            || (self.get_deciding_later_rule()).is_some_and(DrawRule::counts_repeated_runs)
+    }
+
+    /// Whether all operators of the current roster together satisfy the count clause.
+    pub fn has_enough_operators(&self) -> bool {
+        let current_rule = self.later_rule.unwrap_or(self.rule);
+        current_rule.table().operator_count()
+            >= current_rule
+                .count_threshold()
+                .max(self.rule.count_threshold())
+    }
+
+    /// Returns the later rule if a dispute proof may follow it, apart from the number of colluders.
+    fn get_deciding_later_rule(&self) -> Option<&DrawRule> {
+        (self.later_rule).filter(|_| self.rule.get_version() > 0 && self.has_enough_operators())
     }
 
     /// Judges `output` by the `votes` at `level`. Every method takes votes in log order, and counts
@@ -132,8 +148,9 @@ impl<'a> Judge<'a> {
         level: Level,
         output: &OutputName,
     ) -> bool {
+        let counts_repeats = self.rule.always_counts_repeats() || self.counts_repeated_runs();
         let repeats = (self.repeats.iter())
-            .filter(|vote| vote.level == level && self.counts_repeated_runs())
+            .filter(|vote| vote.level == level && counts_repeats)
             .filter_map(|vote| Some((vote.operator, vote.outcome.get_outputs()?)));
         let runs = successes.iter().copied().chain(repeats);
         let runs = Vec::from_iter(runs.map(|(operator, run)| (operator, run.get_content(output))));
@@ -156,7 +173,8 @@ impl<'a> Judge<'a> {
         let current_rule = self.later_rule.unwrap_or(self.rule);
         let operator_count = current_rule.table().operator_count();
         let answers = votes.iter().filter(|vote| vote.level == level);
-        (1..=votes.len()).contains(&operator_count)
+        (self.rule.get_version() == 0 || self.has_enough_operators())
+            && (1..=votes.len()).contains(&operator_count)
             && current_rule.count_members(&sort_distinct(answers.map(|vote| vote.operator)))
                 == operator_count
     }
@@ -164,8 +182,15 @@ impl<'a> Judge<'a> {
     /// Whether `operators` are enough for one value of a dispute proof. Every set that passes the
     /// rule is.
     pub(crate) fn can_dissent(&self, operators: impl IntoIterator<Item = OperatorId>) -> bool {
-        self.check_clauses(&sort_distinct(operators), DrawRule::get_dissent_threshold)
+        let operators = sort_distinct(operators);
+        self.check_clauses(&operators, DrawRule::get_dissent_threshold)
             .is_some()
+            || self.get_deciding_later_rule().is_some_and(|later_rule| {
+                let required_count = later_rule
+                    .get_dissent_threshold()
+                    .max(self.rule.colluder_count() + 1);
+                later_rule.count_members(&operators) >= required_count
+            })
     }
 
     pub(crate) fn check_sorted(&self, vouchers: &[OperatorId]) -> Option<Passage> {

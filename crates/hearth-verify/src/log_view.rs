@@ -193,9 +193,9 @@ impl LogView {
                     .provisional
                     .get_or_insert(body.output);
             }
-            Entry::Genesis(_) | Entry::Objects(_) => {
+            Entry::Genesis(_) | Entry::Objects(_) | Entry::Rules(_) => {
                 return Err(EvidenceError::Malformed(format!(
-                    "entry {index} is a genesis or an objects entry"
+                    "entry {index} is a genesis, objects or rules entry"
                 )));
             }
         }

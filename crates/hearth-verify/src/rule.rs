@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hearth_core::{ActionId, DrawPolicy, Format, OperatorId, Seed};
+use hearth_core::{ActionId, DrawPolicy, Format, LATEST_RULES_VERSION, OperatorId, Seed};
 
 use crate::draw::{DrawOrder, DrawTable};
 use crate::judge::Judge;
@@ -40,6 +40,11 @@ pub struct DrawRule {
     min_dissenters: u32,
     forgery_risk: f64,
     quorum_size: u32,
+    format: Format,
+    /// That of [`hearth_core::Entry::Rules`]. It affects no acceptance.
+    version: u32,
+    /// Whether repeated runs count toward a dispute proof on any roster.
+    always_counts_repeats: bool,
 }
 
 impl DrawRule {
@@ -63,6 +68,9 @@ impl DrawRule {
             },
             forgery_risk: policy.max_forgery_risk,
             quorum_size: 0,
+            format,
+            version: 0,
+            always_counts_repeats: false,
             table,
         };
         if !rule.has_odds {
@@ -78,6 +86,38 @@ impl DrawRule {
         }
         rule.quorum_size = rule.estimate_quorum_size();
         rule
+    }
+
+    /// Returns the rule by which the log judges under `version` of its rules. [`Self::new`] gives
+    /// version 0, which formats 1 and 2 keep.
+    #[must_use]
+    pub fn with_version(mut self, version: u32) -> Self {
+        if self.format == Format::V3 && version > 0 {
+            self.version = version;
+            // This never falls as `min_operators` rises, so a laxer policy accepts the log's proofs.
+            self.min_dissenters = self
+                .min_operators
+                .min((self.table.operator_count() as u32).div_ceil(2));
+        }
+        self
+    }
+
+    /// Returns a rule that accepts the dispute proofs of every version, since a bundle names none.
+    /// No version needs fewer dissenters than version 0.
+    #[must_use]
+    pub(crate) fn with_any_version(mut self) -> Self {
+        if self.format == Format::V3 {
+            (self.version, self.always_counts_repeats) = (LATEST_RULES_VERSION, true);
+        }
+        self
+    }
+
+    pub(crate) fn get_version(&self) -> u32 {
+        self.version
+    }
+
+    pub(crate) fn always_counts_repeats(&self) -> bool {
+        self.always_counts_repeats
     }
 
     /// Returns `false` only if every set that passes the draw clause also passes the count clause.

@@ -409,3 +409,50 @@ fn a_stricter_target_policy_withdraws_no_acceptance_under_a_named_rule() {
     );
     assert!(is_accepted(&log, &policy, "racy"));
 }
+
+#[test]
+fn a_client_accepts_the_proof_of_the_operators_that_remained_during_a_suspension() {
+    let recipes = [create_recipe("racy", &[])];
+    let mut log = publish_recipes(5, &recipes);
+    log.append_entry(&Entry::Rules(1));
+    let action = log.schedule_recipe(&recipes[0]);
+    log.set_weights([3, 4], 0);
+    for (operator, variant) in [(0, 0), (1, 1), (2, 0), (0, 1)] {
+        log.add_record(KeyIndex(operator), action, Some(variant));
+    }
+    for operator in 0..3 {
+        let outputs = compute_output(&action, 2).into();
+        log.append_record(
+            KeyIndex(operator),
+            Record::new(action, Level::Serial, Outcome::Success { outputs }),
+        );
+    }
+    log.set_weights([3, 4], 1);
+    assert!(is_accepted(&log, &Policy::default(), "racy"));
+}
+
+#[test]
+fn a_laxer_client_accepts_the_repeated_runs_that_a_stricter_target_needs() {
+    let recipes = [create_recipe("racy", &[])];
+    let mut log = TestLog::new(
+        6,
+        DrawPolicy {
+            min_operators: 5,
+            ..DrawPolicy::DEFAULT
+        },
+    );
+    log.append_entry(&Entry::Rules(1));
+    log.publish_release(&recipes);
+    let action = log.schedule_recipe(&recipes[0]);
+    for operator in 0..5 {
+        let outputs = compute_output(&action, 2).into();
+        log.append_record(
+            KeyIndex(operator),
+            Record::new(action, Level::Serial, Outcome::Success { outputs }),
+        );
+    }
+    for (operator, variant) in [(0, 0), (1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (0, 1)] {
+        log.add_record(KeyIndex(operator), action, Some(variant));
+    }
+    assert!(is_accepted(&log, &Policy::default(), "racy"));
+}

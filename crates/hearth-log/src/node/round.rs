@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hearth_api::log::{AppendResult, Rejection};
-use hearth_core::{CharterChange, ObjectId, Submission};
+use hearth_core::{CharterChange, LATEST_RULES_VERSION, ObjectId, Submission};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::quota::{Charge, find_charge};
@@ -113,6 +113,8 @@ pub(super) struct Round {
     operations: Vec<Operation>,
     origins: Vec<Origin>,
     byte_count: usize,
+    /// Whether the state that screened the operations has an older version of the rules.
+    has_old_rules: bool,
 }
 
 impl Round {
@@ -187,6 +189,7 @@ impl Round {
         mut find_result: impl FnMut(usize, &Operation) -> Option<AppendResult>,
     ) {
         let all = std::mem::take(self);
+        self.has_old_rules = all.has_old_rules;
         for (index, (operation, origin)) in all.operations.into_iter().zip(all.origins).enumerate()
         {
             let slots = &mut requests[origin.request_index].slots;
@@ -242,11 +245,13 @@ fn screen_round(
             &mut duplicates,
         )?;
     }
+    let (_, rules_version) = machine.get_registry().get_rules_version_at(u64::MAX);
+    round.has_old_rules = rules_version < LATEST_RULES_VERSION;
     let charges = round.operations.iter().map(|operation| match operation {
         Operation::Submit(submission) => {
             find_charge(machine.get_state(), &node.options, submission)
         }
-        Operation::Seed(_) => None,
+        Operation::Seed(_) | Operation::Rules(_) => None,
     });
     Ok(ScreenedRound {
         charges: charges.collect(),
@@ -328,7 +333,13 @@ pub(super) async fn commit_round(
         });
     }
     if !round.operations.is_empty() {
+        if round.has_old_rules {
+            round
+                .operations
+                .insert(0, Operation::Rules(LATEST_RULES_VERSION));
+        }
         let results = node.propose_operations(&round.operations).await?;
+        let results = results.into_iter().skip(round.has_old_rules.into());
         for (origin, result) in round.origins.iter().zip(results) {
             requests[origin.request_index].slots[origin.slot_index] = Slot::Finished(result);
         }

@@ -20,7 +20,7 @@ const MAX_KEYS_PER_OPERATOR: u32 = 65_536;
 /// A record has no key: its action's row detects repetition.
 pub(super) fn compute_submission_key(operation: &Operation) -> Option<SubmissionKey> {
     match operation {
-        Operation::Submit(Submission::Record(_)) | Operation::Seed(_) => None,
+        Operation::Submit(Submission::Record(_)) | Operation::Seed(_) | Operation::Rules(_) => None,
         Operation::Submit(submission) => {
             Some(SubmissionKey(hash_in_domain("submission", submission)))
         }
@@ -75,6 +75,12 @@ impl<S: LogStore> LogMachine<S> {
     pub(super) fn admit_operation(&self, operation: &Operation) -> Result<Entry, NoAppend> {
         let submission = match operation {
             Operation::Seed(proposal) => return self.admit_seed(proposal),
+            Operation::Rules(version) => {
+                return match self.get_registry().get_rules_version_at(u64::MAX) {
+                    (index, current) if current >= *version => Err(NoAppend::Duplicate(index)),
+                    _ => Ok(Entry::Rules(*version)),
+                };
+            }
             Operation::Submit(submission) => submission,
         };
         // The first check bounds the work of admission; the second is exact. A leaf also holds

@@ -29,9 +29,9 @@ async fn every_replica_serves_the_cosigned_tree() {
         .await
         .unwrap()
         .leaves;
-    // Genesis, roster, 4 delegations, objects, release, schedule, seed, and 3 records and 1 binding
+    // Genesis, rules, roster, 4 delegations, objects, release, schedule, seed, and 3 records and 1 binding
     // per action.
-    assert_eq!(leaves.len(), 410);
+    assert_eq!(leaves.len(), 411);
     let tree: MemoryTree = leaves.iter().map(|leaf| hash_leaf(leaf)).collect();
     for index in 0..5 {
         let signed = cluster.fetch_checkpoint(index).await;
@@ -39,9 +39,9 @@ async fn every_replica_serves_the_cosigned_tree() {
             .unwrap();
         assert_eq!(
             (signed.checkpoint.size, signed.checkpoint.root),
-            (410, tree.compute_root())
+            (411, tree.compute_root())
         );
-        for tile in list_new_tiles(0, 410) {
+        for tile in list_new_tiles(0, 411) {
             let bytes = cluster.get(index, &format!("/{tile}")).await.unwrap();
             match tree.read_tile(tile) {
                 Some(expected) => assert_eq!(bytes, expected),
@@ -72,7 +72,7 @@ async fn every_replica_serves_the_cosigned_tree() {
     assert_eq!(
         cluster
             .log
-            .fetch_action(&get_action(7), Some(410))
+            .fetch_action(&get_action(7), Some(411))
             .await
             .unwrap()
             .entries

@@ -5,4 +5,5 @@ mod model;
 mod network;
 mod redraws;
 mod releases;
+mod rules;
 mod stages;
