@@ -24,6 +24,8 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_OPERATION_SAMPLE_COUNT: u64 = 30;
 /// A follower dials its leader every 0.4 s, so it cannot if it has been silent for 5 s.
 const MAX_SILENT_SAMPLE_COUNT: u64 = 50;
+/// A request within 1 s shows that its sender is live, although a request to it has failed.
+const RECENT_SAMPLE_COUNT: u64 = 10;
 /// How long a replica that could not serve as the leader does not campaign. It is bounded because
 /// that replica may have the only log that can win.
 const CAMPAIGN_DELAY: Duration = Duration::from_secs(10);
@@ -69,6 +71,17 @@ impl Consensus {
             .partition_point(|other| *other < start);
         activity.operation_starts.remove(index);
         output
+    }
+
+    /// Returns this replica and the voters that answered its last request or have dialed it recently.
+    /// It is current on the leader only.
+    pub fn list_live_voter_ids(&self) -> BTreeSet<u64> {
+        let (mut ids, activity) = (self.get_status().voter_ids, self.0.activity.lock());
+        let is_recent = |time: &u64| activity.sample_count - time <= RECENT_SAMPLE_COUNT;
+        ids.retain(|id| {
+            !self.has_peer_failed(*id) || activity.request_times.get(id).is_some_and(is_recent)
+        });
+        ids
     }
 
     /// Returns why this replica cannot serve although it takes part in Raft.

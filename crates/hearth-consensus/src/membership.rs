@@ -15,6 +15,16 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A replica that applies nothing and hears no leader for this long asks its peers who the members are.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The group grows by one voter at a time. It then tolerates one more lost disk only when it leaves
+/// an even size, whose majority exceeds the new minority and has stored the change.
+fn choose_next_voters(current_ids: &BTreeSet<u64>, desired_ids: &BTreeSet<u64>) -> BTreeSet<u64> {
+    (desired_ids.intersection(current_ids))
+        .chain(desired_ids.difference(current_ids))
+        .take(current_ids.len() + 1)
+        .copied()
+        .collect()
+}
+
 impl Consensus {
     pub(crate) async fn maintain_membership(&self, raft: &Raft) -> Infallible {
         loop {
@@ -80,10 +90,11 @@ impl Consensus {
         } else if !changed.is_empty() {
             ChangeMembers::SetNodes(changed)
         } else if current.voter_sets != desired.voter_sets {
-            if !self.have_caught_up(raft, &(&desired.get_voter_ids() - &current.get_voter_ids())) {
+            let target_ids = choose_next_voters(&current.get_voter_ids(), &desired.get_voter_ids());
+            if !self.can_change_voters(raft, &current.get_voter_ids(), &target_ids) {
                 return Ok(());
             }
-            ChangeMembers::ReplaceAllVoters(desired.get_voter_ids())
+            ChangeMembers::ReplaceAllVoters(target_ids)
         } else {
             ChangeMembers::RemoveNodes(
                 current
@@ -98,21 +109,54 @@ impl Consensus {
         Ok(())
     }
 
-    /// Whether each of `ids` has acknowledged the last membership entry.
-    fn have_caught_up(&self, raft: &Raft, ids: &BTreeSet<u64>) -> bool {
+    /// Whether the added voters have caught up, a majority of `target_ids` is live, and no earlier
+    /// voter blocks the change.
+    fn can_change_voters(
+        &self,
+        raft: &Raft,
+        current_ids: &BTreeSet<u64>,
+        target_ids: &BTreeSet<u64>,
+    ) -> bool {
         let required_index = self.0.store.lock_state().get_membership(u64::MAX).0.index;
-        let matched = raft
-            .metrics()
-            .borrow_watched()
-            .replication
-            .clone()
-            .unwrap_or_default();
-        ids.iter().all(|id| {
-            matched
-                .get(id)
-                .copied()
-                .flatten()
-                .is_some_and(|log_id| log_id.index >= required_index)
-        })
+        let matched = (raft.metrics().borrow_watched().replication.clone()).unwrap_or_default();
+        let has_stored = |id: u64, index: u64| {
+            (matched.get(&id).copied().flatten()).is_some_and(|log_id| log_id.index >= index)
+        };
+        let live_ids = target_ids.iter().filter(|id| !self.has_peer_failed(**id));
+        (target_ids.difference(current_ids)).all(|id| has_stored(*id, required_index))
+            && live_ids.count() > target_ids.len() / 2
+            && self.list_growth_blockers(target_ids, has_stored).is_empty()
+    }
+
+    /// Returns the replicas that must catch up before the group may grow to `target_ids`.
+    /// `has_stored` tells whether a replica holds the entry at an index.
+    ///
+    /// An earlier set of voters recovers by itself, and forks the log, if none of them holds the
+    /// entry that ended it. So more of them must hold it than the grown group may lose disks.
+    pub fn list_growth_blockers(
+        &self,
+        target_ids: &BTreeSet<u64>,
+        has_stored: impl Fn(u64, u64) -> bool,
+    ) -> BTreeSet<u64> {
+        let count_tolerated_losses = |ids: &BTreeSet<u64>| ids.len().saturating_sub(1) / 2;
+        let state = self.0.store.lock_state();
+        let current_ids = state.get_membership(u64::MAX).1.get_voter_ids();
+        let (loss_count, mut blocker_ids) = (count_tolerated_losses(target_ids), BTreeSet::new());
+        if loss_count <= count_tolerated_losses(&current_ids) {
+            return blocker_ids;
+        }
+        let memberships = state.memberships.iter();
+        for ((_, earlier), (position, later)) in memberships.clone().zip(memberships.skip(1)) {
+            if let [ids] = &earlier.voter_sets[..]
+                && later.voter_sets != earlier.voter_sets
+            {
+                let (holder_ids, other_ids): (BTreeSet<u64>, _) =
+                    ids.iter().partition(|id| has_stored(**id, position.index));
+                if holder_ids.len() <= loss_count {
+                    blocker_ids.extend(&other_ids & target_ids);
+                }
+            }
+        }
+        blocker_ids
     }
 }

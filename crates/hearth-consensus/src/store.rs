@@ -48,7 +48,7 @@ pub(crate) struct LogState {
     pub vote_file: VoteFile,
     pub positions: Positions,
     /// Every membership entry. The first is the genesis entry.
-    memberships: Vec<(Position, Membership)>,
+    pub memberships: Vec<(Position, Membership)>,
     /// The last entries of the log.
     cache: VecDeque<Entry>,
     cache_bytes: usize,

@@ -574,3 +574,41 @@ async fn a_command_commits_although_its_transfer_outlasts_the_timeout() {
     (group.replicas.values()).for_each(|replica| replica.has_slow_link.store(true, Relaxed));
     group.commit(vec![0; 100_000]).await;
 }
+
+async fn wait_for_voter_count(group: &Group, id: u64, count: usize) {
+    let consensus = &group.replicas[&id].consensus;
+    wait_until("the voters change", async || {
+        consensus.get_status().voter_ids.len() >= count
+    })
+    .await;
+    // The leader would take another step within this time.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(consensus.get_status().voter_ids.len(), count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_group_of_three_gets_a_fifth_voter_only_once_every_founder_knows_the_fourth() {
+    let mut group = start_with_command(3).await;
+    (3..5).for_each(|id| group.start_replica(id));
+    group.stop_replica(2).await.unwrap();
+    group
+        .commit([MEMBERS_PREFIX, &[0, 1, 2, 3, 4]].concat())
+        .await;
+    wait_for_voter_count(&group, 0, 4).await;
+    group.start_replica(2);
+    wait_for_voter_count(&group, 0, 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_waits_for_a_live_majority_of_the_remaining_voters() {
+    let mut group = start_with_command(3).await;
+    group.stop_replica(2).await.unwrap();
+    let leader_id = group.wait_for_leader().await;
+    let leader = &group.replicas[&leader_id].consensus;
+    wait_until("the leader notices", async || leader.has_peer_failed(2)).await;
+    group
+        .commit([MEMBERS_PREFIX, &[leader_id as u8, 2]].concat())
+        .await;
+    wait_for_voter_count(&group, leader_id, 3).await;
+    group.commit("b").await;
+}

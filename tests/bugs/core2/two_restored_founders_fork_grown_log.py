@@ -3,7 +3,7 @@
 # Trigger: a log of three replicas grows to five while founder 3 is stopped, and a release is published. Founder 1 is
 #   then restored from a backup of before the growth, founder 2 gets an empty disk, and all three founders start.
 #   Three of the five disks are intact, and replicas 4 and 5 run and are reachable throughout.
-# Expected: the founders recover from replicas 4 and 5.
+# Expected: the founders recover from replicas 4 and 5. If the growth is refused or waits, founder 3 is started for it.
 # Got: they form a log of their own without the release, are healthy, and acknowledge another release 1.
 #   With FAULT=empty both disks are empty. The founders then claim that a majority of the disks is lost and advise
 #   --accept-data-loss, and the log stays down.
@@ -40,7 +40,24 @@ def add_replica(devnet):
     key, cosigner_key, vrf_key = re.findall("[0-9a-f]{64}", keys)
     section = f'[[replicas]]\nid = {new.replica_id}\nurl = "{new.url}"\nkey = "{key}"\ncosigner_key = "{cosigner_key}"\nvrf_key = "{vrf_key}"\n\n'
     new.start_process()
-    devnet.amend_replicas(lambda charter: charter.replace("[services]\n", section + "[services]\n"))
+
+    def add_section(charter):
+        return charter.replace("[services]\n", section + "[services]\n")
+
+    try:
+        devnet.amend_replicas(add_section)
+    except log_lib.SetupError as error:
+        if "unsafe while replicas {3} are down" not in str(error):
+            raise
+        print(error)
+        devnet.replicas[2].start_process()
+        devnet.wait_for_health()
+        (devnet.work_directory / "proposal").unlink()
+        devnet.amend_replicas(add_section)
+    is_voter = wait_until(lambda: new.replica_id in new.get_status().get("voter_ids", []), 20)
+    if not is_voter and not devnet.replicas[2].is_running():
+        print(f"replica {new.replica_id} does not become a voter while founder 3 is stopped")
+        devnet.replicas[2].start_process()
     devnet.replicas.append(new)
     wait_for_voters(devnet, [replica for replica in devnet.replicas if replica.is_running()])
 

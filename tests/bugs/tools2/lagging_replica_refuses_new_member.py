@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O1, O7, O8, B3.
 Trigger: replica 2 of three is cut off while `replica replace` replaces replica 3 with replica 4. After the replacement has
 finished, replica 1 fails permanently, and the partition heals.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O1, O7, O8.
 Trigger: a proposal that removes one follower of three is signed. The other follower's machine and key are lost, and the
 proposal is then submitted.

@@ -2,6 +2,7 @@
 //! proposed only once a majority holds it, and every replica copies what its peers have.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use axum::http::HeaderMap;
 use axum::routing::put;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hearth_blob::{BlobDirectory, BlobError, MAX_BLOB_BYTES};
+use hearth_blob::{BlobDirectory, BlobError, Durability, MAX_BLOB_BYTES};
 use hearth_core::{BlobId, BlobRef, Object, PublicKey, Submission, hash_in_domain};
 use hearth_io::{Borsh, HttpError};
 use hearth_transfer::server::{
@@ -34,6 +35,15 @@ const PAGE_LENGTH: usize = 65_536;
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_REPAIR_INTERVAL: Duration = Duration::from_secs(60);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+/// Blobs leave this much free for `raft/` and `index/`, or a quarter of a smaller file system.
+const MAX_RESERVED_BYTES: u64 = 1 << 30;
+
+pub(super) fn open_blob_directory(data_directory: &Path) -> std::io::Result<BlobDirectory> {
+    let status = rustix::fs::statvfs(data_directory)?;
+    let reserved_bytes =
+        MAX_RESERVED_BYTES.min(status.f_blocks.saturating_mul(status.f_frsize) / 4);
+    Ok(BlobDirectory::open(data_directory, Durability::Synced)?.with_reserve(reserved_bytes))
+}
 
 #[derive(Clone)]
 struct UploadState {

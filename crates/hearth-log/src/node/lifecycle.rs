@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use hearth_api::read_trust_file;
-use hearth_blob::{BlobDirectory, Durability};
 use hearth_consensus::{Consensus, Member, Recovered, RestartReason, Role};
 use hearth_core::{Charter, PublicKey, SecretKey};
 use hearth_io::fs::DirectoryLock;
@@ -223,7 +222,7 @@ async fn open_node(
         cosigners,
         consensus,
         http,
-        blobs: BlobDirectory::open(&config.data_directory, Durability::Synced)
+        blobs: blobs::open_blob_directory(&config.data_directory)
             .context("cannot open the blob directory")?,
         files: machine.get_store().get_files().clone(),
         size: watch::Sender::new(size),

@@ -210,13 +210,26 @@ impl Round {
     }
 }
 
-/// The state does not know which replicas of the charter have become voters.
+/// The state does not know which replicas of the charter have become voters, nor which are live.
 fn check_voters(node: &Node, operation: &Operation) -> Result<(), Rejection> {
     if let Operation::Submit(Submission::Amendment(amendment)) = operation
         && let CharterChange::Replicas(replicas) = &amendment.body.change
     {
         let voter_ids = BTreeSet::from_iter(node.consensus.get_status().voter_ids);
         check_remaining_majority(replicas, &voter_ids)?;
+        let live_ids = node.consensus.list_live_voter_ids();
+        let target_ids = BTreeSet::from_iter(replicas.iter().map(|replica| replica.id));
+        let required_ids = match check_remaining_majority(replicas, &live_ids) {
+            Ok(()) => {
+                (node.consensus).list_growth_blockers(&target_ids, |id, _| live_ids.contains(&id))
+            }
+            Err(_) => &(&voter_ids - &live_ids) & &target_ids,
+        };
+        if !required_ids.is_empty() {
+            return Err(Rejection::Invalid(format!(
+                "this change is unsafe while replicas {required_ids:?} are down; start or replace them first"
+            )));
+        }
     }
     Ok(())
 }

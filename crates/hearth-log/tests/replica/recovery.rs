@@ -9,6 +9,7 @@ use hearth_core::*;
 use hearth_log::{
     AuditError, CosignerConfig, Options, audit_log, check_directory, describe_replica,
 };
+use hearth_store::{DiskStore, Store};
 use hearth_tlog::{KeyType, NoteSigner, SignedCheckpoint};
 
 use crate::support::cluster::{Cluster, wait_until};
@@ -286,20 +287,25 @@ async fn replicas_recover_after_every_key_and_url_was_replaced() {
     cluster.stop().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replay_to_another_root_stops_the_replica_at_every_start() {
-    use hearth_store::{DiskStore, Store};
-
-    let mut cluster = start_cluster(Options::default()).await;
-    cluster.stop_replica(2).await;
-    // The header of an index with another version, whose rules gave another root.
-    let mut rows = DiskStore::open(&cluster.get_data_directory(2).join("index/rows.redb")).unwrap();
+/// The header of the index starts with its version and ends with its root.
+fn flip_header_bit(data_directory: &Path, offset: usize) {
+    let mut rows = DiskStore::open(&data_directory.join("index/rows.redb")).unwrap();
     let mut header = rows.read_row(&[0; 33], <[u8]>::to_vec).unwrap().unwrap();
-    header[0] ^= 0x80;
-    *header.last_mut().unwrap() ^= 1;
+    header[offset] ^= 0x80;
     rows.write_row([0; 33], Some(header));
     rows.sync().unwrap();
-    drop(rows);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_of_another_version_must_replay_to_the_same_root() {
+    let mut cluster = start_cluster(Options::default()).await;
+    cluster.stop_replica(2).await;
+    let directory = cluster.get_data_directory(2);
+    for (offset, expected_problem_count) in [(0, 0), (51, 1)] {
+        flip_header_bit(&directory, offset);
+        let report = check_directory(&directory, &cluster.network.genesis, false).unwrap();
+        assert_eq!(report.problems.len(), expected_problem_count);
+    }
     for _ in 0..2 {
         cluster.start_replica(2);
         let error = cluster.wait_for_failure(2).await;
