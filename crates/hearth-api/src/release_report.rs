@@ -1,18 +1,20 @@
 //! Builds a [`ReleaseStatus`] from the log's state.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
-use hearth_core::{BlobRef, ChannelName, OutputName, PackageName, Platform, VoteStatus};
+use hearth_core::{
+    BlobId, BlobRef, ChannelName, DerivationId, OutputName, PackageName, Platform, VoteStatus,
+};
 use hearth_state::{
-    Action, Conditions, Derivation, PackageStatus, ReleaseView, State, Store, StoreError,
-    YankFinder,
+    Action, Conditions, Derivation, LoggedRelease, PackageStatus, ReleaseView, State, Store,
+    StoreError, YankFinder,
 };
 
 use crate::status::{
-    MAX_LISTED_PACKAGE_COUNT, MAX_LISTED_REGRESSION_COUNT, OutputReport, PackageReport,
-    Regressions, ReleaseQuery, ReleaseStatus, format_yank,
+    MAX_LISTED_PACKAGE_COUNT, MAX_LOST_COUNT, OutputReport, PackageReport, ReleaseQuery,
+    ReleaseStatus, format_yank,
 };
 
 /// A query that names something that the state lacks.
@@ -86,48 +88,65 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
     }))
 }
 
-/// Compares release `sequence` of `channel` with the latest of `baseline`, in time linear in their
-/// unfinished work. The state is locked for one package at a time.
-pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
-    lock_state: impl Fn() -> G,
-    (channel, sequence): (&ChannelName, u64),
-    baseline: &ChannelName,
-) -> Result<Regressions, StoreError> {
-    let logged = lock_state().get_release(channel, Some(sequence))?;
-    let baseline = lock_state().get_release(baseline, None)?;
-    let Some((logged, baseline)) = logged.zip(baseline.filter(|each| each.error.is_none())) else {
-        return Ok(Regressions::default());
+/// Returns [`ReleaseStatus::lost`] for `logged`, or for its derivations `ids` only. `reasons` has
+/// every lost blob.
+pub fn report_lost(
+    state: &State<impl Store>,
+    logged: &LoggedRelease,
+    ids: Option<&[DerivationId]>,
+    reasons: &BTreeMap<BlobId, String>,
+) -> Result<Vec<PackageReport>, StoreError> {
+    let ids = match ids {
+        _ if reasons.is_empty() || logged.error.is_some() => return Ok(Vec::new()),
+        Some(ids) => ids,
+        None => &list_producers(state, logged, reasons.keys())?,
     };
-    let list_uninstallable = |logged| {
-        let (view, mut statuses) = (lock_state().view_release(logged)?, BTreeMap::new());
-        for (_, derivation) in view.unfinished {
-            if !derivation.status.is_accepted() {
-                let recipe = lock_state()
-                    .get_package(&derivation.package)?
-                    .recipe
-                    .clone();
-                statuses.insert(
-                    (recipe.name.clone(), recipe.platform.clone()),
-                    derivation.status,
-                );
-            }
-        }
-        Ok::<_, StoreError>(statuses)
-    };
-    let (known, mut packages) = (list_uninstallable(&baseline)?, Vec::new());
-    for (key, status) in list_uninstallable(&logged)? {
-        if !known.contains_key(&key)
-            && lock_state().has_package(&baseline.release, &key.0, &key.1)?
-        {
-            packages.push((key.0, key.1, status));
+    let mut reports = Vec::new();
+    for id in ids {
+        let derivation = state.get_derivation(id)?;
+        let mut outputs = derivation.outputs.values();
+        if let Some(reason) = outputs.find_map(|each| reasons.get(&each.content.get_blob()?.id)) {
+            reports.push(PackageReport {
+                status: PackageStatus::Lost,
+                detail: Some(reason.clone()),
+                ..report_package(state, &derivation, 0)?
+            });
         }
     }
-    let count = packages.len();
-    packages.sort_by_key(|(.., status)| {
-        matches!(status, PackageStatus::Blocked | PackageStatus::Waiting)
-    });
-    packages.truncate(MAX_LISTED_REGRESSION_COUNT);
-    Ok(Regressions { count, packages })
+    reports.sort_by(|left, right| left.name.cmp(&right.name));
+    reports.truncate(MAX_LOST_COUNT);
+    Ok(reports)
+}
+
+/// Returns derivations of `logged`, among them each with the name of a producer of one of `blobs`.
+fn list_producers<'a>(
+    state: &State<impl Store>,
+    logged: &LoggedRelease,
+    blobs: impl Iterator<Item = &'a BlobId>,
+) -> Result<Vec<DerivationId>, StoreError> {
+    let (release, mut roots) = (&logged.release, BTreeSet::new());
+    for blob in blobs {
+        if let Some((action, _)) = state.find_producer(blob)?
+            && let Some(origin) = state.get_action(&action)?.and_then(|action| action.origin)
+            && let recipe = &state.get_package(&origin.package)?.recipe
+            && state.has_package(release, &recipe.name, &recipe.platform)?
+        {
+            roots.insert((recipe.name.clone(), recipe.platform.clone()));
+        }
+    }
+    // Only the latest release has an index of its members.
+    if state.get_release(&release.channel, None)?.as_ref() != Some(logged) {
+        let graph = state.load_build_graphs(release, Vec::from_iter(roots))?;
+        return Ok(graph
+            .map_err(std::io::Error::other)?
+            .compute_derivation_ids());
+    }
+    let mut ids = Vec::new();
+    for (name, platform) in &roots {
+        let member = state.find_member(&release.channel, name, platform)?;
+        ids.extend(member.map(|(_, id)| id));
+    }
+    Ok(ids)
 }
 
 /// `dependent_count` is copied into the report.
@@ -149,9 +168,15 @@ pub fn report_package(
     let output = derivation
         .outputs
         .get(OutputName::get_default())
-        .filter(|_| !derivation.status.is_blocker());
+        .filter(|_| !derivation.get_default_output_status().is_blocker());
+    let recipe = &state.get_package(&derivation.package)?.recipe;
+    let unbound_outputs = recipe.list_output_names().filter(|name| {
+        derivation.is_output_accepted(OutputName::get_default())
+            && !derivation.is_output_accepted(name)
+    });
     Ok(PackageReport {
-        name: state.get_package(&derivation.package)?.recipe.name.clone(),
+        name: recipe.name.clone(),
+        unbound_outputs: unbound_outputs.cloned().collect(),
         status: derivation.status,
         action: derivation.action,
         output: output.and_then(|output| output.content.get_blob()),

@@ -73,8 +73,12 @@ impl Snapshot {
         })
     }
 
-    /// Restricts the reports that are fetched later to the build graph of one package.
+    /// Restricts the reports that are fetched later to the build graph of one package, and the
+    /// statuses to the output `out`.
     pub(crate) fn select_package(&mut self, name: &PackageName, platform: &Platform) {
+        let statuses = (self.view.unfinished.iter())
+            .map(|(id, row)| (*id, (row.get_default_output_status(), row.action)));
+        self.unfinished = Arc::new(statuses.collect());
         (self.key.query.package, self.key.query.platform) =
             (Some(name.clone()), Some(platform.clone()));
     }
@@ -185,7 +189,8 @@ impl Snapshot {
         self.yanks.lock().find_yank(state, *id)
     }
 
-    /// Returns the status that `hearth status NAME` prints.
+    /// Returns the status that `hearth status` counts or, after [`Self::select_package`], the one that
+    /// `hearth status NAME` prints.
     pub(crate) fn get_status(
         &self,
         state: &LogState,

@@ -14,19 +14,38 @@ const MAX_SAMPLE_COUNT: usize = 512;
 
 /// Each change of the progress. Releases that overlap share one timeline.
 #[derive(Default, Clone)]
-pub(crate) struct Timeline(pub(crate) Vec<(Instant, Progress)>);
+pub(crate) struct Timeline {
+    /// That of the release of the last sample.
+    sequence: u64,
+    samples: Vec<(Instant, Progress)>,
+}
 
 impl Timeline {
-    fn add_sample(&mut self, now: Instant, progress: Progress) {
-        match self.0.last() {
-            Some((_, last)) if *last == progress => return,
-            Some((_, last)) if last.is_settled() => self.0.clear(),
-            _ if self.0.len() >= MAX_SAMPLE_COUNT => {
-                self.0 = self.0.iter().copied().step_by(2).collect()
+    fn add_sample(&mut self, now: Instant, sequence: u64, progress: Progress) {
+        let is_same_release = std::mem::replace(&mut self.sequence, sequence) == sequence;
+        match self.samples.last() {
+            Some((_, last)) if *last == progress && is_same_release => return,
+            Some((_, last)) if last.is_settled() => self.samples.clear(),
+            _ if self.samples.len() >= MAX_SAMPLE_COUNT => {
+                self.samples = self.samples.iter().copied().step_by(2).collect()
             }
             _ => {}
         }
-        self.0.push((now, progress));
+        self.samples.push((now, progress));
+    }
+
+    /// Returns the samples up to `now`, when the latest release is `sequence` and has `progress`.
+    pub(crate) fn into_samples(
+        mut self,
+        now: Instant,
+        sequence: u64,
+        progress: Progress,
+    ) -> Vec<(Instant, Progress)> {
+        match self.samples.last() {
+            Some((_, last)) if !last.is_settled() => self.samples.push((now, progress)),
+            _ => self.add_sample(now, sequence, progress),
+        }
+        self.samples
     }
 }
 
@@ -36,17 +55,38 @@ pub(crate) async fn sample_progress(dashboard: &Dashboard) -> Result<(), StoreEr
             let view = dashboard.read_state(|state| {
                 state
                     .get_release(&name, None)?
-                    .map(|logged| state.view_release(&logged))
+                    .map(|logged| {
+                        state
+                            .view_release(&logged)
+                            .map(|view| (logged.release.sequence, view.progress))
+                    })
                     .transpose()
             })?;
-            let progress = view.unwrap_or_default().progress;
+            let (sequence, progress) = view.unwrap_or_default();
             dashboard
                 .timelines
                 .lock()
                 .entry(name)
                 .or_default()
-                .add_sample(Instant::now(), progress);
+                .add_sample(Instant::now(), sequence, progress);
         }
         tokio::time::sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_state::PackageStatus::{Building, Installable};
+
+    use super::*;
+
+    #[test]
+    fn rebuild_between_two_samples_clears_the_previous_timeline() {
+        let (now, mut timeline) = (Instant::now(), Timeline::default());
+        let [open, settled] = [Building, Installable].map(|each| Progress::count_statuses([each]));
+        timeline.add_sample(now, 1, open);
+        timeline.add_sample(now, 1, settled);
+        assert_eq!(timeline.clone().into_samples(now, 1, settled).len(), 2);
+        assert_eq!(timeline.into_samples(now, 2, settled), [(now, settled)]);
     }
 }

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use hearth_api::mirror::{
     AvailabilityQuery, BlobState, MAX_UNAVAILABLE_NAME_COUNT, ReleaseAvailability,
 };
-use hearth_core::{BlobId, ChannelName, DependencyKind, DerivationId, OutputName};
+use hearth_core::{BlobId, ChannelName, DependencyKind, DerivationId};
 use hearth_io::{Borsh, HttpError};
 use hearth_state::{Conditions, Derivation, LoggedRelease, Progress, YankFinder};
 use rayon::prelude::*;
@@ -208,11 +208,16 @@ impl Mirror {
             }
         }
         let (mut visited, mut names) = (HashSet::new(), Vec::new());
+        let mut unserved_ids = HashSet::new();
         while let Some((id, output)) = stack.pop() {
             if !visited.insert((id, output)) {
                 continue;
             }
-            if output.is_default() && derivations[id].status.is_accepted() {
+            // A release's report covers every output, and a package's only `out`.
+            if (output.is_default() || query.package.is_none())
+                && unserved_ids.insert(id)
+                && derivations[id].status.is_accepted()
+            {
                 names.push(get_recipe(&derivations[id])?.name.clone());
             }
             for &(dependent_id, index) in dependents.get(id).into_iter().flatten() {
@@ -245,7 +250,7 @@ impl Mirror {
         let progress = Progress::count_statuses(derivations.iter().map(|(id, derivation)| {
             derivation.status.refine(Conditions {
                 is_yanked: yanked_ids.contains(id),
-                is_unserved: visited.contains(&(id, OutputName::get_default())),
+                is_unserved: unserved_ids.contains(id),
                 ..Conditions::default()
             })
         }));

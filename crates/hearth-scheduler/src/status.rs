@@ -1,13 +1,11 @@
 //! Release reports: the log's status as this node has read it, with the planner's estimate and reasons.
 
 use hearth_api::status::{
-    MAX_LISTED_PACKAGE_COUNT, MAX_LOST_COUNT, MAX_UNBUILDABLE_COUNT, PackageReport, PackageStatus,
-    ReleaseQuery, ReleaseStatus,
+    MAX_LISTED_PACKAGE_COUNT, MAX_UNBUILDABLE_COUNT, ReleaseQuery, ReleaseStatus,
 };
-use hearth_api::{UnknownName, report_package};
-use hearth_core::{ChannelName, DerivationId, Platform};
-use hearth_planner::Planner;
-use hearth_state::{LoggedRelease, StoreError};
+use hearth_api::{UnknownName, report_lost, report_package};
+use hearth_core::{ChannelName, Platform};
+use hearth_state::StoreError;
 
 use crate::driver::Driver;
 
@@ -52,11 +50,10 @@ impl Driver {
             .iter()
             .filter_map(|(_, derivation, _)| derivation.action);
         status.unbuildable_actions = actions.take(MAX_UNBUILDABLE_COUNT).collect();
-        status.lost = match query.package {
-            _ if planner.list_lost_blobs().next().is_none() => Vec::new(),
-            Some(_) => self.report_lost(planner, &ids)?,
-            None => self.report_lost(planner, &self.list_lost_producers(planner, &logged)?)?,
-        };
+        let lost_reasons = (planner.list_lost_blobs())
+            .filter_map(|blob| Some((*blob, planner.get_lost_reason(blob)?)));
+        let graph_ids = query.package.as_ref().map(|_| &ids[..]);
+        status.lost = report_lost(state, &logged, graph_ids, &lost_reasons.collect())?;
         let mut reports = unbuildable
             .into_iter()
             .take(MAX_LISTED_PACKAGE_COUNT)
@@ -79,59 +76,5 @@ impl Driver {
             status.estimated_remaining_ms = planner.estimate_remaining_ms(self.now, &ids);
         }
         Ok(result)
-    }
-
-    /// Returns the packages of `logged`, if it is a latest release, that have the name of a lost
-    /// output's producer.
-    fn list_lost_producers(
-        &self,
-        planner: &Planner,
-        logged: &LoggedRelease,
-    ) -> Result<Vec<DerivationId>, StoreError> {
-        let (state, channel, mut ids) = (&self.state, &logged.release.channel, Vec::new());
-        if state.get_release(channel, None)?.as_ref() != Some(logged) {
-            return Ok(ids);
-        }
-        for blob in planner.list_lost_blobs() {
-            if let Some((action, _)) = state.find_producer(blob)?
-                && let Some(origin) = state.get_action(&action)?.and_then(|action| action.origin)
-            {
-                let recipe = &state.get_package(&origin.package)?.recipe;
-                let member = state.find_member(channel, &recipe.name, &recipe.platform)?;
-                ids.extend(member.map(|(_, id)| id));
-            }
-        }
-        ids.sort_unstable();
-        ids.dedup();
-        Ok(ids)
-    }
-
-    /// Reports those of `ids` whose accepted output `out` is lost.
-    fn report_lost(
-        &self,
-        planner: &Planner,
-        ids: &[DerivationId],
-    ) -> Result<Vec<PackageReport>, StoreError> {
-        let mut reports = Vec::new();
-        for derivation in ids
-            .iter()
-            .filter(|id| self.state.get_open_derivation(id).is_none())
-            .map(|id| self.state.get_derivation(id))
-        {
-            let report = report_package(&self.state, derivation?.as_ref(), 0)?;
-            if let Some(reason) = report
-                .output
-                .and_then(|blob| planner.get_lost_reason(&blob.id))
-            {
-                reports.push(PackageReport {
-                    status: PackageStatus::Lost,
-                    detail: Some(reason),
-                    ..report
-                });
-            }
-        }
-        reports.sort_by(|left, right| left.name.cmp(&right.name));
-        reports.truncate(MAX_LOST_COUNT);
-        Ok(reports)
     }
 }

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// The state of a package's output `out`. Stored rows hold the variants up to `NeedsLocalBuild`, and
-/// [`Self::refine`] derives the others.
+/// The state of a package's output `out` or, in a release's view, of all its outputs. Stored rows hold
+/// the variants up to `NeedsLocalBuild`, and [`Self::refine`] derives the others.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -181,6 +181,11 @@ impl Progress {
         let total_count = self.accepted_count.saturating_add(self.lost_count);
         self.lost_count = count.min(total_count);
         self.accepted_count = total_count - self.lost_count;
+    }
+
+    /// Whether some packages are open, and each is unbuildable or waits for one that is.
+    pub fn is_unbuildable(&self) -> bool {
+        self.unbuildable_count > 0 && self.building_count == 0
     }
 
     /// Whether every package is installable or has a known reason not to be.

@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    ChannelName, DerivationId, ObjectId, PackageName, Platform, Release, TrieError, TrieLink,
-    TriePath, find_package, list_added_packages, list_packages,
+    ChannelName, DerivationId, Format, ObjectId, OutputName, PackageName, Platform, Release,
+    TrieError, TrieLink, TriePath, find_package, list_added_packages, list_packages,
 };
 use hearth_store::{Key, Store, StoreError};
 
@@ -15,7 +15,8 @@ use crate::edges::Edges;
 use crate::release_difference::Packages;
 use crate::tables::{LocalBuildsKey, MemberKey, RemovedKey};
 use crate::{
-    Conditions, Derivation, GraphError, LoggedRelease, PackageGraph, Phase, Progress, State,
+    ActionStatus, Conditions, Derivation, GraphError, LoggedRelease, PackageGraph, PackageStatus,
+    Phase, Progress, State,
 };
 
 /// The status of a release, or of one package's build graph.
@@ -81,6 +82,24 @@ impl ReleaseView {
     }
 }
 
+impl Derivation {
+    /// Whether `output` and every input in its build graph are bound.
+    pub fn is_output_accepted(&self, output: &OutputName) -> bool {
+        self.outputs.contains_key(output)
+            && (self.format != Format::V1 || self.status.is_accepted())
+    }
+
+    /// Returns the status of `out` alone, also for a row of a [`ReleaseView`].
+    pub fn get_default_output_status(&self) -> PackageStatus {
+        let out = OutputName::get_default();
+        match self.is_output_accepted(out) {
+            true if self.outputs[out].needs_local_build => PackageStatus::NeedsLocalBuild,
+            true => PackageStatus::Installable,
+            false => self.status,
+        }
+    }
+}
+
 impl<S: Store> State<S> {
     /// Returns the status of `logged`, in time that depends on the unfinished work and on the number
     /// of later releases, and not on the number of packages.
@@ -100,7 +119,7 @@ impl<S: Store> State<S> {
                     && each.first_sequence <= *sequence
                     && each.channel == *name
             }) {
-                derivations.push(self.mark_if_abandoned(*id, derivation.clone()));
+                derivations.push(self.view_derivation(*id, derivation.clone())?);
             }
         }
         let (mut local_build_count, mut evaluations) =
@@ -115,7 +134,7 @@ impl<S: Store> State<S> {
             {
                 if first_sequence <= *sequence {
                     let derivation = self.evaluate_graph(&id, &mut evaluations)?;
-                    derivations.push(self.mark_if_abandoned(id, derivation));
+                    derivations.push(self.view_derivation(id, derivation)?);
                 }
             }
         }
@@ -128,19 +147,30 @@ impl<S: Store> State<S> {
         Ok(view)
     }
 
-    fn mark_if_abandoned(
+    /// Gives the current row `derivation` the status of its unbound outputs, if it has any.
+    fn view_derivation(
         &self,
         id: DerivationId,
         mut derivation: Arc<Derivation>,
-    ) -> (DerivationId, Arc<Derivation>) {
-        let status = derivation.status.refine(Conditions {
+    ) -> Result<(DerivationId, Arc<Derivation>), StoreError> {
+        let status = match derivation.action {
+            Some(action) if derivation.status.is_accepted() && derivation.phase != Phase::Final => {
+                match self.require_action(&action)?.status {
+                    ActionStatus::Failed => PackageStatus::Failed,
+                    ActionStatus::Inconclusive => PackageStatus::Inconclusive,
+                    _ => PackageStatus::Building,
+                }
+            }
+            _ => derivation.status,
+        };
+        let status = status.refine(Conditions {
             is_abandoned: self.get_open_derivation(&id).is_none(),
             ..Conditions::default()
         });
         if status != derivation.status {
             Arc::make_mut(&mut derivation).status = status;
         }
-        (id, derivation)
+        Ok((id, derivation))
     }
 
     /// Returns the package id and the derivation of `name` in the latest valid release of `channel`.
@@ -210,19 +240,23 @@ impl<S: Store> State<S> {
         name: &PackageName,
         platform: &Platform,
     ) -> Result<Result<PackageGraph, GraphError>, StoreError> {
+        self.load_build_graphs(release, vec![(name.clone(), platform.clone())])
+    }
+
+    /// Reads the union of the build graphs of `roots`.
+    pub fn load_build_graphs(
+        &self,
+        release: &Release,
+        roots: Vec<(PackageName, Platform)>,
+    ) -> Result<Result<PackageGraph, GraphError>, StoreError> {
         self.read_trie(|objects| {
-            let (mut stack, mut visited, mut packages) =
-                (vec![name.clone()], HashSet::new(), Vec::new());
-            while let Some(name) = stack.pop() {
-                if visited.insert(name.clone()) {
-                    let (id, package) = find_package(objects, release.get_trie(), &name, platform)?;
-                    stack.extend(
-                        package
-                            .recipe
-                            .dependencies
-                            .keys()
-                            .map(|input| input.package.clone()),
-                    );
+            let (mut stack, mut visited, mut packages) = (roots, HashSet::new(), Vec::new());
+            while let Some((name, platform)) = stack.pop() {
+                if visited.insert(TriePath::new(release.format, &name, &platform)) {
+                    let (id, package) =
+                        find_package(objects, release.get_trie(), &name, &platform)?;
+                    let inputs = package.recipe.dependencies.keys();
+                    stack.extend(inputs.map(|input| (input.package.clone(), platform.clone())));
                     packages.push((id, package));
                 }
             }
@@ -230,18 +264,26 @@ impl<S: Store> State<S> {
         })
     }
 
-    /// Returns the derivation of each package of `graph`, which comes from a release without an error.
+    /// Returns the derivation of each package of `graph`, the build graph of a package in a release
+    /// without an error. Once that package's `out` is accepted it waits for no other output, so the
+    /// statuses are then those of `out` alone.
     pub fn list_derivations(
         &self,
         graph: &PackageGraph,
     ) -> Result<Vec<(DerivationId, Arc<Derivation>)>, StoreError> {
-        let mut evaluations = Evaluations::new();
-        let evaluate =
-            |id| Ok(self.mark_if_abandoned(id, self.evaluate_graph(&id, &mut evaluations)?));
-        graph
-            .compute_derivation_ids()
+        let (mut evaluations, mut rows) = (Evaluations::new(), Vec::new());
+        for id in graph.compute_derivation_ids() {
+            rows.push((id, self.evaluate_graph(&id, &mut evaluations)?));
+        }
+        if rows
+            .last()
+            .is_some_and(|(_, root)| root.status.is_accepted())
+        {
+            return Ok(rows);
+        }
+        (rows
             .into_iter()
-            .map(evaluate)
-            .collect()
+            .map(|(id, row)| self.view_derivation(id, row)))
+        .collect()
     }
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use hearth_api::status::{
-    LoggedStatus, PackageReport, PackageStatus, ReleaseQuery, ReleaseStatus, StatusClient,
-    format_yank,
+    LoggedStatus, PackageReport, PackageStatus, Progress, ReleaseQuery, ReleaseStatus,
+    StatusClient, format_yank,
 };
-use hearth_core::ChannelName;
+use hearth_core::{ChannelName, OutputName};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::context::Context;
@@ -21,6 +21,8 @@ use crate::progress::ProgressBar;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long a wait continues while the log or every mirror is unavailable.
 const MAX_OUTAGE: Duration = Duration::from_secs(120);
+/// How long a wait continues while nothing can be built. It covers a restart of the builders.
+const UNBUILDABLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The number of packages in each list of the text report.
 const MAX_SHOWN_COUNT: usize = 10;
 
@@ -71,7 +73,7 @@ impl StatusArguments {
 #[derive(Default, clap::Args)]
 pub(crate) struct WaitArguments {
     /// Wait until every package is installable or has a known reason not to be. The exit status is 3 if
-    /// another release replaces an unfinished package first.
+    /// another release replaces an unfinished package first, or if the rest has been unbuildable for 60 s.
     #[arg(long)]
     pub(crate) wait: bool,
     /// Stop waiting after this many seconds, with exit status 4.
@@ -98,6 +100,14 @@ pub(crate) async fn fetch_status(
         )
         .await;
     }
+    fetch_current_status(client, channel, query).await
+}
+
+async fn fetch_current_status(
+    client: &StatusClient,
+    channel: &ChannelName,
+    query: &ReleaseQuery,
+) -> anyhow::Result<LoggedStatus> {
     let result = client.fetch_logged_status(channel, query).await;
     let mut logged = result
         .map_err(convert_log_error)?
@@ -121,6 +131,19 @@ pub(crate) async fn fetch_status(
     Ok(logged)
 }
 
+/// Since when the planner has reported the same counts.
+#[derive(Default)]
+struct UnbuildableTimer(Option<(Progress, Instant)>);
+
+impl UnbuildableTimer {
+    /// Returns whether `progress` is unbuildable, and has not changed for [`UNBUILDABLE_TIMEOUT`].
+    fn check_expiry(&mut self, progress: Progress, now: Instant) -> bool {
+        self.0.take_if(|(previous, _)| *previous != progress);
+        let (_, changed_at) = self.0.get_or_insert((progress, now));
+        progress.is_unbuildable() && now - *changed_at >= UNBUILDABLE_TIMEOUT
+    }
+}
+
 async fn wait_for_release(
     client: &StatusClient,
     channel: &ChannelName,
@@ -129,7 +152,7 @@ async fn wait_for_release(
     context: &Context,
 ) -> anyhow::Result<LoggedStatus> {
     let (started_at, mut bar) = (Instant::now(), context.create_progress_bar());
-    let mut last_answer_at = started_at;
+    let (mut last_answer_at, mut unbuildable_timer) = (started_at, UnbuildableTimer::default());
     loop {
         let is_last_poll = started_at.elapsed() >= timeout;
         let (result, poll_delay) = match client.poll_logged_status(channel, query).await {
@@ -162,6 +185,16 @@ async fn wait_for_release(
                     timeout_at(next_poll_time, client.poll_planner_status(channel, query)).await
                 {
                     status.add_planner_details(&planned);
+                    if unbuildable_timer.check_expiry(status.progress, Instant::now()) {
+                        // A poll's report is unsigned, and may be outdated.
+                        let current = fetch_current_status(client, channel, query).await;
+                        if let Ok(current) = current
+                            && current.status.progress.is_unbuildable()
+                        {
+                            return Ok(current);
+                        }
+                        unbuildable_timer = UnbuildableTimer::default();
+                    }
                 }
                 // The packages that need a lost output would never become installable.
                 if has_ended && status.progress.lost_count > 0 {
@@ -231,6 +264,13 @@ pub(crate) fn require_finished(LoggedStatus { status, .. }: &LoggedStatus) -> an
         Some(cause) => (
             anyhow!("{release} cannot be built: {cause}"),
             "publish a corrected release".to_owned(),
+        ),
+        None if status.progress.is_unbuildable() => (
+            anyhow!(
+                "{release} is not finished: no machine can build {}",
+                format_count(status.progress.unbuildable_count as usize, "package")
+            ),
+            "the scheduler keeps trying; `hearth status PACKAGE` shows the cause".to_owned(),
         ),
         None if status.progress.abandoned_count == 0 => return Ok(()),
         None if status.is_superseded => (
@@ -337,6 +377,14 @@ fn format_package(package: &PackageReport) -> String {
     if let Some(action) = package.action {
         let _ = writeln!(text, "  action   {action}");
     }
+    if !package.unbound_outputs.is_empty() {
+        let names = Vec::from_iter(package.unbound_outputs.iter().map(OutputName::as_str));
+        let _ = writeln!(
+            text,
+            "  outputs that are not accepted: {}",
+            names.join(", ")
+        );
+    }
     for (label, reports) in [("output", &package.outputs), ("failure", &package.failures)] {
         for report in reports {
             let operators: Vec<_> = report.operators.iter().map(|name| name.as_str()).collect();
@@ -349,4 +397,35 @@ fn format_package(package: &PackageReport) -> String {
         }
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_ends_once_the_rest_has_stayed_unbuildable() {
+        let (start, mut timer) = (Instant::now(), UnbuildableTimer::default());
+        for (seconds, building_count, expected) in [
+            (0, 0, false),
+            (59, 0, false),
+            (60, 1, false),
+            (200, 1, false),
+            (201, 0, false),
+            (261, 0, true),
+        ] {
+            let progress = Progress {
+                building_count,
+                unbuildable_count: 1,
+                waiting_count: 2,
+                ..Progress::default()
+            };
+            let now = start + Duration::from_secs(seconds);
+            assert_eq!(
+                timer.check_expiry(progress, now),
+                expected,
+                "at {seconds} s"
+            );
+        }
+    }
 }

@@ -103,7 +103,8 @@ impl LoggedStatus {
     }
 }
 
-/// The packages of a release that are not installable, although they are in a baseline release.
+/// The packages of a release with an output that is not installable although it is in a baseline
+/// release, and those with a yank that the baseline's channel lacks.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Regressions {
     pub count: usize,
@@ -125,7 +126,7 @@ pub struct ReleaseStatus {
     pub blockers: Vec<PackageReport>,
     /// Packages that are being built, those with the longest remaining dependency chain first.
     pub building: Vec<PackageReport>,
-    /// Up to [`MAX_LOST_COUNT`] accepted packages whose output rebuilds do not restore, by name.
+    /// Up to [`MAX_LOST_COUNT`] packages with a bound output that rebuilds do not restore, by name.
     #[serde(default)]
     pub lost: Vec<PackageReport>,
     /// In the planner's report, up to [`MAX_UNBUILDABLE_COUNT`] actions that no machine can finish.
@@ -145,6 +146,9 @@ pub struct PackageReport {
     pub action: Option<ActionId>,
     /// The accepted output.
     pub output: Option<BlobRef>,
+    /// The other outputs that are not accepted although `out` is.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unbound_outputs: Vec<OutputName>,
     /// The number of direct and indirect dependents in the release.
     pub dependent_count: u32,
     /// Each output with its vouchers, the largest group first.

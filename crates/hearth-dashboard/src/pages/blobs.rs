@@ -34,6 +34,20 @@ fn find_blob(
     })
 }
 
+/// Keeps a line unchanged if an unterminated sequence would remove its end.
+fn strip_escape_sequences(text: &str) -> String {
+    let strip_line = |line| {
+        let line = format!("{line}\n");
+        let stripped = anstream::adapter::strip_str(&line).to_string();
+        if stripped.ends_with('\n') {
+            stripped
+        } else {
+            line
+        }
+    };
+    text.lines().map(strip_line).collect()
+}
+
 /// Renders the text that `download` gives, unless too many downloads are in progress.
 async fn render_download(
     dashboard: &Dashboard,
@@ -46,14 +60,10 @@ async fn render_download(
         dashboard.read_state(|state| format_subject(state, id, &find_action(state, id)?))?;
     let _permit =
         (dashboard.downloads.try_acquire()).context("too many downloads are in progress")?;
-    let text = download
-        .await
-        .map_err(Into::into)?
-        .to_string()
-        .replace("\r\n", "\n");
+    let text = download.await.map_err(Into::into)?.to_string();
     let body = html! {
         dl.links { dt { "Action" } dd { a href={ "/actions/" (id) } { code { (format!("{id:.16}")) } } } (sources) }
-        pre { (render_text(&anstream::adapter::strip_str(&text).to_string())) }
+        pre { (render_text(&strip_escape_sequences(&text))) }
     };
     Ok(Page::new(format!("{kind} of {subject}"), body).without_refresh())
 }
@@ -119,4 +129,20 @@ pub(super) async fn show_run_log(
         })
     };
     render_download(&dashboard, "Build log", &action, line, download).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unterminated_escape_sequence_removes_no_text() {
+        for introducer in [']', 'P', 'X', '^', '_'] {
+            let line = format!("first \x1b{introducer}0;second\n");
+            assert_eq!(
+                strip_escape_sequences(&format!("{line}\x1b[31merror\x1b[0m\r\n")),
+                format!("{line}error\n")
+            );
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::extract::{Path, Query};
+use hearth_api::status::{DisputeCost, DisputeStage, describe_dispute};
 use hearth_core::ChannelName;
 use hearth_state::{Conditions, PackageStatus, Progress};
 use maud::{Markup, html};
@@ -42,6 +43,8 @@ struct Side<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Effect {
     Regression,
+    /// A new dispute that the package's status does not show.
+    Dispute,
     /// A regression whose cause is another package.
     Blocked,
     Recovery,
@@ -57,7 +60,33 @@ fn is_adverse(status: PackageStatus) -> bool {
         )
 }
 
-fn classify_change(sides: &[Option<Side>; 2]) -> Effect {
+fn find_dispute(state: &LogState, side: Option<Side>) -> PageResult<Option<DisputeCost>> {
+    if let Some(Side { member, .. }) = side
+        && let Some(id) = state.get_derivation(&member.derivation)?.action
+        && let Some(action) = state.get_action(&id)?
+    {
+        return Ok(describe_dispute(
+            &state.get_package(&member.entry.package)?.recipe,
+            &action,
+        ));
+    }
+    Ok(None)
+}
+
+fn classify_change(state: &LogState, sides: &[Option<Side>; 2]) -> PageResult<Effect> {
+    let effect = compare_statuses(sides);
+    if effect > Effect::Blocked
+        && let Some(after) = find_dispute(state, sides[1])?
+        && find_dispute(state, sides[0])?.is_none_or(|before| {
+            (after.local_outputs.iter()).any(|name| !before.local_outputs.contains(name))
+        })
+    {
+        return Ok(Effect::Dispute);
+    }
+    Ok(effect)
+}
+
+fn compare_statuses(sides: &[Option<Side>; 2]) -> Effect {
     match sides.map(|side| side.map(|side| side.status)) {
         [before, after] if before == after => Effect::None,
         [_, Some(PackageStatus::Blocked)] => Effect::Blocked,
@@ -99,7 +128,7 @@ fn list_changes<'a>(
                 pair[0].map(create_side).transpose()?,
                 pair[1].map(create_side).transpose()?,
             ];
-            let effect = classify_change(&sides);
+            let effect = classify_change(state, &sides)?;
             if effect != Effect::None || before.map(|ids| ids.0) != after.map(|ids| ids.0) {
                 changes.push((effect, sides));
             }
@@ -120,6 +149,7 @@ fn render_change(state: &LogState, sides: &[Option<Side>; 2]) -> PageResult<[Mar
             @if let Some(side) = side {
                 (render_status(side.status.refine(conditions(side)))) " "
                 span.name { (render_text(&state.get_package(&side.member.entry.package)?.recipe.version)) }
+                @if let Some(cost) = find_dispute(state, Some(side))?.filter(|cost| cost.stage != DisputeStage::LocalBuild) { " " span.muted { "(dispute; settled by: " (cost.stage.get_label()) ")" } }
             }
         })
     };
@@ -188,7 +218,7 @@ pub(super) async fn show_release(
     dashboard.read_state(|state| {
         let changes = list_changes(state, [base.as_ref().zip(base_catalog.as_deref()), Some((&snapshot, &catalog))])?;
         let regressions = changes.iter().filter(|(effect, _)| *effect <= Effect::Blocked);
-        let regressions = Progress::count_statuses(regressions.filter_map(|(_, [_, after])| Some(after.as_ref()?.status)));
+        let regressions = Progress::count_statuses(regressions.filter_map(|(effect, [_, after])| Some(if *effect == Effect::Dispute { PackageStatus::Disputed } else { after.as_ref()?.status })));
         let pager = Pager { query: &serde_urlencoded::to_string(&query)?, ..Pager::new(query.page) };
         let (release, open_count) = (&snapshot.logged.release, snapshot.view.progress.count_open());
         let form = html! {

@@ -77,16 +77,12 @@ fn render_release(
         ..
     } = snapshot;
     let channel = &logged.release.channel;
-    let mut samples = dashboard
-        .timelines
-        .lock()
-        .get(channel)
-        .cloned()
-        .unwrap_or_default()
-        .0;
-    if samples.last().is_some_and(|(_, last)| !last.is_settled()) {
-        samples.push((Instant::now(), view.progress));
-    }
+    let timeline = dashboard.timelines.lock().get(channel).cloned();
+    let samples = (timeline.unwrap_or_default()).into_samples(
+        Instant::now(),
+        logged.release.sequence,
+        view.progress,
+    );
     let building = planned.iter().flat_map(|status| &status.building);
     let building = Vec::from_iter(building.take(SHOWN_PACKAGE_COUNT));
     let yanks = snapshot

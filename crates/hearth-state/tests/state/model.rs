@@ -45,9 +45,11 @@ fn recompute_statuses(state: &State<MemoryStore>, release: &Release) -> Vec<Pack
             };
             closures.insert(output, (closure, has_local_input || content.is_local()));
         }
+        let is_bound = (action.as_ref()).is_some_and(|action| action.unbound_outputs.is_empty());
         let has_failed = action.is_some_and(|action| action.status == ActionStatus::Failed);
         stalled_names.extend(has_failed.then_some(&recipe.name));
-        statuses.push(match closures.get(&recipe.name.clone().into()) {
+        let out = closures.get(&recipe.name.clone().into());
+        statuses.push(match out.filter(|_| is_bound) {
             Some((_, true)) => PackageStatus::NeedsLocalBuild,
             Some((_, false)) => PackageStatus::Installable,
             None if has_failed => PackageStatus::Failed,

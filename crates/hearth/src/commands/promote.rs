@@ -5,7 +5,8 @@ use crate::context::Context;
 
 /// Publish the packages of one channel's latest release on another channel. It builds nothing.
 ///
-/// It refuses, with exit status 3, if FROM has a package that is installable only on TO.
+/// It refuses, with exit status 3, if FROM has a package with an output that is installable only on TO,
+/// or a package that is yanked only on FROM.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The channel that has the packages, such as `staging`.

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hearth_api::status::{ReleaseQuery, ReleaseStatus, StatusClient};
+use hearth_api::status::{PackageStatus, ReleaseQuery, ReleaseStatus, StatusClient};
 use hearth_collection::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 use hearth_core::{ChannelName, OperatorName, PackageName};
 use hearth_transfer::UploadError;
@@ -243,7 +243,22 @@ pub(crate) fn convert_publish_error(error: PublishError) -> anyhow::Error {
                     .to_owned();
                 [format!("  {name}"), platform.to_string(), status]
             });
-            let error = anyhow::anyhow!("{error}:\n{}", format_table(rows).trim_end());
+            let table = format_table(rows);
+            if regressions
+                .packages
+                .iter()
+                .any(|(.., status)| *status == PackageStatus::Yanked)
+            {
+                return ExitStatus::Refused.wrap_with_hint(
+                    anyhow::anyhow!(
+                        "the release has {}:\n{}",
+                        format_count(regressions.count, "yanked or uninstallable package"),
+                        table.trim_end()
+                    ),
+                    "publish other versions or withdraw the yanks, or pass --allow-regressions",
+                );
+            }
+            let error = anyhow::anyhow!("{error}:\n{}", table.trim_end());
             return ExitStatus::Refused.wrap_with_hint(
                 error,
                 "wait for their builds or fix them, or pass --allow-regressions",

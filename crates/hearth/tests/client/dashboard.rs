@@ -446,3 +446,35 @@ fn operator_page_has_every_build_and_the_state_of_each_machine() {
     let page = dashboard.wait_for_text("/operators", "0 of 1 online");
     assert_eq!(page.matches("1 of 1 online").count(), 3);
 }
+
+#[test]
+fn comparison_lists_disputes_that_leave_the_status_unchanged() {
+    let network = TestNetwork::start();
+    let format_cause = |cause| format!("{UNIQUE}\nnondeterminism_cause = '{cause}'");
+    let packages = [
+        (
+            "manual",
+            &[][..],
+            format_cause("documentation") + "\n[package.outputs]\ndoc = ['manual']",
+        ),
+        ("parallel", &[], format_cause("scheduling")),
+        ("plugin", &["random"], UNIQUE.to_owned()),
+    ];
+    for version in ["1", "2"] {
+        let mut recipes = vec![format_recipe("random", "1", &[], UNIQUE)];
+        for (name, dependencies, fields) in &packages {
+            let fields = format!(
+                "embedded_dependencies = []\n{}",
+                if version == "2" { fields } else { "" }
+            );
+            recipes.push(format_recipe(name, version, dependencies, &fields));
+        }
+        network.publish(&recipes);
+    }
+    let dashboard = Dashboard::start(&network);
+    let page = dashboard.fetch_page("/channels/stable/releases/2");
+    assert!(
+        page.contains("<b>3</b> <span class=\"badge disputed\">"),
+        "{page}"
+    );
+}

@@ -1,0 +1,208 @@
+//! Reports on releases of `library`, and of `application`, which needs `library:dev` at run time.
+
+use std::cell::{RefCell, RefMut};
+use std::sync::Arc;
+
+use hearth_api::status::{PackageStatus, ReleaseQuery, ReleaseStatus};
+use hearth_api::{list_regressions, report_lost, report_release};
+use hearth_core::*;
+use hearth_state::fixture::{UnsignedLog, wrap_unsigned};
+
+/// Each operator's variants of `out` and `dev`, or its failure.
+type Runs = [Option<[u8; 2]>];
+
+const AGREEING: &Runs = &[Some([1, 2]); 3];
+const ESCALATING: &Runs = &[Some([1, 3]), Some([1, 4]), Some([1, 5]), Some([1, 6])];
+const INCONCLUSIVE: &Runs = &[Some([1, 3]), Some([1, 4]), Some([1, 5]), None, None];
+const FAILING: &Runs = &[None; 3];
+
+struct Network(UnsignedLog);
+
+impl Network {
+    fn new() -> Self {
+        Self(UnsignedLog::new(&[1; 5], (0..5).map(OperatorId), DrawPolicy::DEFAULT).unwrap())
+    }
+
+    fn publish_library(&mut self, channel: &str, version: &str, runs: &Runs) {
+        let create_recipe = |name: &str, version| Recipe {
+            outputs: [("dev".parse().unwrap(), ["include".to_owned()].into())].into(),
+            ..Recipe::new(
+                name.parse().unwrap(),
+                version,
+                Job::Synthetic(SyntheticJob::default()),
+            )
+        };
+        let application = Recipe {
+            dependencies: [("library:dev".parse().unwrap(), DependencyKind::Runtime)].into(),
+            ..create_recipe("application", "1")
+        };
+        let packages =
+            [create_recipe("library", version), application].map(|each| Arc::new(each.into()));
+        let channel = channel.parse().unwrap();
+        self.0.append_release(&channel, &packages, true).unwrap();
+        self.build_package(&channel, "library", runs);
+        self.build_package(&channel, "application", &[Some([8, 9]); 3]);
+    }
+
+    fn build_package(&mut self, channel: &ChannelName, name: &str, runs: &Runs) {
+        let log = &mut self.0;
+        let member =
+            (log.state).find_member(channel, &name.parse().unwrap(), &Platform::get_host());
+        let (id, index) = (member.unwrap().unwrap().1, log.state.get_size());
+        let Some(candidate) = log.state.find_candidate(&id).unwrap() else {
+            return;
+        };
+        let schedule = Schedule {
+            actions: vec![(id, candidate.action)],
+            ..Schedule::default()
+        };
+        log.append_schedule(schedule).unwrap();
+        log.append_seed(index, Seed([0; 32])).unwrap();
+        for (key, run) in (0..).zip(runs) {
+            let outcome = match run {
+                Some(variants) => {
+                    let names = ["out", "dev"].map(|name| name.parse().unwrap());
+                    let blobs = variants.map(|variant| BlobRef::from_nar(&[variant]));
+                    Outcome::Success {
+                        outputs: names.into_iter().zip(blobs).collect(),
+                    }
+                }
+                None => Outcome::Failure {
+                    log: BlobRef::from_nar(&[0]),
+                },
+            };
+            let record = Record::new(candidate.action, Level::Base, outcome);
+            log.append_record(KeyIndex(key), record).unwrap();
+        }
+    }
+
+    fn yank_library(&mut self, channel: &str, version: &str) {
+        let advisory = Advisory {
+            channel: channel.parse().unwrap(),
+            package: "library".parse().unwrap(),
+            version: version.to_owned(),
+            is_yanked: true,
+            issued_at_ms: 0,
+            message: String::new(),
+        };
+        self.0
+            .append(Entry::Advisory(wrap_unsigned(advisory)))
+            .unwrap();
+    }
+
+    fn get_status(&self, package: Option<&str>) -> ReleaseStatus {
+        let query = ReleaseQuery {
+            package: package.map(|name| name.parse().unwrap()),
+            ..ReleaseQuery::default()
+        };
+        let (channel, platform) = ("staging".parse().unwrap(), Platform::get_host());
+        report_release(|| &self.0.state, &channel, &query, &platform)
+            .unwrap()
+            .unwrap()
+    }
+
+    /// Panics if the state is locked twice at once.
+    fn list_regressions(&mut self) -> String {
+        let [source, target] = ["staging", "stable"].map(|name| name.parse().unwrap());
+        let sequence = self.0.state.get_channels()[&source].release.body.sequence;
+        let state = RefCell::new(&mut self.0.state);
+        let lock_state = || RefMut::map(state.borrow_mut(), |state| &mut **state);
+        let regressions = list_regressions(lock_state, (&source, sequence), &target).unwrap();
+        let rows = (regressions.packages.iter())
+            .map(|(name, _, status)| format!("{name} {}", status.as_str()));
+        Vec::from_iter(rows).join(", ")
+    }
+}
+
+#[test]
+fn release_is_not_settled_while_a_named_output_is_built() {
+    let mut network = Network::new();
+    network.publish_library("staging", "1", ESCALATING);
+    assert_eq!(network.get_status(None).progress.building_count, 1);
+    let package = network.get_status(Some("library")).package.unwrap();
+    assert_eq!(package.status, PackageStatus::Installable);
+    assert_eq!(package.unbound_outputs, ["dev".parse().unwrap()]);
+}
+
+#[test]
+fn inconclusive_named_output_is_a_blocker() {
+    let mut network = Network::new();
+    network.publish_library("staging", "1", INCONCLUSIVE);
+    for package in [None, Some("application")] {
+        let status = network.get_status(package);
+        assert_eq!(status.progress.inconclusive_count, 1);
+        assert_eq!(status.blockers[0].name.as_str(), "library");
+        assert_eq!(status.blockers[0].dependent_count, 1);
+    }
+}
+
+#[test]
+fn regressions_compare_each_output() {
+    for (before, after, expected) in [
+        (
+            AGREEING,
+            ESCALATING,
+            "library building, application waiting",
+        ),
+        (
+            AGREEING,
+            INCONCLUSIVE,
+            "library inconclusive, application blocked",
+        ),
+        (INCONCLUSIVE, FAILING, "library failed"),
+        (INCONCLUSIVE, INCONCLUSIVE, ""),
+        (AGREEING, AGREEING, ""),
+    ] {
+        let mut network = Network::new();
+        network.publish_library("stable", "1", before);
+        network.publish_library("staging", "2", after);
+        assert_eq!(network.list_regressions(), expected);
+    }
+}
+
+#[test]
+fn regressions_include_the_yanks_of_both_channels() {
+    for (baseline, yanks, is_refused) in [
+        (Some(AGREEING), &[("staging", "2")][..], true),
+        (Some(AGREEING), &[("stable", "2")], true),
+        (Some(AGREEING), &[("staging", "2"), ("stable", "2")], true),
+        (None, &[("staging", "2")], true),
+        (None, &[("staging", "2"), ("stable", "2")], false),
+        (Some(AGREEING), &[("staging", "1"), ("stable", "1")], false),
+        (Some(AGREEING), &[("stable", "1"), ("stable", "2")], false),
+        (Some(FAILING), &[("stable", "2")], false),
+    ] {
+        let mut network = Network::new();
+        if let Some(runs) = baseline {
+            network.publish_library("stable", "1", runs);
+        }
+        network.publish_library("staging", "2", AGREEING);
+        for (channel, version) in yanks {
+            network.yank_library(channel, version);
+        }
+        let expected = if is_refused {
+            "application yanked, library yanked"
+        } else {
+            ""
+        };
+        assert_eq!(network.list_regressions(), expected, "{yanks:?}");
+    }
+}
+
+#[test]
+fn any_lost_output_is_reported_in_any_release() {
+    let mut network = Network::new();
+    network.publish_library("staging", "1", AGREEING);
+    network.publish_library("staging", "2", &[Some([3, 4]); 3]);
+    let (state, channel) = (&network.0.state, "staging".parse().unwrap());
+    let count_lost = |sequence, variant| {
+        let logged = state
+            .get_release(&channel, Some(sequence))
+            .unwrap()
+            .unwrap();
+        let reasons = [(BlobRef::from_nar(&[variant]).id, String::new())].into();
+        report_lost(state, &logged, None, &reasons).unwrap().len()
+    };
+    let counts = [1, 2].map(|sequence| [1, 2, 3, 4].map(|variant| count_lost(sequence, variant)));
+    assert_eq!(counts, [[1, 1, 0, 0], [0, 0, 1, 1]]);
+}
