@@ -190,18 +190,20 @@ async fn a_package_is_unavailable_while_no_mirror_stores_an_output_of_its_runtim
     for index in 0..5 {
         assert_eq!(
             list_unavailable_packages(&network, index, "1").await,
-            ["bundle", "reader"]
+            ["bundle", "library", "reader"]
         );
         assert_eq!(
             list_unavailable_packages(&network, index, "2").await,
-            ["reader"]
+            ["library", "reader"]
         );
     }
-    let query = format!("1?package=linked&platform={}", recipes[0].platform);
-    assert_eq!(
-        list_unavailable_packages(&network, 0, &query).await,
-        [""; 0]
-    );
+    for name in ["linked", "library"] {
+        let query = format!("1?package={name}&platform={}", recipes[0].platform);
+        assert_eq!(
+            list_unavailable_packages(&network, 0, &query).await,
+            [""; 0]
+        );
+    }
     upload_output(&network, 0, 50).await.unwrap();
     for index in 0..5 {
         assert_eq!(
