@@ -1,6 +1,8 @@
 //! The budget of the third stage, recomputed from the bindings: which packages it may defer, and
 //! whether a release exceeded it. `docs/scheduler.md` states the rule.
 
+use hearth_planner::DEFAULT_PROPAGATION_BUDGET;
+
 use crate::ground_truth::GroundTruth;
 use crate::installability::OutputBinding;
 use crate::report::Violations;
@@ -13,6 +15,8 @@ pub struct Propagation {
     /// The invalidated actions that have a direct local input and are local too.
     pub propagated_count: usize,
     pub budget: usize,
+    /// Whether the budget is configured. The default one bounds no count and excuses no package.
+    is_hard: bool,
     /// Per package: whether a spent budget defers its action, or one in its build graph.
     pub is_deferred: Vec<bool>,
 }
@@ -22,12 +26,14 @@ impl Propagation {
     pub(crate) fn new(
         workload: &Workload,
         ground_truth: &GroundTruth,
-        min_budget: u32,
+        min_budget: Option<u32>,
         bindings: &[OutputBinding],
         is_unscheduled: impl Fn(usize) -> bool,
     ) -> Self {
-        let compute_budget =
-            |count: usize| (count / PACKAGES_PER_PROPAGATION).max(min_budget as usize);
+        let compute_budget = |count: usize| {
+            (count / PACKAGES_PER_PROPAGATION)
+                .max(min_budget.unwrap_or(DEFAULT_PROPAGATION_BUDGET) as usize)
+        };
         let is_local = |package: usize| bindings[package] == OutputBinding::Local;
         let has_local_input =
             |package: usize| workload.dependencies[package].iter().copied().any(is_local);
@@ -42,12 +48,13 @@ impl Propagation {
                 true => propagated_count >= budget,
                 false => can_base_be_spent,
             };
-            is_spent && has_local_input(package) && is_unscheduled(package)
+            min_budget.is_some() && is_spent && has_local_input(package) && is_unscheduled(package)
         }));
         workload.mark_dependents(&mut is_deferred);
         Self {
             propagated_count,
             budget,
+            is_hard: min_budget.is_some(),
             is_deferred,
         }
     }
@@ -65,7 +72,7 @@ impl Propagation {
             })
             .count();
         let max_count = self.budget * ground_truth.final_revision.max(1) * (1 + failover_count);
-        if self.propagated_count > max_count {
+        if self.is_hard && self.propagated_count > max_count {
             violations.add(format!(
                 "{} actions with a local input became local, and the budget is {max_count}",
                 self.propagated_count

@@ -7,7 +7,7 @@
 //!   sends the heartbeat to the other nodes, directly and through the log's replicas.
 //! - It passes each heartbeat that it receives, its own included, to [`Election::handle_heartbeat`].
 //! - It exercises each [`Duty`] in any role, at least once a second, and reports each success.
-//! - It reports each answer in its session with a planner.
+//! - It reports each answer in its session with a planner, and each heartbeat that a peer sends directly.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -28,6 +28,10 @@ const HANDOVER_DELAY_MS: Millis = 2_000;
 /// A dispatcher releases its builders after this long without an answer from a live planner.
 const SESSION_SILENCE_TIMEOUT_MS: Millis = 3_000;
 
+/// The lowest bit of [`Heartbeat::stalled_duties`]: peers are alive, and none reaches the node. It ranks
+/// below each [`Duty`], because the fault may be that of peers that reach nothing.
+const UNREACHABLE_BIT: u8 = 1;
+
 /// What a node must be able to do in order to plan, the least important first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Duty {
@@ -41,6 +45,10 @@ pub enum Duty {
 
 impl Duty {
     pub const ALL: [Self; 3] = [Self::QueryMirror, Self::AppendToLog, Self::ReadLog];
+
+    fn get_bit(self) -> u8 {
+        UNREACHABLE_BIT << (1 + self as u8)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -66,6 +74,8 @@ pub struct Election {
     sequence: u64,
     peers: BTreeMap<NodeIndex, Peer>,
     progress_times: [Millis; Duty::ALL.len()],
+    /// When a peer last reached this node, or no peer was alive.
+    inbound_contact_at: Millis,
     /// Since when another node has had fewer stalled duties.
     outranked_since: Option<Millis>,
     /// When the role changed, or the planner last answered in the session.
@@ -85,6 +95,7 @@ impl Election {
             sequence: 0,
             peers: BTreeMap::new(),
             progress_times: [now; Duty::ALL.len()],
+            inbound_contact_at: now,
             outranked_since: None,
             session_contact_at: now,
             tick_at: now,
@@ -94,6 +105,11 @@ impl Election {
 
     pub fn record_progress(&mut self, now: Millis, duty: Duty) {
         self.progress_times[duty as usize] = now;
+    }
+
+    /// Notes that a peer sent its heartbeat to this node directly, and receives the responses.
+    pub fn record_inbound_contact(&mut self, now: Millis) {
+        self.inbound_contact_at = now;
     }
 
     /// Notes that the planner answered this node's dispatcher.
@@ -132,13 +148,11 @@ impl Election {
             (self.resumed_at, self.outranked_since) = (now, None);
         }
         let has_just_resumed = now < self.resumed_at + NODE_TIMEOUT_MS;
-        let peers = Vec::from_iter(
-            (self.peers.iter())
-                .filter(|(_, peer)| now < peer.contact_at + NODE_TIMEOUT_MS)
-                .map(|(node, peer)| (*node, peer.heartbeat)),
-        );
-        let stalled_duties =
-            (self.list_stalled_duties(now)).fold(0, |bits, duty| bits | 1 << duty as u8);
+        let peers = Vec::from_iter(self.list_live_peers(now));
+        if peers.is_empty() {
+            self.inbound_contact_at = now;
+        }
+        let stalled_duties = self.get_stalled_bits(now);
         let is_outranked = (peers.iter()).any(|(_, peer)| peer.stalled_duties < stalled_duties);
         self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
         self.sequence = self.sequence.saturating_add(1);
@@ -165,6 +179,41 @@ impl Election {
         }
         heartbeat.is_planner = role == Role::Planner;
         (role, heartbeat)
+    }
+
+    fn list_live_peers(&self, now: Millis) -> impl Iterator<Item = (NodeIndex, Heartbeat)> {
+        (self.peers.iter())
+            .filter(move |(_, peer)| now < peer.contact_at + NODE_TIMEOUT_MS)
+            .map(|(node, peer)| (*node, peer.heartbeat))
+    }
+
+    fn get_stalled_bits(&self, now: Millis) -> u8 {
+        let is_unreachable = now >= self.inbound_contact_at + STALL_TIMEOUT_MS;
+        let first_bit = UNREACHABLE_BIT * u8::from(is_unreachable);
+        (self.list_stalled_duties(now)).fold(first_bit, |bits, duty| bits | duty.get_bit())
+    }
+
+    /// Returns the live peers that no other node reaches.
+    pub fn list_unreachable_peers(&self, now: Millis) -> Vec<NodeIndex> {
+        (self.list_live_peers(now))
+            .filter(|(_, peer)| peer.stalled_duties & UNREACHABLE_BIT != 0)
+            .map(|(node, _)| node)
+            .collect()
+    }
+
+    /// Whether no peer reaches this node, although one of them is healthy.
+    pub fn is_unreachable(&self, now: Millis) -> bool {
+        self.get_stalled_bits(now) & UNREACHABLE_BIT != 0
+            && (self.list_live_peers(now)).any(|(_, peer)| peer.stalled_duties == 0)
+    }
+
+    /// Whether neither this node nor a live peer can use the log, while a node that it does not hear
+    /// may. The node then refuses polls, so that its builders try that node.
+    pub fn is_isolated(&self, now: Millis) -> bool {
+        let log_bits = Duty::AppendToLog.get_bit() | Duty::ReadLog.get_bit();
+        self.get_stalled_bits(now) & log_bits != 0
+            && self.list_live_peers(now).count() + 1 < self.node_count
+            && (self.list_live_peers(now)).all(|(_, peer)| peer.stalled_duties & log_bits != 0)
     }
 
     /// The node is unhealthy while any duty is stalled.
@@ -209,6 +258,7 @@ mod tests {
         stalled_duties: Vec<(usize, Duty)>,
         paused_node: Option<usize>,
         isolated_node: Option<usize>,
+        unreachable_nodes: Vec<usize>,
         takeover_count: usize,
     }
 
@@ -221,6 +271,7 @@ mod tests {
                 stalled_duties: Vec::new(),
                 paused_node: None,
                 isolated_node: None,
+                unreachable_nodes: Vec::new(),
                 takeover_count: 0,
             };
             assert_eq!(group.run_for(3 * HEARTBEAT_INTERVAL_MS), [0]);
@@ -247,6 +298,9 @@ mod tests {
                 }
                 heartbeats.retain(|(node, _)| Some(*node) != self.isolated_node);
                 for &(receiver, _) in &heartbeats {
+                    if !self.unreachable_nodes.contains(&receiver) {
+                        self.elections[receiver].record_inbound_contact(self.now);
+                    }
                     for &(sender, heartbeat) in &heartbeats {
                         self.elections[receiver].handle_heartbeat(
                             self.now,
@@ -275,6 +329,34 @@ mod tests {
             assert_eq!(group.run_for(60_000), [2]);
             assert_eq!(group.takeover_count, 2);
         }
+    }
+
+    #[test]
+    fn an_unreachable_planner_hands_over_only_to_a_reachable_node() {
+        let mut group = Group::start();
+        group.unreachable_nodes = vec![0, 1, 2];
+        assert_eq!((group.run_for(60_000), group.takeover_count), (vec![0], 1));
+        group.unreachable_nodes = vec![0];
+        assert_eq!(group.run_for(4_000), [1]);
+        assert!(group.elections[0].is_unreachable(group.now));
+        assert_eq!(group.elections[2].list_unreachable_peers(group.now), [0]);
+        assert_eq!((group.run_for(60_000), group.takeover_count), (vec![1], 2));
+    }
+
+    #[test]
+    fn a_node_without_the_log_releases_its_builders_only_if_it_misses_a_peer() {
+        let mut group = Group::start();
+        group.stalled_duties = Vec::from_iter((0..3).map(|node| (node, Duty::ReadLog)));
+        group.run_for(10_000);
+        assert!(!group.elections[0].is_isolated(group.now));
+        group.stalled_duties.truncate(1);
+        group.isolated_node = Some(0);
+        group.run_for(2_000);
+        let states = group
+            .elections
+            .each_ref()
+            .map(|each| each.is_isolated(group.now));
+        assert_eq!(states, [true, false, false]);
     }
 
     #[test]

@@ -20,6 +20,9 @@ pub type Millis = u64;
 /// How often a driver calls `handle_tick` on each state machine.
 pub const TICK_INTERVAL_MS: Millis = 100;
 
+/// The least budget of local builds if [`Limits::min_propagation_budget`] is not set.
+pub const DEFAULT_PROPAGATION_BUDGET: u32 = 1_000;
+
 /// What a scheduler's operator can configure. Nothing here affects what a client accepts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default)]
@@ -27,8 +30,10 @@ pub struct Limits {
     /// The most operators that build a disputed action before it is escalated.
     pub dispute_budget: u32,
     /// The number of a release's actions with a local input that may become local in a day, unless a
-    /// tenth of its changed packages is more.
-    pub min_propagation_budget: u32,
+    /// tenth of its changed packages is more. With `None`, the actions past [`DEFAULT_PROPAGATION_BUDGET`]
+    /// use idle slots instead of waiting.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_propagation_budget: Option<u32>,
     /// The shortest time after which an overdue run is restarted. It doubles with each attempt.
     pub min_lease_ms: Millis,
     /// The longest time that a build may take.
@@ -39,7 +44,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             dispute_budget: 400,
-            min_propagation_budget: 1_000,
+            min_propagation_budget: None,
             min_lease_ms: 10_000,
             max_lease_ms: 48 * 3_600_000,
         }

@@ -187,7 +187,9 @@ pub struct ListedRun {
 
 /// Returns the node of `nodes` that serves `operator`. By rendezvous hashing, the loss of a node
 /// moves only that node's operators.
-pub(crate) fn choose_node(operator: OperatorId, nodes: &[NodeIndex]) -> Option<NodeIndex> {
-    (nodes.iter().copied())
-        .max_by_key(|node| hearth_core::hash_in_domain("shard", &(operator, node)))
+pub(crate) fn choose_node(
+    operator: OperatorId,
+    nodes: impl Iterator<Item = NodeIndex>,
+) -> Option<NodeIndex> {
+    nodes.max_by_key(|node| hearth_core::hash_in_domain("shard", &(operator, node)))
 }

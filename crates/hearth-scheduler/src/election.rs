@@ -25,6 +25,8 @@ use crate::node::Node;
 
 /// The pause between two requests that only show that a duty can be done.
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Marks a heartbeat whose sender got no response to its previous one.
+pub(crate) const RETRY_HEADER: &str = "hearth-retry";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
 const FIRST_SESSION_DELAY: Duration = Duration::from_millis(50);
@@ -75,6 +77,20 @@ impl SharedElection {
         }
     }
 
+    pub(crate) fn check_isolation(&self) -> Result<(), &'static str> {
+        match self.with_candidate(|candidate, now| candidate.election.is_isolated(now)) {
+            Some(true) => Err("this node is cut off from the log and from another scheduler"),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_reachability(&self) -> Result<(), &'static str> {
+        match self.with_candidate(|candidate, now| candidate.election.is_unreachable(now)) {
+            Some(true) => Err("no other scheduler can reach this node"),
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn check_duties(&self) -> Result<(), &'static str> {
         let duty = self
             .with_candidate(|candidate, now| candidate.election.list_stalled_duties(now).last());
@@ -88,6 +104,18 @@ impl SharedElection {
 }
 
 impl Node {
+    /// Notes that this node is reachable, if another scheduler signed `heartbeat`.
+    pub(crate) fn record_inbound_contact(&self, heartbeat: &Signed<Heartbeat>) {
+        self.election.with_candidate(|candidate, now| {
+            if heartbeat.signer != self.key.public_key()
+                && (candidate.schedulers.iter()).any(|each| each.key == heartbeat.signer)
+                && heartbeat.verify(&self.network).is_ok()
+            {
+                candidate.election.record_inbound_contact(now);
+            }
+        });
+    }
+
     /// Returns the newest heartbeat of each scheduler, `received` included.
     pub(crate) fn merge_heartbeats(
         &self,
@@ -150,7 +178,15 @@ async fn tick_forever(
     role: &watch::Sender<Role>,
     body: &watch::Sender<Bytes>,
 ) -> Infallible {
+    let mut unreachable_peers = Vec::new();
     loop {
+        let list_peers =
+            |candidate: &mut Candidate, now| candidate.election.list_unreachable_peers(now);
+        let peers = node.election.with_candidate(list_peers).unwrap_or_default();
+        if peers != unreachable_peers {
+            unreachable_peers.clone_from(&peers);
+            node.send_command(|driver| driver.dispatcher.set_unreachable_nodes(peers));
+        }
         let machine_count = node.metrics.get_machine_count();
         let tick =
             |candidate: &mut Candidate, now| candidate.election.handle_tick(now, machine_count);
@@ -258,11 +294,16 @@ async fn send_heartbeats(node: &Node, charter: &Charter, heartbeat: &watch::Send
     }
     let send_to_peer = async |url: &String| {
         let url = node.config.url_overrides.resolve_url(url) + HEARTBEATS_PATH;
-        let mut bodies = heartbeat.subscribe();
+        let (mut bodies, mut has_failed) = (heartbeat.subscribe(), false);
         loop {
             let body = bodies.borrow_and_update().clone();
-            let request = node.http.post(&url).timeout(REQUEST_TIMEOUT).body(body);
-            if let Ok(received) = fetch_borsh::<Vec<_>>(request, MAX_RESPONSE_BYTES).await {
+            let mut request = node.http.post(&url).timeout(REQUEST_TIMEOUT).body(body);
+            if has_failed {
+                request = request.header(RETRY_HEADER, "1");
+            }
+            let result = fetch_borsh::<Vec<_>>(request, MAX_RESPONSE_BYTES).await;
+            has_failed = result.is_err();
+            if let Ok(received) = result {
                 node.merge_heartbeats(&received);
             }
             let _ = bodies.changed().await;

@@ -13,6 +13,7 @@ mod metrics;
 mod mirror_tasks;
 mod node;
 mod order_batch;
+mod poll_limiter;
 mod queries;
 mod routes;
 mod status;

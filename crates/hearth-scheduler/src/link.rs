@@ -33,6 +33,8 @@ const SESSION_TIMEOUT_MS: Millis = 2_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 /// A batch ends once its tasks hold this many closure nodes and orders.
 const MAX_BATCH_WEIGHT: usize = 50_000;
+/// A batch of reports ends once it has this many bytes.
+const MAX_REPORT_BATCH_BYTES: usize = 2 << 20;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 enum Message {
@@ -244,6 +246,17 @@ impl Drop for SessionGuard<'_> {
     }
 }
 
+fn take_report_batch(backlog: &mut VecDeque<Report>) -> Vec<Report> {
+    let (mut batch, mut byte_count) = (Vec::new(), 0);
+    while byte_count < MAX_REPORT_BATCH_BYTES
+        && let Some(report) = backlog.pop_front()
+    {
+        byte_count += borsh::object_length(&report).unwrap_or(0);
+        batch.push(report);
+    }
+    batch
+}
+
 /// Attaches this node's dispatcher to the planner at `url`, and returns why the session ended.
 pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
     let session = SystemTime::UNIX_EPOCH
@@ -271,14 +284,16 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
         driver.report_sender = Some(sender);
     });
     let send_reports = async {
+        let mut backlog = VecDeque::new();
         for batch_index in 0.. {
-            let mut reports = receiver
-                .recv()
-                .await
-                .context("the set of schedulers changed")?;
-            while let Ok(more_reports) = receiver.try_recv() {
-                reports.extend(more_reports);
+            if backlog.is_empty() {
+                let reports = receiver.recv().await;
+                backlog.extend(reports.context("the set of schedulers changed")?);
             }
+            while let Ok(reports) = receiver.try_recv() {
+                backlog.extend(reports);
+            }
+            let reports = take_report_batch(&mut backlog);
             send_message(Message::Reports {
                 batch_index,
                 reports,
@@ -301,4 +316,28 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
         anyhow::Ok(())
     };
     tokio::try_join!(send_reports, fetch_orders).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{ActionId, Level, OperatorId};
+    use hearth_planner::protocol::JobId;
+
+    use super::*;
+
+    #[test]
+    fn a_backlog_above_the_request_limit_is_sent_whole_and_in_order() {
+        let expected = Vec::from_iter((0..50).map(|index| Report::Queue {
+            operator: OperatorId(index),
+            last_ticket_id: 0,
+            runs: vec![(JobId::new(ActionId([0; 32]), Level::Base), 0); 10_000],
+        }));
+        let (mut backlog, mut sent_reports) = (VecDeque::from(expected.clone()), Vec::new());
+        while !backlog.is_empty() {
+            let batch = take_report_batch(&mut backlog);
+            assert!(encode(&batch).len() < crate::routes::MAX_REPORT_BYTES);
+            sent_reports.extend(batch);
+        }
+        assert!(sent_reports == expected);
+    }
 }

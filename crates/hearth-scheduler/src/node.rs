@@ -33,6 +33,7 @@ pub(crate) struct Node {
     pub log: LogClient,
     pub metrics: Arc<Metrics>,
     pub closures: parking_lot::Mutex<BuilderClosures>,
+    pub poll_limiter: Arc<crate::poll_limiter::PollLimiter>,
     pub election: election::SharedElection,
     pub caches: parking_lot::Mutex<crate::caches::CacheRegistry>,
     /// The current charter, once the log is replayed.
@@ -85,6 +86,7 @@ impl Node {
             http,
             closures: BuilderClosures::new().into(),
             metrics,
+            poll_limiter: Arc::default(),
             election: election::SharedElection::new(),
             caches: Default::default(),
             charter: watch::Sender::default(),

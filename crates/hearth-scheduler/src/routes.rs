@@ -1,10 +1,12 @@
 //! The node's HTTP handlers. Signatures are checked here, off the driver thread.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use axum::extract::{DefaultBodyLimit, State};
-use axum::http::header;
+use axum::body::HttpBody;
+use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request, State};
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
@@ -13,17 +15,20 @@ use hearth_api::scheduler::{POLL_PATH, Poll, PollResponse};
 use hearth_core::{PublicKey, Signed};
 use hearth_io::wire::encode_compressed;
 use hearth_io::{Borsh, HttpError, create_monitoring_router};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::sleep;
 
+use crate::election::RETRY_HEADER;
 use crate::link::{ESTIMATES_PATH, EstimatesRequest, LINK_PATH, LinkRequest};
 use crate::node::Node;
 use crate::order_batch::OrderBatch;
+use crate::poll_limiter::{Admission, REFUSAL_DELAY};
 
 pub(crate) const NOT_READY_MESSAGE: &str =
     "this node is replaying the log, or its key is not a scheduler of the charter";
 const MAX_POLL_BYTES: usize = 1 << 20;
 /// A snapshot of 25,000 busy machines takes about 4 MB.
-const MAX_REPORT_BYTES: usize = 16 << 20;
+pub(crate) const MAX_REPORT_BYTES: usize = 16 << 20;
 /// The memory for polls that wait for the driver thread. Beyond it the node answers 429.
 const MAX_QUEUED_POLL_BYTES: usize = 64 << 20;
 /// A poll counts for at least this, so that a full queue is about a second of work.
@@ -35,6 +40,7 @@ pub(crate) fn create_router(node: Arc<Node>) -> Router {
         let is_ready = health_node.metrics.is_ready.load(Relaxed);
         is_ready.then_some(()).ok_or(NOT_READY_MESSAGE)?;
         health_node.election.check_duties()?;
+        health_node.election.check_reachability()?;
         Ok(health_node.election.check_planner_link()?)
     });
     let poll_memory = Extension(Arc::new(Semaphore::new(MAX_QUEUED_POLL_BYTES)));
@@ -73,10 +79,15 @@ impl Drop for DisconnectGuard<'_> {
 async fn handle_poll(
     State(node): State<Arc<Node>>,
     Extension(memory): Extension<Arc<Semaphore>>,
-    Borsh(poll): Borsh<Signed<Poll>>,
-) -> Response {
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    request: Request,
+) -> Result<Response, HttpError> {
+    let length = request.body().size_hint().upper().unwrap_or(u64::MAX);
+    let length = length.min(MAX_POLL_BYTES as u64) as usize;
+    let body_permit = node.poll_limiter.admit_body(peer.ip(), length).await?;
+    let Borsh(poll) = Borsh::<Signed<Poll>>::from_request(request, &()).await?;
     let (signer, decoder_id) = (poll.signer, poll.body.closure_decoder_id);
-    let mut answer = answer_poll(&node, memory, poll).await;
+    let mut answer = answer_poll(&node, memory, poll, body_permit).await;
     if let Ok(response) = &mut answer {
         (node.closures.lock()).encode_response(signer, decoder_id, response);
     }
@@ -84,15 +95,28 @@ async fn handle_poll(
     // hold one of this node's descriptors, and a refused builder would hold one on every node.
     let is_leaving = !matches!(&answer, Ok(response) if response.redirect_url.is_none());
     let headers = is_leaving.then_some([(header::CONNECTION, "close")]);
-    (headers, answer.map(|body| encode_compressed(&body))).into_response()
+    Ok((headers, answer.map(|body| encode_compressed(&body))).into_response())
 }
 
 async fn answer_poll(
     node: &Node,
     memory: Arc<Semaphore>,
     poll: Signed<Poll>,
+    body_permit: Option<OwnedSemaphorePermit>,
 ) -> Result<PollResponse, HttpError> {
     (node.election.check_planner_link()).map_err(HttpError::unavailable)?;
+    (node.election.check_isolation()).map_err(HttpError::unavailable)?;
+    let limiter = node.poll_limiter.clone();
+    match limiter.check_poll(&poll.signer, poll.body.sequence) {
+        Admission::Delayed(delay) if delay.is_zero() => {}
+        Admission::Delayed(delay) => sleep(delay).await,
+        Admission::Outdated => return Ok(add_cache_list_version(node, PollResponse::default())),
+        Admission::Refused(reason) => {
+            drop((poll, body_permit));
+            sleep(REFUSAL_DELAY).await;
+            return Err(HttpError::overloaded(reason));
+        }
+    }
     let charge = borsh::object_length(&poll)
         .unwrap_or(0)
         .max(MIN_POLL_CHARGE_BYTES);
@@ -102,12 +126,16 @@ async fn answer_poll(
         ))
     })?;
     poll.verify(&node.network).map_err(HttpError::forbidden)?;
+    drop(body_permit);
     let mut guard = DisconnectGuard {
         node,
         poll: Some((poll.signer, poll.body.sequence)),
     };
     let (sender, receiver) = oneshot::channel();
     node.send_command(move |driver| {
+        if let Ok((_, operator)) = driver.find_builder(&poll.signer) {
+            limiter.charge_poll((poll.signer, operator), poll.body.sequence, charge);
+        }
         // A builder that has given up repeats everything in its next poll.
         if !sender.is_closed() {
             driver.handle_poll(&poll.signer, &poll.body, sender);
@@ -117,10 +145,14 @@ async fn answer_poll(
     let response = receiver.await;
     guard.poll = None;
     let response = response.unwrap_or_else(|_| Ok(PollResponse::default()))?;
-    Ok(PollResponse {
+    Ok(add_cache_list_version(node, response))
+}
+
+fn add_cache_list_version(node: &Node, response: PollResponse) -> PollResponse {
+    PollResponse {
         cache_list_version: node.caches.lock().get_version(),
         ..response
-    })
+    }
 }
 
 async fn handle_link_request(
@@ -144,8 +176,12 @@ async fn handle_link_request(
 
 async fn exchange_heartbeats(
     State(node): State<Arc<Node>>,
+    headers: HeaderMap,
     Borsh(heartbeat): Borsh<Signed<Heartbeat>>,
 ) -> Borsh<Vec<Signed<Heartbeat>>> {
+    if !headers.contains_key(RETRY_HEADER) {
+        node.record_inbound_contact(&heartbeat);
+    }
     Borsh(node.merge_heartbeats(&[heartbeat]))
 }
 

@@ -40,6 +40,7 @@ impl World<'_> {
             let machine_count = (node.planner.as_ref())
                 .map_or(0, |active| active.planner.count_work(state).machine_count);
             let (role, heartbeat) = node.election.handle_tick(self.now, machine_count);
+            (node.dispatcher).set_unreachable_nodes(node.election.list_unreachable_peers(self.now));
             if std::mem::replace(&mut node.role, role) != role {
                 self.stop_planner(index);
                 if role == Role::Planner {
@@ -73,6 +74,9 @@ impl World<'_> {
         self.store_heartbeat(Scheduler(sender), sender, heartbeat);
         for peer in peers.chain([Log]) {
             if self.get_round_trip_outage_ms(Scheduler(sender), peer) == 0 {
+                if let Scheduler(index) = peer {
+                    (self.nodes[usize::from(index)].election).record_inbound_contact(self.now);
+                }
                 let answer = self.heartbeats.get(&peer).cloned().unwrap_or_default();
                 let request = BTreeMap::from([(sender, heartbeat)]);
                 self.send_message(Scheduler(sender), peer, Event::Heartbeats(peer, request));

@@ -127,7 +127,10 @@ fn parse_settings(lines: &[String]) -> Result<Settings> {
     let has_speculation = table
         .remove("speculation")
         .map_or(Ok(true), toml::Value::try_into)?;
-    let known_keys = toml::Table::try_from(Limits::default())?;
+    let known_keys = toml::Table::try_from(Limits {
+        min_propagation_budget: Some(0),
+        ..Limits::default()
+    })?;
     for key in table.keys() {
         ensure!(known_keys.contains_key(key), "unknown key {key:?}");
     }

@@ -317,7 +317,7 @@ impl Observer {
         ground_truth: &GroundTruth,
         state: &State,
         mirrors: &Mirrors,
-        min_propagation_budget: u32,
+        min_propagation_budget: Option<u32>,
     ) -> Result<(RolloutMeasurements, Details)> {
         let mut is_unscheduled = vec![false; workload.packages.len()];
         for (id, &index) in self.target.iter().flat_map(|target| &target.packages) {

@@ -103,7 +103,7 @@ impl World<'_> {
         let Node {
             fault, election, ..
         } = &self.nodes[usize::from(node)];
-        if fault.is_some() || election.is_cut_from_planner(now) {
+        if fault.is_some() || election.is_cut_from_planner(now) || election.is_isolated(now) {
             return self.fail_poll(node, key);
         }
         let (redirect, is_held) = self.measure(|world| {

@@ -8,6 +8,18 @@ use super::{MAX_SLOT_COUNT, Operator};
 use crate::Millis;
 use crate::protocol::{JobId, ListedRun};
 
+/// The most bytes of a builder's error that are kept and reported.
+const MAX_ERROR_BYTES: usize = 1_200;
+
+fn truncate_error(result: &RunResult) -> RunResult {
+    let truncate = |text: &str| text[..text.floor_char_boundary(MAX_ERROR_BYTES)].to_owned();
+    match result {
+        RunResult::HostError(text) => RunResult::HostError(truncate(text)),
+        RunResult::LimitExceeded(text) => RunResult::LimitExceeded(truncate(text)),
+        _ => result.clone(),
+    }
+}
+
 /// Makes the machine's leases agree with what `poll` lists.
 pub(super) fn reconcile_leases(
     now: Millis,
@@ -51,7 +63,7 @@ pub(super) fn reconcile_leases(
         lease: run.lease,
         job: JobId::new(run.action, run.level),
         build_ms: Some(run.build_ms),
-        result: Some(run.result.clone()),
+        result: Some(truncate_error(&run.result)),
     }));
     // Adopt the runs that another node or an earlier process started.
     for run in active_runs {

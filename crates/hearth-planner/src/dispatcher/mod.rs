@@ -50,6 +50,7 @@ pub struct Dispatcher {
     now: Millis,
     node: NodeIndex,
     nodes: Vec<NodeIndex>,
+    unreachable_nodes: Vec<NodeIndex>,
     next_lease_id: u64,
     granted_lease_count: u64,
     machines: Machines,
@@ -70,6 +71,7 @@ impl Dispatcher {
             now: 0,
             node,
             nodes: Vec::new(),
+            unreachable_nodes: Vec::new(),
             next_lease_id: first_lease_id,
             granted_lease_count: 0,
             machines: BTreeMap::new(),
@@ -91,9 +93,13 @@ impl Dispatcher {
         operator: OperatorId,
     ) -> Option<NodeIndex> {
         let state = self.operators.entry(operator).or_default();
-        state.home_node = state
-            .home_node
-            .or_else(|| choose_node(operator, &self.nodes));
+        state.home_node = state.home_node.or_else(|| {
+            let nodes = self.nodes.iter().copied();
+            choose_node(
+                operator,
+                nodes.filter(|node| !self.unreachable_nodes.contains(node)),
+            )
+        });
         let home_node = state.home_node.filter(|node| *node != self.node)?;
         if self.redirect_times.contains_key(&key) {
             return None;
@@ -224,6 +230,14 @@ impl Dispatcher {
     /// with the planner ends: a machine that is redirected to a silent node loses a poll timeout.
     pub fn stop_redirecting(&mut self) {
         self.set_nodes(Vec::new());
+    }
+
+    /// Names the nodes to which no machine is redirected, although they have a session with the planner.
+    pub fn set_unreachable_nodes(&mut self, nodes: Vec<NodeIndex>) {
+        if nodes != self.unreachable_nodes {
+            self.unreachable_nodes = nodes;
+            self.set_nodes(self.nodes.clone());
+        }
     }
 
     fn set_nodes(&mut self, nodes: Vec<NodeIndex>) {

@@ -2,7 +2,8 @@
 //!
 //! A difference *propagates* when an action with a direct local input becomes local too. Such an
 //! action takes over three times the runs, and every machine that runs a dependent builds it again.
-//! So each release has a budget of them for each period, and past it no such action is scheduled.
+//! So each release has a budget of them for each period. Past the default budget such actions use idle
+//! slots. Past a configured one they are not scheduled.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +12,7 @@ use hearth_core::DerivationId;
 
 use super::constants::{BUDGET_PERIOD_MS, PACKAGES_PER_PROPAGATION, PROPAGATION_MARGIN};
 use super::graph::{Graph, ReleaseIndex, Vertex};
-use crate::Millis;
+use crate::{DEFAULT_PROPAGATION_BUDGET, Millis};
 
 /// One release's actions with a direct local input, in the current period.
 #[derive(Debug, Default)]
@@ -24,8 +25,11 @@ struct Account {
 }
 
 impl Account {
-    /// Includes the open actions that are expected to become local.
-    fn predict_propagated_count(&self) -> f32 {
+    /// Includes the open actions that are expected to become local, or with `is_hard` all of them.
+    fn predict_propagated_count(&self, is_hard: bool) -> f32 {
+        if is_hard {
+            return (self.propagated_count + self.open_count) as f32;
+        }
         let share = (self.propagated_count + 1) as f32 / (self.finished_count + 1) as f32;
         self.propagated_count as f32
             + (PROPAGATION_MARGIN * share).min(1.0) * self.open_count as f32
@@ -35,6 +39,8 @@ impl Account {
 #[derive(Debug, Default)]
 pub(super) struct PropagationBudget {
     min_budget: usize,
+    /// Whether a deferred derivation stays unscheduled. Otherwise it uses idle slots.
+    pub is_hard: bool,
     accounts: BTreeMap<ReleaseIndex, Account>,
     /// The releases that each admitted derivation counts toward.
     charges: HashMap<DerivationId, Vec<ReleaseIndex>>,
@@ -42,9 +48,10 @@ pub(super) struct PropagationBudget {
 }
 
 impl PropagationBudget {
-    pub(super) fn new(min_budget: u32) -> Self {
+    pub(super) fn new(min_budget: Option<u32>) -> Self {
         Self {
-            min_budget: min_budget as usize,
+            min_budget: min_budget.unwrap_or(DEFAULT_PROPAGATION_BUDGET) as usize,
+            is_hard: min_budget.is_some(),
             ..Self::default()
         }
     }
@@ -64,7 +71,7 @@ impl PropagationBudget {
         })
     }
 
-    /// Returns whether `vertex`, which has a direct local input, may be scheduled. If not, it waits
+    /// Returns whether `vertex`, which has a direct local input, is within a budget. If not, it waits
     /// for [`Self::admit_deferred`].
     pub(super) fn request_admission(
         &mut self,
@@ -75,7 +82,8 @@ impl PropagationBudget {
         if self.is_charged(&vertex.id) {
             return true;
         }
-        if !self.is_below_budget(graph, &vertex.releases, Account::predict_propagated_count) {
+        let get_count = |account: &Account| account.predict_propagated_count(self.is_hard);
+        if !self.is_below_budget(graph, &vertex.releases, get_count) {
             self.deferred_ids.insert(vertex.id);
             return false;
         }
@@ -122,7 +130,7 @@ impl PropagationBudget {
         let mut vertices = Vec::from_iter(
             (self.deferred_ids.iter())
                 .filter_map(|id| graph.get_vertex(id))
-                .filter(|vertex| !self.is_exhausted(graph, vertex)),
+                .filter(|vertex| !self.is_spent(graph, vertex)),
         );
         vertices.sort_by(|left, right| right.forecast.demand.total_cmp(&left.forecast.demand));
         vertices.retain(|vertex| self.request_admission(now, graph, vertex));
@@ -137,9 +145,18 @@ impl PropagationBudget {
         self.deferred_ids.contains(&vertex.id)
     }
 
+    /// Whether the scheduled action of the derivations `ids` may use only idle slots.
+    pub(super) fn is_over_budget(&self, ids: &[DerivationId]) -> bool {
+        !self.is_hard && !ids.is_empty() && ids.iter().all(|id| self.deferred_ids.contains(id))
+    }
+
     /// Whether `vertex` waits for the next period, whatever the open actions' verdicts are.
     pub(super) fn is_exhausted(&self, graph: &Graph, vertex: &Vertex) -> bool {
+        self.is_hard && self.is_deferred(vertex) && self.is_spent(graph, vertex)
+    }
+
+    fn is_spent(&self, graph: &Graph, vertex: &Vertex) -> bool {
         let get_count = |account: &Account| account.propagated_count as f32;
-        self.is_deferred(vertex) && !self.is_below_budget(graph, &vertex.releases, get_count)
+        !self.is_below_budget(graph, &vertex.releases, get_count)
     }
 }

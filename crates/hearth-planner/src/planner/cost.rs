@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use hearth_core::OperatorId;
+use hearth_core::{Level, OperatorId, Resources};
 use hearth_state::Draw;
 
 use super::constants::{
-    ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, HEDGES_PER_DOUBLING, OVERDUE_FACTOR,
-    QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
+    ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, DRAW_WINDOW_FACTOR,
+    HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
 };
 use super::estimates::Estimates;
 use super::fleet::Fleet;
@@ -28,36 +28,73 @@ pub(super) struct Selector<'a> {
     pub estimates: &'a Estimates,
 }
 
-impl Selector<'_> {
+impl Job {
+    /// Finds the capacities that are too small for every operator. The operators that exceeded a limit
+    /// with at least that capacity must pass the draw rule, which colluders do not. A success with no
+    /// more capacity shows that the limit is one that no offer states, such as a timeout.
+    pub(super) fn judge_exceeded_limits(&mut self, draw: &Draw) {
+        let limits =
+            (self.runs.iter()).filter_map(|run| Some((run.operator, run.exceeded_limit?.0)));
+        let mut capacities = Vec::<Resources>::new();
+        for (_, capacity) in limits.clone() {
+            if !capacities.contains(&capacity) {
+                capacities.push(capacity);
+            }
+        }
+        // The serial level is abandoned for good on this evidence, so it takes several quorums.
+        let min_count = match self.id.level {
+            Level::Base => 0,
+            Level::Serial => DRAW_WINDOW_FACTOR * draw.rule.quorum_size() as usize,
+        };
+        capacities.retain(|capacity| {
+            let operators =
+                (limits.clone()).filter_map(|(id, own)| own.covers(capacity).then_some(id));
+            operators.clone().count() >= min_count.max(self.hedging.answer_count + 1)
+                && !self.has_run(|run| run.is_credible && capacity.covers(&run.capacity))
+                && draw.create_judge().check_vouchers(operators).is_some()
+        });
+        self.exceeded_capacities = capacities;
+    }
+
     /// Returns what a machine of `operator` must offer, given the limits that the build exceeded.
     pub(super) fn get_requirements(
         &self,
-        job: &Job,
+        fleet: &Fleet,
         operator: OperatorId,
     ) -> Option<Arc<Requirements>> {
-        let mut requirements = job.requirements.clone()?;
-        if job.last_error.is_none() {
+        let mut requirements = self.requirements.clone()?;
+        if self.last_error.is_none() {
             return Some(requirements);
         }
-        let limits = (job.runs.iter()).filter_map(|run| Some((run.operator, run.exceeded_limit?)));
+        let own_limit = self.find_run(operator).and_then(|run| run.exceeded_limit);
         // A builder that restarted since then may have raised a limit that no offer states.
-        let pool = self.fleet.get_pool(job.platform, operator);
+        let pool = fleet.get_pool(self.platform, operator);
         let joined_at = pool.map_or(0, |pool| pool.joined_at);
-        if (limits.clone()).any(|(id, (_, time))| id == operator && time < joined_at) {
+        if own_limit.is_some_and(|(_, time)| time < joined_at) {
             return Some(requirements);
         }
-        // If a whole quorum's limits were exceeded, so will those of similar machines be.
-        let threshold = self.fleet.platforms[job.platform].threshold as usize;
-        let is_general = limits.clone().count() >= threshold.max(job.hedging.answer_count + 1);
-        for (_, (capacity, _)) in limits.filter(|(id, _)| is_general || *id == operator) {
+        for &capacity in (own_limit.iter().map(|limit| &limit.0)).chain(&self.exceeded_capacities) {
             (Arc::make_mut(&mut requirements).exceeded_capacities).push(capacity);
         }
         Some(requirements)
     }
+}
+
+impl Selector<'_> {
+    /// Whether the operator is offline, or has a capable machine that is online or may return.
+    pub(super) fn may_be_capable(&self, now: Millis, job: &Job, operator: OperatorId) -> bool {
+        !self.is_incapable(job, operator)
+            || job
+                .get_requirements(self.fleet, operator)
+                .is_some_and(|needs| {
+                    (self.fleet.list_offline_offers(now, operator))
+                        .any(|offer| offer.platform == needs.platform && offer.meets(&needs))
+                })
+    }
 
     /// Whether the operator is online, and none of its machines can run the job.
     pub(super) fn is_incapable(&self, job: &Job, operator: OperatorId) -> bool {
-        let Some(needs) = self.get_requirements(job, operator) else {
+        let Some(needs) = job.get_requirements(self.fleet, operator) else {
             return false;
         };
         let mut offers = self.fleet.list_machines(operator).map(|each| &each.offer);
@@ -92,7 +129,7 @@ impl Selector<'_> {
             now,
             class,
             work_ms: job.work_ms + local.work_ms,
-            requirements: &*self.get_requirements(job, operator)?,
+            requirements: &*job.get_requirements(self.fleet, operator)?,
             max_queue_ms,
             mean_work_ms: self.estimates.get_mean_work(),
         };

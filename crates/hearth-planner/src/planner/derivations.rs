@@ -1,7 +1,7 @@
 //! Keeps the graph in step with the log, and asks for the draw of each action whose inputs are stored.
 
 use foldhash::HashSet;
-use hearth_core::{Content, DerivationId, Level};
+use hearth_core::{ActionId, Content, DerivationId, Level};
 use hearth_state::{ActionStatus, DerivationUse, State, Store, StoreError};
 
 use super::graph::{OpenRelease, ReleaseIndex, Vertex};
@@ -188,6 +188,9 @@ impl Planner {
             None if has_inputs => self.request_draw(now, state, id),
             None => Ok(()),
             Some((action, row)) => {
+                if has_inputs && matches!(row.status, ActionStatus::Building(_)) {
+                    self.update_budget_request(now, state, id, action)?;
+                }
                 let has_job = self
                     .graph
                     .get_vertex(&id)
@@ -200,6 +203,30 @@ impl Planner {
         }
     }
 
+    /// Applies the default budget to `action`, which is scheduled, perhaps by an earlier planner.
+    fn update_budget_request(
+        &mut self,
+        now: Millis,
+        state: &State<impl Store>,
+        id: DerivationId,
+        action: ActionId,
+    ) -> Result {
+        let Some(vertex) = self.graph.get_vertex(&id).filter(|_| !self.budget.is_hard) else {
+            return Ok(());
+        };
+        if vertex.requested_action != Some(action)
+            && let Some(spec) = state.get_spec(&action)?
+            && self.tasks.has_local_input(state, &spec.inputs)?
+        {
+            self.budget.request_admission(now, &self.graph, vertex);
+        }
+        let is_deferred = self.budget.is_deferred(vertex);
+        if (self.jobs.find_job(vertex)).is_some_and(|job| job.is_over_budget != is_deferred) {
+            self.jobs.reselect_action(action);
+        }
+        Ok(())
+    }
+
     fn request_draw(&mut self, now: Millis, state: &State<impl Store>, id: DerivationId) -> Result {
         let Some(vertex) = self.graph.get_vertex(&id) else {
             return Ok(());
@@ -210,11 +237,10 @@ impl Planner {
         else {
             return Ok(());
         };
-        let mut has_local_input = false;
-        for input in &candidate.spec.inputs {
-            has_local_input |= self.tasks.get_closure(state, input)?.content.is_local();
-        }
-        if has_local_input && !self.budget.request_admission(now, &self.graph, vertex) {
+        if self.tasks.has_local_input(state, &candidate.spec.inputs)?
+            && !self.budget.request_admission(now, &self.graph, vertex)
+            && self.budget.is_hard
+        {
             return Ok(());
         }
         // A mirror may have evicted what it confirmed before a release needed it.

@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_api::scheduler::LeaseId;
 use hearth_core::{KeyIndex, OperatorId, Platform};
 
-use super::constants::{MAX_POOL_FACTOR, OUTAGE_WAIT_MS, QUEUED_RUNS_PER_SLOT, SAMPLE_WINDOW};
+use super::constants::{
+    MACHINE_RETURN_TIMEOUT_MS, MAX_POOL_FACTOR, OUTAGE_WAIT_MS, QUEUED_RUNS_PER_SLOT, SAMPLE_WINDOW,
+};
 use super::estimates::select_median;
 use super::pool::{Backlog, Machine, Occupant, Pool};
 use crate::Millis;
 use crate::local_copies::LocalCopies;
-use crate::protocol::{Class, JobId, NodeIndex, Order};
+use crate::protocol::{Class, JobId, NodeIndex, Offer, Order};
 
 /// An index into [`Fleet::platforms`].
 pub(super) type PlatformIndex = usize;
@@ -70,6 +72,8 @@ pub(super) struct Fleet {
     pub platforms: Vec<PlatformFleet>,
     platform_indexes: BTreeMap<Platform, PlatformIndex>,
     operator_machines: BTreeMap<OperatorId, BTreeSet<KeyIndex>>,
+    /// The last offer of each machine that is offline, and when it left.
+    offline_offers: BTreeMap<(OperatorId, KeyIndex), (Offer, Millis)>,
     queue_entries: BTreeMap<OperatorId, BTreeMap<JobId, QueueEntry>>,
     pub last_ticket_id: u64,
     pub local_copies: LocalCopies,
@@ -131,6 +135,7 @@ impl Fleet {
 
     pub(super) fn insert_machine(&mut self, now: Millis, key: KeyIndex, machine: Machine) {
         self.last_arrival_at = now;
+        self.offline_offers.remove(&(machine.operator, key));
         self.operator_machines
             .entry(machine.operator)
             .or_default()
@@ -141,8 +146,22 @@ impl Fleet {
         self.machines[key.0 as usize] = Some(machine);
     }
 
-    pub(super) fn remove_machine(&mut self, key: KeyIndex) -> Option<Machine> {
+    /// Returns the offers of the operator's machines that left within [`MACHINE_RETURN_TIMEOUT_MS`].
+    pub(super) fn list_offline_offers(
+        &self,
+        now: Millis,
+        operator: OperatorId,
+    ) -> impl Iterator<Item = &Offer> {
+        (self
+            .offline_offers
+            .range((operator, KeyIndex(0))..=(operator, KeyIndex(u32::MAX))))
+        .filter(move |(_, (_, left_at))| now < left_at + MACHINE_RETURN_TIMEOUT_MS)
+        .map(|(_, (offer, _))| offer)
+    }
+
+    pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) -> Option<Machine> {
         let machine = self.machines.get_mut(key.0 as usize)?.take()?;
+        (self.offline_offers).insert((machine.operator, key), (machine.offer.clone(), now));
         self.operator_machines
             .entry(machine.operator)
             .or_default()
@@ -182,6 +201,7 @@ impl Fleet {
                 *pool = Pool {
                     backlog: pool.backlog,
                     mean_queue_ms: pool.mean_queue_ms,
+                    last_start_at: pool.last_start_at,
                     joined_at,
                     ..current
                 };
@@ -242,6 +262,16 @@ impl Fleet {
             pool.total_speed += machine.offer.slot_count as f32 * machine.speed;
         }
         pool
+    }
+
+    /// Notes that a run of the pool's queue has started.
+    pub(super) fn record_start(
+        &mut self,
+        now: Millis,
+        platform: PlatformIndex,
+        operator: OperatorId,
+    ) {
+        self.platforms[platform].pools[operator.0 as usize].last_start_at = now;
     }
 
     pub(super) fn list_queue_entries(&self, operator: OperatorId) -> BTreeMap<JobId, QueueEntry> {

@@ -5,7 +5,8 @@
 //! may be a long, honest build. Until half of the runs have finished, the expectation itself is in
 //! doubt, so only [`HEDGES_PER_DOUBLING`] runs become overdue each time that their age doubles.
 
-use hearth_api::scheduler::Task;
+use hearth_api::scheduler::{POLL_WAIT_MS, Task};
+use hearth_core::Level;
 
 use super::constants::{
     GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, MIN_LINK_BYTES_PER_MS, OVERDUE_FACTOR,
@@ -142,6 +143,27 @@ impl Job {
         self.is_stalled() || self.hedging.is_failing
     }
 
+    /// If `run` is queued beside an idle slot, returns when it fails unless its pool starts some run.
+    /// The timeout covers a dispatcher's wait for a faster machine or for a local input.
+    fn get_queue_deadline(&self, run: &Run, fleet: &Fleet) -> Option<Millis> {
+        let RunState::Queued(entry) = run.get_state() else {
+            return None;
+        };
+        let pool = fleet
+            .get_pool(self.platform, run.operator)
+            .filter(|pool| pool.idle_slot_count > 0)?;
+        let requirements = self.get_requirements(fleet, run.operator)?;
+        let machines = pool.list_capable_machines(&fleet.machines, &requirements);
+        let idle_since = machines.filter_map(|machine| machine.idle_since).min()?;
+        let timeout_ms = (POLL_WAIT_MS + GRACE_MS)
+            .saturating_add((OVERDUE_FACTOR * self.get_total_work()) as Millis);
+        let waiting_since = entry
+            .expected_start_at
+            .max(pool.last_start_at)
+            .max(idle_since);
+        Some(waiting_since.saturating_add(double_duration(timeout_ms, run.failure_count)))
+    }
+
     /// Marks overdue runs, cancels useless ones and ends backoffs. Returns when to look again.
     pub(super) fn review_runs(
         &mut self,
@@ -161,13 +183,20 @@ impl Job {
             (self.count_runs(Run::is_started), self.hedging.answer_count);
         let threshold = fleet.platforms[self.platform].threshold as usize;
         let record_timeout_ms = GRACE_MS + (OVERDUE_FACTOR * estimates.get_overhead_ms()) as Millis;
+        // The serial level ends only on many exceeded limits, so those of a long build expire together.
+        let limit_times = (self.runs.iter()).filter_map(|run| Some(run.exceeded_limit?.1));
+        let min_limit_time = match self.id.level {
+            Level::Base => 0,
+            Level::Serial if self.has_run(|run| run.is_active() && run.has_ticket) => now,
+            Level::Serial => limit_times.max().unwrap_or(0),
+        };
         for index in 0..self.runs.len() {
             let mut run = self.runs[index];
             let previous = (run.get_state(), run.is_overdue, run.exceeded_limit);
             if run.is_started() {
                 let limit_ms = OVERDUE_FACTOR * work_ms / run.speed.min(1.0) + GRACE_MS as f32;
                 let limit_ms = min_limit_ms.max(limit_ms as Millis);
-                let limit_ms = double_duration(limit_ms, run.failure_count);
+                let limit_ms = double_duration(limit_ms, run.attempt_index);
                 let origin = self.get_age_origin(&run);
                 let is_in_doubt = answer_count < started_count;
                 let doubling_count =
@@ -210,6 +239,10 @@ impl Job {
                     self.last_error = Some("a run was overdue".into());
                 }
             }
+            if (self.get_queue_deadline(&run, fleet)).is_some_and(&mut is_due) {
+                run.fail(now, fleet);
+                self.last_error = Some("a builder with an idle slot did not start its run".into());
+            }
             if matches!(run.get_state(), RunState::Unlisted(time) if is_due(time + record_timeout_ms))
             {
                 run.reset(fleet);
@@ -220,7 +253,7 @@ impl Job {
                 run.reset(fleet);
             }
             run.exceeded_limit
-                .take_if(|(_, time)| is_due(*time + RETRY_INTERVAL_MS));
+                .take_if(|(_, time)| is_due(min_limit_time.max(*time) + RETRY_INTERVAL_MS));
             if (run.get_state(), run.is_overdue, run.exceeded_limit) != previous {
                 (self.runs[index], self.reselect_at) = (run, 0);
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hearth_api::scheduler::Task;
-use hearth_core::{DerivationId, OperatorId, Recipe};
+use hearth_core::{DerivationId, OperatorId, Recipe, Resources};
 
 use super::admission::Charge;
 use super::estimates::Prior;
@@ -70,7 +70,11 @@ pub(super) struct Job {
     /// Kept only while the job has runs.
     pub task: Option<Arc<Task>>,
     pub requirements: Option<Arc<Requirements>>,
+    /// The capacities that a quorum has shown to be too small.
+    pub exceeded_capacities: Vec<Resources>,
     pub needs: Needs,
+    /// Whether its releases are past the default budget of local builds. It then uses idle slots.
+    pub is_over_budget: bool,
     /// They become extra operators if the action is disputed.
     pub reference_operators: Vec<OperatorId>,
     /// When the serial level is given up for a lack of capable machines.
@@ -125,7 +129,9 @@ impl Job {
             extra_operators: Vec::new(),
             task: None,
             requirements: None,
+            exceeded_capacities: Vec::new(),
             needs: Needs::Largest,
+            is_over_budget: false,
             reference_operators: Vec::new(),
             abandon_at: None,
             missing_input_since: None,

@@ -128,7 +128,10 @@ impl Planner {
         action: &Action,
         draw: &Draw,
     ) -> Result<bool> {
-        (self.graph).assign_owners(job, &state.list_action_derivations(&job.id.action));
+        let derivations = state.list_action_derivations(&job.id.action);
+        self.graph.assign_owners(job, &derivations);
+        job.is_over_budget = self.budget.is_over_budget(&derivations);
+        job.judge_exceeded_limits(draw);
         if action.status == ActionStatus::Building(Level::Serial) || has_local_output(action) {
             job.extra_operators.append(&mut job.reference_operators);
         }
@@ -150,7 +153,7 @@ impl Planner {
             // Only certain operators can complete a proof, so each has its own limit.
             let is_exhausted = |run: &Run| needs_repeats && run.failure_count >= MAX_REPEAT_COUNT;
             if job.count_runs(is_exhausted) >= REPEATING_OPERATOR_COUNT {
-                self.schedule.abandoned_escalations.push(job.id.action);
+                self.abandon_escalation(draw);
                 job.reselect_at = now + GRACE_MS;
             }
             for run in &mut job.runs {
@@ -165,7 +168,7 @@ impl Planner {
             .as_ref()
             .is_some_and(|(tally, _)| tally.is_exhausted(draw))
         {
-            self.schedule.abandoned_escalations.push(job.id.action);
+            self.abandon_escalation(draw);
             job.reselect_at = now + GRACE_MS;
             return Ok(true);
         }
@@ -222,7 +225,7 @@ impl Planner {
             (job.stage, job.task) = (Stage::Starved, None);
         }
         if job.is_voting && action.status == ActionStatus::Building(Level::Serial) {
-            self.advance_escalation(now, state, job, draw, &quorum)?;
+            self.advance_escalation(now, state, job, action, draw, &quorum)?;
         }
         Ok(true)
     }
@@ -261,12 +264,20 @@ impl Planner {
         Ok(())
     }
 
+    /// Ends the serial level or the repeats for good, unless suspensions have left no quorum.
+    fn abandon_escalation(&mut self, draw: &Draw) {
+        if draw.create_judge().has_enough_operators() {
+            self.schedule.abandoned_escalations.push(draw.action);
+        }
+    }
+
     /// Moves an escalated action to its next stage if the online operators cannot decide this one.
     fn advance_escalation(
         &mut self,
         now: Millis,
         state: &State<impl Store>,
         job: &mut Job,
+        action: &Action,
         draw: &Draw,
         quorum: &Quorum,
     ) -> Result {
@@ -286,10 +297,12 @@ impl Planner {
             let is_hopeless = job.stage == Stage::Starved
                 && self.fleet.has_majority(operator_count)
                 && list_operators(draw)
-                    .any(|operator| self.get_selector().is_incapable(job, operator));
+                    .any(|operator| self.get_selector().is_incapable(job, operator))
+                && !Tally::new(action, draw, job.id.level, false, |_| true)
+                    .can_pass(draw, |id| self.get_selector().may_be_capable(now, job, id));
             job.abandon_at = is_hopeless.then(|| job.abandon_at.unwrap_or(now + MAX_BACKOFF_MS));
             if job.abandon_at.take_if(|time| *time <= now).is_some() {
-                self.schedule.abandoned_escalations.push(job.id.action);
+                self.abandon_escalation(draw);
             }
             job.reselect_at = job
                 .reselect_at

@@ -62,6 +62,8 @@ pub(super) struct Machine {
     /// The speed that its dispatcher was last told.
     pub speed: f32,
     pub occupants: Vec<Occupant>,
+    /// The time of the first of the latest consecutive reports that left it with an idle slot.
+    pub idle_since: Option<Millis>,
 }
 
 impl Machine {
@@ -105,6 +107,8 @@ pub(super) struct Pool {
     pub mean_queue_ms: f32,
     /// When a machine last came online or changed its offer.
     pub joined_at: Millis,
+    /// When a queued run last started.
+    pub last_start_at: Millis,
 }
 
 /// A run whose timing is estimated.

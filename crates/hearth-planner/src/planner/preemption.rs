@@ -118,7 +118,7 @@ impl Job {
 
     /// Whether a new attempt of `run` is protected without a reservation.
     pub(super) fn is_protected(&self, run: &Run) -> bool {
-        self.is_needed() && !run.is_demoted && !self.is_demoted()
+        self.is_needed() && !self.is_over_budget && !run.is_demoted && !self.is_demoted()
     }
 
     /// Whether a queued run of `class` takes the slot of a blocking run. In the idle class, the job

@@ -234,7 +234,10 @@ impl Priority {
             .clone()
             .map(|each| Flow::Channel(each.channel.clone()));
         Priority {
-            flows: channels.collect(),
+            flows: match job.is_over_budget {
+                true => vec![Flow::Background],
+                false => channels.collect(),
+            },
             is_small: releases.clone().any(OpenRelease::is_small),
             is_urgent: latest_start_at <= now,
             latest_start_at,
@@ -246,7 +249,7 @@ impl Priority {
                 due_ms
             },
             output_due_ms: (has_dependents && can_speculate).then_some(output_due_ms),
-            lateness_cost: f32::from(!is_overhead_bound)
+            lateness_cost: f32::from(!is_overhead_bound && !job.is_over_budget)
                 * LATENESS_COST
                 * (release.package_count as f32).cbrt()
                 / release_ms,

@@ -158,6 +158,7 @@ impl Reconciler<'_> {
                 node,
                 speed,
                 occupants: known.map_or_else(Vec::new, |known| known.occupants.clone()),
+                idle_since: known.and_then(|known| known.idle_since),
             };
             self.fleet.insert_machine(now, key, machine);
         }
@@ -194,11 +195,15 @@ impl Reconciler<'_> {
                 Listing::Known | Listing::Obsolete => {}
             }
         }
+        if let Some(machine) = &mut self.fleet.machines[key.0 as usize] {
+            machine.idle_since =
+                (machine.count_idle_slots() > 0).then(|| machine.idle_since.unwrap_or(now));
+        }
     }
 
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) {
         let is_outage = self.reports.count_departure(now);
-        if let Some(machine) = self.fleet.remove_machine(key).filter(|_| is_outage) {
+        if let Some(machine) = self.fleet.remove_machine(now, key).filter(|_| is_outage) {
             self.fleet.outage_times.insert(machine.operator, now);
         }
         for id in self.reports.machines.remove(&key).unwrap_or_default().jobs {
@@ -228,6 +233,9 @@ impl Reconciler<'_> {
         let run = job.get_or_add_run(operator);
         let is_planned = run.is_active();
         run.start(now, self.fleet, (key, speed), listed);
+        run.capacity = capacity;
+        // Without a ticket, an error affects only its own operator's run.
+        let has_ticket = run.has_ticket;
         if listed.build_ms.is_none() {
             let copies = &mut self.fleet.local_copies;
             run.times.local_ms = copies.add_run(now, operator, (key, speed), &local_inputs);
@@ -250,8 +258,10 @@ impl Reconciler<'_> {
                 None
             }
             Some(RunResult::InputUnavailable(blob)) => {
-                self.storage.forget_blob(blob);
-                job.task = None;
+                if has_ticket {
+                    self.storage.forget_blob(blob);
+                    job.task = None;
+                }
                 Some(format!("no source has input {blob}"))
             }
             Some(RunResult::LimitExceeded(message)) => {
@@ -265,7 +275,11 @@ impl Reconciler<'_> {
             job.reselect_at = 0;
         }
         job.last_error = Some(error?);
-        job.get_or_add_run(operator).fail(now, self.fleet);
+        let run = job.get_or_add_run(operator);
+        run.fail(now, self.fleet);
+        if !std::mem::take(&mut run.has_ticket) {
+            return None;
+        }
         if matches!(listed.result, Some(RunResult::HostError(_))) {
             job.hedging.host_error_count += 1;
         }

@@ -58,6 +58,14 @@ pub(super) struct Run {
     lease: Option<(KeyIndex, LeaseId)>,
     /// The latest lease that was cancelled or failed. A machine may list it for a while longer.
     ended_lease: Option<LeaseId>,
+    /// Whether the planner issued a ticket for which no error has been reported.
+    pub has_ticket: bool,
+    /// The value of `failure_count` when `times` started. The attempt's timeout doubles that often.
+    pub attempt_index: u32,
+    /// When the attempt was first listed as completed.
+    completed_at: Option<Millis>,
+    /// The capacity of the machine of the latest attempt.
+    pub capacity: Resources,
     /// The machine's estimated speed when the run started.
     pub speed: f32,
     pub times: StartTimes,
@@ -94,6 +102,10 @@ impl Run {
             protected_ms: 0,
             lease: None,
             ended_lease: None,
+            has_ticket: false,
+            attempt_index: 0,
+            completed_at: None,
+            capacity: Resources::default(),
             speed: 1.0,
             times: StartTimes::default(),
             build_ms: None,
@@ -155,7 +167,7 @@ impl Run {
     pub(super) fn enqueue(&mut self, fleet: &mut Fleet, entry: QueueEntry) {
         self.set_state(fleet, RunState::Queued(entry));
         // The next attempt has its own clock, also if it starts just as the ticket is withdrawn.
-        (self.class, self.lease) = (entry.class, None);
+        (self.class, self.lease, self.has_ticket) = (entry.class, None, true);
     }
 
     pub(super) fn is_attempt(&self, listed: &ListedRun) -> bool {
@@ -186,13 +198,17 @@ impl Run {
         listed: &ListedRun,
     ) {
         let started_at = listed.build_ms.map(|build_ms| now.saturating_sub(build_ms));
-        // An operator must not restart its clock by claiming a run that it was not given.
-        if self.is_queued() || self.get_machine() != Some(machine) {
+        if let RunState::Queued(entry) = self.state {
+            fleet.record_start(now, entry.platform, self.operator);
+        }
+        // Only a ticket clears `lease`, so no listing on another key or lease restarts the clock.
+        if self.lease.is_none() {
             self.times = StartTimes {
                 leased_at: started_at.unwrap_or(now),
                 ..StartTimes::default()
             };
-            self.is_overdue = false;
+            (self.is_overdue, self.completed_at) = (false, None);
+            self.attempt_index = self.failure_count;
         }
         let started_at = started_at.map(|time| time.max(self.times.leased_at));
         self.times.build_started_at = self.times.build_started_at.or(started_at);
@@ -202,7 +218,8 @@ impl Run {
 
     pub(super) fn complete(&mut self, now: Millis, fleet: &mut Fleet, build_ms: Millis) {
         self.build_ms = Some(build_ms.min(now - self.times.leased_at));
-        self.set_state(fleet, RunState::Completed(now));
+        let completed_at = *self.completed_at.get_or_insert(now);
+        self.set_state(fleet, RunState::Completed(completed_at));
     }
 
     /// Starts the grace period of a started run.

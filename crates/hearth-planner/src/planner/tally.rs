@@ -196,6 +196,25 @@ impl Tally {
         self.is_last_quorum && draw.create_judge().check_vouchers(operators).is_some()
     }
 
+    /// Whether some outputs would pass if every operator without a vote for which `can_vote` holds
+    /// vouched for them. It is false without such an operator.
+    pub(super) fn can_pass(&self, draw: &Draw, can_vote: impl Fn(OperatorId) -> bool) -> bool {
+        let is_pending = |id: &OperatorId| {
+            self.classify_vote(*id).is_none()
+                && draw.latest_rule.table().contains(*id)
+                && can_vote(*id)
+        };
+        let pending_operators = Vec::from_iter(list_operators(draw).filter(is_pending));
+        let groups =
+            (self.groups.iter()).filter(|group| matches!(group.statement, Statement::Outputs(_)));
+        let mut voucher_sets = groups.map(|group| &group.operators[..]).chain([&[][..]]);
+        let judge = draw.create_judge();
+        !pending_operators.is_empty()
+            && voucher_sets.any(|vouchers| {
+                (judge.check_vouchers(vouchers.iter().chain(&pending_operators).copied())).is_some()
+            })
+    }
+
     /// Returns whether the operator's vote helps toward what is pursued, or `None` if it has not voted.
     pub(super) fn classify_vote(&self, operator: OperatorId) -> Option<bool> {
         let index = self

@@ -188,6 +188,19 @@ impl TaskFactory {
         Ok(self.closures.entry(*id).or_insert(node).clone())
     }
 
+    pub(super) fn has_local_input(
+        &mut self,
+        state: &State<impl Store>,
+        inputs: &[ClosureId],
+    ) -> Result<bool> {
+        for input in inputs {
+            if self.get_closure(state, input)?.content.is_local() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(super) fn create_task(
         &mut self,
         state: &State<impl Store>,

@@ -130,7 +130,7 @@ impl TicketIssuer<'_> {
             Class::Bulk if lead_due_ms.is_some() && job.can_overtake => Class::Urgent,
             class => class,
         };
-        let requirements = self.get_selector().get_requirements(job, operator)?;
+        let requirements = job.get_requirements(self.fleet, operator)?;
         let pool = self.fleet.get_pool(job.platform, operator)?;
         let (node, queued_at) = (
             pool.node?,

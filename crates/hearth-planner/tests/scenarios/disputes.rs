@@ -1,10 +1,10 @@
 //! Escalation and local inputs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    CommandJob, DependencyKind, DrawPolicy, Job, Level, OperatorId, Package, hash_in_domain,
+    CommandJob, DependencyKind, DrawPolicy, Entry, Job, Level, OperatorId, Package, hash_in_domain,
 };
 use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::{Inconclusive, Installable, NeedsLocalBuild};
@@ -223,7 +223,7 @@ fn create_network_with_budget() -> Network {
         let differs = get_name(task) == "library" || get_name(task).starts_with("static");
         Script::with_ending(Ending::Output(if differs { index as u64 + 1 } else { 0 }))
     });
-    network.limits.min_propagation_budget = 4;
+    network.limits.min_propagation_budget = Some(4);
     network.restart_scheduler();
     network
 }
@@ -327,4 +327,112 @@ fn a_fast_dissenter_does_not_use_up_the_repeats_of_the_others() {
         network.wait_for_status("stable", "library", expected, 900_000);
         network.wait_until_idle(5_000);
     }
+}
+
+#[test]
+fn the_serial_level_waits_for_a_capable_builder_that_is_offline() {
+    // In the second fleet, the operator of builder 4 stays online with a small builder.
+    for operators in [&[0, 1, 2, 3, 4][..], &[0, 1, 2, 3, 4, 4]] {
+        let mut network = Network::with_builders(operators, |index, task| {
+            Script::with_ending(match (index, task.build.level) {
+                (_, Level::Base) => Ending::Output(index as u64 + 1),
+                (2..=4, Level::Serial) => Ending::Output(0),
+                (_, Level::Serial) => Ending::OverLimit,
+            })
+        });
+        network.builders[4].poll.capacity.memory_bytes *= 2;
+        network.advance(1_000);
+        network.builders[4].is_online = false;
+        network.advance(10_000);
+        network.publish("stable", [create_package("library", &[])]);
+        network.advance(300_000);
+        network.builders[4].is_online = true;
+        network.wait_for_status("stable", "library", Installable, 60_000);
+    }
+}
+
+#[test]
+fn work_past_the_default_propagation_budget_uses_only_idle_slots() {
+    const PACKAGE_COUNT: usize = 1_100;
+    let create_script = |build_ms| {
+        move |index, task: &hearth_api::scheduler::Task| match get_name(task).starts_with("other") {
+            true => Script::QUICK,
+            false => Script {
+                build_ms,
+                ..Script::with_ending(Ending::Output(index as u64 + 1))
+            },
+        }
+    };
+    let mut network = Network::new(5, create_script(500));
+    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 8);
+    let packages = create_dependents("static", PACKAGE_COUNT);
+    let names = Vec::from_iter((0..PACKAGE_COUNT).map(|index| format!("static-{index}")));
+    network.publish("stable", packages);
+    let count_finished =
+        |network: &Network| PACKAGE_COUNT + 1 - network.log.state.list_open_derivations().len();
+    while count_finished(&network) < 1_010 {
+        assert!(
+            network.now < 600_000,
+            "{} finished",
+            count_finished(&network)
+        );
+        network.advance(500);
+    }
+    network.publish(
+        "testing",
+        (0..200).map(|index| create_package(&format!("other-{index}"), &[])),
+    );
+    network.advance(4_000);
+    let running_count = network.count_running("static");
+    assert!(
+        running_count <= 8,
+        "{running_count} runs hold some of 40 slots"
+    );
+    for name in &names {
+        network.wait_for_status("stable", name, NeedsLocalBuild, 120_000);
+    }
+}
+
+#[test]
+fn a_configured_budget_holds_after_many_dependents_have_reproduced() {
+    let mut network = create_network_with_budget();
+    let mut packages = create_dependents("dynamic", 20);
+    let inputs = Vec::from_iter(packages.iter().map(|each| each.recipe.name.to_string()));
+    let inputs = Vec::from_iter(inputs.iter().map(String::as_str));
+    let names = Vec::from_iter((0..12).map(|index| format!("static-{index}")));
+    packages.extend(names.iter().map(|name| create_package(name, &inputs)));
+    network.publish("stable", packages);
+    network.advance(120_000);
+    let started_names = names.iter().filter(|name| network.count_started(name) > 0);
+    assert_eq!(started_names.count(), 4);
+}
+
+#[test]
+fn the_serial_level_is_not_abandoned_while_suspensions_leave_no_quorum() {
+    let mut network = Network::new(5, |index, task| {
+        Script::with_ending(match (index, task.build.level) {
+            (_, Level::Base) => Ending::Output(index as u64 + 1),
+            (0 | 1, Level::Serial) => Ending::OverLimit,
+            (_, Level::Serial) => Ending::Output(0),
+        })
+    });
+    network.log.append(Entry::Rules(1)).unwrap();
+    network.builders[4].is_online = false;
+    network.publish("stable", [create_package("library", &[])]);
+    network.advance(60_000);
+    let operators = network
+        .log
+        .state
+        .get_registry()
+        .get_roster()
+        .operators
+        .clone();
+    let active_operators = BTreeMap::from_iter((0..).map(OperatorId).zip(operators).skip(2));
+    let mut suspended_operators = active_operators.clone();
+    (suspended_operators.values_mut()).for_each(|operator| operator.weights.clear());
+    network.update_roster(suspended_operators);
+    network.advance(300_000);
+    network.update_roster(active_operators);
+    network.builders[4].is_online = true;
+    network.wait_for_status("stable", "library", Installable, 60_000);
 }

@@ -121,3 +121,17 @@ fn host_errors_of_a_dispensable_operator_do_not_make_a_package_unbuildable() {
     }
     network.wait_for_status("stable", "program", Installable, 32_000);
 }
+
+#[test]
+fn exceeded_limits_exclude_no_capacity_on_which_a_run_has_succeeded() {
+    let mut run_count = 0;
+    let mut network = Network::new(8, move |_, _| {
+        run_count += 1;
+        match run_count {
+            3..=5 => Script::with_ending(Ending::OverLimit),
+            _ => Script::QUICK,
+        }
+    });
+    network.publish("stable", [create_package("program", &[])]);
+    network.wait_for_status("stable", "program", Installable, 20_000);
+}

@@ -3,6 +3,7 @@
 
 mod channels;
 mod disputes;
+mod false_reports;
 mod hedging;
 mod history;
 mod limits;

@@ -1,0 +1,192 @@
+//! Bounds what the polls of one address, one key and one operator cost the node.
+//!
+//! A poll over a limit waits before it is refused. A prompt refusal would only bring the next poll of
+//! its connection sooner.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_api::scheduler::POLL_WAIT_MS;
+use hearth_core::{OperatorId, PublicKey};
+use hearth_io::HttpError;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout};
+
+pub(crate) const REFUSAL_DELAY: Duration = Duration::from_millis(POLL_WAIT_MS);
+/// A poll up to this size, which lists over a hundred runs, is read at once.
+const MAX_SMALL_POLL_BYTES: usize = 16 << 10;
+/// The bytes of larger polls of one address that are read and verified at a time.
+const MAX_ADDRESS_BYTES: usize = 2 << 20;
+/// About a quarter of what a node can serve.
+const OPERATOR_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// An operator may be this far ahead of its rate. Its polls then wait, for at most as long.
+const OPERATOR_BURST: Duration = Duration::from_secs(1);
+/// A key's sequence is compared for this long, so a builder whose clock was set back is served again.
+const SEQUENCE_LIFETIME: Duration = Duration::from_millis(POLL_WAIT_MS);
+
+/// The newest verified poll of a delegated key.
+struct LastPoll {
+    operator: OperatorId,
+    sequence: u64,
+    received_at: Instant,
+    /// Whether an older poll has followed it. A builder has two in flight, so one may.
+    has_outdated_poll: bool,
+}
+
+impl LastPoll {
+    fn supersedes(&self, sequence: u64) -> bool {
+        sequence <= self.sequence && self.received_at.elapsed() < SEQUENCE_LIFETIME
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Admission {
+    /// Serve the poll after this delay.
+    Delayed(Duration),
+    /// Answer it at once, with an empty response.
+    Outdated,
+    /// Refuse it after [`REFUSAL_DELAY`], for this reason.
+    Refused(&'static str),
+}
+
+#[derive(Default)]
+pub(crate) struct PollLimiter {
+    addresses: Mutex<HashMap<IpAddr, Arc<Semaphore>>>,
+    last_polls: Mutex<HashMap<PublicKey, LastPoll>>,
+    /// When each operator's polls so far are paid for at [`OPERATOR_BYTES_PER_SECOND`].
+    paid_times: Mutex<HashMap<OperatorId, Instant>>,
+}
+
+impl PollLimiter {
+    /// Waits until a body of `byte_count` from `address` may be read.
+    pub(crate) async fn admit_body(
+        &self,
+        address: IpAddr,
+        byte_count: usize,
+    ) -> Result<Option<OwnedSemaphorePermit>, HttpError> {
+        if byte_count <= MAX_SMALL_POLL_BYTES {
+            return Ok(None);
+        }
+        let permit = self
+            .get_semaphore(address)
+            .acquire_many_owned(byte_count as u32);
+        (timeout(REFUSAL_DELAY, permit).await.map(Result::ok)).map_err(|_| {
+            HttpError::overloaded(format!(
+                "{MAX_ADDRESS_BYTES} bytes of polls from {address} are in progress"
+            ))
+        })
+    }
+
+    fn get_semaphore(&self, address: IpAddr) -> Arc<Semaphore> {
+        let mut addresses = self.addresses.lock();
+        if addresses.len() == addresses.capacity() {
+            addresses.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
+            // The next scan waits for as many insertions as this one kept.
+            let kept_count = addresses.len();
+            addresses.reserve(kept_count);
+        }
+        let create_semaphore = || Arc::new(Semaphore::new(MAX_ADDRESS_BYTES));
+        addresses
+            .entry(address)
+            .or_insert_with(create_semaphore)
+            .clone()
+    }
+
+    /// Judges a poll whose signature is not verified yet, and so charges no operator.
+    pub(crate) fn check_poll(&self, signer: &PublicKey, sequence: u64) -> Admission {
+        let mut last_polls = self.last_polls.lock();
+        let Some(last) = last_polls.get_mut(signer) else {
+            return Admission::Delayed(Duration::ZERO);
+        };
+        if last.supersedes(sequence) {
+            return match std::mem::replace(&mut last.has_outdated_poll, true) {
+                false => Admission::Outdated,
+                true => Admission::Refused("the poll's sequence is not above its key's last one"),
+            };
+        }
+        let paid_at = self.paid_times.lock().get(&last.operator).copied();
+        let debt = paid_at.map_or(Duration::ZERO, |time| time - Instant::now());
+        match debt.saturating_sub(OPERATOR_BURST) {
+            delay if delay <= OPERATOR_BURST => Admission::Delayed(delay),
+            _ => Admission::Refused("the polls of this operator exceed 16 MiB per second"),
+        }
+    }
+
+    /// Charges `operator` for a verified poll, unless it is a replay, which anyone can send.
+    pub(crate) fn charge_poll(
+        &self,
+        (signer, operator): (PublicKey, OperatorId),
+        sequence: u64,
+        byte_count: usize,
+    ) {
+        let (mut last_polls, now) = (self.last_polls.lock(), Instant::now());
+        if (last_polls.get(&signer)).is_some_and(|last| last.supersedes(sequence)) {
+            return;
+        }
+        let last = LastPoll {
+            operator,
+            sequence,
+            received_at: now,
+            has_outdated_poll: false,
+        };
+        last_polls.insert(signer, last);
+        let cost = Duration::from_secs_f64(byte_count as f64 / OPERATOR_BYTES_PER_SECOND);
+        let mut paid_times = self.paid_times.lock();
+        let paid_at = paid_times.entry(operator).or_insert(now);
+        *paid_at = now.max(*paid_at) + cost;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::SecretKey;
+
+    use super::*;
+
+    const IMMEDIATE: Admission = Admission::Delayed(Duration::ZERO);
+
+    #[tokio::test(start_paused = true)]
+    async fn replays_are_refused_and_cost_their_operator_nothing() {
+        let (limiter, key) = (PollLimiter::default(), SecretKey::generate().public_key());
+        for _ in 0..100 {
+            limiter.charge_poll((key, OperatorId(0)), 5, 1 << 20);
+        }
+        assert_eq!(limiter.check_poll(&key, 4), Admission::Outdated);
+        assert!(matches!(limiter.check_poll(&key, 5), Admission::Refused(_)));
+        assert_eq!(limiter.check_poll(&key, 6), IMMEDIATE);
+        tokio::time::sleep(SEQUENCE_LIFETIME).await;
+        assert_eq!(limiter.check_poll(&key, 1), IMMEDIATE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_keys_of_an_operator_share_a_rate_that_affects_no_other_operator() {
+        let limiter = PollLimiter::default();
+        let builders = [0, 0, 1].map(|id| (SecretKey::generate().public_key(), OperatorId(id)));
+        for (builder, byte_count) in builders.into_iter().zip([24 << 20, 0, 1 << 20]) {
+            limiter.charge_poll(builder, 1, byte_count);
+        }
+        assert_eq!(
+            limiter.check_poll(&builders[1].0, 2),
+            Admission::Delayed(OPERATOR_BURST / 2)
+        );
+        limiter.charge_poll(builders[0], 2, 16 << 20);
+        assert!(matches!(
+            limiter.check_poll(&builders[1].0, 2),
+            Admission::Refused(_)
+        ));
+        assert_eq!(limiter.check_poll(&builders[2].0, 2), IMMEDIATE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_polls_of_one_address_delay_no_small_poll_and_no_other_address() {
+        let limiter = PollLimiter::default();
+        let [first, second] = [1, 2].map(|index| IpAddr::from([127, 0, 0, index]));
+        let _permit = limiter.admit_body(first, MAX_ADDRESS_BYTES).await.unwrap();
+        assert!(limiter.admit_body(first, 100_000).await.is_err());
+        assert!(limiter.admit_body(first, 1_000).await.is_ok());
+        assert!(limiter.admit_body(second, 100_000).await.is_ok());
+    }
+}
