@@ -17,10 +17,13 @@ use crate::{Operation, SeedProposal};
 /// The maximum number of builder keys that one operator ever delegates.
 const MAX_KEYS_PER_OPERATOR: u32 = 65_536;
 
-/// A record has no key: its action's row detects repetition.
+/// A record has no key: its action's row detects repetition. Nor has a delegation, which a later
+/// revocation makes invalid.
 pub(super) fn compute_submission_key(operation: &Operation) -> Option<SubmissionKey> {
     match operation {
-        Operation::Submit(Submission::Record(_)) | Operation::Seed(_) | Operation::Rules(_) => None,
+        Operation::Submit(Submission::Record(_) | Submission::Delegation(_))
+        | Operation::Seed(_)
+        | Operation::Rules(_) => None,
         Operation::Submit(submission) => {
             Some(SubmissionKey(hash_in_domain("submission", submission)))
         }
@@ -210,6 +213,16 @@ impl<S: LogStore> LogMachine<S> {
                 || {
                     Rejection::Invalid(format!(
                         "key {key} is revoked or belongs to another operator"
+                    ))
+                },
+            )?;
+            // A named rule counts a record for the root key that signed the logged delegation.
+            let logged = self.read_entry(existing.delegation_index)?;
+            require(
+                matches!(logged, Entry::Delegation { delegation, .. } if delegation.signer == signed.signer),
+                || {
+                    Rejection::Invalid(format!(
+                        "key {key} stays delegated by an earlier root key; give the builder a new key"
                     ))
                 },
             )?;

@@ -664,3 +664,55 @@ fn the_monitor_lists_dissenters_and_refuses_any_altered_leaf() {
         .is_err()
     );
 }
+
+fn screen_submission(log: &Log, submission: Submission) -> AppendResult {
+    let result = log.machine.screen_operation(&Operation::Submit(submission));
+    result.unwrap().expect("the submission appends nothing")
+}
+
+#[test]
+fn a_repeated_delegation_of_a_revoked_key_is_refused() {
+    let mut log = Log::without_release(3);
+    let delegation = log.network.create_delegation(0, 0);
+    assert!(
+        screen_submission(&log, delegation.clone())
+            .unwrap()
+            .is_duplicate
+    );
+    log.submit(|network| network.create_revocation(0, 0))
+        .unwrap();
+    let rejection = screen_submission(&log, delegation).unwrap_err();
+    assert!(rejection.to_string().contains("is revoked"), "{rejection}");
+}
+
+#[test]
+fn a_new_root_key_cannot_repeat_the_delegation_of_an_earlier_one() {
+    let mut log = Log::without_release(3);
+    let roster = log.machine.get_registry().get_roster();
+    let operator = Operator {
+        root_key: create_key("operator", 9).public_key(),
+        ..roster.operators[0].clone()
+    };
+    let update = RosterUpdate {
+        previous: roster.hash,
+        changes: [(OperatorId(0), operator)].into(),
+    };
+    log.submit(|network| {
+        Submission::Roster(MultiSigned::new(
+            &network.id,
+            [&create_key("curator", 0)],
+            update,
+        ))
+    })
+    .unwrap();
+    let delegation = Delegation {
+        operator: OperatorId(0),
+        key: create_key("builder", 0).public_key(),
+    };
+    let submission = Submission::Delegation(log.network.sign("operator", 9, delegation));
+    let rejection = screen_submission(&log, submission).unwrap_err();
+    assert!(
+        rejection.to_string().contains("earlier root key"),
+        "{rejection}"
+    );
+}

@@ -191,3 +191,40 @@ pub(crate) fn find_charter_change(
         )),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{CharterHash, DrawPolicy, Services};
+
+    use super::*;
+
+    #[test]
+    fn a_proposal_file_keeps_every_bit_of_max_forgery_risk() {
+        let (directory, network) = (tempfile::tempdir().unwrap(), NetworkId([0; 32]));
+        let path = directory.path().join("proposal.json");
+        for max_forgery_risk in [1e-30, 1e-23, 0.5_f64.powi(30)] {
+            let services = Services {
+                mirror_urls: Vec::new(),
+                schedulers: Vec::new(),
+                target_policy: DrawPolicy {
+                    max_forgery_risk,
+                    ..DrawPolicy::DEFAULT
+                },
+            };
+            let amendment = Amendment {
+                previous: CharterHash([0; 32]),
+                change: CharterChange::Services(services),
+            };
+            let change = Change::Amendment(MultiSigned::new(&network, [], amendment.clone()));
+            Proposal {
+                version: PROPOSAL_VERSION,
+                network,
+                change,
+            }
+            .write(&path)
+            .unwrap();
+            let change = Proposal::read(&path).unwrap().change;
+            assert!(matches!(change, Change::Amendment(signed) if signed.body == amendment));
+        }
+    }
+}
