@@ -186,6 +186,8 @@ impl Mirror {
         Ok((start, table_position))
     }
 
+    /// It runs between pages, so the scan that a change of mirrors requests finds every earlier blob
+    /// in the table.
     fn adopt_changed_charter(&self, state: &LogState) {
         let charter = state.get_registry().get_charter();
         if charter.sequence > self.placement.read().charter.sequence {
@@ -224,7 +226,6 @@ impl Mirror {
             StatePositionKey.write_row(state.get_store_mut(), &end);
         }
         state.save().flush()?;
-        self.adopt_changed_charter(state);
         Ok(changes)
     }
 

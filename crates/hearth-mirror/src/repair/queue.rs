@@ -280,6 +280,27 @@ impl RepairQueue {
         self.insert_entry(entry);
     }
 
+    /// Makes every pending copy count as damage, since its only source may be a removed mirror. The
+    /// restoration of an evicted output counts only if `is_primary` holds for its id.
+    pub(super) fn mark_pending_copies(
+        &mut self,
+        now: Instant,
+        is_primary: impl Fn(BlobId) -> bool,
+    ) {
+        let ids = (self.entries.iter())
+            .filter(|&(&id, entry)| entry.cause != Cause::Restoration || is_primary(id))
+            .map(|(&id, _)| id);
+        for id in Vec::from_iter(ids) {
+            if let Some(mut entry) = self.remove_entry(id) {
+                (entry.is_damage, entry.has_failed, entry.former_query_at) = (true, false, None);
+                if let Phase::Waiting(due_at) = &mut entry.phase {
+                    *due_at = now.min(*due_at);
+                }
+                self.insert_entry(entry);
+            }
+        }
+    }
+
     /// Removes `id`, which is stored or no longer expected.
     pub(crate) fn remove_blob(&mut self, id: BlobId) {
         self.remove_entry(id);

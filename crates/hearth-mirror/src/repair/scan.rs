@@ -91,6 +91,11 @@ impl Mirror {
             mirror.retain_primary_outputs()
         };
         self.run_blocking(retain_outputs).await?;
+        let mark_copies = |mirror: &Self| {
+            let (mut repairs, placement) = (mirror.repairs.lock(), mirror.placement.read());
+            repairs.mark_pending_copies(Instant::now(), |id| placement.is_primary(id));
+        };
+        self.run_blocking(mark_copies).await;
         self.scan_table().await?;
         // Variants and failure logs may not exist, so they count as missing only until one attempt has
         // ended. The queue takes a limited number of them from each pass.

@@ -89,3 +89,21 @@ async fn a_mirror_is_healthy_only_once_it_has_copied_its_new_share_from_removed_
     wait_for_health(&network, 0, "ok").await;
     assert_eq!(check_blobs(&network, 0, &outputs).await, [true; 24]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_is_pending_at_a_change_of_mirrors_fails_the_health_check() {
+    let network = Network::start(2, AMPLE_BYTES).await;
+    let [output] = upload_outputs(&network, 100).await;
+    let kept_index = usize::from(network.directories[0].contains(output.id));
+    wait_for_health(&network, kept_index, "ok").await;
+    network.stop_mirror(1 - kept_index);
+    network.bind_output(output).await;
+    amend_mirrors(&network, &[kept_index]).await;
+    let fetch_health = async || network.fetch_text(kept_index, "/health").await;
+    wait_until(async || !fetch_health().await.contains("checking")).await;
+    let health = fetch_health().await;
+    assert!(health.contains("missing or damaged blobs: 1"), "{health}");
+    network.start_mirror(1 - kept_index);
+    wait_for_health(&network, kept_index, "ok").await;
+    assert_eq!(check_blobs(&network, kept_index, &[output]).await, [true]);
+}
