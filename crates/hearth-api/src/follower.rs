@@ -47,6 +47,7 @@ pub struct LogFollower {
     log: LogClient,
     charter: Charter,
     next_index: u64,
+    requires_attestation: bool,
     /// Gives a replica's index and its size, [`MAX_LAG`] after it had that size.
     lag_check: Option<JoinHandle<Option<(usize, u64)>>>,
     check_count: usize,
@@ -62,10 +63,17 @@ impl LogFollower {
             log,
             charter: charter.clone(),
             next_index,
+            requires_attestation: true,
             lag_check: None,
             check_count: 0,
             replacement: None,
         }
+    }
+
+    /// By default a majority attests each page. Without that, the caller must check the leaves against
+    /// a checkpoint, and pass each new charter to [`LogClient::update_replicas`].
+    pub fn set_attestation(&mut self, requires_attestation: bool) {
+        self.requires_attestation = requires_attestation;
     }
 
     /// Continues after the last entry that `state` has applied.
@@ -79,7 +87,19 @@ impl LogFollower {
         (self.replacement).take_if(|(_, since)| since.elapsed() > REPLACEMENT_DURATION);
         let replica_index = self.replacement.as_ref().map(|(index, _)| index);
         let (start, started_at) = (self.next_index, Instant::now());
-        let page = (self.log.fetch_leaves_from(replica_index, start, POLL_WAIT)).await?;
+        let page = match self.requires_attestation {
+            true => {
+                (self
+                    .log
+                    .fetch_attested_leaves(replica_index, start, POLL_WAIT))
+                .await?
+            }
+            false => {
+                (self.log.fetch_leaves_from(replica_index, start, POLL_WAIT))
+                    .await?
+                    .0
+            }
+        };
         if let Some(check) = self.lag_check.take_if(|check| check.is_finished())
             && let Some(Ok(Some((index, size)))) = check.now_or_never()
             && (page.log_size < size || start < size && started_at.elapsed() > MAX_LAG)
@@ -106,6 +126,7 @@ impl LogFollower {
         let entries: Vec<Entry> = entries.collect::<Result<_, _>>()?;
         for entry in &entries {
             if let Entry::Amendment(amendment) = entry
+                && self.requires_attestation
                 && amendment.body.previous == self.charter.compute_hash()
             {
                 self.charter = self.charter.apply_change(amendment.body.change.clone())?;

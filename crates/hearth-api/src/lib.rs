@@ -3,6 +3,7 @@
 //! Request and response bodies are borsh (`hearth_io::Borsh`) unless a path says otherwise. The
 //! `/v1` prefix is their version.
 
+pub mod attestation;
 pub mod build_times;
 pub mod caches;
 pub mod closures;

@@ -24,6 +24,9 @@ pub const CHECKPOINT_PATH: &str = "/checkpoint";
 pub const STATE_PATH: &str = "/v1/state";
 /// `GET`: [`LogState::amendments`] alone, since the rosters grow with the number of operators.
 pub const AMENDMENTS_PATH: &str = "/v1/amendments";
+/// `GET`: the `Vec<MultiSigned<Amendment>>` that a replica, a scheduler or a mirror knows, also while
+/// the log is down. A replica's last one may be uncommitted. `POST` offers a replica such a chain.
+pub const KNOWN_AMENDMENTS_PATH: &str = "/v1/known-amendments";
 /// `POST`: `Vec<ObjectId>` to one `bool` each, which is true if the log holds the object. A lagging
 /// replica may answer false.
 pub const HAS_OBJECTS_PATH: &str = "/v1/has-objects";
@@ -59,6 +62,8 @@ pub const SIZE_PATH: &str = "/v1/size";
 /// `GET`: a [`ReplicaStatus`] as JSON, also during recovery.
 pub const STATUS_PATH: &str = "/v1/status";
 
+/// Holds the id of the client's network. A replica of another network answers 421.
+pub const NETWORK_HEADER: &str = "hearth-network";
 /// Holds the leader's replica id.
 pub const LEADER_HEADER: &str = "hearth-leader";
 /// On an append, holds the id of a replica that the client cannot reach. If that is the leader, a

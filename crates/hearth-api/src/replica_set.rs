@@ -1,12 +1,14 @@
 //! Sends one idempotent request to whichever replica can answer it.
 //!
-//! A replica that fails is followed by the next at once. One that stays silent keeps its request
+//! A replica that fails, or whose response is invalid,
+//! is followed by the next at once. One that stays silent keeps its request
 //! while the next is asked too, so a paused replica costs little and a slow link still succeeds.
 //!
 //! A replica that is slow or sheds a request gets no second copy until a backoff has passed. Only if
 //! the leader does not answer a probe either is a follower asked to forward an append.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hearth_io::RequestError;
 use hearth_io::wire::{check_status, fetch_bytes, read_body_with_progress};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use reqwest::{RequestBuilder, StatusCode};
 use tokio::time::{Instant, sleep_until};
 
@@ -44,8 +46,6 @@ const SILENT_REPLICA_SKIP_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(crate) struct ReplicaSet {
-    /// Each replica's id and URL.
-    pub endpoints: RwLock<Vec<(u64, String)>>,
     /// By replica id.
     silent_until: Mutex<BTreeMap<u64, Instant>>,
     /// The last leader that could not be reached, and until when appends are forwarded to it.
@@ -64,7 +64,21 @@ pub(crate) struct CallOptions {
     pub is_append: bool,
 }
 
+/// The replica that answered a call.
+#[derive(Debug)]
+pub(crate) struct Responder {
+    pub id: u64,
+    pub url: String,
+    /// The leader to which it was asked to forward the request.
+    pub forwarded_to: Option<u64>,
+}
+
 impl ReplicaSet {
+    /// Makes later calls prefer the other replicas.
+    pub(crate) fn skip_replica(&self, id: u64) {
+        (self.silent_until.lock()).insert(id, Instant::now() + SILENT_REPLICA_SKIP_DURATION);
+    }
+
     /// Returns the first replica from `start` on that is not in `busy_indexes`, preferring those that were not
     /// silent recently.
     fn select_index(
@@ -95,21 +109,23 @@ impl ReplicaSet {
     }
 
     /// Tries the replicas from `preferred_index` on until one succeeds or the timeout passes, and
-    /// leaves `preferred_index` at the one that succeeded.
-    pub(crate) async fn send(
+    /// leaves `preferred_index` at the one that succeeded. `endpoints` has each replica's id and URL.
+    pub(crate) async fn send<T>(
         &self,
         http: &reqwest::Client,
+        endpoints: Vec<(u64, String)>,
         preferred_index: &AtomicUsize,
         options: CallOptions,
         create_request: impl Fn(&str) -> RequestBuilder,
-    ) -> Result<Bytes, LogError> {
+        decode: impl Fn(Bytes) -> io::Result<T>,
+    ) -> Result<(T, Responder), LogError> {
         let CallOptions {
             timeout,
             wait,
             upload_time,
             is_append,
         } = options;
-        let (ids, urls): (Vec<u64>, Vec<String>) = self.endpoints.read().iter().cloned().unzip();
+        let (ids, urls): (Vec<u64>, Vec<String>) = endpoints.into_iter().unzip();
         let (received_bytes, mut checked_bytes) = (&AtomicUsize::new(0), 0);
         let (deadline, mut attempts, mut busy_indexes) = (
             Instant::now() + timeout + upload_time,
@@ -125,6 +141,7 @@ impl ReplicaSet {
         // One follower at a time may forward the request.
         let mut forwarder_index = None;
         let (mut probe, mut probed_id) = (std::pin::pin!(Fuse::terminated()), None);
+        let mut last_overload = None;
         let mut overload_backoff = Backoff::new(FIRST_OVERLOAD_DELAY, MAX_OVERLOAD_DELAY);
         loop {
             // After a whole round of failures the silent replicas are tried again.
@@ -133,13 +150,13 @@ impl ReplicaSet {
             });
             if let Some(index) = selected.filter(|_| next_time <= Instant::now()) {
                 let mut request = create_request(&urls[index]);
-                let is_hinted = hinted_index.take().is_some();
+                let (is_hinted, mut forwarded_to) = (hinted_index.take().is_some(), None);
                 if let Some(id) = self.get_unreachable_id().filter(|id| *id != ids[index])
                     && is_append
                     && forwarder_index.is_none()
                 {
                     request = request.header(UNREACHABLE_HEADER, id);
-                    forwarder_index = Some(index);
+                    (forwarder_index, forwarded_to) = (Some(index), Some(id));
                 }
                 let first_timeout = match is_append && (is_hinted || busy_indexes.is_empty()) {
                     true => FIRST_COMMIT_TIMEOUT,
@@ -151,7 +168,7 @@ impl ReplicaSet {
                     attempt_timeout + wait + upload_time,
                     received_bytes,
                 );
-                attempts.push(async move { (index, is_hinted, attempt.await) });
+                attempts.push(async move { (index, is_hinted, forwarded_to, attempt.await) });
                 busy_indexes.insert(index);
                 if !is_hinted {
                     next_index = index + 1;
@@ -159,7 +176,7 @@ impl ReplicaSet {
                 next_time = Instant::now() + wait + HEDGE_DELAY;
                 continue;
             }
-            let (index, is_hinted, (leader_id, result)) = tokio::select! {
+            let (index, is_hinted, forwarded_to, (leader_id, result)) = tokio::select! {
                 Some(finished) = attempts.next() => finished,
                 () = sleep_until(next_time), if selected.is_some() => {
                     let earlier_bytes = std::mem::replace(&mut checked_bytes, received_bytes.load(Relaxed));
@@ -178,8 +195,9 @@ impl ReplicaSet {
             };
             busy_indexes.remove(&index);
             forwarder_index.take_if(|forwarder| *forwarder == index);
-            let source = match result {
-                Ok(body) => {
+            let source = match result.and_then(|body| decode(body).map_err(RequestError::Malformed))
+            {
+                Ok(value) => {
                     let (mut silent_until, end) = (
                         self.silent_until.lock(),
                         Instant::now() + SILENT_REPLICA_SKIP_DURATION,
@@ -191,16 +209,22 @@ impl ReplicaSet {
                         .lock()
                         .take_if(|(id, _)| *id == ids[index]);
                     preferred_index.store(index, Relaxed);
-                    return Ok(body);
+                    let (id, url) = (ids[index], urls[index].clone());
+                    return Ok((
+                        value,
+                        Responder {
+                            id,
+                            url,
+                            forwarded_to,
+                        },
+                    ));
                 }
                 Err(error) => error,
             };
             match &source {
                 RequestError::TimedOut(_) => {
                     timeout_count += 1;
-                    self.silent_until
-                        .lock()
-                        .insert(ids[index], Instant::now() + SILENT_REPLICA_SKIP_DURATION);
+                    self.skip_replica(ids[index]);
                 }
                 RequestError::Transport(_) if is_hinted => self.mark_unreachable(ids[index]),
                 RequestError::Status(error)
@@ -212,6 +236,10 @@ impl ReplicaSet {
             }
             if Instant::now() >= deadline {
                 preferred_index.store(index + 1, Relaxed);
+                let is_redirect = source.get_status() == Some(StatusCode::MISDIRECTED_REQUEST);
+                let (index, source) = last_overload
+                    .filter(|_| is_redirect)
+                    .unwrap_or((index, source));
                 return Err(LogError::Unavailable {
                     url: urls[index].clone(),
                     source,
@@ -224,9 +252,8 @@ impl ReplicaSet {
                 .filter(|hint| *hint != index && !is_hinted);
             let delay = match hint {
                 _ if source.get_status() == Some(StatusCode::TOO_MANY_REQUESTS) => {
-                    if is_append {
-                        (next_index, hinted_index) = (index, None);
-                    }
+                    // A proxy can answer 429 too, so another replica must name this one again.
+                    last_overload = Some((index, source));
                     overload_backoff.get_next_delay()
                 }
                 // The leader has the request, and may only be slow.

@@ -136,6 +136,7 @@ impl<E: Executor> Poller<E> {
         let charter = self.builder.get_charter();
         let schedulers = &charter.services.schedulers;
         if schedulers.is_empty() {
+            self.builder.log.request_charter_refresh();
             self.next_poll_at = Some(Instant::now() + MAX_RETRY_DELAY);
             return;
         }
@@ -276,7 +277,7 @@ impl<E: Executor> Poller<E> {
             .failure_count
             .is_multiple_of(FAILURES_PER_CHARTER_REFRESH)
         {
-            self.builder.charter_refresh.notify_one();
+            self.builder.log.request_charter_refresh();
         }
     }
 

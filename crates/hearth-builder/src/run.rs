@@ -231,7 +231,10 @@ impl Run {
             Err(error) => {
                 tracing::warn!(%action, package = %recipe.name, %error, "abandoned a run");
                 match error {
-                    RunError::InputUnavailable(blob) => RunResult::InputUnavailable(blob),
+                    RunError::InputUnavailable(blob) => {
+                        self.builder.log.request_charter_refresh();
+                        RunResult::InputUnavailable(blob)
+                    }
                     RunError::LimitExceeded(reason) => RunResult::LimitExceeded(reason),
                     other => RunResult::HostError(other.to_string()),
                 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_api::{LogClient, UrlOverrides, format_trust_file, read_trust_file};
+use hearth_api::{format_trust_file, read_trust_file};
 use hearth_core::Charter;
 use hearth_evidence::{FetchError, GraphFetcher, Preview, Recency};
 use hearth_io::{ClientOptions, SourceLocation, build_client};
@@ -11,12 +11,14 @@ use hearth_transfer::run_blocking;
 use hearth_verify::{Freshness, Policy, Query, VerifiedGraph, Verifier};
 use rand::seq::SliceRandom;
 
-use crate::state::{SavedState, StateDirectory, get_state_directory, read_state};
+use crate::state::{
+    SavedState, StateDirectory, create_log_client, get_state_directory, read_state,
+};
 use crate::yanks::migrate_profile_yanks;
 use crate::{ClientError, Directories, Settings, load_policy};
 
-/// How long a client whose mirrors all fail asks the log for newer ones.
-const CHARTER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a client whose query has failed looks for newer mirrors and replicas.
+const CHARTER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Clones share the connection pool.
 #[derive(Debug, Clone)]
@@ -204,7 +206,9 @@ impl Client {
                 FetchError::Unavailable(_) | FetchError::NotKnown { .. }
             ),
         };
-        if may_have_newer_mirrors && let Some(charter) = self.fetch_newer_mirrors(&charter).await {
+        if may_have_newer_mirrors
+            && let Some(charter) = self.fetch_newer_charter(&charter, &mut fetcher).await
+        {
             let sources = self.create_evidence_sources(&charter);
             result = match fetcher
                 .fetch_graph(&sources, &get_recency, bind_charter(charter))
@@ -238,15 +242,23 @@ impl Client {
         .await
     }
 
-    /// Returns the log's current charter if it lists other mirrors than `known`, so that an old
-    /// trust file outlives every mirror that it names.
-    async fn fetch_newer_mirrors(&self, known: &Charter) -> Option<Charter> {
+    /// Returns the current charter if it lists other mirrors or replicas than `known`, so that an old
+    /// trust file outlives the nodes that it names. `fetcher` gets it only if the log confirms it.
+    async fn fetch_newer_charter(
+        &self,
+        known: &Charter,
+        fetcher: &mut GraphFetcher<'_>,
+    ) -> Option<Charter> {
         if !self.settings.use_mirrors {
             return None;
         }
-        let log = LogClient::new(self.http.clone(), known, UrlOverrides::default())
-            .with_timeout(CHARTER_TIMEOUT);
-        let (charter, ..) = log.fetch_heads(&self.genesis).await.ok()?;
-        (charter.services.mirror_urls != known.services.mirror_urls).then_some(charter)
+        let log = create_log_client(self.http.clone(), &self.genesis, &self.directories);
+        let (Ok(charter) | Err(charter)) = log.refresh_charter(CHARTER_TIMEOUT).await;
+        let has_new_replicas = log.get_charter().replicas != known.replicas;
+        if has_new_replicas {
+            fetcher.set_charter(Charter::clone(&log.get_charter()));
+        }
+        (has_new_replicas || charter.services.mirror_urls != known.services.mirror_urls)
+            .then(|| Charter::clone(&charter))
     }
 }

@@ -51,7 +51,7 @@ pub use report::{
 };
 pub use settings::{Settings, load_policy};
 pub use share::{ShareOptions, ShareReport};
-pub use state::{read_verified_state, record_fork};
+pub use state::{create_log_client, read_verified_state, record_fork};
 pub use store::Store;
 pub use sync::LockMode;
 pub use tree::TreeId;

@@ -7,6 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_api::LogClient;
 use hearth_core::{Charter, NetworkId};
 use hearth_io::fs::{DirectoryLock, ignore_not_found, write_durable};
 use hearth_verify::{ClientState, ForkProof};
@@ -52,6 +53,10 @@ pub(crate) fn read_state(directory: &Path) -> Result<SavedState, ClientError> {
     if fork_path.try_exists()? {
         return Err(ClientError::InconsistentLog(fork_path));
     }
+    read_state_file(directory)
+}
+
+fn read_state_file(directory: &Path) -> Result<SavedState, ClientError> {
     let path = directory.join(STATE_FILE_NAME);
     let Some(bytes) = ignore_not_found(fs_err::read(&path))? else {
         return Ok(SavedState::default());
@@ -103,6 +108,22 @@ pub fn read_verified_state(
     network: &NetworkId,
 ) -> Result<ClientState, ClientError> {
     Ok(read_state(&get_state_directory(directories, network))?.verified)
+}
+
+/// Returns a client of the log that starts from the newest charter that was verified in
+/// `directories`, and stores later ones there.
+pub fn create_log_client(
+    http: reqwest::Client,
+    genesis: &Charter,
+    directories: &Directories,
+) -> LogClient {
+    let directory = get_state_directory(directories, &genesis.compute_network_id());
+    let log = LogClient::new(http, genesis, Default::default()).with_charter_directory(&directory);
+    // Queries report a damaged state. It does not stop a command that needs only the log.
+    if let Ok(state) = read_state_file(&directory) {
+        log.update_replicas(&state.get_charter(genesis));
+    }
+    log
 }
 
 /// Saves a fork that was found outside a query, which stops the client, and returns the error.

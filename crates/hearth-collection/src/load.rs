@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::StreamExt;
 use hearth_api::{LogClient, LogError};
-use hearth_core::{BlobRef, Charter, Package, RecipeFormat, TrieLink, TrustDomain};
+use hearth_core::{BlobRef, Package, RecipeFormat, TrieLink, TrustDomain};
 use hearth_io::Diagnostic;
 use rayon::prelude::*;
 
@@ -195,14 +195,14 @@ impl CollectionDraft {
     }
 
     /// Downloads the sources whose blob ids are still not known. One that its URL does not serve may
-    /// come from the network of the charter `genesis`.
+    /// come from the network of `log`.
     pub async fn finish(
         mut self,
-        genesis: Option<&Charter>,
+        log: Option<&LogClient>,
         on_progress: &(dyn Fn(DownloadProgress) + Sync),
     ) -> Result<Collection, Diagnostic> {
         if self.has_placeholders {
-            let downloads = self.download_sources(genesis, on_progress).await?;
+            let downloads = self.download_sources(log, on_progress).await?;
             self.sources.extend(downloads);
         }
         if self.has_placeholders || !self.kept_packages.is_empty() {
@@ -225,7 +225,7 @@ impl CollectionDraft {
 
     async fn download_sources(
         &self,
-        genesis: Option<&Charter>,
+        log: Option<&LogClient>,
         on_progress: &(dyn Fn(DownloadProgress) + Sync),
     ) -> Result<HashMap<SourceOrigin, Source>, Diagnostic> {
         let (mut sources, mut downloads) = (HashMap::new(), list_sources(&self.definitions));
@@ -260,7 +260,7 @@ impl CollectionDraft {
                 (Ok(source), _) => drop(sources.insert(origin, source)),
                 (Err(error), &SourceOrigin::Url { sha256, .. }) => {
                     if !matches!(cache.read_download(sha256), Ok(Some(_))) {
-                        if genesis.is_none() {
+                        if log.is_none() {
                             return Err(definition.describe_source_error(table, &error));
                         }
                         search.missing_digests.insert(sha256);
@@ -272,14 +272,14 @@ impl CollectionDraft {
             }
         }
         let mut hint = "check `url` and `sha256`".to_owned();
-        if let Some(genesis) = genesis.filter(|_| !failures.is_empty()) {
+        if let Some(log) = log.filter(|_| !failures.is_empty()) {
             search.known_blobs.extend(
                 sources
                     .values()
                     .chain(self.sources.values())
                     .map(Source::get_blob),
             );
-            hint += &match search.recover_sources(genesis, cache).await {
+            hint += &match search.recover_sources(log, cache).await {
                 Ok(()) => "; no channel's latest release has this source".to_owned(),
                 Err(error) => format!("; the network did not supply the source either: {error:#}"),
             };

@@ -7,8 +7,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_api::{LogClient, UrlOverrides};
-use hearth_core::{BlobRef, Charter, Package, PackageName};
+use hearth_api::LogClient;
+use hearth_core::{BlobRef, Package, PackageName};
 use hearth_transfer::Fetcher;
 
 use crate::source::{DownloadCache, Sha256Digest};
@@ -46,13 +46,12 @@ impl SourceSearch {
     /// Puts the missing sources that it finds into `cache`.
     pub(crate) async fn recover_sources(
         &mut self,
-        genesis: &Charter,
+        log: &LogClient,
         cache: &DownloadCache,
     ) -> anyhow::Result<()> {
         let http = hearth_io::build_client(&Default::default())?;
-        let log = LogClient::new(http.clone(), genesis, UrlOverrides::default())
-            .with_timeout(LOG_TIMEOUT);
-        let (charter, _, state) = log.fetch_heads(genesis).await?;
+        let log = log.clone().with_timeout(LOG_TIMEOUT);
+        let (charter, _, state) = log.fetch_heads().await?;
         let (empty, mut packages) = (Collection::create_empty(), Vec::new());
         for root in HashSet::<_>::from_iter(
             state

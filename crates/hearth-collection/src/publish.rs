@@ -155,6 +155,15 @@ impl Publisher {
         }
     }
 
+    /// Uses `log`, which may know a later charter than the genesis.
+    #[must_use]
+    pub fn with_log(self, log: LogClient) -> Self {
+        Self {
+            log: log.with_timeout(self.log.get_timeout()),
+            ..self
+        }
+    }
+
     /// Makes `collection` the next release of `options.channel`.
     pub async fn publish_collection(
         &self,
@@ -291,7 +300,7 @@ impl Publisher {
         if options.message.len() > MAX_MESSAGE_BYTES {
             return Err(PublishError::MessageTooLong(options.message.len()));
         }
-        let (charter, roster, state) = self.log.fetch_heads(&self.genesis).await?;
+        let (charter, roster, state) = self.log.fetch_heads().await?;
         let (channel, key) = (options.channel.clone(), self.key.public_key());
         let Some(domain) = state.derive_domains(&self.genesis).get_domain(&channel) else {
             return Err(PublishError::UnknownChannel(channel));

@@ -73,14 +73,15 @@ impl Dashboard {
     }
 }
 
-/// Serves the dashboard of the network of `genesis` until `shutdown`, and keeps the log's state in
+/// Serves the dashboard of the network of `log` until `shutdown`, and keeps the log's state in
 /// the file at `state_path`. Needs a multi-threaded runtime.
 pub async fn serve_dashboard(
-    genesis: &Charter,
+    log: LogClient,
     state_path: &Path,
     listener: Listener,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
+    let genesis = log.get_genesis();
     let (http, state) = (
         build_client(&ClientOptions::default())?,
         open_dashboard_state(state_path, genesis).with_context(|| {
@@ -97,7 +98,7 @@ pub async fn serve_dashboard(
         timelines: Mutex::default(),
         reports: Reports::default(),
         nodes: RwLock::default(),
-        log: LogClient::new(http.clone(), genesis, Default::default()),
+        log: log.clone(),
         fetcher: Fetcher::new(http.clone(), sources),
         downloads: Semaphore::new(MAX_DOWNLOAD_COUNT),
         http,

@@ -116,7 +116,7 @@ impl Devnet {
 
     /// Appends `operators` to the roster and delegates their keys. Returns the new roster.
     pub async fn admit_operators(&self, operators: &[DevnetOperator]) -> anyhow::Result<Roster> {
-        let (_, mut roster, _) = self.log.fetch_heads(&self.genesis).await?;
+        let (_, mut roster, _) = self.log.fetch_heads().await?;
         let (mut submissions, mut delegations) = (Vec::new(), Vec::new());
         for chunk in operators.chunks(ROSTER_UPDATE_LENGTH) {
             let mut changes = BTreeMap::new();

@@ -112,6 +112,12 @@ impl<'a> GraphFetcher<'a> {
         }
     }
 
+    /// Asks the replicas of `charter`, which the log holds, from now on.
+    pub fn set_charter(&mut self, charter: Charter) {
+        self.charter = Some(charter);
+        self.remaining_confirmation_count = MAX_CONFIRMATION_COUNT;
+    }
+
     /// Includes every graph that was verified and not returned, also after an error.
     pub fn get_state(&self) -> &ClientState {
         self.verifier.get_state()

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use hearth_api::{LogClient, LogError, LogFollower};
 use hearth_io::CancellationToken;
 use hearth_tlog::SignedCheckpoint;
+use hearth_verify::{EvidenceError, verify_checkpoint};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cache::MAX_LISTING_COUNT;
@@ -27,12 +28,15 @@ const PUBLISH_BURST_LENGTH: u32 = 16;
 const POLL_WAIT: Duration = Duration::from_secs(1);
 /// Preloading sleeps this many times as long as it worked, so it takes at most 5% of a core.
 const PRELOAD_IDLE_FACTOR: u32 = 20;
+const CHARTER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The delay before the files are checked again after a failure to write them.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
 /// The least pause between two checks of all files, and the pause as a multiple of a check's duration.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 const CHECK_PAUSE_FACTOR: u32 = 100;
+/// After a round has failed to publish its leaves, a majority must attest each page for this long.
+const ATTESTATION_DURATION: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, thiserror::Error)]
 enum RoundError {
@@ -40,6 +44,8 @@ enum RoundError {
     Log(#[from] LogError),
     #[error("invalid checkpoint: {0}")]
     Checkpoint(hearth_tlog::Error),
+    #[error("invalid checkpoint: {0}")]
+    Signatures(EvidenceError),
     #[error(transparent)]
     Write(#[from] WriteError),
 }
@@ -99,8 +105,13 @@ impl EvidenceService {
 
     async fn run_rounds(&self, log: &LogClient) {
         let (mut position, mut paced_time) = (None, Instant::now());
+        let mut attest_until = Instant::now();
         loop {
-            let is_damaged = match self.run_round(log, &mut position).await {
+            let requires_attestation = Instant::now() < attest_until;
+            let is_damaged = match self
+                .run_round(log, &mut position, requires_attestation)
+                .await
+            {
                 Ok(()) => {
                     paced_time = paced_time.max(Instant::now()) + SUSTAINED_PUBLISH_INTERVAL;
                     let lead = paced_time.saturating_duration_since(Instant::now());
@@ -114,12 +125,17 @@ impl EvidenceService {
                     tracing::debug!(%error, "no new checkpoint");
                     false
                 }
-                Err(RoundError::Write(error)) if !matches!(error, WriteError::Checkpoint(_)) => {
+                // The writer may hold one replica's wrong leaves, so it returns to the last head.
+                Err(RoundError::Write(error)) => {
+                    if !matches!(error, WriteError::Io(_) | WriteError::Read(_)) {
+                        attest_until = Instant::now() + ATTESTATION_DURATION;
+                    }
                     tracing::error!(error = &error as &dyn Error, "cannot publish evidence");
                     true
                 }
                 Err(error) => {
                     tracing::warn!(%error, "ignoring an answer of the log");
+                    log.reset_preferred_replica();
                     sleep(RETRY_DELAY).await;
                     false
                 }
@@ -144,6 +160,7 @@ impl EvidenceService {
         &self,
         log: &LogClient,
         position: &mut Option<(LogFollower, Vec<Vec<u8>>)>,
+        requires_attestation: bool,
     ) -> Result<(), RoundError> {
         let (mut size, charter) = self
             .use_writer(|writer| {
@@ -153,6 +170,7 @@ impl EvidenceService {
             .await?;
         let (follower, next_leaves) = position
             .get_or_insert_with(|| (LogFollower::new(log.clone(), &charter, size), Vec::new()));
+        follower.set_attestation(requires_attestation);
         // The first checkpoint is read linearizably, so it covers all that preceded the start.
         let next_size =
             (self.0.has_caught_up.load(Relaxed)).then(|| size.max(self.get_served_size() + 1));
@@ -162,6 +180,7 @@ impl EvidenceService {
         let note = match brief_log.fetch_checkpoint(next_size, POLL_WAIT).await {
             // An idle log is cosigned again, and clients judge a mirror by that time.
             Err(LogError::Unavailable { .. }) => {
+                log.reset_preferred_replica();
                 log.fetch_checkpoint(next_size.map(|_| size), Duration::ZERO)
                     .await?
             }
@@ -172,6 +191,12 @@ impl EvidenceService {
         let target_size = signed.checkpoint.size;
         if target_size < size {
             return Err(LogError::InvalidResponse.into());
+        }
+        // Without this check, one replica's forged checkpoint would make the writer start again.
+        if verify_checkpoint(&signed, &charter, &Default::default()).is_err() {
+            let _ = log.refresh_charter(CHARTER_TIMEOUT).await;
+            verify_checkpoint(&signed, &log.get_charter(), &Default::default())
+                .map_err(RoundError::Signatures)?;
         }
         while size < target_size {
             if next_leaves.is_empty() {
@@ -192,6 +217,7 @@ impl EvidenceService {
                 Ok((writer.get_head().cloned(), writer.get_charter().clone()))
             })
             .await?;
+        log.update_replicas(&charter);
         *self.0.channels.lock() = charter.channels.keys().cloned().collect();
         self.0.charter_sequence.store(charter.sequence, Relaxed);
         self.0.head.send_modify(|served| {

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Duration;
 
 use hearth_api::{LogClient, LogError, LogFollower};
 use hearth_core::{ActionId, Charter, Entry, OperatorId, OperatorName, Signed, Submission};
@@ -256,9 +255,8 @@ pub async fn audit_log(
     mut visit: impl FnMut(Vec<Entry>, u64) + Send + 'static,
 ) -> Result<(LogAudit, SignedCheckpoint), AuditError> {
     let refuse = |cause: &dyn std::fmt::Display| AuditError::InvalidCheckpoint(cause.to_string());
-    let (charter, ..) = log.fetch_heads(genesis).await?;
-    let signed = SignedCheckpoint::parse(&log.fetch_checkpoint(None, Duration::ZERO).await?)
-        .map_err(|error| refuse(&error))?;
+    let (charter, ..) = log.fetch_heads().await?;
+    let signed = log.fetch_current_checkpoint().await?;
     let size = signed.checkpoint.size;
     let mut auditor = Auditor::new(genesis, DiskLogStore::open(scratch_directory)?)?;
     let (sender, mut pages) = tokio::sync::mpsc::channel::<Vec<Vec<u8>>>(PREFETCH_PAGE_COUNT);

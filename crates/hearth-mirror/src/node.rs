@@ -187,12 +187,15 @@ impl Mirror {
         self.metrics.register(&mut registry);
         self.server.register_metrics(&mut registry);
         let mirror = self.clone();
+        let log = self.log.clone();
+        let get_amendments = axum::routing::get(async move || log.encode_amendments());
         let uploads =
             create_upload_route().route_layer(from_fn_with_state(self.clone(), admit_upload));
         (routes::create_query_router().merge(run_logs::create_router()))
             .route_layer(from_fn_with_state(self.clone(), admit_query))
             .merge(routes::create_repair_router())
             .route(BLOB_ROUTE, uploads)
+            .route(hearth_api::log::KNOWN_AMENDMENTS_PATH, get_amendments)
             .with_state(self.clone())
             .merge(self.server.create_router())
             .merge(crate::peers::create_router())
@@ -206,6 +209,7 @@ impl Mirror {
     pub async fn run_tasks(self: Arc<Self>, shutdown: CancellationToken) -> anyhow::Result<()> {
         tokio::select! {
             () = self.follow_log() => Ok(()),
+            never = self.log.follow_charter(drop) => match never {},
             () = self.run_evictions() => Ok(()),
             () = self.evidence.clone().follow_log(self.log.clone(), shutdown.clone()) => Ok(()),
             () = self.run_repairs() => Ok(()),

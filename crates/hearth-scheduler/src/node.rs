@@ -80,7 +80,8 @@ impl Node {
         let node = Arc::new(Self {
             genesis: genesis.clone(),
             network: genesis.compute_network_id(),
-            log: LogClient::new(http.clone(), genesis, config.url_overrides.clone()),
+            log: LogClient::new(http.clone(), genesis, config.url_overrides.clone())
+                .with_charter_directory(&config.data_directory),
             config,
             key,
             http,
@@ -156,6 +157,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     };
     let error = tokio::select! {
         () = serve_and_save => return Ok(()),
+        never = node.log.follow_charter(drop) => match never {},
         never = log_tasks::follow_log_forever(&node) => match never {},
         never = log_tasks::append_schedules_forever(&node, schedule_receiver) => match never {},
         never = election::hold_elections_forever(&node) => match never {},

@@ -44,7 +44,12 @@ pub(crate) fn create_router(node: Arc<Node>) -> Router {
         Ok(health_node.election.check_planner_link()?)
     });
     let poll_memory = Extension(Arc::new(Semaphore::new(MAX_QUEUED_POLL_BYTES)));
+    let log = node.log.clone();
     Router::new()
+        .route(
+            hearth_api::log::KNOWN_AMENDMENTS_PATH,
+            axum::routing::get(async move || log.encode_amendments()),
+        )
         .route(
             POLL_PATH,
             post(handle_poll).layer((DefaultBodyLimit::max(MAX_POLL_BYTES), poll_memory)),

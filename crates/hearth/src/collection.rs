@@ -52,7 +52,7 @@ pub(crate) async fn download_sources(
         bar.lock().update(finished_count, total_count, &message);
     };
     Ok(draft
-        .finish(network.map(|each| &each.genesis), &report_progress)
+        .finish(network.map(|each| &each.log), &report_progress)
         .await?)
 }
 

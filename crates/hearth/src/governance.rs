@@ -13,7 +13,7 @@ pub(crate) struct NetworkState {
     pub(crate) charter: Charter,
     pub(crate) domains: TrustDomains,
     pub(crate) roster: Roster,
-    log: LogClient,
+    pub(crate) log: LogClient,
 }
 
 impl NetworkState {
@@ -22,8 +22,7 @@ impl NetworkState {
         context: &Context,
     ) -> anyhow::Result<Self> {
         let Network { genesis, log, .. } = arguments.connect(context)?;
-        let (charter, roster, state) =
-            log.fetch_heads(&genesis).await.map_err(convert_log_error)?;
+        let (charter, roster, state) = log.fetch_heads().await.map_err(convert_log_error)?;
         Ok(Self {
             id: genesis.compute_network_id(),
             domains: state.derive_domains(&genesis),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use hearth_api::log::{LogState, Rejection};
 use hearth_api::{LogClient, LogError, UrlOverrides, read_trust_file};
-use hearth_client::{Client, Directories, Settings};
+use hearth_client::{Client, Directories, Settings, create_log_client};
 use hearth_core::{ChannelName, Charter};
 use hearth_io::{ClientOptions, build_client};
 
@@ -79,8 +79,11 @@ impl NetworkArguments {
                 .with_hint("pass --trust-file FILE, or run `hearth init --trust-file FILE` once"),
         })?;
         let http = build_client(&ClientOptions::default())?;
-        let log = LogClient::new(http.clone(), &genesis, UrlOverrides::default())
-            .with_timeout(LOG_TIMEOUT);
+        let log = match context.get_directories() {
+            Ok(directories) => create_log_client(http.clone(), &genesis, &directories),
+            Err(_) => LogClient::new(http.clone(), &genesis, UrlOverrides::default()),
+        };
+        let log = log.with_timeout(LOG_TIMEOUT);
         Ok(Network { genesis, http, log })
     }
 }
@@ -88,11 +91,7 @@ impl NetworkArguments {
 impl Network {
     /// Returns the current charter and the heads of the log's chains.
     pub(crate) async fn fetch_heads(&self) -> anyhow::Result<(Charter, LogState)> {
-        let (charter, _, state) = self
-            .log
-            .fetch_heads(&self.genesis)
-            .await
-            .map_err(convert_log_error)?;
+        let (charter, _, state) = self.log.fetch_heads().await.map_err(convert_log_error)?;
         Ok((charter, state))
     }
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O3, B4, S2.
 Trigger: the curators remove the only scheduler, for example because its key was stolen, and add another 40 s later.
 Expected: the builders poll the new scheduler within seconds, as they do after a single amendment.

@@ -30,18 +30,17 @@ pub struct StatusClient {
     http: reqwest::Client,
     log: LogClient,
     network: NetworkId,
-    charter: Charter,
     scheduler_index: AtomicUsize,
 }
 
 impl StatusClient {
     pub fn new(http: reqwest::Client, genesis: &Charter, charter: &Charter) -> Self {
+        let log = LogClient::new(http.clone(), genesis, UrlOverrides::default());
+        log.update_replicas(charter);
         Self {
-            log: LogClient::new(http.clone(), charter, UrlOverrides::default())
-                .with_timeout(LOG_TIMEOUT),
+            log: log.with_timeout(LOG_TIMEOUT),
             http,
             network: genesis.compute_network_id(),
-            charter: charter.clone(),
             scheduler_index: AtomicUsize::new(0),
         }
     }
@@ -62,12 +61,10 @@ impl StatusClient {
         channel: &ChannelName,
         query: &ReleaseQuery,
     ) -> Result<(Result<LoggedStatus, String>, Duration), LogError> {
-        let body = self
+        let response: ProgressResponse = (self
             .log
-            .post_query(RELEASE_PROGRESS_PATH, &(channel, query))
-            .await?;
-        let response: ProgressResponse =
-            borsh::from_slice(&body).map_err(|_| LogError::InvalidResponse)?;
+            .post_query(RELEASE_PROGRESS_PATH, &(channel, query)))
+        .await?;
         let result = match serde_json::from_str::<Result<LoggedStatus, String>>(&response.json) {
             Ok(Ok(logged)) if !logged.has_ended() => Ok(logged),
             _ => self.fetch_logged_status(channel, query).await?,
@@ -106,18 +103,25 @@ impl StatusClient {
             channel: channel.clone(),
             query: query.clone(),
         };
-        let body = self.log.post_query(RELEASE_STATUS_PATH, &request).await?;
-        let is_authentic = |signed: &Signed<StatusResponse>| {
-            self.charter
-                .replicas
-                .iter()
+        let decode = |body: bytes::Bytes| {
+            let (signed, charter) = (
+                borsh::from_slice::<Signed<StatusResponse>>(&body)?,
+                self.log.get_charter(),
+            );
+            let is_authentic = (charter.replicas.iter())
                 .any(|replica| replica.key == signed.signer)
                 && signed.body.request == request
-                && signed.verify(&self.network).is_ok()
+                && signed.verify(&self.network).is_ok();
+            match is_authentic {
+                true => Ok(serde_json::from_str(&signed.body.json)?),
+                false => Err(std::io::Error::other(
+                    "no current replica signed the status for this request",
+                )),
+            }
         };
-        (borsh::from_slice(&body).ok().filter(is_authentic))
-            .and_then(|signed| serde_json::from_str(&signed.body.json).ok())
-            .ok_or(LogError::InvalidResponse)
+        self.log
+            .post_decoded(RELEASE_STATUS_PATH, &request, &decode)
+            .await
     }
 
     /// Returns `None` if no mirror has read the log as far as `logged`.
@@ -169,7 +173,8 @@ impl StatusClient {
                 .timeout(MIRROR_TIMEOUT);
             decode(&fetch_bytes(request, MAX_STATUS_BYTES).await.ok()?)
         };
-        let mut urls = Vec::from_iter(&self.charter.services.mirror_urls);
+        let charter = self.log.get_charter();
+        let mut urls = Vec::from_iter(&charter.services.mirror_urls);
         urls.shuffle(&mut rand::rng());
         let responses: FuturesUnordered<_> = (0..).zip(urls).map(ask_mirror).collect();
         responses.filter_map(std::future::ready).next().await
@@ -187,7 +192,7 @@ impl StatusClient {
             let status: NodeStatus = serde_json::from_slice(&body).ok()?;
             Some(status.online_slot_count).filter(|count| *count > 0)
         };
-        let responses: FuturesUnordered<_> = (self.charter.services.schedulers.iter())
+        let responses: FuturesUnordered<_> = (self.log.get_charter().services.schedulers.iter())
             .map(|scheduler| fetch_count([&scheduler.url, NODE_STATUS_PATH].concat()))
             .collect();
         responses.filter_map(std::future::ready).next().await
@@ -218,8 +223,9 @@ impl StatusClient {
         query: &ReleaseQuery,
         mode: &str,
     ) -> Option<ReleaseStatus> {
+        let charter = self.log.get_charter();
         let (schedulers, query) = (
-            &self.charter.services.schedulers,
+            &charter.services.schedulers,
             serde_urlencoded::to_string(query).ok()?,
         );
         for _ in schedulers {

@@ -251,7 +251,7 @@ impl Fault<'_> {
             injector.devnet.lock().genesis.clone(),
             SecretKey::generate(),
         );
-        let (charter, ..) = injector.log.fetch_heads(&genesis).await?;
+        let (charter, ..) = injector.log.fetch_heads().await?;
         let id = charter
             .replicas
             .iter()

@@ -211,18 +211,18 @@ impl Cluster {
         }
         let genesis = create_genesis(seed, &charter_addresses)?;
         let http = build_client(&ClientOptions::default())?;
-        let connect = |replicas: &[_]| {
-            let charter = Charter {
-                replicas: replicas.to_vec(),
-                ..genesis.clone()
-            };
-            LogClient::new(http.clone(), &charter, overrides.clone()).with_timeout(LOG_TIMEOUT)
+        let connect =
+            |overrides| LogClient::new(http.clone(), &genesis, overrides).with_timeout(LOG_TIMEOUT);
+        let connect_replica = |replica: &hearth_core::Replica| {
+            let urls = (genesis.replicas.iter())
+                .map(|each| (each.url.clone(), overrides.resolve_url(&replica.url)));
+            connect(UrlOverrides(urls.collect()))
         };
         let start =
             |index| Process::start(write_config(directory, seed, &genesis, &addresses, index)?);
         Ok(Self {
-            log: connect(&genesis.replicas),
-            replicas: genesis.replicas.chunks(1).map(connect).collect(),
+            log: connect(overrides.clone()),
+            replicas: genesis.replicas.iter().map(connect_replica).collect(),
             processes: (0..reservations.len()).map(start).collect::<Result<_>>()?,
             genesis,
             _port_reservations: reservations,

@@ -298,6 +298,8 @@ impl Observer {
         events: mpsc::UnboundedSender<LogEvent>,
     ) -> Result<()> {
         let mut follower = LogFollower::resume(log, &self.observations.lock().state);
+        // An attestation would delay the times that the observer measures.
+        follower.set_attestation(false);
         loop {
             let page = follower.fetch_page().await;
             let (is_last, observed_at, mut new_events) =

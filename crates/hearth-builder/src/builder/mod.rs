@@ -13,7 +13,7 @@ use hearth_transfer::{
     VolunteerList,
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 
 use crate::caches::ListOffer;
 use crate::metrics::Metrics;
@@ -22,7 +22,6 @@ use crate::poller::Poller;
 use crate::publisher::{OutputStore, RecordQueue, restore_outputs_forever};
 use crate::{Executor, Publisher};
 
-const CHARTER_REFRESH_INTERVAL: Duration = Duration::from_secs(600);
 /// How long a run waits for an input that a mirror or a cache is still receiving.
 const INPUT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 /// A run may ask every cache, and a home router has a small table of connections.
@@ -84,7 +83,6 @@ pub struct Shared {
     pub(crate) metrics: Metrics,
     /// Cancelled when the current [`Builder::run`] call ends.
     stop: Mutex<CancellationToken>,
-    pub(crate) charter_refresh: Notify,
     charter: RwLock<(Arc<Charter>, Uploader)>,
 }
 
@@ -110,6 +108,11 @@ impl Builder {
             ..ClientOptions::default()
         })?;
         let genesis = &options.genesis;
+        let mut log = LogClient::new(http.clone(), genesis, options.url_overrides.clone());
+        if let Some(directory) = &options.data_directory {
+            log = log.with_charter_directory(directory);
+        }
+        let charter = &log.get_charter();
         let resolve_url = |url: &str| options.url_overrides.resolve_url(url);
         let get_directory = |name| options.data_directory.as_ref().map(|path| path.join(name));
         let fetch_options = FetchOptions {
@@ -120,7 +123,7 @@ impl Builder {
         let volunteers = VolunteerList::new(cache_http.clone());
         Ok(Self(Arc::new(Shared {
             network: genesis.compute_network_id(),
-            log: LogClient::new(http.clone(), genesis, options.url_overrides.clone()),
+            log,
             records: RecordQueue::new(),
             fetcher: VolunteerFetcher {
                 // An operator's own cache nodes replace the volunteers' caches.
@@ -131,12 +134,12 @@ impl Builder {
                 role: ReaderRole::Builder,
                 fallback: Fetcher::with_options(
                     http.clone(),
-                    options.list_sources(genesis),
+                    options.list_sources(charter),
                     fetch_options,
                 ),
             },
             volunteers,
-            fill_fetcher: Fetcher::new(http.clone(), Source::list_nodes(genesis, resolve_url)),
+            fill_fetcher: Fetcher::new(http.clone(), Source::list_nodes(charter, resolve_url)),
             list_offer: watch::Sender::default(),
             long_downloads: Semaphore::new(options.slot_count as usize),
             outbox: get_directory("outbox")
@@ -149,10 +152,9 @@ impl Builder {
             )?,
             metrics: Metrics::default(),
             stop: Mutex::default(),
-            charter_refresh: Notify::new(),
             charter: RwLock::new((
-                genesis.clone(),
-                Uploader::new(http.clone(), genesis, resolve_url),
+                charter.clone(),
+                Uploader::new(http.clone(), charter, resolve_url),
             )),
             http,
             options,
@@ -196,7 +198,7 @@ impl Builder {
         self.get_publisher().resume_outbox()?;
         tokio::select! {
             () = shutdown.cancelled() => {}
-            () = self.follow_charter() => {}
+            never = self.log.follow_charter(|charter| self.adopt_charter(charter)) => match never {},
             () = self.follow_cache_list() => {}
             () = restore_outputs_forever(self) => {}
             () = Poller::new(self.clone(), executor).poll_forever() => {}
@@ -204,31 +206,14 @@ impl Builder {
         Ok(())
     }
 
-    /// Keeps the nodes' URLs current. It never returns.
-    async fn follow_charter(&self) {
-        loop {
-            if let Err(error) = self.refresh_charter().await {
-                tracing::warn!("cannot refresh the charter: {error:#}");
-            }
-            let interval = CHARTER_REFRESH_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
-            let _ = tokio::time::timeout(interval, self.charter_refresh.notified()).await;
-        }
-    }
-
-    async fn refresh_charter(&self) -> anyhow::Result<()> {
-        let amendments = self.log.fetch_amendments().await?;
-        for amendment in amendments.iter().skip(self.get_charter().sequence as usize) {
-            let charter = self
-                .get_charter()
-                .apply_amendment(&self.network, amendment)?;
+    fn adopt_charter(&self, charter: Arc<Charter>) {
+        if charter.sequence > self.get_charter().sequence {
             let resolve_url = |url: &str| self.options.url_overrides.resolve_url(url);
-            self.log.update_replicas(&charter);
             (self.fetcher.fallback).set_sources(self.options.list_sources(&charter));
             (self.fill_fetcher).set_sources(Source::list_nodes(&charter, resolve_url));
             let uploader = Uploader::new(self.http.clone(), &charter, resolve_url);
-            *self.charter.write() = (Arc::new(charter), uploader);
+            *self.charter.write() = (charter, uploader);
         }
-        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@ use axum::Router;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::routing::{get, post, put};
+use hearth_api::attestation::{ATTEST_PATH, Attestation, AttestationRequest};
 use hearth_api::closures::{ClosureEncoder, EncodedClosures, HashedNode, SentNodes};
 use hearth_api::log::{APPEND_PATH, AppendResult, Receipt};
 use hearth_api::mirror::{MISSING_BLOBS_PATH, MissingBlobsPage};
@@ -24,7 +25,7 @@ use crate::{BuildResult, Run, RunError};
 
 /// Returns a builder whose charter names `url` for every role.
 pub(crate) fn create_builder(url: &str, data_directory: Option<&Path>) -> Builder {
-    let key = SecretKey::from_seed([1; 32]);
+    let key = SecretKey::from_seed(KEY_SEED);
     let genesis = Charter {
         origin: String::new(),
         sequence: 0,
@@ -63,6 +64,8 @@ pub(crate) fn create_builder(url: &str, data_directory: Option<&Path>) -> Builde
     };
     Builder::new(options, None).unwrap()
 }
+
+const KEY_SEED: [u8; 32] = [1; 32];
 
 pub(crate) fn create_assignment(lease_id: u64) -> Assignment {
     let job = Job::Import(BlobRef::from_nar(b""));
@@ -126,6 +129,22 @@ impl MockNode {
             (node.records.lock()).extend(records.into_iter().skip(limited_count));
             Borsh(results)
         };
+        let attest_claim =
+            async |headers: axum::http::HeaderMap, Borsh(request): Borsh<AttestationRequest>| {
+                let network = headers[hearth_api::log::NETWORK_HEADER].to_str().unwrap();
+                let attestation = Attestation {
+                    request_hash: request.compute_hash(),
+                    is_true: true,
+                    is_latest: true,
+                    leader_id: Some(1),
+                    ..Attestation::default()
+                };
+                Borsh(Signed::new(
+                    &network.parse().unwrap(),
+                    &SecretKey::from_seed(KEY_SEED),
+                    attestation,
+                ))
+            };
         let put_blob = async |node: Node, BlobPath(id), _: Bytes| node.stored_ids.lock().push(id);
         let patch_blob = async |node: Node, headers| {
             Borsh(match node.accepts_chunks.load(Relaxed) {
@@ -147,6 +166,7 @@ impl MockNode {
         let node = Arc::new(Self::default());
         let router = Router::new()
             .route(POLL_PATH, post(handle_poll))
+            .route(ATTEST_PATH, post(attest_claim))
             .route(APPEND_PATH, post(append_records))
             .route(BLOB_ROUTE, put(put_blob).patch(patch_blob))
             .route(MISSING_BLOBS_PATH, get(list_missing_blobs))

@@ -260,6 +260,7 @@ impl Publisher {
                 return true;
             };
             drop(permit);
+            builder.log.request_charter_refresh();
             let is_final = matches!(error, UploadError::Encode { .. });
             tracing::warn!("{:#}", anyhow::Error::from(error));
             if attempt_index == 0 && !builder.outputs.verify_output(blob, content).await || is_final
@@ -275,7 +276,7 @@ impl Publisher {
     async fn append_record(&self, record: &Signed<Record>) -> bool {
         let (builder, submission) = (&self.builder, Submission::Record(record.clone()));
         let result = (builder.records)
-            .append_record(&builder.log, submission, &builder.charter_refresh)
+            .append_record(&builder.log, submission)
             .await;
         if let Err(rejection) = &result {
             tracing::warn!(action = %record.body.action, %rejection, "the log refused the record");

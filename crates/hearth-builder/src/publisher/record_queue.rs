@@ -6,7 +6,7 @@ use hearth_api::log::{AppendResult, Rejection};
 use hearth_api::{Backoff, LogClient};
 use hearth_core::Submission;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 
 use super::{FIRST_RETRY_DELAY, MAX_RETRY_DELAY};
 
@@ -28,14 +28,8 @@ impl RecordQueue {
         }
     }
 
-    /// Retries until the log stores `record`, or refuses it permanently. Notifies `on_outage` whenever
-    /// no replica has answered.
-    pub(super) async fn append_record(
-        &self,
-        log: &LogClient,
-        record: Submission,
-        on_outage: &Notify,
-    ) -> AppendResult {
+    /// Retries until the log stores `record`, or refuses it permanently.
+    pub(super) async fn append_record(&self, log: &LogClient, record: Submission) -> AppendResult {
         let (sender, mut receiver) = oneshot::channel();
         self.pending.lock().push((record, sender));
         loop {
@@ -51,7 +45,6 @@ impl RecordQueue {
                 Ok(results) => self.deliver_results(results),
                 Err(error) => {
                     tracing::warn!("cannot append records: {:#}", anyhow::Error::from(error));
-                    on_outage.notify_one();
                     false
                 }
             };

@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use hearth_api::attestation::ATTEST_PATH;
 use hearth_api::create_confirmation;
 use hearth_api::log::{CONFIRM_PATH, SIZE_PATH};
 use hearth_io::{Borsh, HttpError};
@@ -18,6 +19,7 @@ type NodeState = State<Arc<Node>>;
 
 pub(super) fn create_router() -> Router<Arc<Node>> {
     Router::new()
+        .route(ATTEST_PATH, post(super::attestations::attest_claim))
         .route(SIZE_PATH, get(get_size))
         .route(CONFIRM_PATH, post(confirm_query))
 }

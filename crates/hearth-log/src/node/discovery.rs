@@ -15,7 +15,7 @@ use axum::routing::get;
 use bytes::Bytes;
 use futures::future::join_all;
 use hearth_api::UrlOverrides;
-use hearth_api::log::MAX_BODY_BYTES;
+use hearth_api::log::{KNOWN_AMENDMENTS_PATH, MAX_BODY_BYTES};
 use hearth_consensus::Member;
 use hearth_core::{Amendment, Charter, MultiSigned, PublicKey, Submission};
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
@@ -28,8 +28,6 @@ use tokio::time::{sleep, timeout};
 use super::{Node, decode_command};
 use crate::Operation;
 
-/// `GET` returns a replica's `Vec<MultiSigned<Amendment>>`, and `POST` offers it one.
-const KNOWN_AMENDMENTS_PATH: &str = "/v1/known-amendments";
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(250);

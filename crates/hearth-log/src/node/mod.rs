@@ -2,6 +2,7 @@
 
 mod appends;
 mod applier;
+mod attestations;
 mod blobs;
 mod checkpoints;
 mod confirmations;

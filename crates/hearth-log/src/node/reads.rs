@@ -71,6 +71,8 @@ async fn charge_response(budget: Arc<Semaphore>, response: Response) -> Response
 pub(super) struct ReadQueues {
     /// The newest entries, which the planner and the mirrors wait for.
     pub new_entries: RequestQueue,
+    /// Attestations of receipts and of new entries, which every build waits for.
+    pub attestations: RequestQueue,
     /// Confirmations, which every refusal needs.
     pub confirmations: RequestQueue,
     /// Everything else.
@@ -85,6 +87,7 @@ impl ReadQueues {
         let create_queue = || RequestQueue::new(MIN_CONCURRENCY.max(core_count / 4));
         Self {
             new_entries: create_queue(),
+            attestations: create_queue(),
             confirmations: create_queue(),
             queries: create_queue(),
             full_pages: Arc::new(Semaphore::new(MAX_FULL_PAGE_COUNT)),

@@ -73,6 +73,10 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
             limit_unsent_bytes(get(get_action)),
         )
         .layer(DefaultBodyLimit::max(MAX_QUERY_BYTES))
+        .route_layer(axum::middleware::map_request_with_state(
+            node.clone(),
+            super::attestations::check_network,
+        ))
         .with_state(node)
 }
 

@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 
+use hearth_api::attestation::hash_submission;
 use hearth_api::log::Rejection;
 use hearth_core::{
     ChannelName, CharterError, Delegation, Entry, Format, MAX_ENTRY_BYTES, MAX_PACKAGE_BYTES,
     Object, ObjectBatch, ObjectId, OperatorId, Package, PublicKey, QuorumError, Release,
-    Revocation, RosterError, Schedule, Signed, Submission, Subscription, TrieLink, hash_in_domain,
+    Revocation, RosterError, Schedule, Signed, Submission, Subscription, TrieLink,
 };
 use hearth_store::Key;
 
@@ -24,9 +25,7 @@ pub(super) fn compute_submission_key(operation: &Operation) -> Option<Submission
         Operation::Submit(Submission::Record(_) | Submission::Delegation(_))
         | Operation::Seed(_)
         | Operation::Rules(_) => None,
-        Operation::Submit(submission) => {
-            Some(SubmissionKey(hash_in_domain("submission", submission)))
-        }
+        Operation::Submit(submission) => Some(SubmissionKey(hash_submission(submission))),
     }
 }
 

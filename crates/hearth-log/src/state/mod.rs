@@ -7,6 +7,7 @@
 mod admission;
 mod amendments;
 mod history;
+mod receipts;
 mod records;
 mod rows;
 mod store;

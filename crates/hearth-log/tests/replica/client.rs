@@ -8,8 +8,10 @@ use axum::extract::Query;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use futures::StreamExt;
+use hearth_api::attestation::ATTEST_PATH;
 use hearth_api::log::{
-    AppendResult, ENTRIES_PATH, EntriesQuery, EntryPage, LEADER_HEADER, STATUS_PATH,
+    AppendResult, ENTRIES_PATH, EntriesQuery, EntryPage, KNOWN_AMENDMENTS_PATH, LEADER_HEADER,
+    STATUS_PATH,
 };
 use hearth_api::{LogClient, LogError, LogFollower, UrlOverrides};
 use hearth_io::{Borsh, CancellationToken, ClientOptions, Listener, build_client};
@@ -31,7 +33,7 @@ enum Script {
     },
 }
 
-/// Returns a client and each replica's count of requests other than probes.
+/// Returns a client and each replica's count of requests other than probes and charter refreshes.
 fn start_replicas(scripts: &[Script]) -> (LogClient, Vec<Arc<AtomicUsize>>) {
     let start = |&script: &Script| {
         let count = Arc::new(AtomicUsize::new(0));
@@ -71,6 +73,8 @@ fn start_replicas(scripts: &[Script]) -> (LogClient, Vec<Arc<AtomicUsize>>) {
             listener.serve(
                 axum::Router::new()
                     .route(STATUS_PATH, axum::routing::get(answer_probe))
+                    .route(ATTEST_PATH, axum::routing::post(answer_probe))
+                    .route(KNOWN_AMENDMENTS_PATH, axum::routing::get(answer_probe))
                     .fallback(answer),
                 CancellationToken::new(),
             ),
@@ -250,6 +254,7 @@ async fn a_follower_leaves_a_replica_that_answers_but_is_late() {
                 break LogFollower::new(log, &genesis, 0);
             }
         };
+        follower.set_attestation(false);
         loop {
             let (started_at, page) = (Instant::now(), follower.fetch_page().await);
             let age = origin.elapsed() - Duration::from_millis(20 * page.log_size);

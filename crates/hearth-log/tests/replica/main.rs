@@ -1,6 +1,7 @@
 //! Tests of the state machine, and of replicas that run in this process.
 
 mod amendments;
+mod attestations;
 mod client;
 mod cluster;
 mod recovery;

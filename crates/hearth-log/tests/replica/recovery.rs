@@ -132,7 +132,7 @@ async fn a_replacement_replica_gives_shares_and_signatures() {
         (status.voter_ids == [1, 2, 3].into()).then_some(())
     };
     wait_until("the membership change", is_voter).await;
-    cluster.log.fetch_heads(&genesis).await.unwrap();
+    cluster.log.fetch_heads().await.unwrap();
     cluster.stop_replica(1).await;
     cluster.accept_actions(80..81).await;
     cluster.wait_for_verdict(3, 80, "accepted").await;
@@ -248,12 +248,7 @@ async fn submit_replacement(
     cluster
         .append_all(&[Submission::Amendment(amendment)])
         .await;
-    cluster
-        .log
-        .fetch_heads(&cluster.network.genesis)
-        .await
-        .unwrap()
-        .0
+    cluster.log.fetch_heads().await.unwrap().0
 }
 
 #[tokio::test(flavor = "multi_thread")]

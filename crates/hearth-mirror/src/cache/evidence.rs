@@ -12,8 +12,10 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::Response;
 use axum::routing::{get, post};
 use bytes::Bytes;
+use hearth_api::LogClient;
 use hearth_evidence::{BUNDLE_PATH, EVIDENCE_DIRECTORY, SEARCH_PATH};
-use hearth_io::HttpError;
+use hearth_io::{HttpError, SourceLocation};
+use hearth_transfer::Source;
 
 /// How long one upstream server may take to begin its response.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -22,19 +24,38 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub(super) struct Upstream {
     pub(super) http: reqwest::Client,
-    pub(super) urls: Arc<[String]>,
+    urls: Arc<parking_lot::RwLock<Arc<[String]>>>,
+    /// Follows the mirrors of the trust file, if there is one.
+    log: Option<LogClient>,
     /// The server that last answered a `GET`, and a `POST`. A client reads the files of one snapshot
     /// from one server.
     preferred_indexes: Arc<[AtomicUsize; 2]>,
 }
 
 impl Upstream {
-    pub(super) fn new(http: reqwest::Client, urls: Arc<[String]>) -> Self {
+    pub(super) fn new(http: reqwest::Client, log: Option<LogClient>) -> Self {
         Self {
             http,
-            urls,
+            urls: Arc::default(),
+            log,
             preferred_indexes: Arc::default(),
         }
+    }
+
+    pub(super) fn get_urls(&self) -> Arc<[String]> {
+        self.urls.read().clone()
+    }
+
+    pub(super) fn set_sources(&self, sources: &[Source]) {
+        *self.urls.write() = (sources.iter())
+            .filter(|source| matches!(source.location, SourceLocation::Http(_)))
+            .map(|source| source.location.to_string())
+            .collect();
+    }
+
+    /// A mirror that fails may have been replaced.
+    pub(super) fn report_failure(&self) {
+        self.log.iter().for_each(LogClient::request_charter_refresh);
     }
 
     pub(super) fn create_router(self) -> Router {
@@ -62,9 +83,10 @@ async fn forward_request(
     }
     let preferred_index = &upstream.preferred_indexes[usize::from(method == Method::POST)];
     let mut refusal_status = None;
-    let (first_index, url_count) = (preferred_index.load(Relaxed), upstream.urls.len());
+    let urls = upstream.get_urls();
+    let (first_index, url_count) = (preferred_index.load(Relaxed).min(urls.len()), urls.len());
     for index in (first_index..url_count).chain(0..first_index) {
-        let url = [&upstream.urls[index], path].concat();
+        let url = [&urls[index], path].concat();
         let mut request = upstream
             .http
             .request(method.clone(), url)
@@ -86,6 +108,7 @@ async fn forward_request(
             refusal_status = Some(response.status());
         }
     }
+    upstream.report_failure();
     Err(HttpError::new(
         refusal_status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE),
         format!("none of {url_count} upstream servers answered {method} {path}"),

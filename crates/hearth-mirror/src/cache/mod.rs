@@ -1,5 +1,5 @@
 //! A pull-through cache: it fetches a blob on the first request, verifies all of it, and keeps the
-//! most recently used ones within a size limit. It does not follow the log.
+//! most recently used ones within a size limit. Of the log, it follows only the charter.
 
 mod accounts;
 mod evidence;
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::middleware::map_response;
-use hearth_api::{UrlOverrides, read_trust_file};
+use hearth_api::{LogClient, UrlOverrides, read_trust_file};
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_evidence::EVIDENCE_DIRECTORY;
 use hearth_io::fs::DirectoryLock;
@@ -72,44 +72,48 @@ pub async fn serve(
     listener: Listener,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
-    let mut sources: Vec<_> = config
-        .upstream
-        .iter()
-        .map(|text| Source::parse(text))
-        .collect();
-    if let Some(trust_file) = &config.trust_file {
-        let resolve_url = |url: &str| config.url_overrides.resolve_url(url);
-        sources.extend(Source::list_mirrors(
-            &read_trust_file(trust_file)?,
-            resolve_url,
-        ));
-    }
-    if sources.is_empty() {
+    let http = build_client(&ClientOptions::default())?;
+    let genesis = config
+        .trust_file
+        .as_deref()
+        .map(read_trust_file)
+        .transpose()?;
+    let log = genesis.map(|genesis| {
+        LogClient::new(http.clone(), &genesis, config.url_overrides.clone())
+            .with_charter_directory(&config.data_directory)
+    });
+    let list_sources = || {
+        let mut sources = Vec::from_iter(config.upstream.iter().map(|text| Source::parse(text)));
+        if let Some(log) = &log {
+            let resolve_url = |url: &str| config.url_overrides.resolve_url(url);
+            sources.extend(Source::list_mirrors(&log.get_charter(), resolve_url));
+        }
+        sources
+    };
+    let sources = list_sources();
+    if sources.is_empty() && log.is_none() {
         return Err(anyhow::anyhow!("the cache has nothing to fetch from"))
             .with_hint("set `upstream` or `trust_file`");
     }
-    let upstream_urls: Arc<[String]> = (sources.iter())
-        .filter(|source| matches!(source.location, SourceLocation::Http(_)))
-        .map(|source| source.location.to_string())
-        .collect();
     fs_err::create_dir_all(&config.data_directory)?;
     let _lock = DirectoryLock::acquire(&config.data_directory)?;
     let directory = BlobDirectory::open(&config.data_directory, Durability::Unsynced)?;
-    let http = build_client(&ClientOptions::default())?;
-    let upstream = evidence::Upstream::new(http.clone(), upstream_urls);
-    let evidence_router = match &sources[0].location {
+    let upstream = evidence::Upstream::new(http.clone(), log.clone());
+    upstream.set_sources(&sources);
+    let evidence_router = match sources.first().map(|source| &source.location) {
         // Clients assemble their own bundles from these files.
-        SourceLocation::Directory(root) if upstream.urls.is_empty() => Router::new().nest_service(
-            &format!("/{EVIDENCE_DIRECTORY}"),
-            ServeDir::new(root.join(EVIDENCE_DIRECTORY)),
-        ),
+        Some(SourceLocation::Directory(root)) if upstream.get_urls().is_empty() => Router::new()
+            .nest_service(
+                &format!("/{EVIDENCE_DIRECTORY}"),
+                ServeDir::new(root.join(EVIDENCE_DIRECTORY)),
+            ),
         _ => upstream.clone().create_router(),
     };
-    let fetcher = VolunteerFetcher::from_fallback(Fetcher::new(http, sources));
+    let fetcher = Fetcher::new(http, sources);
     let store = CacheStore::open(
         directory.clone(),
-        fetcher,
-        Some(upstream),
+        VolunteerFetcher::from_fallback(fetcher.clone()),
+        Some(upstream.clone()),
         None,
         config.max_bytes,
         HOLD_DURATION,
@@ -126,6 +130,15 @@ pub async fn serve(
         .merge(evidence_router.layer(map_response(forbid_caching_by_default)))
         .merge(create_monitoring_router(registry, || Ok(())));
     tracing::info!(url = listener.get_url(), "cache is listening");
-    listener.serve(router, shutdown).await;
+    let adopt_charter = |_| {
+        let sources = list_sources();
+        upstream.set_sources(&sources);
+        fetcher.set_sources(sources);
+    };
+    let follower = log.as_ref().map(|log| log.follow_charter(adopt_charter));
+    tokio::select! {
+        () = listener.serve(router, shutdown) => {}
+        Some(never) = futures::future::OptionFuture::from(follower) => match never {},
+    }
     Ok(())
 }

@@ -197,6 +197,7 @@ impl CacheStore {
         };
         if let Err(error) = self.fetcher.fetch_many(vec![job], |_| {}).await {
             tracing::debug!(%error, "cannot fill the cache");
+            self.upstream.iter().for_each(Upstream::report_failure);
             return Err(if error.is_pending() || error.is_busy() {
                 Fill::Pending
             } else {
@@ -210,11 +211,9 @@ impl CacheStore {
 
     /// Reads the size from an upstream header, for a plain HTTP client that did not state it.
     async fn find_blob_ref(&self, id: BlobId) -> Option<BlobRef> {
-        let upstream = self
-            .upstream
-            .as_ref()
-            .filter(|each| !each.urls.is_empty())?;
-        let requests = upstream.urls.iter().map(|url| {
+        let upstream = self.upstream.as_ref()?;
+        let urls = Some(upstream.get_urls()).filter(|urls| !urls.is_empty())?;
+        let requests = urls.iter().map(|url| {
             let request = (upstream.http.get(format!("{url}/{}", get_blob_path(id))))
                 .header("range", format!("bytes=0-{}", PREAMBLE_BYTES - 1))
                 .timeout(PREAMBLE_TIMEOUT);

@@ -9,6 +9,6 @@ mod roster_file;
 pub(crate) use founding::{
     Founding, FoundingReport, NodeRequest, format_replica_keys, parse_replica,
 };
-pub(crate) use node_directory::{CONFIG_FILE_NAME, NodeDirectory};
+pub(crate) use node_directory::{CONFIG_FILE_NAME, DATA_DIRECTORY_NAME, NodeDirectory};
 pub(crate) use proposal::{Proposal, find_charter_change};
 pub(crate) use roster_file::RosterFile;

@@ -11,6 +11,7 @@ use hearth_io::fs::write_durable;
 use hearth_io::key_file::{read_key_file, write_key_file};
 
 pub(crate) const CONFIG_FILE_NAME: &str = "config.toml";
+pub(crate) const DATA_DIRECTORY_NAME: &str = "data";
 const KEY_FILE_NAME: &str = "node.key";
 pub(crate) const TRUST_FILE_NAME: &str = "trust.toml";
 
@@ -23,7 +24,7 @@ pub(crate) struct NodeDirectory {
 impl NodeDirectory {
     pub(crate) fn new(path: PathBuf) -> Self {
         let config = toml::toml! {
-            data_directory = "data"
+            data_directory = DATA_DIRECTORY_NAME
             trust_file = TRUST_FILE_NAME
         };
         Self { path, config }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use hearth_io::{CancellationToken, Listener, TlsConfig};
 
 use crate::context::Context;
-use crate::network::NetworkArguments;
+use crate::network::{Network, NetworkArguments};
 use crate::shutdown::cancel_on_signal;
 
 /// Serve a read-only web view of a network: rebuilds, packages, disputes, operators and nodes.
@@ -24,7 +24,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let genesis = arguments.network.connect(context)?.genesis;
+    let Network { genesis, log, .. } = arguments.network.connect(context)?;
     let directory = context.get_directories()?.cache.join("dashboard");
     hearth_io::fs::create_directory(&directory)?;
     let state_path = directory.join(format!("{}.redb", genesis.compute_network_id()));
@@ -39,6 +39,6 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         let (url, shutdown) = (listener.get_url(), CancellationToken::new());
         cancel_on_signal(&shutdown)?;
         context.print_report(&serde_json::json!({"url": url}), |_| url.clone())?;
-        hearth_dashboard::serve_dashboard(&genesis, &state_path, listener, shutdown).await
+        hearth_dashboard::serve_dashboard(log, &state_path, listener, shutdown).await
     })
 }

@@ -10,7 +10,7 @@ use hearth_io::WithHint;
 use hearth_io::key_file::read_key_file;
 use serde_json::json;
 
-use crate::admin::{CONFIG_FILE_NAME, NodeDirectory};
+use crate::admin::{CONFIG_FILE_NAME, DATA_DIRECTORY_NAME, NodeDirectory};
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::format::format_count;
@@ -79,6 +79,11 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 node.config.insert("slot_count".into(), slots.into());
                 let (submission, key, text) = delegate(node.ensure_key()?.public_key());
                 if !config_path.exists() {
+                    if network.charter != network.genesis {
+                        network
+                            .log
+                            .save_amendments(&node.path.join(DATA_DIRECTORY_NAME))?;
+                    }
                     node.write(&network.genesis)?;
                 }
                 let command = format!("hearth node builder --config {}", config_path.display());

@@ -89,7 +89,8 @@ impl PublisherArguments {
             network.genesis.clone(),
             key,
             Default::default(),
-        );
+        )
+        .with_log(network.log.clone());
         Ok((network, publisher))
     }
 }

@@ -17,6 +17,7 @@ use crate::format::format_table;
 use crate::network::{Network, NetworkArguments};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const CHARTER_TIMEOUT: Duration = Duration::from_secs(3);
 const DECLARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Inspect the log's replicas, replace one, or unblock a recovery.
@@ -149,13 +150,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     }
 }
 
-/// Asks the current replicas, or those of the trust file if the log does not answer.
+/// Asks the current replicas, or the latest that any node knows of if the log does not answer.
 async fn fetch_reports(network: &Network) -> anyhow::Result<Vec<ReplicaReport>> {
-    let heads = tokio::time::timeout(STATUS_TIMEOUT, network.fetch_heads()).await;
-    let charter = heads
-        .ok()
-        .and_then(Result::ok)
-        .map_or_else(|| network.genesis.clone(), |(charter, _)| charter);
+    let (Ok(charter) | Err(charter)) = network.log.refresh_charter(CHARTER_TIMEOUT).await;
     let fetch_status = async |url: &str| {
         let request = network
             .http
@@ -178,7 +175,7 @@ async fn fetch_reports(network: &Network) -> anyhow::Result<Vec<ReplicaReport>> 
             error,
         }
     };
-    Ok(futures::future::join_all(charter.replicas.into_iter().map(fetch_report)).await)
+    Ok(futures::future::join_all(charter.replicas.iter().cloned().map(fetch_report)).await)
 }
 
 fn format_reports(reports: &[ReplicaReport]) -> String {

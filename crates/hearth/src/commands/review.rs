@@ -91,11 +91,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 
 async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::Result<Report> {
     let network = arguments.build.network.connect(context)?;
-    let (charter, roster, state) = network
-        .log
-        .fetch_heads(&network.genesis)
-        .await
-        .map_err(convert_log_error)?;
+    let (charter, roster, state) = network.log.fetch_heads().await.map_err(convert_log_error)?;
     let channel = network.select_channel(arguments.build.channel.clone(), &charter, context)?;
     let collection = load_next_release(
         &arguments.directory,

@@ -6,7 +6,6 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use hearth_api::{LogClient, UrlOverrides};
 use hearth_client::{Client, Manifest};
 use hearth_core::{ActionId, OutputRef, PackageName};
 use hearth_inspect::{Finding, LogCheck, list_findings};
@@ -179,12 +178,13 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
     let action_count = actions.len();
     let log_answers = match graphs.last() {
         Some(graph) => {
-            let log = LogClient::new(
+            let log = hearth_client::create_log_client(
                 client.get_http().clone(),
-                &graph.charter,
-                UrlOverrides::default(),
+                client.get_genesis(),
+                client.get_directories(),
             )
             .with_timeout(LOG_TIMEOUT);
+            log.update_replicas(&graph.charter);
             tokio::try_join!(
                 LogCheck::fetch(&log, actions),
                 builds::fetch_builds(&log, &graphs)

@@ -1,0 +1,513 @@
+//! A client of the replicated log that finds the leader and retries across replicas.
+
+mod charter;
+mod quorum;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use hearth_core::{
+    ActionId, Charter, CharterError, DecodeError, Entry, KeyIndex, LoggedRecord, Object, ObjectId,
+    Roster, RosterError, Submission, TrieLink,
+};
+use hearth_io::RequestError;
+use hearth_io::wire::{encode, fetch_bytes};
+use hearth_tlog::SignedCheckpoint;
+use parking_lot::Mutex;
+use reqwest::RequestBuilder;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::Instant;
+
+use crate::attestation::Claim;
+use crate::log::{
+    ACTIONS_PATH, APPEND_PATH, ActionHistory, AppendResult, BUILD_COUNTS_PATH, CHECKPOINT_PATH,
+    ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState, MAX_BODY_BYTES,
+    MAX_BUILD_COUNT_QUERY_LENGTH, MAX_KEY_QUERY_LENGTH, MAX_RECORD_QUERY_LENGTH, NETWORK_HEADER,
+    RECORDS_PATH, REVOKED_KEYS_PATH, Receipt, Rejection, ReplicaStatus, SIZE_PATH, STATE_PATH,
+    STATUS_PATH, SUBTREES_PATH,
+};
+use crate::replica_set::{CallOptions, ReplicaSet, Responder};
+use charter::CharterChain;
+
+/// How long one call retries across replicas by default.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// An append is expected to take as long as its body does at this rate.
+const UPLOAD_BYTES_PER_SECOND: f64 = 1e6;
+/// An append does not time out at this rate: 1 Mbit/s, shared by hedged requests to five replicas.
+const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 25e3;
+
+/// Maps a URL in the charter to the URL that this node dials instead.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UrlOverrides(pub BTreeMap<String, String>);
+
+impl UrlOverrides {
+    pub fn resolve_url(&self, charter_url: &str) -> String {
+        self.0
+            .get(charter_url)
+            .map_or(charter_url, String::as_str)
+            .to_owned()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    /// An append may or may not have been stored. Repeating it is safe.
+    #[error("no log replica answered in time; the last one tried was {url}")]
+    Unavailable { url: String, source: RequestError },
+    #[error("the log refused the entry: {0}")]
+    Rejected(Rejection),
+    #[error("the log returned an invalid entry")]
+    InvalidEntry(#[from] DecodeError),
+    #[error("the log returned a response that does not match the request")]
+    InvalidResponse,
+    #[error("the log's amendments do not follow the trust file")]
+    InvalidCharter(#[from] CharterError),
+    #[error("the log's roster is invalid")]
+    InvalidRoster(#[from] RosterError),
+}
+
+impl From<Rejection> for LogError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
+}
+
+#[derive(Debug)]
+struct Replicas {
+    genesis: Arc<Charter>,
+    network: hearth_core::NetworkId,
+    /// The charter of `chain`, or a later one.
+    charter: watch::Sender<Arc<Charter>>,
+    chain: Mutex<Arc<CharterChain>>,
+    charter_directory: OnceLock<PathBuf>,
+    refresh_request: Notify,
+    /// When a slow call may next refresh the charter.
+    next_refresh_time: tokio::sync::Mutex<Instant>,
+    /// By replica id.
+    attestation_permits: Mutex<BTreeMap<u64, Arc<Semaphore>>>,
+    overrides: UrlOverrides,
+    set: ReplicaSet,
+    /// The replicas to try first, as indexes modulo the number of endpoints.
+    leader_index: AtomicUsize,
+    reader_index: AtomicUsize,
+}
+
+/// Clones share the connection pool, the charter and the knowledge of the leader.
+#[derive(Debug, Clone)]
+pub struct LogClient {
+    http: reqwest::Client,
+    replicas: Arc<Replicas>,
+    timeout: Duration,
+}
+
+impl LogClient {
+    pub fn new(http: reqwest::Client, genesis: &Charter, overrides: UrlOverrides) -> Self {
+        let genesis = Arc::new(genesis.clone());
+        let replicas = Replicas {
+            network: genesis.compute_network_id(),
+            charter: watch::Sender::new(genesis.clone()),
+            chain: CharterChain::new(Vec::new(), genesis.clone()).into(),
+            genesis,
+            charter_directory: OnceLock::new(),
+            refresh_request: Notify::new(),
+            next_refresh_time: Instant::now().into(),
+            attestation_permits: Mutex::default(),
+            overrides,
+            set: ReplicaSet::default(),
+            leader_index: AtomicUsize::new(0),
+            reader_index: AtomicUsize::new(rand::random::<u16>().into()),
+        };
+        Self {
+            http,
+            replicas: Arc::new(replicas),
+            timeout: DEFAULT_TIMEOUT,
+        }
+    }
+
+    /// Sets how long one call retries before it returns [`LogError::Unavailable`].
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// Returns the URLs that this client dials.
+    pub fn list_urls(&self) -> Vec<String> {
+        let endpoints = self.list_endpoints(&self.get_charter());
+        endpoints.into_iter().map(|(_, url)| url).collect()
+    }
+
+    fn list_endpoints(&self, charter: &Charter) -> Vec<(u64, String)> {
+        (charter.replicas.iter())
+            .map(|replica| {
+                (
+                    replica.id,
+                    self.replicas.overrides.resolve_url(&replica.url),
+                )
+            })
+            .collect()
+    }
+
+    /// Appends `submissions` in order and returns one result for each, which a majority attests.
+    pub async fn append_batch(
+        &self,
+        submissions: &[Submission],
+    ) -> Result<Vec<AppendResult>, LogError> {
+        let body = Bytes::from(encode(&submissions));
+        let leader_index = &self.replicas.leader_index;
+        let create_request = |url: &str| {
+            self.http
+                .post([url, APPEND_PATH].concat())
+                .body(body.clone())
+        };
+        let [wait, upload_time] = [UPLOAD_BYTES_PER_SECOND, MIN_UPLOAD_BYTES_PER_SECOND]
+            .map(|rate| Duration::from_secs_f64(body.len() as f64 / rate));
+        let options = CallOptions {
+            timeout: self.timeout,
+            wait,
+            upload_time,
+            is_append: true,
+        };
+        let decode = |body| decode_list(body, submissions.len()..=submissions.len());
+        self.retry_until_attested(|| async {
+            let (results, responder) = self
+                .send(leader_index, options, &create_request, &decode)
+                .await?;
+            let is_attested = self
+                .check_results(submissions, &results, &responder)
+                .await?;
+            if is_attested {
+                // The leader is the first replica to have each entry.
+                (self.replicas.reader_index).store(leader_index.load(Relaxed), Relaxed);
+            }
+            Ok((is_attested.then_some(results), responder))
+        })
+        .await
+    }
+
+    pub async fn append(&self, submission: Submission) -> Result<Receipt, LogError> {
+        Ok(self.append_batch(&[submission]).await?.remove(0)?)
+    }
+
+    /// Returns one replica's leaves from index `start`, waiting up to `wait` for the first.
+    ///
+    /// After an empty page the next call asks another replica, so a follower with a `wait` of about
+    /// a second soon leaves a replica that is cut off.
+    pub async fn fetch_leaves(&self, start: u64, wait: Duration) -> Result<EntryPage, LogError> {
+        Ok(self.fetch_leaves_from(None, start, wait).await?.0)
+    }
+
+    /// As [`Self::fetch_leaves_from`], but a majority attests the leaves.
+    pub(crate) async fn fetch_attested_leaves(
+        &self,
+        replica_index: Option<&AtomicUsize>,
+        start: u64,
+        wait: Duration,
+    ) -> Result<EntryPage, LogError> {
+        self.retry_until_attested(|| async {
+            let (page, responder) = self.fetch_leaves_from(replica_index, start, wait).await?;
+            let (end, claim) = (
+                start + page.leaves.len() as u64,
+                Claim::from_leaves(start, &page.leaves),
+            );
+            let is_attested = end == start || self.check_claim(end, &claim, &|_, _| true).await?;
+            Ok((is_attested.then_some(page), responder))
+        })
+        .await
+    }
+
+    /// Makes the next read start at a random replica.
+    pub fn reset_preferred_replica(&self) {
+        (self.replicas.reader_index).store(rand::random::<u16>().into(), Relaxed);
+    }
+
+    /// As [`Self::fetch_leaves`]. `replica_index` replaces the preference that all reads share.
+    pub(crate) async fn fetch_leaves_from(
+        &self,
+        replica_index: Option<&AtomicUsize>,
+        start: u64,
+        wait: Duration,
+    ) -> Result<(EntryPage, Responder), LogError> {
+        let index = replica_index.unwrap_or(&self.replicas.reader_index);
+        let path = format!("{ENTRIES_PATH}?start={start}&wait_ms={}", wait.as_millis());
+        let create_request = |url: &str| self.http.get([url, &path].concat());
+        let options = self.create_read_options(wait);
+        let (page, responder) = self
+            .send(index, options, &create_request, &decode_body::<EntryPage>)
+            .await?;
+        if page.leaves.is_empty() {
+            index.fetch_add(1, Relaxed);
+        }
+        Ok((page, responder))
+    }
+
+    /// Returns the number of entries that the replica at `index`, modulo their count, has applied.
+    pub(crate) async fn fetch_replica_size(&self, index: usize, timeout: Duration) -> Option<u64> {
+        let urls = self.list_urls();
+        let url = [&urls[index % urls.len()], STATUS_PATH].concat();
+        let body = fetch_bytes(self.http.get(url).timeout(timeout), MAX_BODY_BYTES).await;
+        let status: ReplicaStatus = serde_json::from_slice(&body.ok()?).ok()?;
+        Some(status.log_size)
+    }
+
+    /// [`Self::fetch_leaves`], decoded. Also returns the replica's log size.
+    pub async fn fetch_entries(
+        &self,
+        start: u64,
+        wait: Duration,
+    ) -> Result<(Vec<Entry>, u64), LogError> {
+        let page = self.fetch_leaves(start, wait).await?;
+        let entries = page.leaves.iter().map(|leaf| hearth_core::decode(leaf));
+        Ok((entries.collect::<Result<_, _>>()?, page.log_size))
+    }
+
+    /// Returns the text of a cosigned checkpoint, which the caller verifies. With `min_size`, one
+    /// attempt waits up to `wait` for that size; without it the read is linearizable.
+    pub async fn fetch_checkpoint(
+        &self,
+        min_size: Option<u64>,
+        wait: Duration,
+    ) -> Result<Bytes, LogError> {
+        let query = min_size.map(|size| format!("?min_size={size}&wait_ms={}", wait.as_millis()));
+        let path = [CHECKPOINT_PATH, &query.unwrap_or_default()].concat();
+        let decode = |body: Bytes| {
+            let size = SignedCheckpoint::parse(&body)
+                .map_err(io::Error::other)?
+                .checkpoint
+                .size;
+            match min_size.filter(|min_size| size < *min_size) {
+                Some(min_size) => Err(io::Error::other(format!(
+                    "the checkpoint has size {size}, below min_size {min_size}"
+                ))),
+                None => Ok(body),
+            }
+        };
+        Ok(self.get_decoded(&path, wait, &decode).await?.0)
+    }
+
+    /// Returns a checkpoint of the current replicas that covers every entry that was acknowledged
+    /// before the call.
+    pub async fn fetch_current_checkpoint(&self) -> Result<SignedCheckpoint, LogError> {
+        let decode = |body: Bytes| {
+            let signed = SignedCheckpoint::parse(&body).map_err(io::Error::other)?;
+            hearth_verify::verify_checkpoint(&signed, &self.get_charter(), &Default::default())
+                .map_err(io::Error::other)?;
+            Ok(signed)
+        };
+        self.fetch_current(
+            || self.get_decoded(CHECKPOINT_PATH, Duration::ZERO, &decode),
+            |signed| (signed.checkpoint.size, Claim::Root(signed.checkpoint.root)),
+        )
+        .await
+    }
+
+    /// Returns a size that covers every entry that anyone was shown before the call. A follower that
+    /// has applied that many gives no stale answer.
+    pub async fn fetch_size(&self) -> Result<u64, LogError> {
+        Ok(self
+            .get_decoded(SIZE_PATH, Duration::ZERO, &decode_body)
+            .await?
+            .0)
+    }
+
+    /// Returns the heads as of the call or later, which a majority attests.
+    pub async fn fetch_state(&self) -> Result<LogState, LogError> {
+        Ok(self.fetch_heads().await?.2)
+    }
+
+    /// Returns every record of each of `actions`, as of the call or later.
+    pub async fn fetch_records(
+        &self,
+        actions: &[ActionId],
+    ) -> Result<Vec<Vec<LoggedRecord>>, LogError> {
+        let mut records = Vec::with_capacity(actions.len());
+        while let Some(query) = actions[records.len()..]
+            .chunks(MAX_RECORD_QUERY_LENGTH)
+            .next()
+        {
+            let decode = |body| decode_list(body, 1..=query.len());
+            let page = self.post_decoded(RECORDS_PATH, &query, &decode).await?;
+            records.extend(page);
+        }
+        Ok(records)
+    }
+
+    pub(crate) async fn post_query<T: BorshDeserialize>(
+        &self,
+        path: &str,
+        query: &impl borsh::BorshSerialize,
+    ) -> Result<T, LogError> {
+        self.post_decoded(path, query, &decode_body).await
+    }
+
+    pub(crate) async fn post_decoded<T>(
+        &self,
+        path: &str,
+        query: &impl borsh::BorshSerialize,
+        decode: &Decoder<'_, T>,
+    ) -> Result<T, LogError> {
+        let body = Bytes::from(encode(query));
+        let create_request = |url: &str| self.http.post([url, path].concat()).body(body.clone());
+        let (index, options) = (
+            &self.replicas.reader_index,
+            self.create_read_options(Duration::ZERO),
+        );
+        Ok(self.send(index, options, &create_request, decode).await?.0)
+    }
+
+    /// Returns those of `keys` that are revoked, as of the call or later.
+    pub async fn fetch_revoked_keys(&self, keys: &[KeyIndex]) -> Result<Vec<KeyIndex>, LogError> {
+        let mut revoked_keys = Vec::new();
+        for chunk in keys.chunks(MAX_KEY_QUERY_LENGTH) {
+            revoked_keys.append(&mut self.post_query(REVOKED_KEYS_PATH, &chunk).await?);
+        }
+        Ok(revoked_keys)
+    }
+
+    /// Returns the current charter and roster with the state that they come from, which a majority
+    /// attests, and adopts that charter.
+    pub async fn fetch_heads(&self) -> Result<(Charter, Roster, LogState), LogError> {
+        let decode = |body| {
+            let state: LogState = decode_body(body)?;
+            for (_, release) in state.releases.values() {
+                release
+                    .verify(&self.replicas.network)
+                    .map_err(io::Error::other)?;
+            }
+            Ok((self.verify_chain(state.amendments.clone())?, state))
+        };
+        let (chain, state) = self
+            .fetch_current(
+                || self.get_decoded(STATE_PATH, Duration::ZERO, &decode),
+                |(_, state)| (state.log_size, Claim::from_state(state)),
+            )
+            .await?;
+        let roster = (state.roster_updates.iter())
+            .try_fold(Roster::default(), |roster, update| {
+                roster.apply_update(&update.body)
+            })?;
+        let charter = Charter::clone(&chain.charter);
+        self.adopt_chain(chain).await;
+        Ok((charter, roster, state))
+    }
+
+    /// The caller must check the objects against their ids.
+    pub async fn fetch_subtrees(&self, links: &[TrieLink]) -> Result<Vec<Object>, LogError> {
+        self.post_query(SUBTREES_PATH, &links).await
+    }
+
+    /// Returns whether the log holds each of `ids`.
+    pub async fn check_objects(&self, ids: &[ObjectId]) -> Result<Vec<bool>, LogError> {
+        let decode = |body| decode_list(body, ids.len()..=ids.len());
+        self.post_decoded(HAS_OBJECTS_PATH, &ids, &decode).await
+    }
+
+    /// Omits the packages that no release of the domain has held.
+    pub async fn fetch_build_counts(
+        &self,
+        packages: &[(hearth_core::TrustDomain, hearth_core::TriePath)],
+    ) -> Result<Vec<hearth_state::BuildCounts>, LogError> {
+        let mut counts = Vec::with_capacity(packages.len());
+        for chunk in packages.chunks(MAX_BUILD_COUNT_QUERY_LENGTH) {
+            counts.append(&mut self.post_query(BUILD_COUNTS_PATH, &chunk).await?);
+        }
+        Ok(counts)
+    }
+
+    pub async fn fetch_action(
+        &self,
+        action: &ActionId,
+        min_size: Option<u64>,
+    ) -> Result<ActionHistory, LogError> {
+        let query = min_size
+            .map(|size| format!("?min_size={size}"))
+            .unwrap_or_default();
+        let path = format!("{ACTIONS_PATH}/{action}{query}");
+        Ok(self
+            .get_decoded(&path, Duration::ZERO, &decode_body)
+            .await?
+            .0)
+    }
+
+    /// Returns the body at `path`, which starts with a slash, from any replica that serves it.
+    pub async fn get(&self, path: &str, wait: Duration) -> Result<Bytes, LogError> {
+        Ok(self.get_decoded(path, wait, &Ok).await?.0)
+    }
+
+    async fn get_decoded<T>(
+        &self,
+        path: &str,
+        wait: Duration,
+        decode: &Decoder<'_, T>,
+    ) -> Result<(T, Responder), LogError> {
+        let create_request = |url: &str| self.http.get([url, path].concat());
+        let (index, options) = (&self.replicas.reader_index, self.create_read_options(wait));
+        self.send(index, options, &create_request, decode).await
+    }
+
+    fn create_read_options(&self, wait: Duration) -> CallOptions {
+        CallOptions {
+            timeout: self.timeout,
+            wait,
+            upload_time: Duration::ZERO,
+            is_append: false,
+        }
+    }
+
+    async fn send<T>(
+        &self,
+        preferred_index: &AtomicUsize,
+        options: CallOptions,
+        create_request: &(dyn Fn(&str) -> RequestBuilder + Sync),
+        decode: &Decoder<'_, T>,
+    ) -> Result<(T, Responder), LogError> {
+        let network = self.replicas.network.to_string();
+        let create_request = |url: &str| create_request(url).header(NETWORK_HEADER, &network);
+        let send = |charter: Arc<Charter>| {
+            let endpoints = self.list_endpoints(&charter);
+            (self.replicas.set).send(
+                &self.http,
+                endpoints,
+                preferred_index,
+                options,
+                create_request,
+                decode,
+            )
+        };
+        self.run_with_charter(options.wait, send).await
+    }
+}
+
+/// Decodes and checks a response body. An error is a failed attempt at that replica.
+type Decoder<'a, T> = dyn Fn(Bytes) -> io::Result<T> + Sync + 'a;
+
+fn decode_body<T: BorshDeserialize>(body: Bytes) -> io::Result<T> {
+    borsh::from_slice(&body)
+}
+
+fn decode_list<T: BorshDeserialize>(
+    body: Bytes,
+    lengths: std::ops::RangeInclusive<usize>,
+) -> io::Result<Vec<T>> {
+    let items: Vec<T> = decode_body(body)?;
+    match items.len() {
+        length if lengths.contains(&length) => Ok(items),
+        length => Err(io::Error::other(format!(
+            "the list has {length} items, expected {lengths:?}"
+        ))),
+    }
+}

@@ -1,0 +1,250 @@
+//! Collects a majority's attestations of what one replica has answered.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hearth_core::{Charter, Replica, Signed, Submission};
+use hearth_io::RequestError;
+use hearth_io::wire::{encode, fetch_borsh};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+
+use super::{LogClient, LogError};
+use crate::Backoff;
+use crate::attestation::{ATTEST_PATH, Attestation, AttestationRequest, Claim, SubmissionRef};
+use crate::log::{AppendResult, NETWORK_HEADER};
+use crate::replica_set::Responder;
+
+const MAX_ATTESTATION_BYTES: usize = 1024;
+/// With one more submission, it fits the limit on a query's body.
+const MAX_CLAIM_BYTES: usize = 128 << 10;
+/// Bounds the connections to a replica that does not answer.
+const MAX_REQUESTS_PER_REPLICA: usize = 64;
+/// It grows by this much with each attempt at one replica that times out.
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Once a majority has answered without agreeing, the other replicas get this long, plus the time
+/// that the majority took.
+const MINORITY_TIMEOUT: Duration = Duration::from_secs(1);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+impl LogClient {
+    async fn request_attestation(
+        &self,
+        replica: &Replica,
+        body: Bytes,
+        timeout: Duration,
+    ) -> Result<Signed<Attestation>, RequestError> {
+        let create_permits = || Arc::new(Semaphore::new(MAX_REQUESTS_PER_REPLICA));
+        let permits = (self.replicas.attestation_permits.lock().entry(replica.id))
+            .or_insert_with(create_permits)
+            .clone();
+        let permit = permits.acquire_owned().await;
+        let url = self.replicas.overrides.resolve_url(&replica.url) + ATTEST_PATH;
+        let request = (self.http.post(url).body(body).timeout(timeout))
+            .header(NETWORK_HEADER, self.replicas.network.to_string());
+        // The request outlives a call that has its majority, since cancelling it closes the connection.
+        let task =
+            tokio::spawn(
+                async move { (fetch_borsh(request, MAX_ATTESTATION_BYTES).await, permit).0 },
+            );
+        task.await
+            .map_err(|error| RequestError::Malformed(error.into()))?
+    }
+
+    /// Returns the attestations of a majority of the replicas of `charter` that find `claim` true
+    /// and satisfy `is_sufficient`, which gets the replica's id. Returns `None` if a majority answers
+    /// but too few of them qualify.
+    pub(super) async fn collect_attestations(
+        &self,
+        charter: &Charter,
+        log_size: u64,
+        claim: &Claim,
+        is_sufficient: impl Fn(u64, &Attestation) -> bool,
+    ) -> Result<Option<Vec<Attestation>>, LogError> {
+        let request = AttestationRequest {
+            nonce: rand::random(),
+            log_size,
+            claim: claim.clone(),
+        };
+        let (body, request_hash) = (&Bytes::from(encode(&request)), request.compute_hash());
+        // The latest failure of each replica that has not answered, by index.
+        let indexes = 0..charter.replicas.len();
+        let errors = &Mutex::new(BTreeMap::from_iter(
+            (indexes.clone()).map(|index| (index, RequestError::TimedOut(self.timeout))),
+        ));
+        let ask_replica = |index: usize| async move {
+            let (replica, mut timeout) = (&charter.replicas[index], FIRST_ATTEMPT_TIMEOUT);
+            let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+            loop {
+                let error = match self
+                    .request_attestation(replica, body.clone(), timeout)
+                    .await
+                {
+                    Ok(signed)
+                        if (signed.signer, signed.body.request_hash)
+                            == (replica.key, request_hash)
+                            && signed.verify(&self.replicas.network).is_ok() =>
+                    {
+                        errors.lock().remove(&index);
+                        return (replica.id, signed.body);
+                    }
+                    Ok(_) => RequestError::Malformed(std::io::Error::other(format!(
+                        "replica {} did not sign the attestation for this request",
+                        replica.id
+                    ))),
+                    Err(error) => error,
+                };
+                if matches!(&error, RequestError::Transport(cause) if cause.is_timeout()) {
+                    timeout += FIRST_ATTEMPT_TIMEOUT;
+                }
+                errors.lock().insert(index, error);
+                backoff.wait().await;
+            }
+        };
+        let mut responses = FuturesUnordered::from_iter(indexes.map(ask_replica));
+        let (start_time, majority) = (Instant::now(), charter.get_majority());
+        let (mut deadline, mut supporters, mut count) = (start_time + self.timeout, Vec::new(), 0);
+        while let Ok(Some((id, attestation))) = timeout_at(deadline, responses.next()).await {
+            if attestation.charter_sequence > charter.sequence {
+                self.request_charter_refresh();
+            }
+            if attestation.is_true && is_sufficient(id, &attestation) {
+                supporters.push(attestation);
+            }
+            if supporters.len() == majority {
+                return Ok(Some(supporters));
+            }
+            count += 1;
+            if count == majority {
+                deadline = deadline.min(Instant::now() + MINORITY_TIMEOUT + start_time.elapsed());
+            }
+        }
+        match errors.lock().pop_first().filter(|_| count < majority) {
+            Some((index, source)) => Err(LogError::Unavailable {
+                url: self
+                    .replicas
+                    .overrides
+                    .resolve_url(&charter.replicas[index].url),
+                source,
+            }),
+            None => Ok(None),
+        }
+    }
+
+    /// Whether [`Self::collect_attestations`] succeeds under the newest charter.
+    pub(super) async fn check_claim(
+        &self,
+        log_size: u64,
+        claim: &Claim,
+        is_sufficient: &(dyn Fn(u64, &Attestation) -> bool + Sync),
+    ) -> Result<bool, LogError> {
+        let collect = |charter: Arc<Charter>| async move {
+            self.collect_attestations(&charter, log_size, claim, is_sufficient)
+                .await
+        };
+        Ok(self
+            .run_with_charter(Duration::ZERO, collect)
+            .await?
+            .is_some())
+    }
+
+    /// Whether a majority holds each submission that has a receipt. Some rules are the leader's
+    /// alone, so a rejection counts if a majority follows the replica that `responder` spoke for.
+    pub(super) async fn check_results(
+        &self,
+        submissions: &[Submission],
+        results: &[AppendResult],
+        responder: &Responder,
+    ) -> Result<bool, LogError> {
+        let has_rejection = results.iter().any(Result::is_err);
+        let is_sufficient = |_, attestation: &Attestation| {
+            !has_rejection
+                || (attestation.leader_id)
+                    .is_some_and(|id| id == responder.id || Some(id) == responder.forwarded_to)
+        };
+        let mut remaining = submissions.iter().zip(results);
+        while remaining.len() > 0 {
+            let (mut receipts, mut byte_count, mut log_size) = (Vec::new(), 0, 0);
+            while byte_count < MAX_CLAIM_BYTES
+                && let Some((submission, result)) = remaining.next()
+            {
+                if let Ok(receipt) = result {
+                    let item = (receipt.index, SubmissionRef::new(submission, receipt));
+                    byte_count += encode(&item).len();
+                    log_size = receipt.index.saturating_add(1).max(log_size);
+                    receipts.push(item);
+                }
+            }
+            if !self
+                .check_claim(log_size, &Claim::Receipts(receipts), &is_sufficient)
+                .await?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Repeats `attempt` until it returns a value, and avoids each replica that gave none.
+    pub(super) async fn retry_until_attested<T, F>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, LogError>
+    where
+        F: Future<Output = Result<(Option<T>, Responder), LogError>>,
+    {
+        let deadline = Instant::now() + self.timeout;
+        let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+        loop {
+            let Responder { id, url, .. } = match attempt().await? {
+                (Some(value), _) => return Ok(value),
+                (None, responder) => responder,
+            };
+            self.replicas.set.skip_replica(id);
+            if Instant::now() >= deadline {
+                let cause = std::io::Error::other("no majority of the replicas confirms it");
+                return Err(LogError::Unavailable {
+                    url,
+                    source: RequestError::Malformed(cause),
+                });
+            }
+            backoff.wait().await;
+        }
+    }
+
+    /// Returns a result of `fetch` that a majority attests to be true, and no older than this call.
+    /// `describe` gives its log size and its claim.
+    pub(super) async fn fetch_current<T, F>(
+        &self,
+        fetch: impl Fn() -> F,
+        describe: fn(&T) -> (u64, Claim),
+    ) -> Result<T, LogError>
+    where
+        F: Future<Output = Result<(T, Responder), LogError>>,
+    {
+        // Each replica's first size during the call. The next result covers it, however busy the log is.
+        let (first_sizes, fetch) = (&Mutex::new(BTreeMap::new()), &fetch);
+        self.retry_until_attested(|| async move {
+            let mut is_repetition = false;
+            loop {
+                let (value, responder) = fetch().await?;
+                let (log_size, claim) = describe(&value);
+                let is_current = |id, attestation: &Attestation| {
+                    *first_sizes.lock().entry(id).or_insert(attestation.log_size) <= log_size
+                        || attestation.is_latest
+                };
+                let is_attested = self.check_claim(log_size, &claim, &is_current).await?;
+                if is_attested || std::mem::replace(&mut is_repetition, true) {
+                    return Ok((is_attested.then_some(value), responder));
+                }
+            }
+        })
+        .await
+    }
+}

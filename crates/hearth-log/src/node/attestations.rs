@@ -1,0 +1,136 @@
+//! Checks what another replica has told a client against this replica's log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use hearth_api::attestation::{
+    Attestation, AttestationRequest, Claim, hash_amendments, hash_heads, list_subtrees,
+};
+use hearth_api::log::NETWORK_HEADER;
+use hearth_core::Signed;
+use hearth_io::{Borsh, HttpError};
+use hearth_tlog::{Hash, SubtreeReader};
+
+use super::{Node, NodeError};
+use crate::StoreError;
+
+/// Refuses a request that names another network.
+pub(super) async fn check_network(
+    State(node): State<Arc<Node>>,
+    request: Request,
+) -> Result<Request, HttpError> {
+    match request.headers().get(NETWORK_HEADER) {
+        Some(network) if network != node.network.to_string().as_str() => Err(HttpError::new(
+            StatusCode::MISDIRECTED_REQUEST,
+            format!("this replica belongs to another network, {}", node.network),
+        )),
+        _ => Ok(request),
+    }
+}
+
+pub(super) async fn attest_claim(
+    State(node): State<Arc<Node>>,
+    Borsh(request): Borsh<AttestationRequest>,
+) -> Result<Borsh<Signed<Attestation>>, NodeError> {
+    node.check_recovered()?;
+    // Builds wait for these two, and no later entry makes them false.
+    let is_immutable = matches!(request.claim, Claim::Leaves { .. } | Claim::Receipts(_));
+    if !is_immutable || node.wait_for_size(request.log_size).await.is_err() {
+        node.wait_for_barrier().await?;
+    }
+    let queue = match is_immutable {
+        true => &node.reads.attestations,
+        false => &node.reads.queries,
+    };
+    let attest = move |node: &Node| {
+        let log_size = *node.size.borrow();
+        let (is_true, is_latest) = match request.log_size <= log_size {
+            true => node.check_claim(&request.claim, request.log_size)?,
+            false => (false, false),
+        };
+        let attestation = Attestation {
+            request_hash: request.compute_hash(),
+            is_true,
+            is_latest,
+            log_size,
+            charter_sequence: node.get_charter().sequence,
+            leader_id: node.consensus.get_status().leader_id,
+        };
+        Ok(Borsh(node.keys.sign_response(&node.network, attestation)))
+    };
+    node.run_read(queue, attest).await
+}
+
+impl Node {
+    /// Returns [`Attestation::is_true`] and [`Attestation::is_latest`]. The log has `size` leaves or more.
+    fn check_claim(&self, claim: &Claim, size: u64) -> Result<(bool, bool), StoreError> {
+        Ok(match claim {
+            Claim::Amendments { count, hash } => {
+                let machine = self.machine.read();
+                let amendments = machine.get_registry().get_amendments();
+                (amendments.split_at_checked(*count as usize))
+                    .map_or((false, false), |(claimed, later)| {
+                        (hash_amendments(claimed) == *hash, later.is_empty())
+                    })
+            }
+            Claim::Heads(hash) => {
+                let (own_hash, is_latest) = self.hash_heads_at(size)?;
+                (own_hash == *hash, is_latest)
+            }
+            Claim::Root(root) => (self.files.compute_root(size)? == *root, false),
+            Claim::Leaves { start, roots } => {
+                let own_roots: Vec<_> = self.files.read_tree(size, |reader| {
+                    list_subtrees(*start..size)
+                        .map(|(height, index)| reader.read_subtree(height, index))
+                        .collect()
+                })?;
+                (own_roots == *roots, false)
+            }
+            Claim::Receipts(receipts) => {
+                for (index, submission) in receipts {
+                    if !self.machine.read().check_receipt(*index, submission)? {
+                        return Ok((false, false));
+                    }
+                }
+                (true, false)
+            }
+        })
+    }
+
+    /// Returns the hash of the heads after `size` leaves, and whether they are still the heads.
+    fn hash_heads_at(&self, size: u64) -> Result<(Hash, bool), StoreError> {
+        let machine = self.machine.read();
+        let (state, registry) = (machine.to_log_state(), machine.get_registry());
+        let later_count = registry.get_charter().sequence - registry.get_charter_at(size).sequence;
+        let roster_count =
+            (registry.get_roster_updates()).partition_point(|(index, _)| *index < size);
+        drop(machine);
+        let is_latest = later_count == 0
+            && roster_count == state.roster_updates.len()
+            && state.releases.values().all(|(index, _)| *index < size);
+        let mut releases = BTreeMap::new();
+        for (name, (_, latest)) in state.releases {
+            // A binary search over the sequences, which tries the latest first.
+            let (mut low, mut high) = (0, latest.body.sequence);
+            let mut sequence = high;
+            while low < high {
+                let logged = self.lock_state().get_release(&name, Some(sequence))?;
+                match logged.filter(|each| each.leaf_index < size) {
+                    Some(logged) => {
+                        releases.insert(name.clone(), (logged.leaf_index, logged.release));
+                        low = sequence;
+                    }
+                    None => high = sequence - 1,
+                }
+                sequence = (low + high).div_ceil(2);
+            }
+        }
+        let amendments = &state.amendments[..state.amendments.len() - later_count as usize];
+        Ok((
+            hash_heads(amendments, &state.roster_updates[..roster_count], &releases),
+            is_latest,
+        ))
+    }
+}

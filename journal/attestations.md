@@ -1,0 +1,25 @@
+# One replica's answer is a claim
+
+**Problem.** Independent model-run tests put a proxy before one follower. It forged receipts, heads and entries, and commands,
+builders and schedulers acted on them. Separately, every client of the log started from the genesis charter.
+
+**Options.** Only the last was built; the others were rejected by reading the code.
+
+- Inclusion proofs under a cosigned checkpoint need only one reachable replica. But checkpoints are at least 20 ms apart and
+  wait for outside cosigners, and every step of a dependency chain would wait for two. A checkpoint also proves no absence of a later release.
+- The leader's signature on a receipt still lets one key acknowledge and discard.
+- `/v1/confirm` gives sequences for one channel. It does not tell a logged release from one that was signed and refused.
+- Equal signed states from a majority never agree while releases keep arriving.
+- One route, `/v1/attest`, at which each replica signs whether a claim about a given log size is true. A claim about a size
+  cannot race with appends. For recency the client keeps each replica's first size during the call, which a second answer covers.
+
+**The charter.** The longest validly signed chain is not safe to store: one channel's publisher can sign any number of
+amendments that the log never held. A chain is stored only when a majority of its own replicas attests it, and only if it
+extends the stored one. An unattested chain supplies URLs alone.
+
+**Cost.** Each append, read of the heads and scheduler's page takes one more round trip, and one signature at each replica.
+Their clients must reach a majority. A failed client query looks for a newer charter for up to 3 s, in place of 1 s.
+
+**Not covered.** A leader can still refuse an entry, and so can a follower that is asked to forward it. Release status, `/v1/size`,
+and the records, revoked keys and build counts of `audit` come from one replica. A client that never saw an amendment believes
+a majority of the replicas that it replaced.
