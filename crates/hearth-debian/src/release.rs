@@ -85,6 +85,25 @@ impl PackageState {
     }
 }
 
+/// Returns the blob of `output`, a root of `graph`, or why it may not be installed. An unseen yank
+/// refuses only the install: to withdraw the offer would make apt select the archive's build.
+pub(crate) fn find_blob_to_install(
+    graph: &VerifiedGraph,
+    output: &OutputRef,
+) -> anyhow::Result<BlobRef> {
+    let package = graph
+        .get_package(&output.package)
+        .expect("a verified graph holds its roots");
+    let blob = PackageState::new(graph, &package.recipe)
+        .find_installable_blob(&output.output, graph)
+        .map_err(anyhow::Error::msg)?;
+    ensure!(
+        !graph.unseen_yanks.contains(&output.package),
+        ClientError::UnseenYank(output.package.clone())
+    );
+    Ok(blob)
+}
+
 fn list_outputs(recipe: &Recipe) -> impl Iterator<Item = OutputRef> {
     recipe.list_output_names().map(|name| OutputRef {
         package: recipe.name.clone(),
@@ -244,5 +263,50 @@ fn find_lookup_error<T>(result: &Result<T, ClientError>) -> Option<&LookupError>
             FetchError::NotFound { claim, .. } | FetchError::NotKnown { claim, .. },
         )) => Some(claim),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::DrawPolicy;
+    use hearth_evidence::Snapshot;
+    use hearth_evidence::fixture::{TestLog, create_recipe, get_channel};
+    use hearth_verify::{ClientState, Policy, Verifier};
+
+    use super::*;
+
+    #[test]
+    fn unseen_yank_refuses_the_install() {
+        let (mut log, mut recipe) = (
+            TestLog::new(4, DrawPolicy::DEFAULT),
+            create_recipe("tool", &[]),
+        );
+        let output: OutputRef = "tool:binary".parse().unwrap();
+        recipe
+            .outputs
+            .insert(output.output.clone(), ["binary".into()].into());
+        log.publish_release(std::slice::from_ref(&recipe));
+        log.build_recipe(&recipe);
+        let directory = tempfile::tempdir().unwrap();
+        log.write_mirror(directory.path());
+        let query = Query {
+            roots: [output.clone()].into(),
+            ..Query::new(get_channel(), [])
+        };
+        let verifier = Verifier::new(
+            log.genesis,
+            Policy::default(),
+            ClientState::default(),
+            query,
+        );
+        let bundle = Snapshot::open(directory.path())
+            .unwrap()
+            .assemble_bundle(&verifier.create_request());
+        let mut graph = verifier.verify_bundle(&bundle.unwrap()).unwrap();
+        find_blob_to_install(&graph, &output).unwrap();
+
+        graph.unseen_yanks.insert(recipe.name);
+        let error = find_blob_to_install(&graph, &output).unwrap_err();
+        assert!(matches!(error.downcast(), Ok(ClientError::UnseenYank(_))));
     }
 }

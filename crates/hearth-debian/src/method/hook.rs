@@ -18,7 +18,7 @@ use super::worker::hash_file;
 use crate::ARCHITECTURE;
 use crate::control::Control;
 use crate::installed::InstalledBinaries;
-use crate::release::{MAX_QUERY_PACKAGE_COUNT, PackageState};
+use crate::release::{MAX_QUERY_PACKAGE_COUNT, find_blob_to_install};
 use crate::version::{Build, split_revision};
 
 /// Fails if `input`, which has one path on each line, names a build of `channel` that the client
@@ -95,13 +95,9 @@ pub async fn check_apt_files(
             };
             warnings.extend(format_recency_warning(&graph));
             for (output, _) in builds {
-                let package = graph
-                    .get_package(&output.package)
-                    .expect("a verified graph holds its roots");
-                (PackageState::new(&graph, &package.recipe)
-                    .find_installable_blob(&output.output, &graph))
-                .map_err(anyhow::Error::msg)
-                .with_context(|| format!("cannot install {}; run `apt update`", output.output))?;
+                find_blob_to_install(&graph, output).with_context(|| {
+                    format!("cannot install {}; run `apt update`", output.output)
+                })?;
             }
         }
     }

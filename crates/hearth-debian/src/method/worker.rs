@@ -31,7 +31,7 @@ use crate::control::Control;
 use crate::deb::{compute_revised_size, replace_deb_version};
 use crate::extract::fetch_output_file;
 use crate::installed::InstalledBinaries;
-use crate::release::PackageState;
+use crate::release::find_blob_to_install;
 
 const MAX_REFUSAL_WARNING_COUNT: usize = 10;
 /// apt's default for `Acquire::Retries`.
@@ -262,13 +262,7 @@ impl<W: Write> Worker<W> {
         };
         let graph = client.fetch_graph(query).await?;
         self.warnings.extend(format_recency_warning(&graph));
-        let package = graph
-            .get_package(&output.package)
-            .expect("a verified graph holds its roots");
-        let state = PackageState::new(&graph, &package.recipe);
-        let blob = state
-            .find_installable_blob(&output.output, &graph)
-            .map_err(anyhow::Error::msg)?;
+        let blob = find_blob_to_install(&graph, &output)?;
         self.announce_download(uri, blob.size)?;
         let fetcher = match &mut self.fetcher {
             Some(fetcher) => fetcher,
