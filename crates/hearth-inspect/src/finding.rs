@@ -8,7 +8,7 @@ use hearth_core::{
     ActionId, BlobRef, Level, LoggedRecord, OperatorId, OperatorName, Outcome, OutputName,
     OutputRef, PackageName, VoteStatus,
 };
-use hearth_verify::{OutputReport, PackageReport, VerifiedGraph};
+use hearth_verify::{OutputReport, PackageReport, Status, VerifiedGraph};
 use serde::Serialize;
 
 /// What contradicts one output of a build graph.
@@ -80,7 +80,7 @@ impl LogCheck {
     }
 }
 
-/// Lists the needed, accepted outputs of `graph` that have any finding in its records or in
+/// Lists the needed, accepted or waived outputs of `graph` that have any finding in its records or in
 /// `log_check`. The draw rule and the bound level apply only where `graph` shows the binding, as it
 /// does for a detailed query.
 pub fn list_findings(graph: &VerifiedGraph, log_check: &LogCheck) -> Vec<Finding> {
@@ -97,10 +97,7 @@ fn audit_output(
     output: &OutputReport,
     log_check: &LogCheck,
 ) -> Option<Finding> {
-    let (action, content) = (
-        package.action?,
-        output.content.filter(|each| !each.is_local())?,
-    );
+    let (action, content) = (package.action?, output.content?);
     let shown = package.records.iter().map(|record| RecordSummary {
         operator: record.operator,
         level: record.level,
@@ -108,15 +105,19 @@ fn audit_output(
         vote_status: record.vote_status,
         is_revoked: record.is_revoked,
     });
-    let records = (shown.chain(
+    let records = shown.chain(
         log_check
             .records
             .get(&action)
             .into_iter()
             .flatten()
             .cloned(),
-    ))
-    .filter(|record| record.level == output.bound_level.unwrap_or(Level::Base));
+    );
+    if content.is_local() {
+        return audit_waived_output(graph, package, output, records);
+    }
+    let records =
+        records.filter(|record| record.level == output.bound_level.unwrap_or(Level::Base));
     let [
         mut vouchers,
         mut dissenters,
@@ -144,11 +145,15 @@ fn audit_output(
     }
 
     let passes = |operators: &BTreeSet<OperatorId>| {
-        let judge = package
-            .draw
-            .as_ref()
-            .map(|draw| draw.rule.create_judge(draw.seed, action));
-        judge.is_some_and(|judge| judge.check_vouchers(operators.iter().copied()).is_some())
+        package.draw.as_ref().is_some_and(|draw| {
+            let judge = draw.rule.create_judge(draw.seed, action);
+            let later_judges = draw
+                .later_rules
+                .iter()
+                .map(|rule| judge.with_later_rule(rule));
+            (std::iter::once(judge).chain(later_judges))
+                .any(|judge| judge.check_vouchers(operators.iter().copied()).is_some())
+        })
     };
     // The log may name an operator that joined after the graph's checkpoint.
     let list_names = |operators: &BTreeSet<OperatorId>| {
@@ -166,5 +171,43 @@ fn audit_output(
         dissenters: list_names(&dissenters),
         equivocators: list_names(&equivocators),
         revoked_vouchers: list_names(&revoked_vouchers),
+    })
+}
+
+/// A waived variant depends on one operator's records, and all other operators are expected to differ.
+fn audit_waived_output(
+    graph: &VerifiedGraph,
+    package: &PackageReport,
+    output: &OutputReport,
+    records: impl Iterator<Item = RecordSummary>,
+) -> Option<Finding> {
+    let Status::Waived {
+        output: blob,
+        operator,
+    } = &output.status
+    else {
+        return None;
+    };
+    let is_voucher = |record: &RecordSummary| {
+        record.vote_status == VoteStatus::Vouches
+            && (graph.roster.get_operator(record.operator))
+                .is_some_and(|each| each.name == *operator)
+            && (record.outcome.get_outputs())
+                .is_some_and(|run| run.get(&output.name) == blob.as_ref())
+    };
+    records
+        .filter(is_voucher)
+        .find(|record| record.is_revoked)?;
+    Some(Finding {
+        package: package.recipe.name.clone(),
+        action: package.action?,
+        output_name: output.name.clone(),
+        output: *blob,
+        voucher_count: 1,
+        dissenters: Vec::new(),
+        equivocators: Vec::new(),
+        revoked_vouchers: vec![operator.clone()],
+        is_contested: false,
+        depends_on_revoked_keys: true,
     })
 }

@@ -134,3 +134,17 @@ fn findings_separate_noise_from_what_changes_the_verdict() {
         (true, true)
     );
 }
+
+#[test]
+fn operators_of_a_later_roster_can_contest_an_output() {
+    let mut log = TestLog::new(5, DrawPolicy::DEFAULT);
+    let recipe = create_recipe("lib", &[]);
+    log.publish_release(std::slice::from_ref(&recipe));
+    let action = log.build_recipe(&recipe);
+    log.admit_operators(3);
+    for (index, expected) in [(5, false), (6, false), (7, true)] {
+        log.add_record(KeyIndex(index), action, Some(6));
+        let findings = list_findings(&verify_graph(&log), &LogCheck::default());
+        assert_eq!(findings[0].is_contested, expected, "key {index}");
+    }
+}

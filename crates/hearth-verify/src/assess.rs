@@ -80,7 +80,7 @@ impl<'a> Assessor<'a> {
         };
         let latest_policy = self.view.charter.services.target_policy;
         let target_policy = *entries.binding_policies.first().unwrap_or(&latest_policy);
-        let resolved = ResolvedAction {
+        let mut resolved = ResolvedAction {
             target_policy,
             action,
             recipe,
@@ -89,6 +89,7 @@ impl<'a> Assessor<'a> {
                 seed,
                 roster_sequence,
                 rule: self.get_rule(roster_sequence, recipe, target_policy)?,
+                later_rules: Vec::new(),
             },
             records: &records,
             votes: records.iter().filter_map(RecordReport::to_vote).collect(),
@@ -98,6 +99,9 @@ impl<'a> Assessor<'a> {
             Format::V1 => vec![self.assess_v1_output(&resolved)?],
             Format::V2 | Format::V3 => self.assess_outputs(&resolved)?,
         };
+        if (records.iter()).any(|each| each.is_revoked || each.outcome != records[0].outcome) {
+            resolved.draw.later_rules = self.list_later_rules(&resolved, target_policy)?;
+        }
         Ok(Assessment {
             statuses,
             draw: Some(resolved.draw),
@@ -379,15 +383,25 @@ impl<'a> Assessor<'a> {
         if passes(judge) {
             return Ok(true);
         }
-        if resolved.votes.len() > rule.colluder_count() {
-            for sequence in (draw.roster_sequence..self.view.roster.sequence).rev() {
-                let later_rule = self.get_rule(sequence + 1, resolved.recipe, target_policy)?;
-                if passes(judge.with_later_rule(&later_rule)) {
-                    return Ok(true);
-                }
-            }
+        let later_rules = self.list_later_rules(resolved, target_policy)?;
+        Ok((later_rules.iter()).any(|later_rule| passes(judge.with_later_rule(later_rule))))
+    }
+
+    /// Returns the rules of the rosters after the draw's, newest first, if the votes could pass one.
+    fn list_later_rules(
+        &mut self,
+        resolved: &ResolvedAction<'_>,
+        target_policy: DrawPolicy,
+    ) -> Result<Vec<Arc<DrawRule>>, EvidenceError> {
+        let draw_sequence = resolved.draw.roster_sequence;
+        let rule = self.get_rule(draw_sequence, resolved.recipe, target_policy)?;
+        if resolved.votes.len() <= rule.colluder_count() {
+            return Ok(Vec::new());
         }
-        Ok(false)
+        (draw_sequence..self.view.roster.sequence)
+            .rev()
+            .map(|sequence| self.get_rule(sequence + 1, resolved.recipe, target_policy))
+            .collect()
     }
 }
 

@@ -65,6 +65,9 @@ pub struct ActionDraw {
     pub roster_sequence: u32,
     /// From the client's policy, or from the network's target if the policy has no draw rule.
     pub rule: Arc<DrawRule>,
+    /// Those of later rosters, whose count clauses apply too. Only findings need them, so it is
+    /// empty unless the records differ or a key is revoked.
+    pub later_rules: Vec<Arc<DrawRule>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -102,6 +105,8 @@ pub struct PackageReport {
     pub binding_count: u32,
     /// Whether the bundle shows a binding or a version 1 `Provisional` entry.
     pub(crate) has_fixed_output: bool,
+    /// Whether a waiver would replace its local build, if the bundle showed a suitable record.
+    pub(crate) lacks_waived_record: bool,
 }
 
 impl PackageReport {
@@ -112,6 +117,11 @@ impl PackageReport {
     /// Whether an entry that the bundle omits could change the status of a needed output.
     pub fn depends_on_absence(&self) -> bool {
         self.is_unproved(&self.status)
+            || self.lacks_waived_record
+                && self
+                    .outputs
+                    .iter()
+                    .any(|each| each.is_needed && each.status == Status::BuiltLocally)
     }
 
     /// A `Provisional` entry would restrict a waiver to its own variant.

@@ -106,6 +106,7 @@ impl<'a> Resolver<'a> {
             records: Vec::new(),
             binding_count: 0,
             has_fixed_output: false,
+            lacks_waived_record: false,
         };
         if let Some((action, spec)) = resolved {
             self.assess_package(action, &mut report)?;
@@ -206,6 +207,8 @@ impl<'a> Resolver<'a> {
                 .flat_map(|each| each.outputs.clone());
             self.find_waived_record(report, &bound_outputs.chain(known_outputs).collect())
         });
+        report.lacks_waived_record = matches!(record, Some(None))
+            && (self.policy.waivers.iter()).any(|waiver| waiver.covers(&report.recipe.name));
         let record = record.flatten();
         for output in &mut report.outputs {
             if let Some(record) = record.as_ref().filter(|_| is_local(output)) {

@@ -626,3 +626,23 @@ fn a_confirmation_as_of_a_checkpoint_ignores_later_entries() {
         assert_eq!(summarize(&request), expected);
     }
 }
+
+#[tokio::test]
+async fn stale_source_does_not_hide_the_record_of_a_waived_operator() {
+    let recipes = [create_recipe("lib", &[])];
+    let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+    log.publish_release(&recipes);
+    let action = log.build_recipe_with(&recipes[0], crate::stages::get_unique_variant);
+    let old_source = serve_source(&log).await;
+    // Three votes proved the dispute.
+    let key = log.list_drawn_keys(&action, 4)[3];
+    log.add_record(key, action, Some(key.0));
+    let mut network = Network::start(&log).await;
+    network.policy = parse_policy(&format!(
+        "[[waivers]]\nroot_key = {}\n",
+        format_root_key(key.0)
+    ));
+    let sources = [old_source, serve_source(&log).await];
+    let status = network.fetch_status(&sources, "lib").await;
+    assert!(matches!(status, Status::Waived { .. }), "{status}");
+}

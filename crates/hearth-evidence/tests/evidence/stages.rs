@@ -7,7 +7,7 @@ use hearth_verify::EvidenceError;
 use crate::policies::{create_waiver, format_root_key, parse_policy};
 use crate::*;
 
-fn get_unique_variant(level: Level, _: &OutputName, operator: OperatorId) -> u32 {
+pub(crate) fn get_unique_variant(level: Level, _: &OutputName, operator: OperatorId) -> u32 {
     1000 * level as u32 + operator.0
 }
 

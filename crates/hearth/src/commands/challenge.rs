@@ -105,7 +105,7 @@ impl Report {
 }
 
 fn has_agreed_content(status: &Status) -> bool {
-    matches!(status, Status::Accepted { .. } | Status::Waived { .. })
+    matches!(status, Status::Accepted { .. })
 }
 
 /// Explains a differing result of a command that runs in an earlier sandbox.

@@ -395,3 +395,39 @@ fn log_of_a_successful_run_needs_its_builders_signature() {
     transcript += &network.record(&["logs lib"]);
     assert_transcript!(transcript);
 }
+
+/// Installs operator 0's variant of `library`, under the stored policy `waiver.toml`.
+fn install_waived_library() -> TestNetwork {
+    let network = TestNetwork::start();
+    let unique = "nondeterminism_probability = 1.0\nnondeterminism_kind = 'unique'";
+    network.publish(&[skip_serial(&format_recipe("library", "1", &[], unique))]);
+    let root_key = network.devnet.operators[0].root_key.public_key();
+    network.write_file(
+        "waiver.toml",
+        format!("[[waivers]]\nroot_key = '{root_key}'\n"),
+    );
+    network.run("init --trust-file network/trust.toml --policy waiver.toml");
+    wait_for_variants(&network, "library");
+    network.run("install library");
+    network
+}
+
+#[test]
+fn challenge_does_not_take_a_waived_variant_as_the_networks_output() {
+    install_waived_library().assert_failure("challenge library", 3, "has no accepted output");
+}
+
+#[test]
+fn audit_reports_the_revoked_key_of_a_waived_variant() {
+    let network = install_waived_library();
+    assert!(network.run("audit").contains("no revoked key"));
+    let key = read_builder_key(&network, 0).public_key();
+    network.run(&format!(
+        "operator revoke {key} --root-key network/keys/operator-0.key"
+    ));
+    let report = network.run("audit");
+    assert!(
+        report.contains("passes only with the revoked keys of operator-0"),
+        "{report}"
+    );
+}
