@@ -7,7 +7,7 @@ installed program did not start.
 union is compared.
 
 **Fix.** A tree is corrupt only if it has another hash or cannot be archived. After an I/O error it is kept and reported
-as unchecked, with exit status 1 unless there is another problem. A union with a missing part is kept too. A tree that
-stays unreadable must be deleted by hand.
+as unchecked, with exit status 1 unless there is another problem. At first this also kept unreadable trees, and unions
+with a missing part; see client3-repair_keeps_modified_union.md.
 
 **Test.** tests/bugs/client/fsck_full_disk_deletes_unions.sh, which needs a full file system.

@@ -7,6 +7,7 @@ use std::path::Path;
 use hearth_blob::{BlobError, hash_path};
 use hearth_core::{BlobId, NetworkId};
 use rayon::prelude::*;
+use rustix::io::Errno;
 use serde::Serialize;
 
 use crate::directories::list_parsed_names;
@@ -103,11 +104,13 @@ pub fn check_store(
             Some(parts) if parts.iter().all(|part| ids.binary_search(part).is_ok()) => {
                 checkable_ids.push(id)
             }
+            // It cannot be checked, and may share a modified file with the missing part.
+            Some(_) => obsolete_ids.push(id),
             // A generation that could not be read may need it.
             None if are_all_generations_read || !findings.corrupt_trees.is_empty() => {
                 obsolete_ids.push(id)
             }
-            _ => {}
+            None => {}
         }
     }
     findings.add_results(check_trees(&checkable_ids));
@@ -157,9 +160,31 @@ fn find_corruption(path: &Path, expected: BlobId) -> io::Result<Option<String>> 
     match hash_path(path) {
         Ok(blob) if blob.id == expected => Ok(None),
         Ok(blob) => Ok(Some(format!("{} hashes to {}", path.display(), blob.id))),
-        Err(BlobError::Io(error)) => Err(error),
+        Err(BlobError::Io(error)) if !is_unreadable(path) => Err(error),
         Err(error) => Ok(Some(error.to_string())),
     }
+}
+
+/// Whether a read of the tree at `path` fails because of its own modes or blocks, and not because
+/// this process lacks a resource. `hash_path` does not preserve the error number.
+fn is_unreadable(path: &Path) -> bool {
+    let read_entry = |entry: walkdir::Result<walkdir::DirEntry>| {
+        let entry = entry.map_err(|error| error.into_io_error().unwrap_or(Errno::LOOP.into()))?;
+        if entry.file_type().is_file() {
+            io::copy(&mut std::fs::File::open(entry.path())?, &mut io::sink())?;
+        }
+        io::Result::Ok(())
+    };
+    let entries = walkdir::WalkDir::new(path).follow_root_links(false);
+    entries
+        .into_iter()
+        .try_for_each(read_entry)
+        .is_err_and(|error| {
+            matches!(
+                Errno::from_io_error(&error),
+                Some(Errno::ACCESS | Errno::IO | Errno::BADMSG | Errno::UCLEAN)
+            )
+        })
 }
 
 /// Returns the hash that the union `id` of `parts` must have.

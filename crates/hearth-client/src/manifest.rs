@@ -201,6 +201,7 @@ impl Manifest {
             .iter()
             .map(|each| ((&each.name, &each.output_name), each.closure_id))
             .collect();
+        self.remove_replaced_waivers(closure);
         let mut replaced = BTreeMap::new();
         for package in closure {
             let installed = InstalledPackage {
@@ -256,21 +257,6 @@ impl Manifest {
             };
             self.roots.insert(name.clone(), root);
         }
-    }
-
-    /// Returns a package of which `closure` has another variant than the closures of `root_ids`.
-    /// The variants of a local output share one closure id.
-    pub(crate) fn find_other_variant<'a>(
-        &self,
-        root_ids: impl Iterator<Item = ClosureId>,
-        closure: &'a [ClosurePackage],
-    ) -> Option<&'a PackageName> {
-        let ids = self.list_closure(root_ids);
-        (closure
-            .iter()
-            .filter(|package| ids.contains(&package.closure_id)))
-        .find(|package| self.packages[&package.closure_id].output != package.output)
-        .map(|package| &package.name)
     }
 
     pub(crate) fn remove_unreachable(&mut self) {

@@ -135,14 +135,19 @@ pub(crate) fn describe_change(
     new: &Manifest,
 ) -> Option<PackageChange> {
     let package = new.find_root_package(name)?;
+    let closure_id = new.roots[name].closure_id;
+    // The variants of a local output share one closure id.
+    let has_other_variant =
+        |id| old.packages.get(id).map(|each| each.output) != Some(new.packages[id].output);
+    let closure = new.list_closure([closure_id]);
     Some(PackageChange {
         name: name.clone(),
         version: package.version.clone(),
         previous_version: old
             .find_root_package(name)
             .map(|previous| previous.version.clone()),
-        is_changed: old.roots.get(name).map(|root| root.closure_id)
-            != Some(new.roots[name].closure_id),
+        is_changed: old.roots.get(name).map(|root| root.closure_id) != Some(closure_id)
+            || closure.iter().any(has_other_variant),
         is_pinned: new.roots[name].is_pinned,
         is_built_locally: package.local_run.is_some(),
         output: package.output,

@@ -158,9 +158,17 @@ impl Client {
         options: &InstallOptions,
     ) -> Result<Option<Manifest>, ClientError> {
         let (store, policy_id) = (Store::new(&self.directories.data), self.compute_policy_id());
-        let yanks = self.read_yanks()?;
-        let installed_yanks = own_profile.current.manifest.select_yanks(&yanks);
-        let is_permitted = |yank| options.allows_yanked || installed_yanks.contains(&yank);
+        let mut yanks = self.read_yanks()?;
+        yanks.retain(|yank| yank.channel == lock.channel && !options.allows_yanked);
+        let adds_yank = |manifest: &Manifest, root: &OutputRef| {
+            let current = &own_profile.current.manifest;
+            !yanks.is_empty()
+                && (manifest.to_closure(&[root.clone()].into()).iter()).any(|each| {
+                    current
+                        .find_added_yank(&yanks, &root.package, each)
+                        .is_some()
+                })
+        };
         for profile in [own_profile.profile.clone()]
             .into_iter()
             .chain(Profile::list_profiles(&self.directories)?)
@@ -188,7 +196,7 @@ impl Client {
                             .is_some_and(|each| each.version == package.version)
                     };
                     if locked.iter().all(has_version)
-                        && manifest.select_yanks(&yanks).into_iter().all(is_permitted)
+                        && !locked.keys().any(|root| adds_yank(&manifest, root))
                         && manifest.list_trees().all(|(id, _)| store.contains(id))
                     {
                         return Ok(Some(manifest));

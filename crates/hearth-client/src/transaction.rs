@@ -240,9 +240,10 @@ impl<'a> Transaction<'a> {
             return Ok(());
         }
         let manifest = &self.profile.current.manifest;
+        let yanks = Vec::from_iter(graph.advisories.values().map(Yank::from));
         for package in graph.to_closure_of([root])? {
-            if let Some(advisory) = manifest.find_added_yank(graph, &root.package, &package) {
-                let yank = Box::new(advisory.into());
+            if let Some(yank) = manifest.find_added_yank(&yanks, &root.package, &package) {
+                let yank = Box::new(yank.clone());
                 return Err(match graph.freshness.is_conclusive() {
                     true => ClientError::Yanked(yank),
                     false => ClientError::UnconfirmedYank(yank),
@@ -284,16 +285,17 @@ impl<'a> Transaction<'a> {
         closure: &mut Vec<ClosurePackage>,
         prefetch: Option<Prefetch>,
     ) -> Result<Vec<BlobRef>, ClientError> {
-        self.local_builder.build_outputs(graph, closure).await?;
         let other_roots = self
             .manifest
             .roots
             .iter()
             .filter(|(name, _)| !roots.contains(name));
-        if let Some(name) = self
+        let retained_ids = self
             .manifest
-            .find_other_variant(other_roots.map(|(_, root)| root.closure_id), closure)
-        {
+            .list_closure(other_roots.map(|(_, root)| root.closure_id));
+        self.manifest.prefer_local_builds(&retained_ids, closure);
+        self.local_builder.build_outputs(graph, closure).await?;
+        if let Some(name) = self.manifest.find_other_variant(&retained_ids, closure) {
             return Err(ClientError::OtherVariant(name.clone()));
         }
         match prefetch {

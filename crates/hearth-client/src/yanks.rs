@@ -1,9 +1,11 @@
 //! The yanks that a client knows of. They are outside every profile, so a rollback keeps them.
 
 use hearth_api::read_trust_file;
-use hearth_core::{Advisory, ChannelName, NetworkId, OutputRef, PackageName, is_covered_by_yank};
+use hearth_core::{
+    Advisory, BlobRef, ChannelName, NetworkId, OutputRef, PackageName, is_covered_by_yank,
+};
 use hearth_io::fs::ignore_not_found;
-use hearth_verify::{ClientState, ClosurePackage, VerifiedGraph};
+use hearth_verify::{ClientState, ClosurePackage};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{StateDirectory, get_state_directory};
@@ -26,8 +28,11 @@ pub struct Yank {
 
 impl Yank {
     pub fn covers_package(&self, package: &InstalledPackage) -> bool {
-        self.package == package.name
-            && is_covered_by_yank(&self.version, &package.version, package.output)
+        self.covers_output(&package.name, &package.version, package.output)
+    }
+
+    fn covers_output(&self, name: &PackageName, version: &str, output: Option<BlobRef>) -> bool {
+        self.package == *name && is_covered_by_yank(&self.version, version, output)
     }
 }
 
@@ -151,19 +156,19 @@ impl Manifest {
         !self.list_build_outputs(root_name, package).is_empty()
     }
 
-    /// Returns a yank of `package`, unless the installed closure of `root_name` has the same build
-    /// under that yank.
+    /// Returns one of `yanks` that covers `package`, unless the installed closure of `root_name` has
+    /// the same build under that yank.
     pub(crate) fn find_added_yank<'a>(
         &self,
-        graph: &'a VerifiedGraph,
+        yanks: &'a [Yank],
         root_name: &PackageName,
         package: &ClosurePackage,
-    ) -> Option<&'a Advisory> {
-        let is_installed = |yank: &Advisory| {
+    ) -> Option<&'a Yank> {
+        let is_installed = |yank: &Yank| {
             (self.list_build_outputs(root_name, package).iter())
-                .any(|each| yank.covers_output(&each.name, &each.version, each.output))
+                .any(|each| yank.covers_package(each))
         };
-        graph.advisories.values().find(|yank| {
+        yanks.iter().find(|yank| {
             yank.covers_output(&package.name, &package.version, package.output)
                 && !is_installed(yank)
         })

@@ -22,13 +22,15 @@ pub(crate) struct LocalCopy {
     pub action: ActionId,
     /// The outputs that are used together. The copy should reproduce those that are not local.
     pub outputs: BTreeMap<OutputName, Content>,
+    /// Those of `outputs` for which a cached copy that does not reproduce them is passed over.
+    pub required_outputs: BTreeMap<OutputName, Content>,
     /// The variants of its local inputs, direct or not.
     inputs: Variants,
 }
 
 impl LocalCopy {
     /// Returns the key of the copy that all uses share, and then that of the copy which replaces it
-    /// if it does not reproduce `self.outputs`.
+    /// if it does not reproduce `self.required_outputs`.
     pub(crate) fn list_keys(&self, cache: &DerivedCache) -> io::Result<[DerivedKey; 2]> {
         let inputs_hash = self.hash_inputs();
         let resolve_key = |outputs| {
@@ -41,13 +43,16 @@ impl LocalCopy {
                 key.to_variant(&inputs_hash)
             })
         };
-        Ok([resolve_key(None)?, resolve_key(Some(&self.outputs))?])
+        Ok([
+            resolve_key(None)?,
+            resolve_key(Some(&self.required_outputs))?,
+        ])
     }
 
     pub(crate) fn find_trees(&self, cache: &DerivedCache) -> io::Result<Option<DerivedTrees>> {
         let [shared_key, own_key] = self.list_keys(cache)?;
         match cache.find_trees(shared_key)? {
-            Some(trees) if trees.outputs.matches(&self.outputs) => Ok(Some(trees)),
+            Some(trees) if trees.outputs.matches(&self.required_outputs) => Ok(Some(trees)),
             _ => cache.find_trees(own_key),
         }
     }
@@ -77,6 +82,8 @@ pub(crate) fn index_closures(task: &Task) -> Closures {
 pub struct LocalCopies {
     /// The outputs of each action that any of the builds mounts, or that are installed.
     outputs: HashMap<ActionId, BTreeMap<OutputName, Content>>,
+    /// The outputs of each action that are installed, or `None` outside an install.
+    installed_outputs: Option<HashMap<ActionId, BTreeMap<OutputName, Content>>>,
     /// The local actions that each build or its root layers mount.
     inputs: HashMap<ActionId, BTreeSet<ActionId>>,
     /// An action is selected after its inputs, and keeps its variant.
@@ -84,6 +91,15 @@ pub struct LocalCopies {
 }
 
 impl LocalCopies {
+    /// Only installed outputs select a cached copy. The outputs that builds mount depend on which
+    /// packages a command names, and must not change the variant of an installed package.
+    pub fn for_install() -> Self {
+        Self {
+            installed_outputs: Some(HashMap::new()),
+            ..Self::default()
+        }
+    }
+
     /// Adds `task` and its local inputs. `outputs` are those of its own that are used together.
     pub fn add_task(
         &mut self,
@@ -106,6 +122,9 @@ impl LocalCopies {
             .entry(own_action)
             .or_default()
             .extend(outputs.clone());
+        if let Some(installed_outputs) = &mut self.installed_outputs {
+            installed_outputs.insert(own_action, outputs.clone());
+        }
         let mut pending = vec![own_action];
         while let Some(action) = pending.pop() {
             if self.inputs.contains_key(&action) {
@@ -181,6 +200,10 @@ impl LocalCopies {
         Some(LocalCopy {
             action,
             outputs: self.outputs[&action].clone(),
+            required_outputs: (self.installed_outputs.as_ref().unwrap_or(&self.outputs))
+                .get(&action)
+                .cloned()
+                .unwrap_or_default(),
             inputs: self.get_variants(self.list_inputs(action))?,
         })
     }

@@ -17,6 +17,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use hearth_blob::{BlobError, hash_path};
 use hearth_core::{OutputName, Outputs, hash_in_domain};
 use hearth_io::CancellationToken;
 use hearth_io::fs::ignore_not_found;
@@ -120,8 +121,8 @@ impl DerivedCache {
             return Ok(None);
         }
         manifest.set_modified(SystemTime::now())?;
-        let Some(outputs) = read_manifest(&directory) else {
-            return self.remove_entry(&directory).map(|()| None);
+        let Ok(Some(outputs)) = read_manifest(&directory) else {
+            return self.remove_unverified_entry(&directory).map(|()| None);
         };
         let previous = self.verified_entries.lock().get(&directory).cloned();
         let (_, mut previous_trees) =
@@ -134,8 +135,26 @@ impl DerivedCache {
         let trees = outputs.iter().map(|(name, blob)| (name, *blob));
         match trees.map(verify_tree).collect() {
             Some(trees) => Ok(Some(self.record_entry(directory, outputs, trees, manifest))),
-            None => self.remove_entry(&directory).map(|()| None),
+            None => self.remove_unverified_entry(&directory).map(|()| None),
         }
+    }
+
+    /// A cache without eviction holds the only copy of each variant, so it requires proof of damage.
+    fn remove_unverified_entry(&self, directory: &Path) -> io::Result<()> {
+        if self.max_bytes != u64::MAX {
+            return self.remove_entry(directory);
+        }
+        let error = match is_damaged(directory) {
+            Ok(true) => return self.remove_entry(directory),
+            Ok(false) => io::Error::other("an I/O operation failed, but its content is intact"),
+            Err(error) => error,
+        };
+        let message = format!(
+            "cannot verify the local build {}: {error}; retry, or delete that directory to build \
+             another variant",
+            directory.display()
+        );
+        Err(io::Error::new(error.kind(), message))
     }
 
     /// Whether the entry exists, and records `inputs_hash`.
@@ -231,7 +250,7 @@ impl DerivedCache {
             let key =
                 blake3::Hash::from_hex(path.file_name().unwrap_or_default().as_encoded_bytes());
             if !key.is_ok_and(|key| kept_prefixes.contains(&key.as_bytes()[..KEY_PREFIX_BYTES]))
-                && !read_manifest(&path).is_some_and(|outputs| is_needed(&outputs))
+                && !read_manifest(&path)?.is_some_and(|outputs| is_needed(&outputs))
             {
                 self.remove_entry(&path)?;
             }
@@ -253,7 +272,7 @@ impl DerivedCache {
         let mut entries = Vec::new();
         for entry in fs_err::read_dir(&self.directory)? {
             let directory = entry?.path();
-            if let (Some(outputs), Ok(metadata)) = (
+            if let (Ok(Some(outputs)), Ok(metadata)) = (
                 read_manifest(&directory),
                 directory.join("manifest").metadata(),
             ) {
@@ -282,6 +301,68 @@ fn has_inputs(directory: &Path, inputs_hash: &[u8; 32]) -> io::Result<bool> {
     Ok(recorded.is_some_and(|recorded| recorded == inputs_hash))
 }
 
-fn read_manifest(directory: &Path) -> Option<Outputs> {
-    hearth_core::decode(&std::fs::read(directory.join("manifest")).ok()?).ok()
+/// Returns `None` if the manifest is absent or malformed.
+fn read_manifest(directory: &Path) -> io::Result<Option<Outputs>> {
+    match fs_err::read(directory.join("manifest")) {
+        Ok(bytes) => Ok(hearth_core::decode(&bytes).ok()),
+        Err(error) if is_absent(&error) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+fn is_absent(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::NotFound | io::ErrorKind::NotADirectory
+    )
+}
+
+/// Whether the entry at `directory` differs from its manifest. An error says nothing about it.
+fn is_damaged(directory: &Path) -> io::Result<bool> {
+    let Some(outputs) = read_manifest(directory)? else {
+        return Ok(true);
+    };
+    for (name, expected) in outputs.iter() {
+        match hash_path(&directory.join("trees").join(name.as_str())) {
+            Ok(blob) if blob == *expected => {}
+            Err(BlobError::Io(error)) if !is_absent(&error) => return Err(error),
+            _ => return Ok(true),
+        }
+    }
+    Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn io_error_removes_no_entry_of_a_cache_without_eviction() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        let cache = DerivedCache::open(root.join("derived"), root.into(), u64::MAX).unwrap();
+        let key = DerivedKey([1; 32]);
+        let tree = TemporaryTree::new(root);
+        std::fs::create_dir(&*tree).unwrap();
+        let output = (
+            OutputName::get_default().clone(),
+            hash_path(&tree).unwrap(),
+            tree,
+        );
+        cache.insert_trees(key, OutputTrees(vec![output])).unwrap();
+
+        // Each access to the tree fails with ELOOP.
+        let trees_path = cache.get_entry_path(key).join("trees");
+        std::fs::rename(&trees_path, root.join("moved")).unwrap();
+        std::os::unix::fs::symlink("trees", &trees_path).unwrap();
+        assert!(cache.find_trees(key).is_err());
+        std::fs::remove_file(&trees_path).unwrap();
+        std::fs::rename(root.join("moved"), &trees_path).unwrap();
+        assert!(cache.find_trees(key).unwrap().is_some());
+
+        std::fs::write(trees_path.join("out/added"), "").unwrap();
+        cache.verified_entries.lock().clear();
+        assert!(cache.find_trees(key).unwrap().is_none());
+        assert!(!trees_path.exists());
+    }
 }

@@ -181,7 +181,12 @@ impl Execution<'_> {
                     {
                         return Ok(Ok(trees));
                     }
-                    JobOutcome::Success { trees, .. } => result = Ok(trees),
+                    JobOutcome::Success { trees, .. } => {
+                        let is_usable = |earlier: &OutputTrees| {
+                            earlier.get_outputs().matches(&copy.required_outputs)
+                        };
+                        result = Ok(result.ok().filter(is_usable).unwrap_or(trees));
+                    }
                     JobOutcome::Failure { log } => result = result.or(Err(log)),
                     JobOutcome::Import(_) => break,
                 }
@@ -204,7 +209,7 @@ impl Execution<'_> {
         let [shared_key, own_key] = copy.list_keys(self.cache)?;
         let is_new = self.cache.find_trees(shared_key)?.is_none();
         match get_or_build(shared_key)? {
-            trees if trees.outputs.matches(&copy.outputs) => Ok(trees),
+            trees if trees.outputs.matches(&copy.required_outputs) => Ok(trees),
             // The attempts for these outputs have just failed, so keep their result.
             trees if is_new => self
                 .cache

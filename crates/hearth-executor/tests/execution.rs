@@ -14,7 +14,7 @@ use hearth_core::{
     ActionId, ClosureId, CommandJob, Content, DependencyKind, Job, Level, NondeterminismKind,
     OutputRef, Outputs, Recipe, SandboxProfile, SyntheticJob, resolve_action,
 };
-use hearth_executor::{LocalOutcome, LocalStore, Options, create_task};
+use hearth_executor::{LocalCopies, LocalOutcome, LocalStore, Options, create_task};
 use hearth_sandbox::{Console, Limits};
 use parking_lot::Mutex;
 
@@ -713,4 +713,46 @@ fn root_layer_keeps_the_other_outputs_of_the_root() {
     }
     fixture.build_recipe(&recipe);
     assert_eq!(fixture.log, "manual\n");
+}
+
+#[test]
+fn install_keeps_its_variant_whichever_siblings_a_build_mounts() {
+    let mut fixture = Fixture::new();
+    // No later run reproduces the bound `base:out`.
+    let script = "cd $out; mkdir -p share/doc; date +%s%N > id; cat id > share/doc/id";
+    let base = create_command("base", &[], script);
+    fixture.bind_outputs(&base, &["doc"]);
+    let tool = create_command("tool", &["base", "base:doc"], "date +%s%N > $out/id");
+    let tasks = [&base, &tool].map(|recipe| fixture.create_task(recipe));
+    let install_tasks = |store: &LocalStore, tasks: &[Task]| {
+        let mut copies = LocalCopies::for_install();
+        for task in tasks {
+            copies.add_task(task, &BTreeMap::new()).unwrap();
+        }
+        let copies = Arc::new(copies);
+        let install_task = |task: &Task| {
+            let action = task.build.compute_action_id();
+            if store.find_copy(action, &copies).unwrap().is_none() {
+                let options = Options {
+                    limits: &Limits::default(),
+                    cancel: &Default::default(),
+                    console: Console::Capture,
+                };
+                store.build_copy(task, &copies, options).unwrap();
+            }
+            store.find_copy(action, &copies).unwrap().unwrap().outputs
+        };
+        Vec::from_iter(tasks.iter().map(install_task))
+    };
+    let base_outputs = install_tasks(&fixture.store, &tasks[..1]);
+    let expected = install_tasks(&fixture.store, &tasks);
+    assert_eq!(expected[..1], base_outputs);
+
+    let actions = tasks.iter().map(|task| task.build.compute_action_id());
+    fixture
+        .store
+        .retain_copies(&actions.collect(), |_| false)
+        .unwrap();
+    let store = LocalStore::open(&fixture.directory.path().join("store")).unwrap();
+    assert_eq!(install_tasks(&store, &tasks), expected);
 }

@@ -6,6 +6,7 @@
 
 mod plan;
 mod run;
+mod variants;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -213,7 +214,7 @@ fn find_missing_work(
 ) -> Result<MissingWork, BuildFailure> {
     let (mut missing_builds, mut blobs) = (Vec::new(), BTreeSet::new());
     let mut listed_actions = HashSet::new();
-    let mut copies = LocalCopies::default();
+    let mut copies = LocalCopies::for_install();
     for build in &builds {
         (copies.add_task(&build.task, &build.installed_outputs))
             .map_err(|error| (build.clone(), error))?;

@@ -8,6 +8,8 @@ use hearth_core::{ActionId, Content, Job, OutputName, PackageName, Resources};
 use hearth_executor::GraphTasks;
 use hearth_verify::{ClosurePackage, VerifiedGraph};
 
+use super::variants::cancel_waiver;
+
 /// The processors that a command keeps busy on average, unless its metadata asks for more.
 const COMMAND_CPU_COUNT: u32 = 2;
 
@@ -82,7 +84,7 @@ pub(super) fn plan_builds(
         .filter(|package| package.waived_by.is_some())
     {
         if get_content(graph, package).is_some_and(|content| content.is_local()) {
-            (package.output, package.waived_by, package.is_built_locally) = (None, None, true);
+            cancel_waiver(package);
         }
     }
     list_builds(graph, closure)

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hearth_core::DrawPolicy;
 use hearth_devnet::{Devnet, DevnetOptions, Role};
@@ -53,7 +53,7 @@ impl Workspace {
         assert!(
             output.status.success(),
             "{}",
-            self.format_output(line, &output)
+            self.format_output(line, &output, Duration::ZERO)
         );
         String::from_utf8(output.stdout).unwrap()
     }
@@ -74,12 +74,15 @@ impl Workspace {
 
     /// Runs `lines`, and returns them with their output. Lines of stderr start with `! `.
     pub(crate) fn record(&self, lines: &[&str]) -> String {
-        let record_line =
-            |line: &&str| self.format_output(line, &self.create_command(line).output().unwrap());
+        let record_line = |line: &&str| {
+            let start = Instant::now();
+            let output = self.create_command(line).output().unwrap();
+            self.format_output(line, &output, start.elapsed())
+        };
         lines.iter().map(record_line).collect()
     }
 
-    fn format_output(&self, line: &str, output: &Output) -> String {
+    fn format_output(&self, line: &str, output: &Output, elapsed: Duration) -> String {
         let mut text = format!("$ hearth {line}\n");
         // Progress lines appear only if a command is slow.
         let stderr = String::from_utf8_lossy(&output.stderr);
@@ -88,8 +91,8 @@ impl Workspace {
                 && !line.starts_with("Uploaded ")
                 && !line.starts_with("Downloaded ")
                 && !line.contains("locally; building")
-                // A loaded log can miss the timeout of 1 s. freshness.rs tests this warning.
-                && !line.contains("is unconfirmed, because the log did not answer")
+                // A loaded log can miss the timeout of 1 s, but only in a command that took as long.
+                && (elapsed < Duration::from_secs(1) || !line.contains("is unconfirmed, because the log did not answer"))
         }) {
             writeln!(text, "! {line}").unwrap();
         }

@@ -139,6 +139,17 @@ fn outputs_of_a_package_share_one_directory_and_move_together() {
     network.run("upgrade");
     assert_eq!(std::fs::read(directory.join("data")).unwrap(), data);
 
+    // The union keeps the modified file of a part that is deleted.
+    let mode = std::os::unix::fs::PermissionsExt::from_mode(0o644);
+    std::fs::set_permissions(directory.join("data"), mode).unwrap();
+    std::fs::write(directory.join("data"), "modified").unwrap();
+    let part = get_output(&network, "tool");
+    let store_directory = network.get_path("home/data/store");
+    hearth_io::remove_tree(&store_directory.join(part["id"].as_str().unwrap())).unwrap();
+    network.assert_failure("fsck --repair", 3, "which the store lacks");
+    network.run("upgrade");
+    assert_eq!(std::fs::read(directory.join("data")).unwrap(), data);
+
     network.run("remove tool:doc");
     assert_eq!(count_files(), 1);
     network.run("remove tool");
@@ -251,4 +262,42 @@ fn no_waiver_applies_to_a_package_that_embeds_a_local_runtime_input() {
         3,
         "building library, static on this machine needs your consent",
     );
+}
+
+#[test]
+fn local_and_accepted_dependents_of_a_waived_package_install_in_either_order() {
+    let network = TestNetwork::start_with_operators(OPERATOR_COUNT);
+    publish_library(&network, "1");
+    let root_key = network.devnet.operators[0].root_key.public_key();
+    network.write_file(
+        "waiver.toml",
+        format!("[[waivers]]\nroot_key = '{root_key}'\n"),
+    );
+    for names in [["static", "dynamic"], ["dynamic", "static"]] {
+        for name in names {
+            network.run(&format!(
+                "install {name} --policy waiver.toml --build-locally"
+            ));
+        }
+        let listing = network.run("list --all");
+        assert!(!listing.contains("waived"), "{listing}");
+        network.assert_valid_store();
+        network.run("remove static dynamic");
+    }
+}
+
+#[test]
+fn another_variant_in_the_closure_is_reported_as_a_change() {
+    let network = TestNetwork::start_with_operators(OPERATOR_COUNT);
+    publish_library(&network, "1");
+    let root_key = network.devnet.operators[0].root_key.public_key();
+    network.write_file(
+        "waiver.toml",
+        format!("[[waivers]]\nroot_key = '{root_key}'\n"),
+    );
+    network.run("install dynamic --policy waiver.toml");
+    for expected in [true, false] {
+        let report = network.run_json("upgrade --build-locally");
+        assert_eq!(report["packages"][0]["is_changed"], expected);
+    }
 }

@@ -1,6 +1,6 @@
 //! `hearth sync` reproduces a project's lock file.
 
-use crate::harness::{TestNetwork, assert_transcript, list_sample_recipes};
+use crate::harness::{TestNetwork, assert_transcript, format_recipe, list_sample_recipes};
 
 #[test]
 fn lock_file_fixes_the_release_on_another_client_and_offline() {
@@ -97,4 +97,25 @@ fn update_never_moves_the_lock_file_to_an_older_release() {
     network.assert_failure("--home other sync --update", 4, "hearth.lock has release 2");
     assert_eq!(read_lock(), expected_lock);
     assert_eq!(network.run("--home other list --project"), "");
+}
+
+#[test]
+fn sync_takes_no_other_build_of_a_yanked_version_from_the_store() {
+    let network = TestNetwork::start();
+    network.write_file("hearth.toml", "packages = ['library']");
+    let [yanked_lock, installed_lock] =
+        ["output_bytes = 1000", "output_bytes = 2000"].map(|size| {
+            network.publish(&[format_recipe("library", "1", &[], size)]);
+            network.run("sync --update");
+            std::fs::read(network.get_path("hearth.lock")).unwrap()
+        });
+    network.run("yank library 1 --channel stable --message corrupt");
+    network.wait_for_mirror();
+    network.run("info library");
+    network.write_file("hearth.lock", &yanked_lock);
+    network.assert_failure("sync", 3, "is yanked");
+    network.write_file("hearth.lock", installed_lock);
+    network.run("sync");
+    network.write_file("hearth.lock", yanked_lock);
+    network.run("sync --allow-yanked");
 }

@@ -199,3 +199,30 @@ fn staged_files_of_another_process_are_written_again() {
     let link_count = std::os::unix::fs::MetadataExt::nlink(&staged_file.metadata().unwrap());
     assert_eq!(link_count, 0);
 }
+
+#[test]
+fn repair_removes_a_tree_with_an_unreadable_file() {
+    const CAP_DAC_OVERRIDE: libc::c_ulong = 1;
+    const CAP_DAC_READ_SEARCH: libc::c_ulong = 2;
+    let network = TestNetwork::start();
+    network.publish(&[format_recipe("data", "1", &[], "")]);
+    network.run("install data");
+    let store = Store::new(&network.get_directories().data);
+    let path = store.get_path(store.list_ids().unwrap()[0]).join("data");
+    std::fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o0)).unwrap();
+    let drop_capabilities = || {
+        for capability in [CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH] {
+            // SAFETY: the call takes no pointer. It fails for a user other than root.
+            unsafe { libc::prctl(libc::PR_CAPBSET_DROP, capability) };
+        }
+        Ok(())
+    };
+    let mut command = network.create_command("fsck --repair");
+    // SAFETY: the closure neither allocates nor takes a lock.
+    let output = unsafe { command.pre_exec(drop_capabilities) }
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    assert_eq!(network.run_json("upgrade")["fetched_blob_count"], 1);
+    network.assert_valid_store();
+}

@@ -1,0 +1,80 @@
+//! Keeps one variant of each local output in a profile. All variants share one closure id.
+//!
+//! `retained_ids` is the closure of the roots that a change leaves as they are.
+
+use std::collections::{BTreeSet, HashSet};
+
+use hearth_core::{ClosureId, PackageName};
+use hearth_verify::ClosurePackage;
+
+use crate::Manifest;
+
+impl Manifest {
+    /// Cancels the waiver of each package of `closure` of which `retained_ids` has a local build.
+    pub(crate) fn prefer_local_builds(
+        &self,
+        retained_ids: &BTreeSet<ClosureId>,
+        closure: &mut [ClosurePackage],
+    ) {
+        let local_actions: HashSet<_> = (retained_ids.iter().map(|id| &self.packages[id]))
+            .filter(|package| package.local_run.is_some())
+            .map(|package| package.action)
+            .collect();
+        for package in closure {
+            if package.waived_by.is_some() && local_actions.contains(&package.action) {
+                cancel_waiver(package);
+            }
+        }
+    }
+
+    /// Returns a package of which `closure` has another variant than `retained_ids`. A local build
+    /// may replace a waived variant that no package outside `closure` can embed.
+    pub(crate) fn find_other_variant<'a>(
+        &self,
+        retained_ids: &BTreeSet<ClosureId>,
+        closure: &'a [ClosurePackage],
+    ) -> Option<&'a PackageName> {
+        let new_ids = HashSet::<_>::from_iter(closure.iter().map(|package| package.closure_id));
+        let variant_ids = retained_ids.iter().copied().filter(|id| {
+            let package = &self.packages[id];
+            !new_ids.contains(id) && (package.waived_by.is_some() || package.local_run.is_some())
+        });
+        let embedded_actions: HashSet<_> = (self.list_closure(variant_ids).iter())
+            .map(|id| self.packages[id].action)
+            .collect();
+        let is_conflict = |package: &&ClosurePackage| {
+            retained_ids.contains(&package.closure_id)
+                && self.packages[&package.closure_id].output != package.output
+                && (!self.replaces_waiver(package) || embedded_actions.contains(&package.action))
+        };
+        closure
+            .iter()
+            .find(is_conflict)
+            .map(|package| &package.name)
+    }
+
+    /// Takes each package that `closure` builds locally out of the `waived_packages` of the roots.
+    pub(crate) fn remove_replaced_waivers(&mut self, closure: &[ClosurePackage]) {
+        let mut roots = std::mem::take(&mut self.roots);
+        for package in closure.iter().filter(|each| self.replaces_waiver(each)) {
+            for root in roots.values_mut() {
+                if self
+                    .list_closure([root.closure_id])
+                    .contains(&package.closure_id)
+                {
+                    root.waived_packages.remove(&package.name);
+                }
+            }
+        }
+        self.roots = roots;
+    }
+
+    fn replaces_waiver(&self, package: &ClosurePackage) -> bool {
+        package.is_built_locally
+            && (self.packages.get(&package.closure_id)).is_some_and(|each| each.waived_by.is_some())
+    }
+}
+
+pub(crate) fn cancel_waiver(package: &mut ClosurePackage) {
+    (package.output, package.waived_by, package.is_built_locally) = (None, None, true);
+}

@@ -1,0 +1,10 @@
+# upgrade said "Unchanged" while it replaced a variant
+
+Found by an independent model-run test of the client. An upgrade replaced a local build by an operator's variant, and
+reported no change.
+
+**Cause.** The report compared closure ids, which all variants of a local output share.
+
+**Fix.** It also compares the output of each package in the closure.
+
+**Test.** `another_variant_in_the_closure_is_reported_as_a_change` in crates/hearth/tests/client/local_builds.rs.
