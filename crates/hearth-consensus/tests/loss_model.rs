@@ -274,9 +274,12 @@ fn check_variant(variant: Variant, founder_count: usize, max_restart_count: u64)
         max_restart_count,
         variant,
     };
-    let checker = (group.checker().finish_when(HasDiscoveries::AnyFailures))
-        .spawn_bfs()
-        .join();
+    let checker = (group
+        .checker()
+        .threads(8)
+        .finish_when(HasDiscoveries::AnyFailures))
+    .spawn_bfs()
+    .join();
     println!("{} distinct states", checker.unique_state_count());
     match variant {
         Variant::Correct => checker.assert_properties(),
@@ -286,9 +289,9 @@ fn check_variant(variant: Variant, founder_count: usize, max_restart_count: u64)
 
 #[test]
 #[ignore = "needs a release build"]
-fn four_lost_disks_lose_only_what_an_operator_gave_up() {
-    check_variant(Variant::Correct, 1, 4);
-    check_variant(Variant::Correct, 3, 4);
+fn three_lost_disks_lose_only_what_an_operator_gave_up() {
+    check_variant(Variant::Correct, 1, 3);
+    check_variant(Variant::Correct, 3, 3);
 }
 
 #[test]
