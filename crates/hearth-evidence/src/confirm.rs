@@ -6,9 +6,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_api::Backoff;
 use hearth_api::log::{CONFIRM_PATH, MAX_BODY_BYTES};
-use hearth_core::{Charter, NetworkId, Signed};
+use hearth_core::{Charter, NetworkId, Platform, Signed};
 use hearth_io::wire::{encode, fetch_bytes};
-use hearth_verify::{Confirmation, ConfirmationRequest, Confirmations};
+use hearth_verify::{Confirmation, ConfirmationRequest, Confirmations, VerifiedGraph};
 use reqwest::StatusCode;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,6 +17,36 @@ const MINORITY_TIMEOUT: Duration = Duration::from_millis(250);
 /// The delays between requests to a replica that waits for a leader.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+
+/// Whether the log confirms within `timeout` that `graph` lacks no yank, roster or charter.
+pub async fn confirm_yanks(
+    http: &reqwest::Client,
+    network: NetworkId,
+    graph: &VerifiedGraph,
+    timeout: Duration,
+) -> bool {
+    let request = ConfirmationRequest {
+        nonce: rand::random(),
+        checkpoint: None,
+        channel: graph.release.channel.clone(),
+        release_sequence: Some(graph.release.sequence),
+        platform: Platform::get_host(),
+        packages: Default::default(),
+        actions: Default::default(),
+        is_as_of_checkpoint: false,
+    };
+    let is_confirmed = |confirmations: &Confirmations| confirmations.confirms_release(graph);
+    fetch_confirmations(
+        http,
+        network,
+        &graph.charter,
+        request,
+        timeout,
+        is_confirmed,
+    )
+    .await
+    .is_some_and(|confirmations| is_confirmed(&confirmations))
+}
 
 /// Collects responses until `is_sufficient` holds. Returns `None` unless a majority of the replicas
 /// of `charter` answers within `timeout`.

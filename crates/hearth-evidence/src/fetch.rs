@@ -273,6 +273,8 @@ impl<'a> GraphFetcher<'a> {
         };
         let is_complete = |confirmations: &Confirmations| {
             confirmations.confirms_release(graph)
+                // A detailed graph shows revocations, which a confirmation does not list.
+                && (detail == Detail::Minimal || is_current || confirmations.is_covered_by(graph))
                 && (packages.iter()).all(|each| {
                     !confirmations.is_requested(each) || confirmations.confirms_package(each)
                 })

@@ -1,11 +1,11 @@
 //! What the commands that inspect one package share.
 
 use anyhow::anyhow;
-use hearth_client::Client;
+use hearth_client::{Client, get_unix_seconds};
 use hearth_core::{OutputRef, Platform};
 use hearth_inspect::{ArtifactError, ResultGroup};
 use hearth_transfer::Fetcher;
-use hearth_verify::{Detail, OutputReport, PackageReport, Query, Status, VerifiedGraph};
+use hearth_verify::{Detail, Freshness, OutputReport, PackageReport, Query, Status, VerifiedGraph};
 
 use crate::client::{convert_client_error, open_client};
 use crate::context::Context;
@@ -97,6 +97,14 @@ impl Inspection {
             return Err(convert_client_error(Box::new(refusal).into()));
         }
         print_graph_freshness(&graph, context);
+        if graph.freshness == Freshness::Confirmed
+            && !graph.cosigned_at.is_current(get_unix_seconds())
+        {
+            context.print_warning(format_args!(
+                "the newest evidence is of {}, and omits any later revocation of a key",
+                graph.cosigned_at
+            ));
+        }
         Ok(Self {
             client,
             graph,

@@ -646,3 +646,28 @@ async fn stale_source_does_not_hide_the_record_of_a_waived_operator() {
     let status = network.fetch_status(&sources, "lib").await;
     assert!(matches!(status, Status::Waived { .. }), "{status}");
 }
+
+#[tokio::test]
+async fn stale_source_hides_no_revocation_from_a_detailed_query() {
+    let recipes = [create_recipe("lib", &[])];
+    let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+    log.publish_release(&recipes);
+    let action = log.build_recipe(&recipes[0]);
+    let old_source = serve_source(&log).await;
+    log.revoke_key(log.list_drawn_keys(&action, 1)[0]);
+    let network = Network::start(&log).await;
+    let sources = [old_source, serve_source(&log).await];
+    let query = Query {
+        detail: hearth_verify::Detail::Roots,
+        ..create_query("lib")
+    };
+    let graph = network
+        .fetch_graph(&sources, query, Recency::PreferConfirmed)
+        .await;
+    assert!(
+        graph.unwrap().packages[0]
+            .records
+            .iter()
+            .any(|record| record.is_revoked)
+    );
+}

@@ -431,3 +431,24 @@ fn audit_reports_the_revoked_key_of_a_waived_variant() {
         "{report}"
     );
 }
+
+#[test]
+fn audit_refuses_a_variant_whose_waiver_is_removed() {
+    install_waived_library().assert_failure(
+        "audit --policy default",
+        3,
+        "a waived variant of library",
+    );
+}
+
+#[test]
+fn audit_is_unconfirmed_if_its_only_source_lacks_a_yank() {
+    let mut network = TestNetwork::start();
+    network.publish(&[format_recipe("data", "1", &[], "")]);
+    network.copy_mirror("copy");
+    network.run("--home other init --trust-file network/trust.toml --no-mirrors --source copy");
+    network.run("--home other install data");
+    network.run("--home other audit");
+    network.run("yank data 1 --channel stable --message CVE");
+    network.assert_failure("--home other audit", 4, "the log did not confirm");
+}

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use hearth_client::{Client, Manifest};
-use hearth_core::{ActionId, OutputRef, PackageName};
+use hearth_core::{ActionId, ClosureId, OutputRef, PackageName};
+use hearth_evidence::confirm_yanks;
 use hearth_inspect::{Finding, LogCheck, list_findings};
-use hearth_verify::{Detail, Query, VerifiedGraph};
+use hearth_verify::{Detail, Freshness, Query, Status, VerifiedGraph};
 use serde::Serialize;
 
 use crate::client::{ProfileArguments, convert_client_error, open_client};
@@ -168,6 +169,46 @@ async fn collect_findings(
     Ok(findings)
 }
 
+/// A client without mirrors does not ask the log about its graphs, so the audit does.
+async fn are_yanks_confirmed(client: &Client, graphs: &[VerifiedGraph]) -> bool {
+    let network = client.get_genesis().compute_network_id();
+    for graph in graphs {
+        let is_confirmed = match graph.freshness {
+            Freshness::AsOf => confirm_yanks(client.get_http(), network, graph, LOG_TIMEOUT).await,
+            freshness => freshness == Freshness::Confirmed,
+        };
+        if !is_confirmed {
+            return false;
+        }
+    }
+    true
+}
+
+/// Returns an output in the installed closure `id` whose waived variant the policy does not permit.
+fn find_refused_variant(
+    graph: &VerifiedGraph,
+    manifest: &Manifest,
+    id: ClosureId,
+) -> Option<OutputRef> {
+    let packages = manifest
+        .list_closure([id])
+        .into_iter()
+        .map(|id| &manifest.packages[&id]);
+    packages
+        .filter(|package| package.waived_by.is_some())
+        .find_map(|package| {
+            let name = package.to_output_ref();
+            match graph.get_output(&name).map(|output| &output.status) {
+                Some(Status::Waived { output, .. } | Status::Accepted { output })
+                    if *output == package.output =>
+                {
+                    None
+                }
+                _ => Some(name),
+            }
+        })
+}
+
 async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<Report> {
     let graphs = fetch_graphs(client, manifest, Detail::Minimal).await?;
     let actions: BTreeSet<ActionId> = graphs
@@ -194,8 +235,7 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
         None => Some(Default::default()),
     };
     let (log_check, builds) = log_answers.unzip();
-    let is_checked_against_log =
-        log_check.is_some() && graphs.iter().all(|graph| graph.freshness.is_conclusive());
+    let is_checked_against_log = log_check.is_some() && are_yanks_confirmed(client, &graphs).await;
     let mut findings = Vec::new();
     if let Some(log_check) = &log_check {
         for graph in &graphs {
@@ -230,7 +270,14 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
             .filter_map(|name| Some((name, graph.get_output(name)?)))
         {
             let cause = match package.closure_id {
-                Some(id) if id == manifest.roots[name].closure_id => continue,
+                Some(id) if id == manifest.roots[name].closure_id => {
+                    match find_refused_variant(graph, manifest, id) {
+                        Some(output) => format!(
+                            "has a waived variant of {output} that the policy does not select"
+                        ),
+                        None => continue,
+                    }
+                }
                 Some(_) => {
                     "now resolves to another closure; `hearth upgrade` installs that one".to_owned()
                 }
