@@ -8,8 +8,7 @@ use std::path::{Component, Path, PathBuf};
 
 use hearth_core::SandboxProfile;
 
-/// The most symbolic links that Linux follows in one path.
-const MAX_LINK_COUNT: u32 = 40;
+use crate::path_resolution::{PathEntry, resolve_path};
 
 #[derive(Debug, Clone)]
 pub struct Input {
@@ -72,34 +71,15 @@ impl Input {
             return Ok(self.has_directory(path)?.then(|| path.into()));
         }
         let prefix = Path::new("/pkg").join(&self.name);
-        let (mut resolved, mut remaining, mut link_count) =
-            (prefix.clone(), PathBuf::from(path), 0);
-        loop {
-            let mut components = remaining.components();
-            match components.next() {
-                None => return Ok(resolved.strip_prefix(&prefix).ok().map(Path::to_owned)),
-                Some(Component::ParentDir) => drop(resolved.pop()),
-                Some(Component::CurDir) => {}
-                Some(component) => resolved.push(component),
+        let resolved = resolve_path(&prefix.join(path), |path| {
+            match path.strip_prefix(&prefix) {
+                Ok(relative_path) => (self.find_entry(relative_path)?)
+                    .map(|(host_path, metadata)| PathEntry::from_metadata(&host_path, &metadata))
+                    .transpose(),
+                Err(_) => Ok(prefix.starts_with(path).then_some(PathEntry::Directory)),
             }
-            remaining = components.as_path().to_owned();
-            let entry = match resolved.strip_prefix(&prefix) {
-                Ok(relative_path) => self.find_entry(relative_path)?,
-                Err(_) if prefix.starts_with(&resolved) => continue,
-                Err(_) => None,
-            };
-            match entry {
-                Some((_, metadata)) if metadata.is_dir() => {}
-                Some((host_path, metadata))
-                    if metadata.is_symlink() && link_count < MAX_LINK_COUNT =>
-                {
-                    remaining = fs_err::read_link(host_path)?.join(remaining);
-                    resolved.pop();
-                    link_count += 1;
-                }
-                _ => return Ok(None),
-            }
-        }
+        })?;
+        Ok(resolved.and_then(|path| path.strip_prefix(&prefix).ok().map(Path::to_owned)))
     }
 
     /// Returns no entries if `path` is not a directory.

@@ -20,6 +20,7 @@ mod helper;
 mod host;
 mod input;
 mod limits;
+mod path_resolution;
 mod probe;
 mod protocol;
 mod references;

@@ -3,6 +3,8 @@
 //! A mere mention of a path, as in debug data or a record of compiler flags, is not a need. The
 //! root is exempt, because the user's machine takes its role after installation.
 
+mod lookup;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::{OsStr, OsString};
 use std::io;
@@ -50,7 +52,6 @@ pub(crate) fn list_missing_dependencies(
                 .map(|name| (name, input)),
         );
     }
-    // No search path has `lib64`, so it counts only for a library that no `lib` has.
     let mut lib64_libraries = HashMap::<_, &Input>::new();
     for input in inputs.iter().filter(|_| !build.profile.is_version_2()) {
         for name in input.list_directory("lib64", build.profile)?.into_keys() {
@@ -60,12 +61,7 @@ pub(crate) fn list_missing_dependencies(
             }
         }
     }
-    for (name, input) in lib64_libraries
-        .into_iter()
-        .filter(|(_, input)| !input.is_runtime())
-    {
-        libraries.entry(name).or_insert(input);
-    }
+    lib64_libraries.retain(|_, input| !input.is_runtime());
     let files = list_files(output_directory)?;
     let mut own_names = HashMap::new();
     for path in &files {
@@ -80,6 +76,7 @@ pub(crate) fn list_missing_dependencies(
         started,
         inputs: inputs_by_name,
         libraries,
+        lib64_libraries,
         own_names,
     };
     let mut messages = Vec::new();
@@ -136,6 +133,8 @@ struct Checker<'a> {
     inputs: BTreeMap<&'a OsStr, Vec<&'a Input>>,
     /// The input in which the linker finds each library.
     libraries: HashMap<OsString, &'a Input>,
+    /// The libraries that only build-only inputs have in `lib64`, which is in no search path.
+    lib64_libraries: HashMap<OsString, &'a Input>,
     /// The file names in the built tree. Each that `out` lacks maps to an output that has it.
     own_names: HashMap<&'a OsStr, Option<&'a OutputName>>,
 }
@@ -155,10 +154,12 @@ impl Checker<'_> {
                 let replacement = self.resolve_search_link(&path)?;
                 return Ok([describe_link_need(&target, replacement.as_deref())].into());
             }
-            let input = self
-                .split_path(&directory.join(&target))
-                .map(|(input, _)| input);
-            let input = input.filter(|input| !input.is_runtime());
+            let path = directory.join(&target);
+            let input = match self.find_input_file(&path)? {
+                Some(file) => file.build_only_input,
+                None => (self.split_path(&path).map(|(input, _)| input))
+                    .filter(|input| !input.is_runtime()),
+            };
             return Ok(input
                 .iter()
                 .map(|input| describe_need(&target, input))
@@ -222,31 +223,34 @@ impl Checker<'_> {
         let candidates = run_path.iter().map(|directory| directory.join(library));
         for candidate in candidates.chain([library.to_owned()]) {
             self.build.check_interruption(self.started)?;
-            if let Some((input, path)) = self.split_path(&candidate)
-                && input.find_entry(path)?.is_some()
-            {
-                if input.is_runtime() {
+            if let Some(file) = self.find_input_file(&candidate)? {
+                if file.build_only_input.is_none() {
                     return Ok(None);
                 }
-                provider = provider.or(Some(input));
+                provider = provider.or(file.build_only_input);
             }
         }
+        provider = provider.or(self.libraries.get(library.as_os_str()).copied());
+        if provider.is_none()
+            && let Some(input) = self.lib64_libraries.get(library.as_os_str())
+            && !self.has_root_library(library, run_path)?
+        {
+            provider = Some(input);
+        }
         let link_directory = Path::new("/pkg").join(LINK_PACKAGE).join("lib");
-        Ok(
-            match provider.or(self.libraries.get(library.as_os_str()).copied()) {
-                Some(input) if !input.is_runtime() => Some(describe_need(library, input)),
-                Some(input) if run_path.contains(&link_directory) => Some(format!(
-                    "needs {} from {1}, but its run path lacks /pkg/{1}/lib; add {1} to runtime_dependencies, \
+        Ok(match provider {
+            Some(input) if !input.is_runtime() => Some(describe_need(library, input)),
+            Some(input) if run_path.contains(&link_directory) => Some(format!(
+                "needs {} from {1}, but its run path lacks /pkg/{1}/lib; add {1} to runtime_dependencies, \
                  or that directory to LDFLAGS",
-                    library.display(),
-                    input.name
-                )),
-                _ => None,
-            },
-        )
+                library.display(),
+                input.name
+            )),
+            _ => None,
+        })
     }
 
-    /// Checks each path in `content` that names a link, or a file with one of the `mode` bits.
+    /// Checks each path in `content` that names a file with one of the `mode` bits.
     fn check_paths(
         &self,
         content: &[u8],
@@ -260,19 +264,20 @@ impl Checker<'_> {
             let path = Path::new(OsStr::from_bytes(
                 text.split(is_delimiter).next().unwrap_or(text),
             ));
-            let target = match self.strip_link_directory(path) {
-                Some(link_path) => self.resolve_search_link(&link_path)?,
-                None => None,
-            };
-            if let Some((input, relative_path)) = self.split_path(target.as_deref().unwrap_or(path))
-                && (target.is_some() || !input.is_runtime())
-                && let Some((_, metadata)) = input.find_entry(relative_path)?
-                && !metadata.is_dir()
-                && metadata.mode() & mode != 0
+            let link_path = self.strip_link_directory(path);
+            // The compiler has found a header there, whatever its mode.
+            let target =
+                match link_path.filter(|path| mode != 0o100 || !path.starts_with("include")) {
+                    Some(link_path) => self.resolve_search_link(&link_path)?,
+                    None => None,
+                };
+            if let Some(file) = self.find_input_file(target.as_deref().unwrap_or(path))?
+                && !file.metadata.is_dir()
+                && file.metadata.mode() & mode != 0
             {
-                needs.insert(match target {
-                    Some(target) => describe_link_need(path, Some(&target)),
-                    None => describe_need(path, input),
+                needs.extend(match target {
+                    Some(target) => Some(describe_link_need(path, Some(&target))),
+                    None => (file.build_only_input).map(|input| describe_need(path, input)),
                 });
                 if needs.len() > MAX_REPORTED_COUNT {
                     needs.pop_last();

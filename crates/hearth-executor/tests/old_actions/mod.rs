@@ -3,10 +3,16 @@
 
 use std::process::Command;
 
-use hearth_core::{Job, OutputName, Recipe, RecipeFormat, SandboxProfile, TrustDomain};
+use hearth_core::{Job, Level, OutputName, Recipe, RecipeFormat, SandboxProfile, TrustDomain};
 use hearth_executor::LocalOutcome;
 
 use crate::Fixture;
+
+/// `text` starts with the name of a package.
+fn is_package_supported(text: &str) -> bool {
+    let processors = std::fs::read_to_string("/proc/cpuinfo").unwrap();
+    !text.starts_with("serial-") || processors.contains(" cpuid_fault")
+}
 
 /// Returns one line for each pinned package, with its name and the id of its output.
 async fn build_old_actions(format: RecipeFormat, profile_version: u32) -> Vec<String> {
@@ -39,7 +45,14 @@ async fn build_old_actions(format: RecipeFormat, profile_version: u32) -> Vec<St
             fixture.bind_outputs(&recipe, &[]);
             continue;
         }
-        let output = match fixture.run_task(&fixture.create_task(&recipe)).unwrap() {
+        if !is_package_supported(recipe.name.as_str()) {
+            continue;
+        }
+        let mut task = fixture.create_task(&recipe);
+        if recipe.name.as_str().starts_with("serial-") {
+            task.build.level = Level::Serial;
+        }
+        let output = match fixture.run_task(&task).unwrap() {
             LocalOutcome::Success(outputs) => outputs
                 .get(OutputName::get_default())
                 .unwrap()
@@ -54,16 +67,28 @@ async fn build_old_actions(format: RecipeFormat, profile_version: u32) -> Vec<St
 }
 
 fn compare_outputs(actual: &[String], expected: &str) {
-    assert_eq!(actual.len(), expected.lines().count());
+    let expected = expected.lines().filter(|line| is_package_supported(line));
+    assert_eq!(actual.len(), expected.clone().count());
     let differences = Vec::from_iter(
         actual
             .iter()
-            .zip(expected.lines())
+            .zip(expected)
             .filter(|(actual, expected)| actual != expected),
     );
     assert!(
         differences.is_empty(),
         "actual and expected: {differences:#?}"
+    );
+}
+
+#[tokio::test]
+async fn actions_of_version_3_keep_their_outputs() {
+    let format = RecipeFormat::V3 {
+        domain: TrustDomain::default(),
+    };
+    compare_outputs(
+        &build_old_actions(format, 3).await,
+        include_str!("version-3.txt"),
     );
 }
 

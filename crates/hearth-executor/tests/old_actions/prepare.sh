@@ -14,6 +14,8 @@ cc -O2 -w -static "$fixtures/probe.c" -o "$root/bin/probe"
 cc -O2 -w -no-pie -DLARGE_ARRAY "$fixtures/probe.c" -o "$root/bin/large-probe"
 [ $# -gt 1 ] || exit 0
 sed -n 's/^name = "\(.*\)"/\1/p' "$1/recipes.toml" | grep -v '^input-' | LC_ALL=C sort | while read -r name; do
-  output=$("$2" -q build --no-fetch "$1" "$name" | sed -n "s|^$name .*/||p") || output=failure
+  options=(--no-fetch)
+  [[ $name != serial-* ]] || options+=(--serial)
+  output=$("$2" -q build "${options[@]}" "$1" "$name" | sed -n "s|^$name .*/||p") || output=failure
   echo "$name $output"
 done

@@ -1,5 +1,6 @@
 // Prints one behavior of the sandbox, which the first argument selects.
 #define _GNU_SOURCE
+#include <cpuid.h>
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -80,11 +81,25 @@ int main(int argument_count, char **arguments) {
   } else if (!strcmp(mode, "ignored-signal")) {
     struct epoll_event event;
     pid_t parent = getpid();
+    int epoll = epoll_create1(0), pipe_ends[2];
+    pipe(pipe_ends);
+    epoll_ctl(epoll, EPOLL_CTL_ADD, pipe_ends[0], &(struct epoll_event){EPOLLIN});
     if (!fork()) {
-      while (!kill(parent, SIGURG)) usleep(1000);
-      _exit(0);
+      // The event follows three signals, each of which the parent receives while it sleeps.
+      char path[32], status[64] = {0};
+      sprintf(path, "/proc/%d/stat", parent);
+      for (int file = open(path, O_RDONLY); count < 3; usleep(1000))
+        count += pread(file, status, sizeof status - 1, 0) > 0 && strstr(status, ") S") && !kill(parent, SIGURG);
+      _exit(write(pipe_ends[1], ".", 1));
     }
-    count = epoll_wait(epoll_create1(0), &event, 1, 60000) < 0 ? errno : 0;
+    count = epoll_wait(epoll, &event, 1, 60000) < 0 ? errno : 0;
+  } else if (!strcmp(mode, "processor")) {
+    for (unsigned leaf = 0, eax, ebx, ecx, edx; leaf < 8; leaf++) {
+      __cpuid_count(leaf, 0, eax, ebx, ecx, edx);
+      printf("%x %x %x %x\n", eax, ebx, ecx, edx);
+    }
+    count = -__builtin_ia32_rdtsc();
+    count += __builtin_ia32_rdtsc();
   }
   printf("%ld\n", count);
 }

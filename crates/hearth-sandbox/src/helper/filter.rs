@@ -242,7 +242,12 @@ impl Filter {
             );
         }
         for &(call, index) in MILLISECOND_TIMEOUTS {
-            self.add_conditional(call, index as u32, BPF_JEQ, &[0, u32::MAX], ALLOW, TRACE);
+            // The kernel restarts an interrupted `poll`, and the supervisor the others.
+            let untraced_timeouts: &[u32] = match call == libc::SYS_poll || profile.is_version_2() {
+                true => &[0, u32::MAX],
+                false => &[0],
+            };
+            self.add_conditional(call, index as u32, BPF_JEQ, untraced_timeouts, ALLOW, TRACE);
         }
         let mut socket_options = TIMESTAMP_OPTIONS.map(|(option, _)| option as i32).to_vec();
         if !profile.is_version_2() {

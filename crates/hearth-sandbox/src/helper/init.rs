@@ -100,7 +100,7 @@ fn run_shell(
     let report = match &mut supervisor {
         Some(supervisor) => {
             shell_socket.write_all(&[0])?;
-            supervisor.run()?
+            supervisor.run(&child_signals)?
         }
         None => {
             let mut watch =

@@ -216,6 +216,51 @@ fn output_that_needs_a_build_only_library_in_lib64_fails() {
 }
 
 #[test]
+fn library_of_the_root_is_not_attributed_to_lib64() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    build_input(
+        &mut fixture,
+        "tool",
+        "mkdir $out/lib64; touch $out/lib64/libc.so.6",
+    );
+    fixture.read_log("cp /bin/mkdir $out");
+    let script = "echo 'int main(void) {}' | cc -x c - -Wl,-rpath,/pkg/tool/lib64 -o $out/file";
+    let log = read_failure_log(&fixture, script);
+    assert!(log.contains("file needs libc.so.6 from tool"), "{log}");
+}
+
+#[test]
+fn header_that_a_binary_names_is_no_need() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    let script = "mkdir -p $out/include/foo1; cd $out/include; ln -s foo1/foo.h foo.h; ln -s foo1 foo
+        echo 'char *linked = __FILE__;' > foo.h; echo 'char *executable = __FILE__;' > bar.h; chmod +x bar.h";
+    build_input(&mut fixture, "foo", script);
+    fixture.read_log(
+        "printf '#include <foo.h>\\n#include <bar.h>' | cc -x c -shared - -o $out/file
+        printf '#!/bin/sh\\necho %s' -I$CPATH/foo > $out/config",
+    );
+}
+
+#[test]
+fn need_behind_a_linked_directory_is_found() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    let script =
+        "cd $out; mkdir -p usr/bin; ln -s usr/bin bin; cp /bin/sh bin/copy; ln -s /bin/sh bin/link";
+    build_input(&mut fixture, "tool", script);
+    for name in ["copy", "link"] {
+        let script = format!("echo '#!/pkg/tool/bin/{name}' > $out/file");
+        fixture.inputs[1].runtime_tree_count = 0;
+        let log = read_failure_log(&fixture, &script);
+        assert!(
+            log.contains(&format!("needs /pkg/tool/bin/{name} from tool")),
+            "{log}"
+        );
+        fixture.inputs[1].runtime_tree_count = 1;
+        fixture.read_log(&script);
+    }
+}
+
+#[test]
 fn elf_file_with_oversized_tables_fails() {
     let mut fixture = Fixture::new(SandboxProfile::default());
     build_library(&mut fixture, 1);

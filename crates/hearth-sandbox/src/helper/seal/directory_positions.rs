@@ -1,9 +1,10 @@
 //! Reads sorted directories, with offsets that stay valid while entries are added and removed.
 //!
-//! An offset stands for the name that was returned last, and a read continues after that name. Any
-//! listing taken since the reader was at offset 0 is valid for it, so readers share the latest one.
+//! The offset in a record stands for its name, and a read from there continues after that name in a new
+//! listing. A read that ends within a directory leaves the open file at a cursor: an offset of its own,
+//! which stands for the last name and also identifies the listing of that reader.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 
 use rustix::fs::{SeekFrom, seek};
@@ -18,13 +19,23 @@ use crate::error::Context;
 /// The offsets of names are from this one up to 2^31, the most that procfs accepts.
 const FIRST_NAME_OFFSET: u64 = 1 << 30;
 const MAX_NAME_COUNT: usize = 4 << 20;
+const FIRST_CURSOR: u64 = END_OFFSET + 1;
+const MAX_CURSOR_COUNT: usize = 16 << 20;
+
+struct Listing {
+    /// The device and the inode.
+    directory_id: (u64, u64),
+    entries: Vec<Entry>,
+}
 
 #[derive(Default)]
 pub(super) struct DirectoryListings {
-    /// The directories that are partly read, by device and inode.
-    listings: HashMap<(u64, u64), Vec<Entry>>,
+    /// The partly read listings by cursor, so the least recently read is first.
+    listings: BTreeMap<u64, Listing>,
     retained_entry_count: usize,
     names: HashMap<u64, Box<[u8]>>,
+    /// For each cursor, the offset of the name that it follows, or 0.
+    cursor_offsets: Vec<u32>,
 }
 
 impl DirectoryListings {
@@ -34,20 +45,24 @@ impl DirectoryListings {
         directory: OpenDirectory,
         capacity: usize,
     ) -> io::Result<Option<Result<Vec<u8>, Errno>>> {
-        let previous_name: &[u8] = match self.names.get(&directory.offset) {
+        let mut offset = (directory.offset.checked_sub(FIRST_CURSOR))
+            .and_then(|index| self.cursor_offsets.get(index as usize))
+            .map_or(directory.offset, |offset| u64::from(*offset));
+        let previous_name: &[u8] = match self.names.get(&offset) {
             Some(name) => name,
-            None if directory.offset == 0 => b"",
+            None if offset == 0 => b"",
             None => return Ok(Some(Ok(Vec::new()))),
         };
-        let listing = self.listings.remove(&directory.id);
-        self.retained_entry_count -= listing.as_ref().map_or(0, Vec::len);
-        let listing = listing.filter(|_| directory.offset != 0);
+        let listing = self.listings.remove(&directory.offset).and_then(|listing| {
+            self.retained_entry_count -= listing.entries.len();
+            (listing.directory_id == directory.id).then_some(listing.entries)
+        });
         let Ok(entries) = listing.map_or_else(|| list_sorted_entries(&directory.descriptor), Ok)
         else {
             return Ok(None);
         };
         let mut index = entries.partition_point(|entry| *entry.name <= *previous_name);
-        let (mut records, mut offset) = (Vec::new(), directory.offset);
+        let mut records = Vec::new();
         while let Some(entry) = entries.get(index)
             && records.len() + entry.get_record_length() <= capacity
         {
@@ -56,24 +71,41 @@ impl DirectoryListings {
             index += 1;
         }
         let is_complete = index == entries.len();
-        let next_offset = if is_complete { END_OFFSET } else { offset };
+        let next_offset = match is_complete {
+            true => END_OFFSET,
+            false => self.retain_listing(
+                Listing {
+                    directory_id: directory.id,
+                    entries,
+                },
+                offset,
+            )?,
+        };
         seek(&directory.descriptor, SeekFrom::Start(next_offset)).context("seek in a directory")?;
-        if !is_complete {
-            self.retain_listing(directory.id, entries);
-        }
         Ok(Some(match records.is_empty() && !is_complete {
             true => Err(Errno::INVAL),
             false => Ok(records),
         }))
     }
 
-    fn retain_listing(&mut self, directory_id: (u64, u64), entries: Vec<Entry>) {
-        if self.retained_entry_count + entries.len() > MAX_RETAINED_ENTRIES {
-            self.listings.clear();
-            self.retained_entry_count = 0;
+    /// Returns the cursor at which `listing` continues after the name at `name_offset`.
+    fn retain_listing(&mut self, listing: Listing, name_offset: u64) -> io::Result<u64> {
+        if self.cursor_offsets.len() == MAX_CURSOR_COUNT {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("more than {MAX_CURSOR_COUNT} calls of getdents64 end within a directory"),
+            ));
         }
-        self.retained_entry_count += entries.len();
-        self.listings.insert(directory_id, entries);
+        self.retained_entry_count += listing.entries.len();
+        while self.retained_entry_count > MAX_RETAINED_ENTRIES
+            && let Some((_, evicted)) = self.listings.pop_first()
+        {
+            self.retained_entry_count -= evicted.entries.len();
+        }
+        let cursor = FIRST_CURSOR + self.cursor_offsets.len() as u64;
+        self.cursor_offsets.push(name_offset as u32);
+        self.listings.insert(cursor, listing);
+        Ok(cursor)
     }
 
     /// The offset is a hash, so that `telldir` does not show which job listed a name first.

@@ -1,7 +1,6 @@
 //! Answers the system calls that the filter sends to the supervisor.
 
 use std::io;
-use std::time::Duration;
 
 use libc::c_long;
 use rustix::fs::FileType;
@@ -10,6 +9,7 @@ use super::Shared;
 use super::directory::OpenDirectory;
 use super::file_clock::{MICROSECOND, SECOND};
 use super::process::Task;
+use super::restarts::{CallTimeout, INTERRUPTED_RESULT};
 use super::scheduling::is_process_absent;
 use super::socket_timeouts::{TIMEOUT_OPTIONS, read_socket_timeout};
 use super::stub::{self, NOTIFICATION_CALL, is_stub_call};
@@ -149,9 +149,10 @@ impl<'a, 'b> Call<'a, 'b> {
         self.tracee.resume_until_call_exit()
     }
 
-    pub(super) fn handle_exit(mut self) -> io::Result<()> {
+    /// Returns whether the call has failed with EINTR.
+    pub(super) fn handle_exit(mut self) -> io::Result<bool> {
         let Some((entry_registers, completion)) = self.task.running_call.take() else {
-            return Ok(());
+            return Ok(false);
         };
         let result = self.registers.rax;
         self.registers = Registers {
@@ -167,7 +168,8 @@ impl<'a, 'b> Call<'a, 'b> {
             Completion::ReplaceTimestamps if result as i64 >= 0 => self.replace_timestamps(result),
             _ => {}
         }
-        self.tracee.set_registers(&self.registers)
+        self.tracee.set_registers(&self.registers)?;
+        Ok(result == INTERRUPTED_RESULT)
     }
 
     /// Handles the exit of a call that [`super::restarts`] has repeated.
@@ -189,7 +191,7 @@ impl<'a, 'b> Call<'a, 'b> {
         }
     }
 
-    pub(super) fn read_socket_timeout(&self) -> Option<Duration> {
+    pub(super) fn read_socket_timeout(&self) -> Option<CallTimeout> {
         read_socket_timeout(self.tracee, self.task.process.borrow().id, &self.registers)
     }
 
@@ -352,6 +354,10 @@ impl<'a, 'b> Call<'a, 'b> {
             | libc::SYS_msgctl
             | libc::SYS_semctl
             | libc::SYS_shmctl => Disposition::RunUntilExit(Completion::ReplaceTimestamps),
+            // Without a timeout, the stop at the exit serves only to repeat an interrupted call.
+            libc::SYS_epoll_wait | libc::SYS_epoll_pwait if !self.shared.is_version_2 => (self
+                .start_wait())
+            .unwrap_or(Disposition::RunUntilExit(Completion::RestoreArguments)),
             _ => self.start_wait().unwrap_or(Disposition::Run),
         })
     }

@@ -4,6 +4,7 @@
 //! real time into steps, and the stub reports each stamp as the logical time of its step. The mapping
 //! never decreases, so a file is never older than one that was written before it.
 //! An explicit time that could be taken for a stamp is stored as a token, which no stamp can equal.
+//! So is a modification time that differs from an explicit access time.
 
 use std::collections::HashMap;
 use std::io;
@@ -26,7 +27,7 @@ const WALL_CLOCK_ROUNDING: u64 = 10 * MILLISECOND;
 /// Version 2 takes any time from this long before the first step for one of the kernel's stamps.
 const MAX_SETUP_TIME: u64 = 3600 * SECOND;
 /// The stub takes no later time for one of the kernel's stamps.
-const MAX_KERNEL_TIME: u64 = SECOND << 33;
+pub(super) const MAX_KERNEL_TIME: u64 = SECOND << 33;
 const KERNEL_TICK_POLL_INTERVAL: Duration = Duration::from_micros(100);
 
 pub(super) const CURRENT_TIMESTAMPS: Timestamps = {
@@ -47,8 +48,8 @@ pub(super) struct FileClock {
     /// An anonymous file, which shows the stamp that the kernel assigns now.
     stamp_file: OwnedFd,
     is_version_2: bool,
-    /// The index in `data.steps` of each explicit time that has a token.
-    token_indexes: HashMap<u64, usize>,
+    /// The index in `data.steps` of each access and modification time that have a token.
+    token_indexes: HashMap<(u64, u64), usize>,
 }
 
 impl FileClock {
@@ -157,7 +158,7 @@ impl FileClock {
         match self.get_steps().len() + self.token_indexes.len() < MAX_STEP_COUNT {
             true => Ok(()),
             false => Err(io::Error::other(format!(
-                "the build needs more than {MAX_STEP_COUNT} file times, with those that it sets in the future"
+                "the build needs more than {MAX_STEP_COUNT} file times, with those that it sets explicitly"
             ))),
         }
     }
@@ -188,33 +189,57 @@ impl FileClock {
     pub(super) fn get_modification_time(&self, status: &Stat) -> u64 {
         let time = get_real_modification_time(status);
         if !self.has_kernel_stamp(status) {
-            let index =
-                (time.checked_sub(self.data.first_time_token)).filter(|_| !self.is_version_2);
-            let entry = index.and_then(|index| self.data.steps.get(index as usize));
-            return entry.map_or(time, |entry| entry.logical_time);
+            return (self.find_token_entry(status)).map_or(time, |entry| entry.logical_time);
         }
         let steps = self.get_steps();
         let count = steps.partition_point(|step| step.real_time <= time);
         steps[count.saturating_sub(1)].logical_time
     }
 
+    /// The same for the access time.
+    pub(super) fn get_access_time(&self, status: &Stat) -> u64 {
+        (self.find_token_entry(status)).map_or_else(
+            || self.get_modification_time(status),
+            |entry| entry.real_time,
+        )
+    }
+
+    fn find_token_entry(&self, status: &Stat) -> Option<&Step> {
+        let index = get_real_modification_time(status).checked_sub(self.data.first_time_token)?;
+        (self.data.steps.get(index as usize)).filter(|_| !self.is_version_2)
+    }
+
     /// Returns the value to store so that a file shows the explicit `logical_time`.
     pub(super) fn encode_explicit_time(&mut self, logical_time: u64) -> io::Result<u64> {
-        if self.is_version_2 {
-            return Ok(self.get_stored_time(logical_time));
+        match self.is_version_2 {
+            true => Ok(self.get_stored_time(logical_time)),
+            false => self.encode_file_times(logical_time, logical_time),
         }
-        if !(self.data.first_time_token..MAX_KERNEL_TIME).contains(&logical_time)
-            || logical_time.is_multiple_of(SECOND)
-        {
-            return Ok(logical_time);
+    }
+
+    /// Returns the modification time to store so that a file shows both explicit times.
+    pub(super) fn encode_file_times(
+        &mut self,
+        access_time: u64,
+        modification_time: u64,
+    ) -> io::Result<u64> {
+        let resembles_stamp = (self.data.first_time_token..MAX_KERNEL_TIME)
+            .contains(&modification_time)
+            && !modification_time.is_multiple_of(SECOND);
+        if !resembles_stamp && access_time == modification_time {
+            return Ok(modification_time);
         }
-        if !self.token_indexes.contains_key(&logical_time) {
+        let times = (access_time, modification_time);
+        if !self.token_indexes.contains_key(&times) {
             self.check_free_entry()?;
             let index = MAX_STEP_COUNT - 1 - self.token_indexes.len();
-            self.data.steps[index].logical_time = logical_time;
-            self.token_indexes.insert(logical_time, index);
+            self.data.steps[index] = Step {
+                real_time: access_time,
+                logical_time: modification_time,
+            };
+            self.token_indexes.insert(times, index);
         }
-        Ok(self.data.first_time_token + self.token_indexes[&logical_time] as u64)
+        Ok(self.data.first_time_token + self.token_indexes[&times] as u64)
     }
 
     /// Version 2 rounds a time that would be taken for one of the kernel's stamps down to a step.

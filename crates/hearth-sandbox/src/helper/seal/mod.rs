@@ -4,6 +4,7 @@
 //! EINTR. A stop costs tens of microseconds, so the frequent calls run in [`stub`] without one.
 //! Sealing makes honest builds repeatable. It is not a security boundary: a build can bypass it.
 
+mod access_times;
 mod address_space;
 mod clock;
 mod directory;
@@ -11,6 +12,7 @@ mod directory_positions;
 mod emulate;
 mod exec;
 mod file_clock;
+mod paths;
 mod placement;
 mod process;
 mod processor;
@@ -32,10 +34,12 @@ mod writes;
 use std::cell::RefCell;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use hearth_core::{SandboxProfile, SealParameters};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::Stat;
 use rustix::process::Pid;
 
@@ -49,7 +53,7 @@ use self::placement::Placement;
 use self::process::{Process, Task};
 pub(super) use self::processor::pin_processor;
 use self::random::RandomStream;
-use self::restarts::Restarts;
+use self::restarts::{Restarts, is_signal_ignored};
 use self::signals::OwnKills;
 pub(super) use self::signals::SIGNAL_CALLS;
 pub(super) use self::socket_timeouts::TIMEOUT_OPTIONS;
@@ -153,11 +157,11 @@ impl<'a> Supervisor<'a> {
 
     /// Handles stops until the shell exits. A handler fails with [`io::ErrorKind::InvalidData`] if
     /// the build exceeds a limit of the profile.
-    pub(super) fn run(&mut self) -> io::Result<Report> {
+    pub(super) fn run(&mut self, child_signals: &OwnedFd) -> io::Result<Report> {
         loop {
             let (tracee, status) = match self.shared.deferred_statuses.pop_front() {
                 Some(event) => event,
-                None => tracee::wait_for_task()?,
+                None => self.wait_for_task(child_signals)?,
             };
             let is_process =
                 (self.tasks.get(&tracee)).is_some_and(|task| task.process.borrow().id == tracee.0);
@@ -189,6 +193,19 @@ impl<'a> Supervisor<'a> {
                 return Ok(Report::LimitExceeded(Resource::Processes));
             }
         }
+    }
+
+    /// Returns the next wait status, and meanwhile enforces the deadlines of repeated calls.
+    fn wait_for_task(&self, child_signals: &OwnedFd) -> io::Result<(Tracee, i32)> {
+        while let Some(timeout) = self.restarts.interrupt_expired_calls() {
+            if let Some(event) = tracee::poll_task()? {
+                return Ok(event);
+            }
+            let mut descriptors = [PollFd::new(child_signals, PollFlags::IN)];
+            rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&timeout))).context("poll")?;
+            let _ = rustix::io::read(child_signals, &mut [0; 128]);
+        }
+        tracee::wait_for_task()
     }
 
     /// Returns the modification time that the build sees for a file of its own.
@@ -231,11 +248,18 @@ impl<'a> Supervisor<'a> {
                 self.add_task(child, child_task);
             }
             libc::PTRACE_EVENT_STOP if signal != libc::SIGTRAP => {
+                task.count_interrupted_wait();
                 return tracee.stay_in_group_stop();
             }
             libc::PTRACE_EVENT_STOP => {}
             _ if signal == tracee::SYSCALL_STOP_SIGNAL => {
-                Call::new(&mut self.shared, tracee, task)?.handle_exit()?
+                if Call::new(&mut self.shared, tracee, task)?.handle_exit()? {
+                    let measure_wait = |call| task.waits.measure_interrupted_wait(call);
+                    if (self.restarts).rewind_interrupted_call(tracee, None, measure_wait)? {
+                        return tracee.resume_until_call_exit();
+                    }
+                    task.count_interrupted_wait();
+                }
             }
             _ if signal == libc::SIGSEGV
                 && self.shared.is_serial
@@ -246,7 +270,12 @@ impl<'a> Supervisor<'a> {
             {
                 self.shared.is_disk_full = true;
             }
-            _ => return tracee.resume(signal),
+            _ => {
+                if task.waits.has_uncounted_wait() && !is_signal_ignored(tracee, signal) {
+                    task.count_interrupted_wait();
+                }
+                return tracee.resume(signal);
+            }
         }
         tracee.resume(0)
     }

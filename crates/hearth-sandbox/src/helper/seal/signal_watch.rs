@@ -92,7 +92,9 @@ impl SignalWatch {
         loop {
             let mut descriptors =
                 [&self.listener, &self.child_signals].map(|fd| PollFd::new(fd, PollFlags::IN));
-            rustix::io::retry_on_intr(|| poll(&mut descriptors, None)).context("poll")?;
+            let timeout = self.restarts.interrupt_expired_calls();
+            rustix::io::retry_on_intr(|| poll(&mut descriptors, timeout.as_ref()))
+                .context("poll")?;
             if descriptors[0].revents().contains(PollFlags::IN)
                 && let Some(report) = self.handle_notification()
             {

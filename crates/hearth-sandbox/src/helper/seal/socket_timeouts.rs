@@ -3,21 +3,22 @@
 //! These calls are too frequent to stop for in every process. One that sets such an option gets a
 //! further seccomp filter, which its descendants inherit.
 
-use std::time::Duration;
-
 use libc::{BPF_JEQ, c_long};
 use rustix::fs::{OFlags, fcntl_getfl};
-use rustix::net::sockopt::{Timeout, socket_timeout};
+use rustix::net::AddressFamily;
+use rustix::net::sockopt::{Timeout, socket_domain, socket_timeout};
 
 use super::emulate::{Call, Completion, Disposition};
+use super::restarts::CallTimeout;
 use super::tracee::{Registers, Tracee};
 use crate::helper::filter::{ALLOW, NUMBER, jump_if, load_word, return_action};
 
 pub(in crate::helper) const TIMEOUT_OPTIONS: [i32; 2] = [libc::SO_RCVTIMEO, libc::SO_SNDTIMEO];
 /// The calls that the further filter traps. The stub makes `write` and `writev` without a stop.
-const TRAPPED_CALLS: [(c_long, Timeout); 9] = [
+const TRAPPED_CALLS: [(c_long, Timeout); 10] = [
     (libc::SYS_accept, Timeout::Recv),
     (libc::SYS_accept4, Timeout::Recv),
+    (libc::SYS_connect, Timeout::Send),
     (libc::SYS_read, Timeout::Recv),
     (libc::SYS_readv, Timeout::Recv),
     (libc::SYS_recvfrom, Timeout::Recv),
@@ -32,7 +33,7 @@ pub(super) fn read_socket_timeout(
     tracee: Tracee,
     process_id: i32,
     registers: &Registers,
-) -> Option<Duration> {
+) -> Option<CallTimeout> {
     let number = registers.orig_rax as c_long;
     let direction = match number {
         libc::SYS_write | libc::SYS_writev => Timeout::Send,
@@ -44,10 +45,19 @@ pub(super) fn read_socket_timeout(
         _ => 0,
     };
     let socket = (tracee.duplicate_descriptor(process_id, registers.rdi as i32)).ok()?;
-    let timeout = socket_timeout(&socket, direction).ok()??;
+    let duration = socket_timeout(&socket, direction).ok()??;
+    let expiry_error = match number {
+        libc::SYS_connect if socket_domain(&socket).ok()? != AddressFamily::UNIX => {
+            libc::EINPROGRESS
+        }
+        _ => libc::EAGAIN,
+    };
     let is_blocking = flags & (libc::MSG_DONTWAIT | libc::MSG_ERRQUEUE) == 0
         && !fcntl_getfl(&socket).ok()?.contains(OFlags::NONBLOCK);
-    is_blocking.then_some(timeout)
+    is_blocking.then_some(CallTimeout {
+        duration,
+        expiry_error,
+    })
 }
 
 impl Call<'_, '_> {

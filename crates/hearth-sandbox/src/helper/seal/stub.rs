@@ -76,9 +76,10 @@ pub(super) struct SharedData {
     pub procfs_device_pair: [u32; 2],
     pub call_classes: [u8; CALL_COUNT],
     pub step_count: AtomicU64,
-    /// The last entries are no steps: each holds an explicit time as its `logical_time`.
+    /// The last entries are no steps: each holds an explicit access time as its `real_time`, and a
+    /// modification time as its `logical_time`.
     pub steps: [Step; MAX_STEP_COUNT],
-    /// A modification time of `first_time_token + index` stands for `steps[index].logical_time`.
+    /// A modification time of `first_time_token + index` stands for `steps[index]`.
     pub first_time_token: u64,
 }
 

@@ -49,7 +49,10 @@
     jne 7f
     mov qword ptr [rcx + \size], 4096
 .if {version} >= 3
-    mov dword ptr [rcx + 16], 1         // the link count, which depends on the file system
+    cmp [rcx + 16], eax                 // the link count depends on the file system, unless it is 0
+    je 6f
+    mov dword ptr [rcx + 16], 1
+6:
 .endif
     inc r11d
 7:
@@ -448,7 +451,14 @@ hearth_stub_{version}_entry:
     cmp rax, {max_step_count}
     jae 3f
     mov ecx, eax
+    push rcx
     call .L{version}_hearth_store_step_time
+    pop rcx
+    shl ecx, 4
+    mov r11, [{steps} + rcx]            // the token's access time
+    mov rsi, rbx
+    call .L{version}_hearth_store_time
+    jmp 2f
 3:                                      // whether reads update the access time depends on the host
 .else
 2:
@@ -542,6 +552,7 @@ hearth_stub_{version}_entry:
 .L{version}_hearth_store_step_time:              // of the step with index rcx
     shl rcx, 4
     mov r11, [{steps} + 8 + rcx]
+.L{version}_hearth_store_time:                   // the one in r11
     mov rax, r11
     xor edx, edx
     mov ecx, 1000000000

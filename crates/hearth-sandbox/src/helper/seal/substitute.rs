@@ -28,10 +28,13 @@ impl Call<'_, '_> {
         } else {
             let arguments = self.get_arguments();
             let directory = [libc::AT_FDCWD as u64, arguments[0]][path_index];
+            let follows_last_link = flags & libc::O_NOFOLLOW == 0;
             let target = self
-                .read_path(directory, arguments[path_index])
+                .resolve_path_argument(directory, arguments[path_index], follows_last_link)
                 .unwrap_or_default();
-            is_procfs_entry = is_procfs_entry && is_in_procfs(&target);
+            // A path can leave `/proc` through a link such as `cwd`.
+            is_procfs_entry &= target.starts_with("/proc")
+                && (target.file_name()).is_some_and(|last| last.as_encoded_bytes() == name);
             is_random_device = has_random_device_number(&target);
             // The stub does not announce a write to a path with this prefix.
             if path.starts_with(b"/pr") && flags & WRITE_FLAGS != 0 {
@@ -96,14 +99,8 @@ impl Call<'_, '_> {
     }
 }
 
-/// Returns false for a path that leaves `/proc` through a link such as `cwd`.
-fn is_in_procfs(path: &Path) -> bool {
-    (path.canonicalize())
-        .is_ok_and(|target| target.starts_with("/proc") && target.file_name() == path.file_name())
-}
-
 fn has_random_device_number(path: &Path) -> bool {
-    rustix::fs::stat(path).is_ok_and(|status| {
+    rustix::fs::lstat(path).is_ok_and(|status| {
         FileType::from_raw_mode(status.st_mode).is_char_device()
             && RANDOM_DEVICES.contains(&status.st_rdev)
     })

@@ -12,6 +12,7 @@ use rustix::time::ClockId;
 use super::clock::{ProcessClock, WaitStart};
 use super::emulate::{Call, Completion, Disposition};
 use super::file_clock::{MICROSECOND, MILLISECOND, SECOND, read_clock, to_nanoseconds};
+use super::process::{Process, Task};
 use super::stub::{LATEST_FILE_TIME_ADDRESS, MONOTONIC_READINGS_ADDRESS};
 
 /// The results with which the kernel reports an interrupted call to a tracer.
@@ -51,6 +52,20 @@ pub(super) struct Wait {
     is_sleep: bool,
     /// What the call returns when the time is up.
     expiry_result: i64,
+    is_socket_call: bool,
+    wall_deadline: Option<WallDeadline>,
+}
+
+struct TranslatedDeadline {
+    duration: u64,
+    real_duration: u64,
+    wall_deadline: Option<WallDeadline>,
+}
+
+#[derive(Clone, Copy)]
+struct WallDeadline {
+    /// The thread has waited for an equal deadline before, and this wait has the whole duration again.
+    is_renewed: bool,
 }
 
 /// Whether a timeout expires depends on the machine's speed, and runtimes have threads that time out
@@ -62,10 +77,14 @@ pub(super) struct ThreadWaits {
     long_timeout: Option<Wait>,
     /// The wait that `restart_syscall` would continue.
     interrupted_wait: Option<Wait>,
+    /// The logical time at which `interrupted_wait` ends if the program sees the interruption.
+    interruption_time: Option<u64>,
     /// The latest wall clock deadline and its real time, which a repeated wait must keep.
     translated_deadline: (u64, u64),
     /// The logical time at which `translated_deadline` was computed.
     translation_time: u64,
+    /// The real duration of all waits for `translated_deadline`.
+    deadline_wait_duration: u64,
     /// The monotonic time at which the latest wait ended.
     monotonic_end_time: u64,
 }
@@ -81,10 +100,48 @@ impl ThreadWaits {
         }))
     }
 
+    pub(super) fn has_uncounted_wait(&self) -> bool {
+        self.interruption_time.is_some()
+    }
+
+    /// Accounts for a wait for `translated_deadline` that has ended early.
+    ///
+    /// A loop that computes `time(NULL) + 2` before each wait makes the same calls as one that keeps its
+    /// deadline and reads the clock. The first needs the whole duration each time, and the second must
+    /// end. So the clock moves to the deadline once the waits add up to it, as it has on Linux.
+    fn add_deadline_wait(&mut self, process: &mut Process, real_duration: u64, is_renewed: bool) {
+        self.deadline_wait_duration += real_duration;
+        let deadline = self.translated_deadline.0;
+        if is_renewed && self.translation_time + self.deadline_wait_duration >= deadline {
+            self.advance_end_time(process, deadline);
+        }
+    }
+
+    fn advance_end_time(&mut self, process: &mut Process, time: u64) {
+        self.end_time = self.end_time.max(time);
+        process.timeout_end_time = process.timeout_end_time.max(self.end_time);
+        if process.program.is_go() {
+            // The goroutine that waited may continue on any thread.
+            self.apply_to_clock(&mut process.clock);
+        }
+    }
+
     pub(super) fn apply_to_clock(&mut self, clock: &mut ProcessClock) {
         clock.advance_own_time(self.end_time);
         if let Some(wait) = self.long_timeout.take() {
             clock.finish_sleep(wait.start, wait.duration);
+        }
+    }
+}
+
+impl Task {
+    /// Call it when the program sees an interruption. It may wait again for the remainder, and then
+    /// expects the sum.
+    pub(super) fn count_interrupted_wait(&mut self) {
+        if let Some(time) = self.waits.interruption_time.take() {
+            let process = &mut self.process.borrow_mut();
+            process.revoke_readings();
+            self.waits.advance_end_time(process, time);
         }
     }
 }
@@ -97,6 +154,8 @@ struct Timer {
     monotonic_deadline: u64,
     logical_deadline: u64,
     interval: u64,
+    /// The monotonic time at which it was armed, if its deadline is on the wall clock.
+    wall_wait_start: Option<u64>,
 }
 
 impl Timers {
@@ -139,11 +198,14 @@ impl Call<'_, '_> {
     /// Returns `None` if the call has no valid timeout, so that the kernel alone handles it.
     pub(super) fn start_wait(&mut self) -> Option<Disposition> {
         let [first, second, ..] = self.get_arguments();
+        // The kernel is restarting the call after an ignored signal.
+        let restarted_wait = (self.task.waits.interruption_time.take())
+            .and_then(|_| self.task.waits.find_interrupted_wait(self.number));
         let socket_timeout = (!self.shared.is_version_2)
             .then(|| self.read_socket_timeout())
             .flatten();
         let (is_sleep, is_absolute, expiry_error) = match self.number {
-            _ if socket_timeout.is_some() => (false, false, libc::EAGAIN),
+            _ if let Some(timeout) = socket_timeout => (false, false, timeout.expiry_error),
             libc::SYS_restart_syscall => {
                 let wait = self.task.waits.interrupted_wait.take()?;
                 return Some(Disposition::RunUntilExit(Completion::Wait(wait)));
@@ -169,18 +231,24 @@ impl Call<'_, '_> {
             let entry = calls.iter().find(|(call, _)| *call == self.number);
             entry.map(|(_, index)| *index)
         };
-        let start = self.get_wait_start();
+        let start = restarted_wait.map_or_else(|| self.get_wait_start(), |wait| wait.start);
+        let mut wall_deadline = None;
         let duration = match find_index(POINTER_TIMEOUTS) {
-            Some(index) if is_absolute => self.translate_deadline::<2>(index, start.own_time)?.0,
+            Some(index) if is_absolute => {
+                let deadline = self.translate_deadline::<2>(index, start.own_time)?;
+                wall_deadline = deadline.wall_deadline;
+                deadline.duration
+            }
             Some(index) => {
                 let [seconds, fraction] = self.tracee.read_words(self.get_arguments()[index])?;
                 let is_timeval = self.number == libc::SYS_select;
                 decode_time(seconds, fraction, if is_timeval { MICROSECOND } else { 1 })?
             }
-            None if let Some(timeout) = socket_timeout => {
-                to_nanoseconds(timeout.as_secs(), timeout.subsec_nanos().into())
-                    .next_multiple_of(SOCKET_TIMEOUT_ROUNDING)
-            }
+            None if let Some(timeout) = socket_timeout => to_nanoseconds(
+                timeout.duration.as_secs(),
+                timeout.duration.subsec_nanos().into(),
+            )
+            .next_multiple_of(SOCKET_TIMEOUT_ROUNDING),
             None => {
                 let milliseconds = self.get_arguments()[find_index(MILLISECOND_TIMEOUTS)?] as i32;
                 // Go rounds the time until its next timer down.
@@ -188,42 +256,46 @@ impl Call<'_, '_> {
                 (u64::try_from(milliseconds).ok()? + rounding) * MILLISECOND
             }
         };
-        if duration == 0 && !is_absolute {
-            return None;
-        }
-        Some(Disposition::RunUntilExit(Completion::Wait(Wait {
+        let wait = restarted_wait.or((duration != 0 || is_absolute).then_some(Wait {
             call: self.number,
             start,
             duration,
             real_start_time: read_clock(ClockId::Realtime),
             is_sleep,
             expiry_result: -i64::from(expiry_error),
-        })))
+            is_socket_call: socket_timeout.is_some(),
+            wall_deadline,
+        }))?;
+        Some(Disposition::RunUntilExit(Completion::Wait(wait)))
     }
 
     pub(super) fn finish_wait(&mut self, wait: Wait, result: i64) {
         let (waits, mut process) = (&mut self.task.waits, self.task.process.borrow_mut());
         waits.monotonic_end_time = read_clock(ClockId::Monotonic);
-        let mut elapsed = wait.duration;
+        waits.interruption_time = None;
+        let real_duration = read_clock(ClockId::Realtime).saturating_sub(wait.real_start_time);
         if RESTART_RESULTS.contains(&result) || result == -i64::from(libc::EINTR) {
-            // The program may wait again for the remainder, and then expects the sum.
-            let real_elapsed = read_clock(ClockId::Realtime).saturating_sub(wait.real_start_time);
-            elapsed = elapsed.min(real_elapsed);
             waits.interrupted_wait = Some(wait);
-        } else if result != wait.expiry_result || elapsed == 0 {
-            return;
-        } else if wait.is_sleep || elapsed >= SECOND {
-            match wait.is_sleep {
-                true => process.clock.finish_sleep(wait.start, elapsed),
-                false => waits.long_timeout = Some(wait),
+            let time = wait.start.own_time + wait.duration.min(real_duration);
+            if self.shared.is_version_2 {
+                waits.advance_end_time(&mut process, time);
+            } else if !wait.is_socket_call {
+                // A program repeats a socket call with the whole timeout, and expects no sum.
+                waits.interruption_time = Some(time);
             }
-            process.start_watch(wait.real_start_time);
-        }
-        waits.end_time = waits.end_time.max(wait.start.own_time + elapsed);
-        process.timeout_end_time = process.timeout_end_time.max(waits.end_time);
-        if process.program.is_go() {
-            // The goroutine that waited may continue on any thread.
-            waits.apply_to_clock(&mut process.clock);
+        } else if result != wait.expiry_result {
+            if let Some(deadline) = wait.wall_deadline {
+                waits.add_deadline_wait(&mut process, real_duration, deadline.is_renewed);
+            }
+        } else if wait.duration != 0 {
+            if wait.is_sleep || wait.duration >= SECOND {
+                match wait.is_sleep {
+                    true => process.clock.finish_sleep(wait.start, wait.duration),
+                    false => waits.long_timeout = Some(wait),
+                }
+                process.start_watch(wait.real_start_time);
+            }
+            waits.advance_end_time(&mut process, wait.start.own_time + wait.duration);
         }
     }
 
@@ -244,7 +316,7 @@ impl Call<'_, '_> {
             Some((interval, decode_time(seconds, fraction, unit)?))
         };
         let monotonic_time = read_clock(ClockId::Monotonic);
-        let mut real_duration = None;
+        let (mut real_duration, mut wall_deadline) = (None, None);
         let alarm_key = (libc::SYS_alarm, 0);
         let (key, (interval, duration)) = match self.number {
             libc::SYS_alarm => (alarm_key, (0, u64::from(first as u32) * SECOND)),
@@ -252,8 +324,10 @@ impl Call<'_, '_> {
             _ => {
                 let (interval, mut duration) = read_setting(third, 1)?;
                 if duration != 0 && second as i32 & libc::TIMER_ABSTIME != 0 {
-                    let durations = self.translate_deadline::<4>(2, start_time)?;
-                    (duration, real_duration) = (durations.0.max(1), Some(durations.1));
+                    let deadline = self.translate_deadline::<4>(2, start_time)?;
+                    duration = deadline.duration.max(1);
+                    real_duration = Some(deadline.real_duration);
+                    wall_deadline = deadline.wall_deadline;
                 }
                 ((self.number, first), (interval, duration))
             }
@@ -264,11 +338,17 @@ impl Call<'_, '_> {
             monotonic_deadline: monotonic_time + real_duration.unwrap_or(duration),
             logical_deadline: start_time + duration,
             interval,
+            wall_wait_start: wall_deadline.map(|_| monotonic_time),
         };
-        match duration {
+        let previous_timer = match duration {
             0 => process.timers.0.remove(&key),
             _ => process.timers.0.insert(key, timer),
         };
+        if let Some(WallDeadline { is_renewed: true }) = wall_deadline
+            && let Some(start) = previous_timer.and_then(|timer| timer.wall_wait_start)
+        {
+            (self.task.waits).add_deadline_wait(process, monotonic_time - start, true);
+        }
         real_duration.map(|_| Disposition::RunUntilExit(Completion::RestoreArguments))
     }
 
@@ -286,7 +366,7 @@ impl Call<'_, '_> {
         &mut self,
         index: usize,
         start_time: u64,
-    ) -> Option<(u64, u64)> {
+    ) -> Option<TranslatedDeadline> {
         let mut words: [u64; WORD_COUNT] = self.tracee.read_words(self.get_arguments()[index])?;
         let [seconds, nanoseconds] = words.last_chunk_mut()?;
         let deadline = decode_time(*seconds, *nanoseconds, 1)?;
@@ -296,27 +376,38 @@ impl Call<'_, '_> {
             let [reading] = self.tracee.read_words(address)?;
             let is_current = (self.task.waits.monotonic_end_time + 1..now).contains(&reading);
             let duration = deadline.saturating_sub(if is_current { reading } else { now });
-            let real_duration = deadline.saturating_sub(now);
-            return Some((duration.next_multiple_of(MILLISECOND), real_duration));
+            return Some(TranslatedDeadline {
+                duration: duration.next_multiple_of(MILLISECOND),
+                real_duration: deadline.saturating_sub(now),
+                wall_deadline: None,
+            });
         }
         let (duration, now) = (
             deadline.saturating_sub(start_time),
             read_clock(ClockId::Realtime),
         );
         let waits = &mut self.task.waits;
+        let is_repeated = waits.translated_deadline.0 == deadline;
+        if !is_repeated {
+            waits.deadline_wait_duration = 0;
+        }
         // A program that rounds its readings computes an equal deadline from a later one.
-        let is_recomputed = !self.shared.is_version_2
+        let is_renewed = is_repeated
+            && !self.shared.is_version_2
             && waits.translation_time != start_time
             && deadline.is_multiple_of(MILLISECOND);
-        if waits.translated_deadline.0 != deadline || is_recomputed {
+        if !is_repeated || is_renewed {
             (waits.translated_deadline, waits.translation_time) =
                 ((deadline, now + duration), start_time);
         }
         let real_deadline = waits.translated_deadline.1;
         (*seconds, *nanoseconds) = (real_deadline / SECOND, real_deadline % SECOND);
         self.replace_argument(index, &words)?;
-        let real_duration = real_deadline.saturating_sub(now);
-        Some((duration.next_multiple_of(MILLISECOND), real_duration))
+        Some(TranslatedDeadline {
+            duration: duration.next_multiple_of(MILLISECOND),
+            real_duration: real_deadline.saturating_sub(now),
+            wall_deadline: Some(WallDeadline { is_renewed }),
+        })
     }
 }
 

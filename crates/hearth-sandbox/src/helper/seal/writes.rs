@@ -137,26 +137,8 @@ impl Call<'_, '_> {
         Some(get_type(&self.get_descriptor_status(descriptor)?))
     }
 
-    fn get_descriptor_status(&self, descriptor: u64) -> Option<Stat> {
+    pub(super) fn get_descriptor_status(&self, descriptor: u64) -> Option<Stat> {
         (self.tracee).get_descriptor_status(self.task.process.borrow().id, descriptor as i32)
-    }
-
-    /// Returns the path by which the supervisor reaches the file that the thread names.
-    pub(super) fn read_path(&self, directory: u64, address: u64) -> Option<PathBuf> {
-        let process_id = self.task.process.borrow().id;
-        let path = (self.tracee).read_path(process_id, directory as i32, address)?;
-        let process_directory = Path::new("/proc").join(process_id.to_string());
-        Some(if self.shared.is_version_2 {
-            path
-        } else if let Ok(suffix) = path.strip_prefix("/proc/self") {
-            process_directory.join(suffix)
-        } else if let Ok(suffix) = path.strip_prefix("/proc/thread-self") {
-            process_directory
-                .join(format!("task/{}", self.tracee.0))
-                .join(suffix)
-        } else {
-            path
-        })
     }
 
     fn is_parallel_job(&self) -> bool {
@@ -283,8 +265,8 @@ impl Call<'_, '_> {
         Ok(())
     }
 
-    /// Handles `utimensat`.
-    pub(super) fn set_file_times(&mut self) -> io::Result<Disposition> {
+    /// Handles the modification time in `utimensat`.
+    pub(super) fn set_modification_time(&mut self) -> io::Result<Disposition> {
         let [directory, path_address, times_address, ..] = self.get_arguments();
         let words = self.tracee.read_words::<4>(times_address);
         let Some((mut words, time)) =

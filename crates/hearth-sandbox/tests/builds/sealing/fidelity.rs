@@ -27,6 +27,13 @@ fn check_behavior(mode: &str) {
     }
 }
 
+/// Returns the log of one mode of `fidelity.c` in a sealed build.
+fn run_sealed_probe(mode: &str) -> String {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    fixture.add_c_program("fidelity", include_str!("fidelity.c"), &["-w"]);
+    fixture.read_log(&format!("/src/fidelity {mode}"))
+}
+
 #[test]
 fn instruction_that_ends_like_a_call_site_is_not_patched() {
     check_behavior("call-sites");
@@ -65,6 +72,53 @@ fn socket_timeout_advances_the_clock() {
 #[test]
 fn recomputed_deadline_lasts_its_duration() {
     check_behavior("repeated-deadline");
+}
+
+#[test]
+fn fixed_deadline_expires_despite_wakeups_and_readings() {
+    check_behavior("fixed-deadline");
+}
+
+#[test]
+fn repeated_writev_changes_no_memory() {
+    check_behavior("small-stack");
+}
+
+#[test]
+fn ignored_signal_does_not_interrupt_connect() {
+    check_behavior("connect-timeout");
+}
+
+#[test]
+fn ignored_signal_that_another_thread_dequeues_interrupts_no_wait() {
+    run_sealed_probe("signal-in-threads");
+}
+
+#[test]
+fn repeated_socket_call_keeps_its_deadline() {
+    run_sealed_probe("socket-deadline");
+}
+
+#[test]
+fn repeated_wait_adds_no_real_time_to_the_clock() {
+    assert_eq!(
+        run_sealed_probe("interrupted-waits"),
+        "200 200 200 200 200 0 0 0 "
+    );
+}
+
+#[test]
+fn second_reader_does_not_change_a_listing() {
+    assert_eq!(run_sealed_probe("second-reader"), "5");
+}
+
+#[test]
+fn link_to_proc_self_leads_to_the_calling_process() {
+    let log = run_sealed(
+        "exec 7< /dev; head -c 8 /dev/fd/7/urandom | wc -c
+        exec head -n 1 /proc/self/root/proc/self/task/$$/mountinfo",
+    );
+    assert_eq!(log, "8\n1 1 0:1 / / ro - tmpfs tmpfs ro\n");
 }
 
 #[test]

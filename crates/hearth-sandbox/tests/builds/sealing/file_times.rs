@@ -23,6 +23,7 @@ fn run_alone_and_as_parallel_job(script: &str) {
 fn newer_files_look_newer_to_programs_that_compare_times() {
     run_alone_and_as_parallel_job(
         "for update in 'touch source' 'echo > new; cp -p new source' 'perl -e \"utime time, time, q(source)\"' \
+            'perl -e \"utime 1, time, q(source)\"' 'touch -m source' \
             'rm source; echo > source' 'echo >> source' ': > source' 'touch -d now source'; do
             touch source; touch target; test target -nt source; eval \"$update\"
             test source -nt target; test \"$(ls -t target source | head -n 1)\" = source
@@ -174,9 +175,26 @@ fn directories_of_the_sandbox_show_no_real_time_after_a_change_of_mode() {
 }
 
 #[test]
-fn access_time_is_the_modification_time() {
-    let script = "touch -m -d @1600000000 file; touch -a -d @1650000000 file; stat -c %X file";
-    assert_eq!(run_sealed(script), "1600000000\n");
+fn explicit_access_time_lasts_until_a_write() {
+    let log = run_sealed(
+        "echo > file; ln -s file link; touch -d @3000 file
+        for change in 'touch -m -d @2000 file' 'touch -a -d @1000.5 link' 'cat file' 'chmod 600 file' \
+            'touch -h -a -d @9 link' 'touch -m -d @4000 file' 'cp -p file copy; mv copy file' 'touch -c -a -d @4000 link'; do
+            eval \"$change\" > /dev/null; stat -c '%.1X %Y' file
+        done | uniq
+        stat -c %X link; echo >> file; before=$(stat -c %y file); touch -a -d @1 file
+        test \"$(stat -c '%X %y' file)\" = \"1 $before\"
+        echo >> file; test \"$(stat -c %x file)\" = \"$(stat -c %y file)\"",
+    );
+    assert_eq!(
+        log,
+        "3000.0 2000\n1000.5 2000\n1000.5 4000\n4000.0 4000\n9\n"
+    );
+}
+
+#[test]
+fn removed_directory_has_no_link() {
+    assert_eq!(run_sealed("mkdir a; cd a; rmdir ../a; stat -c %h ."), "0\n");
 }
 
 #[test]

@@ -1,0 +1,79 @@
+//! Keeps the access times that a build sets.
+//!
+//! Whether a read replaces the real access time depends on the host's mount options, so the stub never
+//! reports it. An explicit one is stored in the token of the modification time, which no read changes.
+
+use std::io;
+
+use libc::{UTIME_NOW, UTIME_OMIT};
+use rustix::fs::Stat;
+
+use super::emulate::{Call, Completion, Disposition};
+use super::file_clock::{MAX_KERNEL_TIME, SECOND};
+use super::waits::decode_time;
+
+impl Call<'_, '_> {
+    /// Handles `utimensat`.
+    pub(super) fn set_file_times(&mut self) -> io::Result<Disposition> {
+        let words = self.tracee.read_words(self.get_arguments()[2]);
+        let disposition = self.set_modification_time()?;
+        if let Some(mut words) = words.filter(|_| !self.shared.is_version_2)
+            && let Some((access_time, modification_time)) = self.compute_file_times(words)
+            && access_time.max(modification_time) < MAX_KERNEL_TIME
+        {
+            let time =
+                (self.shared.file_clock).encode_file_times(access_time, modification_time)?;
+            words[2..].copy_from_slice(&[time / SECOND, time % SECOND]);
+            if self.replace_argument(2, &words).is_some() {
+                return Ok(Disposition::RunUntilExit(Completion::RestoreArguments));
+            }
+        }
+        Ok(disposition)
+    }
+
+    /// Returns the access and modification time that the two `timespec`s in `words` give the file, or
+    /// `None` if the modification time alone has that effect.
+    fn compute_file_times(&self, words: [u64; 4]) -> Option<(u64, u64)> {
+        let clock = &self.shared.file_clock;
+        let access_time = match words[1] as i64 {
+            // The current time would show the order of parallel jobs, so the modification time stands for it.
+            UTIME_NOW => None,
+            _ if words[..2] == words[2..] => return None,
+            UTIME_OMIT => {
+                let status =
+                    (self.read_target_status()).filter(|status| !clock.has_kernel_stamp(status))?;
+                Some(clock.get_access_time(&status))
+            }
+            _ => Some(decode_time(words[0], words[1], 1)?),
+        };
+        // `set_modification_time` can replace an explicit time with UTIME_NOW.
+        let [.., nanoseconds] = self.tracee.read_words::<4>(self.get_arguments()[2])?;
+        let modification_time = match nanoseconds as i64 {
+            UTIME_OMIT => {
+                let status = self.read_target_status()?;
+                let modification_time = clock.get_modification_time(&status);
+                let access_time = access_time.unwrap_or(modification_time);
+                return (access_time != clock.get_access_time(&status))
+                    .then_some((access_time, modification_time));
+            }
+            UTIME_NOW => clock.get_time(),
+            _ => decode_time(words[2], words[3], 1)?,
+        };
+        Some((
+            access_time.filter(|time| *time != modification_time)?,
+            modification_time,
+        ))
+    }
+
+    /// Returns `None` for a file from before 1970, whose time no token can hold.
+    fn read_target_status(&self) -> Option<Stat> {
+        let [directory, path_address, _, flags, _] = self.get_arguments();
+        let follows_last_link = flags as i32 & libc::AT_SYMLINK_NOFOLLOW == 0;
+        let status = match path_address {
+            0 => self.get_descriptor_status(directory),
+            _ => (self.resolve_path_argument(directory, path_address, follows_last_link))
+                .and_then(|path| rustix::fs::lstat(path).ok()),
+        };
+        status.filter(|status| status.st_mtime >= 0)
+    }
+}
