@@ -12,6 +12,7 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -225,24 +226,24 @@ static void check_socket_deadline(void) {
   assert(elapsed >= 3990 && elapsed < 7500);
 }
 
-static void *wake_waiter(void *futex) {
-  for (;;) usleep(20000), syscall(SYS_futex, futex, FUTEX_WAKE, 1, 0);
-}
-
-// Each iteration waits for 20 ms or more, so the deadline passes within 50 of them.
+// Each iteration lasts 20 ms or more, so the deadline passes within 50 of them.
 static void check_fixed_deadline(void) {
-  static int futex;
-  pthread_t thread;
+  int *futex = mmap(0, sizeof *futex, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   int operation = FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME;
-  pthread_create(&thread, 0, wake_waiter, &futex);
+  pid_t parent = getpid();
+  // The sleeps of a thread would advance this process's clock.
+  if (!fork()) {
+    while (getppid() == parent) usleep(20000), syscall(SYS_futex, futex, FUTEX_WAKE, 1, 0);
+    _exit(0);
+  }
   struct timespec deadline = {time(0) + 1};
-  for (int count = 0; !syscall(SYS_futex, &futex, operation, 0, &deadline, 0, -1); time(0)) assert(++count < 500);
+  for (int count = 0; !syscall(SYS_futex, futex, operation, 0, &deadline, 0, -1); time(0)) assert(++count < 500);
   assert(errno == ETIMEDOUT && read_milliseconds(CLOCK_REALTIME) >= deadline.tv_sec * 1000);
   int timer = timerfd_create(CLOCK_REALTIME, 0);
   struct itimerspec setting = {.it_value = {time(0) + 1}};
   for (int count = 0; !poll(&(struct pollfd){timer, POLLIN}, 1, 0); time(0)) {
     assert(++count < 500 && !timerfd_settime(timer, TFD_TIMER_ABSTIME, &setting, 0));
-    syscall(SYS_futex, &futex, FUTEX_WAIT, 0, 0);
+    syscall(SYS_futex, futex, FUTEX_WAIT, 0, 0);
   }
 }
 
