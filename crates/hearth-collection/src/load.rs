@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::StreamExt;
 use hearth_api::{LogClient, LogError};
-use hearth_core::{BlobRef, Package, RecipeFormat, TrieLink, TrustDomain};
+use hearth_core::{
+    BlobRef, Package, RecipeFormat, TrieLink, TrustDomain, YankScope, format_patch_suffix,
+};
 use hearth_io::Diagnostic;
 use rayon::prelude::*;
 
@@ -288,8 +290,8 @@ impl CollectionDraft {
             let diagnostic = definition.describe_source_error(table, &error);
             let version = &definition.table.version;
             let released_versions = search.list_released_versions(definition.get_name(), sha256);
-            let is_released =
-                (released_versions.iter()).any(|each| is_same_upstream_version(each, version));
+            let is_released = (released_versions.iter())
+                .any(|each| strip_patch_suffix(each) == strip_patch_suffix(version));
             let is_url_new = cache.is_url_new(&origin);
             // Otherwise `sha256` may be that of the previous URL's content.
             let is_recoverable = match error {
@@ -313,7 +315,10 @@ impl CollectionDraft {
     }
 }
 
-/// What follows a `+` names a patch or a rebuild of the same sources.
-fn is_same_upstream_version(left: &str, right: &str) -> bool {
-    left.split('+').next() == right.split('+').next()
+/// Only the digest of a patch is known to leave the downloads unchanged. `+git1` or `+dfsg2` name others.
+fn strip_patch_suffix(version: &str) -> &str {
+    match YankScope::parse(version) {
+        YankScope::Patch(digest) => version.trim_end_matches(&format_patch_suffix(digest)),
+        _ => version,
+    }
 }

@@ -14,7 +14,7 @@ use crate::extract::fetch_output_file;
 use crate::index::split_stanzas;
 use crate::installed::InstalledBinaries;
 use crate::release::{PackageState, ReleaseReader};
-use crate::siblings::{Candidate, Candidates, remove_conflicting_builds};
+use crate::siblings::{Candidate, Candidates, raise_with_siblings, remove_conflicting_builds};
 use crate::version::{Build, ChannelHistory, Offer, PackageHistory};
 
 const MAX_CONCURRENT_FETCHES: usize = 32;
@@ -91,6 +91,7 @@ impl ChannelIndex {
                 name,
                 PackageSearch {
                     head: &head,
+                    installed,
                     states: vec![state],
                     history,
                 },
@@ -103,7 +104,7 @@ impl ChannelIndex {
         let binaries = futures::stream::iter(
             searches
                 .values_mut()
-                .map(|search| search.fetch_binaries(&fetcher, installed)),
+                .map(|search| search.fetch_binaries(&fetcher)),
         )
         .buffered(MAX_CONCURRENT_FETCHES)
         .try_concat()
@@ -159,6 +160,7 @@ async fn read_earlier_releases(
 /// The search for the builds of one package.
 struct PackageSearch<'a> {
     head: &'a VerifiedGraph,
+    installed: &'a InstalledBinaries,
     /// The newest comes first, and is that of `head`.
     states: Vec<PackageState>,
     history: PackageHistory,
@@ -178,9 +180,29 @@ impl PackageSearch<'_> {
         states.flat_map(|state| state.binaries.keys()).collect()
     }
 
-    /// Whether each binary has an installable build, and the history has every build before `states`.
+    /// Whether `state` supplies all of its binaries among `names`, so that no sibling falls back past it.
+    /// Beside another architecture's instance, the archive's file has to agree with them.
+    fn has_consistent_builds(&self, state: &PackageState, names: &BTreeSet<&OutputName>) -> bool {
+        (state.binaries.keys().filter(|name| names.contains(name))).all(|name| {
+            let output = OutputRef {
+                package: state.recipe.name.clone(),
+                output: name.clone(),
+            };
+            let foreign_instances = &self.installed.foreign_instances;
+            state.find_installable_blob(name, self.head).is_ok()
+                && (state.can_share_archive_version()
+                    || foreign_instances.check_installable(&output).is_ok())
+        })
+    }
+
+    /// Whether each binary has an installable build that agrees with its siblings, and the history has
+    /// every build before `states`.
     fn is_complete(&self) -> bool {
-        self.list_names().into_iter().all(|name| {
+        let names = self.list_names();
+        if !(self.states.iter()).any(|state| self.has_consistent_builds(state, &names)) {
+            return false;
+        }
+        names.into_iter().all(|name| {
             let last_build = self.history.get(name).and_then(|binary| binary.builds.last());
             let is_recorded = |state: &PackageState| {
                 last_build.is_some_and(|build| {
@@ -205,11 +227,8 @@ impl PackageSearch<'_> {
             .max()
     }
 
-    async fn fetch_binaries(
-        &mut self,
-        fetcher: &Fetcher,
-        installed: &InstalledBinaries,
-    ) -> anyhow::Result<Vec<Binary>> {
+    async fn fetch_binaries(&mut self, fetcher: &Fetcher) -> anyhow::Result<Vec<Binary>> {
+        let installed = self.installed;
         let stanza_errors = self.record_builds(fetcher).await?;
         let outputs = Vec::from_iter(self.list_names().into_iter().map(|name| OutputRef {
             package: self.states[0].recipe.name.clone(),
@@ -256,7 +275,9 @@ impl PackageSearch<'_> {
                 build,
             }
         };
-        Ok(outputs.iter().zip(choices).map(create_binary).collect())
+        let mut binaries = Vec::from_iter(outputs.iter().zip(choices).map(create_binary));
+        raise_with_siblings(&mut binaries, &mut self.history, &installed.native);
+        Ok(binaries)
     }
 
     fn list_candidates(&self, output: &OutputRef, stanza_error: Option<&String>) -> Candidates<'_> {

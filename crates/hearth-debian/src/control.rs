@@ -139,6 +139,24 @@ impl Control {
             .any(|key| self.get_value(key).contains(&bound))
     }
 
+    /// Whether such a relation names the binary `sibling`.
+    pub(crate) fn excludes_later_version(&self, sibling: &str) -> bool {
+        let bound = format!("(>> {})", self.get_value("Version"));
+        (self.list_relations(&["Breaks", "Conflicts"], sibling)).any(|text| text.contains(&bound))
+    }
+
+    pub(crate) fn depends_on(&self, name: &str) -> bool {
+        let keys = ["Depends", "Pre-Depends", "Recommends"];
+        self.list_relations(&keys, name).next().is_some()
+    }
+
+    /// Returns the relations to the binary `name` in the fields `keys`.
+    fn list_relations(&self, keys: &[&str], name: &str) -> impl Iterator<Item = &str> {
+        (keys.iter())
+            .flat_map(|key| self.get_value(key).split([',', '|']))
+            .filter(move |text| text.trim().split([' ', ':', '(']).next() == Some(name))
+    }
+
     /// The package then provides the version that it was built as, so an exact dependency on it
     /// holds and its unchanged siblings need no new version. `Source` keeps the source's version.
     pub(crate) fn replace_version(&mut self, version: &str) {

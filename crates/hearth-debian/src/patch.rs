@@ -64,8 +64,11 @@ impl Patch {
                 is_from_diff = !line.starts_with("diff --git ");
             } else if header.is_none() && !line.starts_with(['\\', '#']) && !line.trim().is_empty()
             {
-                // Between files, diff prints only the differences that it cannot express.
-                ensure!(!is_from_diff, create_omission_error(line));
+                // In any language, diff's message on a difference that it cannot express has a path.
+                ensure!(
+                    !(is_from_diff && roots.iter().any(|root| contains_word(line, root))),
+                    create_omission_error(line)
+                );
                 comments.push(line);
             }
         }
@@ -103,10 +106,19 @@ fn is_omission(line: &str) -> bool {
     .any(|(prefix, infix)| line.starts_with(prefix) && line.contains(infix))
 }
 
+fn contains_word(line: &str, word: &str) -> bool {
+    let is_word_character = |each: char| each.is_ascii_alphanumeric();
+    !word.is_empty()
+        && line.match_indices(word).any(|(index, _)| {
+            !line[..index].ends_with(is_word_character)
+                && !line[index + word.len()..].starts_with(is_word_character)
+        })
+}
+
 fn create_omission_error(line: &str) -> anyhow::Error {
     anyhow!(
         "it lacks the content of a file, so write it with `diff -ruNa`, or with `git diff` if a \
-         symlink or a file's type changes: {line:?}"
+         symlink or a file's type changes (if this line is a comment, start it with `#`): {line:?}"
     )
 }
 

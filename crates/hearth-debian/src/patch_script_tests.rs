@@ -191,6 +191,52 @@ fn quilt_patch_in_another_source_format_must_be_applied_by_the_build() {
 }
 
 #[test]
+fn quilt_patch_may_be_applied_to_a_copy_of_the_source() {
+    let workspace = Workspace::new("1.0\n", "original\n");
+    workspace.write_file("demo/vendor/file", "fixed\n");
+    workspace.write_file(
+        "own.patch",
+        &format_new_file("debian/patches/fix", QUILT_PATCH),
+    );
+    workspace.expect_error(
+        "cd demo; apply_patch ~/own.patch; mkdir -p build/tree; cp file build/tree; check_patched_build",
+        "did not apply debian/patches/fix",
+    );
+    workspace.expect_success(
+        "cd demo; patch -d build/tree -p1 <debian/patches/fix; check_patched_build",
+    );
+}
+
+#[test]
+fn change_of_the_series_carries_over_to_an_update_that_appends_to_it() {
+    for (old_series, new_series) in [
+        ("", "local\n"),
+        ("1\n", "1\nlocal\n"),
+        ("1\n", "1\nlocal"),
+        ("1\n2\n\n3\n4\n", "1\n2\n\n3\n4\nlocal\n"),
+        ("1\n2\n3\n4\n5\n", "1\n2\n3\nlocal\n5\n"),
+        ("1\n2\n", "1\n"),
+        ("1\n", "1\nsecurity\n"),
+    ] {
+        let workspace = Workspace::new("1.0\n", "");
+        workspace.write_file("a/debian/patches/series", old_series);
+        workspace.write_file("b/debian/patches/series", new_series);
+        workspace.write_file(
+            "demo/debian/patches/series",
+            &format!("{old_series}security\n"),
+        );
+        let script = "diff -ruN a b >own.patch || true; cd demo; apply_patch ~/own.patch";
+        if new_series.contains("security") {
+            workspace.expect_error(script, "already has");
+            continue;
+        }
+        workspace.expect_success(script);
+        let expected = format!("{}\nsecurity\n", new_series.trim_end());
+        assert_eq!(workspace.read_file("demo/debian/patches/series"), expected);
+    }
+}
+
+#[test]
 fn binary_that_a_patch_adds_fails_the_build() {
     let workspace = Workspace::new("1.0\n", "original\n");
     workspace.write_file(

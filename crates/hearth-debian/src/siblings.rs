@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use debian_control::lossy::Relation;
 
+use crate::channel::Binary;
 use crate::control::Control;
 use crate::index::matches_version;
-use crate::version::parse_version;
+use crate::version::{PackageHistory, find_raised_candidate, parse_version, strip_revisions};
 
 /// An installable build of a binary in one release.
 pub(crate) struct Candidate<'a> {
@@ -102,6 +103,35 @@ fn list_conflicts<'a>(
     conflicts
 }
 
+/// Raises each of `binaries` that is not `installed` and would break the raised version of a sibling.
+/// [`Control::replace_version`] then moves its bound above that version.
+pub(crate) fn raise_with_siblings(
+    binaries: &mut [Binary],
+    history: &mut PackageHistory,
+    installed: &HashMap<String, Control>,
+) {
+    let mut pending = Vec::from_iter(binaries.iter().filter_map(|binary| {
+        let name = &binary.output.output;
+        let (version, _) =
+            find_raised_candidate(installed.get(name.as_str()), binary.build.as_ref())?;
+        Some((name.clone(), strip_revisions(version).to_owned()))
+    }));
+    while let Some((sibling, base_version)) = pending.pop() {
+        for binary in binaries.iter_mut() {
+            let name = &binary.output.output;
+            if let Some(build) = &mut binary.build
+                && !installed.contains_key(name.as_str())
+                && parse_version(&build.apt_version) < parse_version(&base_version)
+                && Control::parse(&build.stanza)
+                    .is_ok_and(|control| control.excludes_later_version(sibling.as_str()))
+            {
+                (history.entry(name.clone()).or_default()).raise_build(build, &base_version);
+                pending.push((name.clone(), base_version.clone()));
+            }
+        }
+    }
+}
+
 /// Returns each relation that has a version and no alternative, and whether it must hold or must not.
 fn list_versioned_relations(control: &Control) -> impl Iterator<Item = (Relation, bool)> {
     let keys = [
@@ -126,6 +156,44 @@ mod tests {
 
     const NAMES: [&str; 4] = ["common", "doc", "lib", "utils"];
     const RELEASE_COUNT: usize = 4;
+
+    #[test]
+    fn binary_that_would_break_a_raised_sibling_is_raised_too() {
+        let mut history = PackageHistory::new();
+        let relations = [
+            ("extension", "Conflicts: plugin (>> 1)"),
+            ("plugin", "Breaks: tool (<< 1), tool (>> 1)"),
+            ("doc", "Breaks: tool (<< 1), tool-data (>> 1)"),
+            ("tool", ""),
+        ];
+        let mut tool = Control::parse("Package: tool\nVersion: 1").unwrap();
+        tool.replace_version("1+local1+~r2");
+        let installed = HashMap::from([("tool".to_owned(), tool)]);
+        let mut binaries = relations.map(|(name, relation)| {
+            let stanza = format!("Package: {name}\nVersion: 1\n{relation}");
+            let id = hearth_core::BlobRef::from_nar(stanza.as_bytes()).id;
+            let history = history.entry(name.parse().unwrap()).or_default();
+            history.record_build(id, 2, &Control::parse(&stanza).unwrap(), true);
+            let offer = crate::version::Offer {
+                sequence: 2,
+                recipe_version: String::new(),
+            };
+            Binary {
+                output: format!("demo:{name}").parse().unwrap(),
+                refusal: None,
+                build: history.offer_build(id, offer, installed.get(name)),
+            }
+        });
+        raise_with_siblings(&mut binaries, &mut history, &installed);
+        for Binary { output, build, .. } in binaries {
+            let expected = match output.output.as_str() {
+                "doc" => "1+~r2",
+                _ => "1+local1+~r2",
+            };
+            assert_eq!(build.unwrap().apt_version, expected, "{output}");
+            assert_eq!(history[&output.output].find_version(expected), Some(0));
+        }
+    }
 
     /// Release 0 is the archive, whose binaries are all installed. Each other has a patch's version.
     /// The model: the binaries that exact relations connect come from the last release that has all of them.

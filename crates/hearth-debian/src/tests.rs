@@ -374,6 +374,15 @@ fn patch_that_would_be_left_out_is_an_error() {
 }
 
 #[test]
+fn annotations_of_debdiff_are_no_omission() {
+    let hunks = format_patch("1", "2");
+    for annotation in ["only in patch2:\nunchanged:", "reverted:", "Index: x\n===="] {
+        let text = format!("diff -u a/x b/x\n{hunks}{annotation}\n{hunks}");
+        crate::patch::Patch::parse(text.as_bytes()).unwrap();
+    }
+}
+
+#[test]
 fn added_or_changed_patch_needs_an_import() {
     let mut fixture = Fixture::new();
     fixture.add_source("app", "");

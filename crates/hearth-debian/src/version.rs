@@ -35,7 +35,8 @@ pub(crate) struct Build {
     pub built_version: String,
     /// `built_version`, with a revision if another file may have that version.
     pub apt_version: String,
-    /// The version under which it was offered to replace an installed build with a higher one.
+    /// The version under which it was offered to replace an installed build with a higher one, or to
+    /// agree with a sibling that does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub raised_version: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -160,6 +161,16 @@ impl BinaryHistory {
         })
     }
 
+    /// Gives the `offered` build a revision of `base_version`.
+    pub(crate) fn raise_build(&mut self, offered: &mut Build, base_version: &str) {
+        let index = self.find_version(&offered.apt_version);
+        let sequence = (split_revision(&offered.apt_version).1).unwrap_or(offered.sequence);
+        offered.apt_version = format!("{base_version}{REVISION_MARKER}{sequence}");
+        if let Some(index) = index {
+            self.builds[index].raised_version = Some(offered.apt_version.clone());
+        }
+    }
+
     fn find_raised_version(&self, index: usize, installed: &Control) -> Option<String> {
         let (build, installed_version) = (&self.builds[index], installed.get_value("Version"));
         if parse_version(&build.apt_version) >= parse_version(installed_version) {
@@ -206,6 +217,18 @@ impl BinaryHistory {
             }
         }
     }
+}
+
+/// Returns apt's version and the built version of the higher of `installed` and `offered`, if it is raised.
+pub(crate) fn find_raised_candidate<'a>(
+    installed: Option<&'a Control>,
+    offered: Option<&'a Build>,
+) -> Option<(&'a str, &'a str)> {
+    let offered = offered.map(|build| (&*build.apt_version, &*build.built_version));
+    let installed = installed.map(|each| (each.get_value("Version"), each.get_built_version()));
+    (offered.into_iter().chain(installed))
+        .max_by_key(|(version, _)| parse_version(version))
+        .filter(|(version, built_version)| strip_revisions(version) != *built_version)
 }
 
 pub(crate) fn strip_revisions(version: &str) -> &str {

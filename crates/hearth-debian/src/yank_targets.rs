@@ -37,7 +37,7 @@ pub struct AmbiguousVersion {
 }
 
 /// Returns the files that apt shows as `apt_version` of the source or binary `name`. Unless
-/// `allows_ambiguity`, it fails with [`AmbiguousVersion`] if a binary has several.
+/// `allows_ambiguity`, it fails with [`AmbiguousVersion`] if a binary has it under several patches.
 pub async fn list_yank_targets(
     client: &Client,
     channel: ChannelName,
@@ -88,6 +88,7 @@ pub async fn list_yank_targets(
             }
             (None, None) => search.match_own_version(&states).await?,
         };
+        let matches = select_patches(&matches, &states, release_sequence);
         let binary_count = BTreeSet::from_iter(matches.iter().map(|each| each.binary)).len();
         if binary_count < matches.len() && !allows_ambiguity {
             let builds = BTreeMap::from_iter(matches.iter().map(|Match { state, .. }| {
@@ -116,10 +117,41 @@ struct Match<'a> {
     state: &'a PackageState,
     binary: &'a OutputName,
     blob: BlobRef,
+    /// Whether the binary depends on a sibling. It is set when the stanza is read.
+    uses_sibling: bool,
+}
+
+/// Returns one match for each binary and patch. A later patch that leaves a file unchanged shows it
+/// under the same version, so it matches too, unless the file was first built without a patch.
+fn select_patches<'a>(
+    matches: &[Match<'a>],
+    states: &'a [PackageState],
+    release_sequence: Option<u64>,
+) -> Vec<Match<'a>> {
+    let (mut selected, mut seen_patches) = (Vec::new(), BTreeSet::new());
+    for file in matches {
+        for state in states {
+            let is_selected = match release_sequence {
+                Some(sequence) => state.sequence == sequence,
+                None if file.state.is_patched() => {
+                    state.is_patched() && state.sequence >= file.state.sequence
+                }
+                None => state.sequence == file.state.sequence,
+            };
+            if is_selected
+                && state.binaries.get(file.binary) == Some(&Ok(file.blob))
+                && seen_patches.insert((file.binary, YankScope::parse(&state.recipe.version)))
+            {
+                selected.push(Match { state, ..*file });
+            }
+        }
+    }
+    selected
 }
 
 /// A patched build is yanked with its patch. Its file is yanked too, so that no other patch brings it
-/// back, unless `name` is a source of several files: a correction leaves some of those unchanged.
+/// back, unless a correction may leave it unchanged: if `name` is a source of several files, or a
+/// binary that depends on a sibling.
 fn create_targets(
     matches: &[Match<'_>],
     states: &[PackageState],
@@ -130,17 +162,16 @@ fn create_targets(
             other.binaries.get(each.binary) == Some(&Ok(each.blob))
                 && YankScope::parse(&other.recipe.version)
                     != YankScope::parse(&each.state.recipe.version)
+                && (!other.is_patched() || other.binaries == each.state.binaries)
         })
     };
     let is_patch_irrelevant = matches.iter().all(exists_without_patch);
-    let create_target = |Match { state, blob, .. }: &Match<'_>| {
+    let create_target = |file: &Match<'_>| {
+        let Match { state, blob, .. } = file;
         let (package, version) = (&state.recipe.name, &state.recipe.version);
         let mut yank_versions = Vec::from_iter(state.is_patched().then(|| version.clone()));
-        if !state.is_patched()
-            || package != name
-            || state.binaries.len() == 1
-            || is_patch_irrelevant
-        {
+        let may_be_in_correction = file.uses_sibling || package == name && state.binaries.len() > 1;
+        if !state.is_patched() || !may_be_in_correction || is_patch_irrelevant {
             yank_versions.push(format_file_yank_version(version, *blob));
         }
         YankTarget {
@@ -186,6 +217,7 @@ impl VersionSearch<'_> {
                     state,
                     binary,
                     blob: *blob.as_ref().ok()?,
+                    uses_sibling: false,
                 })
             })
             .collect()
@@ -197,7 +229,7 @@ impl VersionSearch<'_> {
         files: Vec<Match<'a>>,
     ) -> anyhow::Result<Vec<(Match<'a>, String)>> {
         let (mut versions, mut all_stanzas) = (Vec::new(), None);
-        for file in files {
+        for mut file in files {
             match fetch_stanza(
                 &self.fetcher,
                 file.state,
@@ -207,7 +239,11 @@ impl VersionSearch<'_> {
             )
             .await
             {
-                Ok(stanza) => versions.push((file, stanza.get_value("Version").to_owned())),
+                Ok(stanza) => {
+                    file.uses_sibling =
+                        (file.state.binaries.keys()).any(|name| stanza.depends_on(name.as_str()));
+                    versions.push((file, stanza.get_value("Version").to_owned()));
+                }
                 Err(error) if error.is::<FetchError>() => return Err(error),
                 Err(_) => {}
             }
@@ -215,22 +251,18 @@ impl VersionSearch<'_> {
         Ok(versions)
     }
 
-    /// Returns the first build of each binary under each patch that gives it `apt_version`.
+    /// Returns the first build of each binary in each recipe version that gives it `apt_version`.
     async fn match_own_version<'a>(
         &self,
         states: &'a [PackageState],
     ) -> anyhow::Result<Vec<Match<'a>>> {
-        let (mut matches, mut seen_versions, mut seen_blobs) =
-            (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut matches, mut seen_versions) = (Vec::new(), BTreeSet::new());
         for state in states
             .iter()
             .filter(|state| !state.can_share_archive_version())
         {
             let mut files = self.list_files(state);
-            files.retain(|file| {
-                let is_new_blob = seen_blobs.insert(file.blob.id);
-                seen_versions.insert((file.binary, &state.recipe.version)) && is_new_blob
-            });
+            files.retain(|file| seen_versions.insert((file.binary, &state.recipe.version)));
             let versions = self.fetch_built_versions(files).await?.into_iter();
             matches.extend(
                 versions
@@ -296,5 +328,92 @@ impl VersionSearch<'_> {
             files.retain(|_, each| is_changed(each));
         }
         Ok(files.into_values().map(|each| each.file).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{CommandJob, Job, Recipe, SandboxProfile, format_patch_suffix};
+
+    use super::*;
+
+    /// `tool` has the same file in every release. A `patch` is the digit of its digest, or empty.
+    fn create_states(patches: &[&str]) -> Vec<PackageState> {
+        let create_state = |(patch, sequence): (&&str, u64)| {
+            let (mut version, mut sources) = ("1".to_owned(), BTreeMap::new());
+            if !patch.is_empty() {
+                version += &format_patch_suffix(&patch.repeat(8));
+                sources.insert("patch".parse().unwrap(), BlobRef::from_nar(b""));
+            }
+            let job = Job::Command(CommandJob {
+                script: String::new(),
+                environment: BTreeMap::new(),
+                sources,
+                root: "root".parse().unwrap(),
+                root_scripts: Vec::new(),
+                profile: SandboxProfile::default(),
+            });
+            let binaries = [("tool", "constant"), ("lib", *patch)].map(|(name, content)| {
+                (
+                    name.parse().unwrap(),
+                    Ok(BlobRef::from_nar(content.as_bytes())),
+                )
+            });
+            PackageState {
+                sequence,
+                recipe: Recipe::new("demo".parse().unwrap(), &*version, job).into(),
+                stanza_blob: None,
+                binaries: binaries.into(),
+            }
+        };
+        patches.iter().zip(1..).map(create_state).collect()
+    }
+
+    fn create_tool_match(state: &PackageState, uses_sibling: bool) -> Match<'_> {
+        let (binary, blob) = state.binaries.last_key_value().unwrap();
+        Match {
+            state,
+            binary,
+            blob: *blob.as_ref().unwrap(),
+            uses_sibling,
+        }
+    }
+
+    #[test]
+    fn later_patch_with_an_unchanged_file_has_its_version_too() {
+        for (patches, release_sequence, expected) in [
+            (["a", "a", "b"], None, &[1, 3][..]),
+            (["a", "a", "b"], Some(3), &[3]),
+            (["a", "", "a"], None, &[1]),
+            (["", "a", "b"], None, &[1]),
+            (["", "a", "b"], Some(2), &[2]),
+        ] {
+            let states = create_states(&patches);
+            let matches = [create_tool_match(&states[0], false)];
+            let matches = select_patches(&matches, &states, release_sequence);
+            let sequences = Vec::from_iter(matches.iter().map(|each| each.state.sequence));
+            assert_eq!(sequences, expected, "{patches:?} {release_sequence:?}");
+        }
+    }
+
+    #[test]
+    fn file_is_not_yanked_if_a_sibling_may_correct_it() {
+        for (patches, uses_sibling, is_file_yanked) in [
+            (["a", "a"], true, false),
+            (["a", "b"], true, false),
+            (["a", ""], true, true),
+            (["a", "b"], false, true),
+        ] {
+            let states = create_states(&patches);
+            let file = create_tool_match(&states[0], uses_sibling);
+            let version = &states[0].recipe.version;
+            let mut expected = vec![version.clone()];
+            expected.extend(is_file_yanked.then(|| format_file_yank_version(version, file.blob)));
+            let targets = create_targets(&[file], &states, &"tool".parse().unwrap());
+            assert_eq!(
+                targets[0].yank_versions, expected,
+                "{patches:?} {uses_sibling}"
+            );
+        }
     }
 }

@@ -3,39 +3,39 @@
 //! A machine that has installed `1+local1` gets the build that replaces it as `1+local1+~rN`. No
 //! version is both above the first and below the archive's `1+deb13u1`, so that file is raised too.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
+use super::message::Message;
 use super::privileges::run_program;
+use super::worker::{hash_file, write_revised_file};
 use crate::control::Control;
 use crate::index::split_stanzas;
-use crate::version::{ARCHIVE_REVISION, Build, parse_version, strip_revisions};
+use crate::version::{ARCHIVE_REVISION, Build, find_raised_candidate, parse_version};
 
 /// apt does not upgrade to a version of a lower priority, such as a backport.
 const MIN_PRIORITY: i32 = 500;
 
 /// Returns the stanza of the archive's file that only a raised version of `installed` or `offered`
-/// outranks, and the version under which to offer it.
+/// outranks, and the version under which to offer it. `send_query` reaches [`answer_cache_query`].
 pub(super) fn find_hidden_update(
-    installed: &Control,
+    name: &str,
+    installed: Option<&Control>,
     offered: Option<&Build>,
+    mut send_query: impl FnMut(Message) -> anyhow::Result<Message>,
 ) -> anyhow::Result<Option<(Control, String)>> {
-    let name = installed.get_value("Package");
-    let (mut shown_version, mut built_version) = (
-        installed.get_value("Version"),
-        installed.get_built_version(),
-    );
-    if let Some(build) =
-        offered.filter(|build| parse_version(&build.apt_version) > parse_version(shown_version))
-    {
-        (shown_version, built_version) = (&build.apt_version, &build.built_version);
-    }
-    if strip_revisions(shown_version) == built_version {
+    let Some((shown_version, built_version)) = find_raised_candidate(installed, offered) else {
         return Ok(None);
-    }
-    let policy = run_program(create_apt_command("apt-cache").args(["policy", name]))?;
+    };
+    let mut query_cache = |operation: &str, argument: &str| {
+        let fields = [("Operation", operation), ("Argument", argument)];
+        let answer = send_query(Message::new("900 Cache Query", &fields))?;
+        serde_json::from_str::<Result<String, String>>(answer.get_field("Result")?)?
+            .map_err(anyhow::Error::msg)
+    };
+    let policy = query_cache("policy", name)?;
     let Some(version) = (list_archive_versions(&policy).into_iter())
         .max_by_key(|version| parse_version(version))
         .filter(|version| {
@@ -46,8 +46,7 @@ pub(super) fn find_hidden_update(
     else {
         return Ok(None);
     };
-    let stanzas =
-        run_program(create_apt_command("apt-cache").args(["show", &format!("{name}={version}")]))?;
+    let stanzas = query_cache("show", &format!("{name}={version}"))?;
     let control = Control::parse_stanza(split_stanzas(&stanzas).next().unwrap_or_default())?;
     Ok(Some((
         control,
@@ -55,22 +54,52 @@ pub(super) fn find_hidden_update(
     )))
 }
 
-/// Has apt download and verify the archive's file into the empty `directory`, and returns its path.
-pub(super) fn download_archive_file(
-    name: &str,
-    version: &str,
-    directory: &Path,
-) -> anyhow::Result<PathBuf> {
-    let argument = format!("{name}={version}");
+/// Runs `apt-cache` for a worker, whose user may be unable to read apt's sources and preferences.
+pub(super) fn answer_cache_query(query: &Message) -> anyhow::Result<Message> {
+    let (operation, argument) = (query.get_field("Operation")?, query.get_field("Argument")?);
+    ensure!(
+        ["policy", "show"].contains(&operation),
+        "invalid apt-cache operation {operation:?}"
+    );
+    let result = run_program(create_apt_command("apt-cache").args([operation, "--", argument]))
+        .map_err(|error| format!("{error:#}"));
+    Ok(Message::new(
+        "901 Cache Result",
+        &[("Result", &serde_json::to_string(&result)?)],
+    ))
+}
+
+/// Has apt download and verify the archive's file, and writes its revision to `path`. `stem` is
+/// `BINARY_ARCHIVE-VERSION=VERSION`. Returns the SHA-256 of the archive's file.
+///
+/// apt needs root's privileges to read its credentials, and then becomes `sandbox_user` by itself.
+pub(super) fn fetch_archive_binary(
+    stem: &str,
+    path: &Path,
+    sandbox_user: Option<&str>,
+) -> anyhow::Result<String> {
+    let (name, (archive_version, version)) = (stem.split_once('_'))
+        .and_then(|(name, versions)| Some((name, versions.split_once('=')?)))
+        .with_context(|| format!("expected BINARY_VERSION=VERSION, got {stem}"))?;
+    let directory = tempfile::tempdir_in(path.with_file_name("."))?;
+    if let Some(user) = sandbox_user.filter(|_| rustix::process::geteuid().is_root()) {
+        run_program(
+            Command::new("chown")
+                .args(["-h", "--", user])
+                .arg(directory.path()),
+        )?;
+    }
+    let argument = format!("{name}={archive_version}");
     run_program(
         create_apt_command("apt-get")
             .args(["download", "--", &argument])
-            .current_dir(directory),
+            .current_dir(&directory),
     )?;
-    let entry = fs_err::read_dir(directory)?.next();
-    Ok(entry
+    let archive_path = (fs_err::read_dir(directory.path())?.next())
         .with_context(|| format!("apt-get did not download {argument}"))??
-        .path())
+        .path();
+    write_revised_file(&archive_path, version, path)?;
+    hash_file(&archive_path)
 }
 
 /// The command leaves the cache of the running apt alone.

@@ -1,13 +1,16 @@
-//! What the method stores about the indexes that it has given to apt.
+//! What the method knows about the indexes that it has given to apt.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use hearth_client::Client;
+use hearth_client::{Client, Directories};
 use hearth_core::ChannelName;
 use hearth_io::fs::{ignore_not_found, write_durable};
 
+use super::privileges::get_state_directory;
 use crate::version::{Build, ChannelHistory};
+
+const DIRECTORY_NAME: &str = "builds-1";
 
 pub(super) struct HistoryFile {
     path: PathBuf,
@@ -15,15 +18,28 @@ pub(super) struct HistoryFile {
     pub history: ChannelHistory,
 }
 
-fn get_path(client: &Client, channel: &ChannelName, extension: &str) -> PathBuf {
-    let network = client.get_genesis().compute_network_id();
-    (client.get_directories().data).join(format!("builds-1/{network}/{channel}.{extension}"))
-}
-
 impl HistoryFile {
-    /// A missing or damaged history is empty, and is recomputed from the channel's releases.
     pub(super) fn read(client: &Client, channel: &ChannelName) -> anyhow::Result<Self> {
-        let path = get_path(client, channel, "json");
+        let network = client.get_genesis().compute_network_id();
+        let directory = (client.get_directories().data).join(format!("{DIRECTORY_NAME}/{network}"));
+        Self::read_from_directory(&directory, channel)
+    }
+
+    /// Returns the history of `channel` in each network, without reading the configuration of `home`.
+    pub(super) fn read_all(home: &Path, channel: &ChannelName) -> anyhow::Result<Vec<Self>> {
+        let directory = Directories::under(&get_state_directory(home))
+            .data
+            .join(DIRECTORY_NAME);
+        (ignore_not_found(fs_err::read_dir(directory))?
+            .into_iter()
+            .flatten())
+        .map(|entry| Self::read_from_directory(&entry?.path(), channel))
+        .collect()
+    }
+
+    /// A missing or damaged history is empty, and is recomputed from the channel's releases.
+    fn read_from_directory(directory: &Path, channel: &ChannelName) -> anyhow::Result<Self> {
+        let path = directory.join(format!("{channel}.json"));
         let bytes = ignore_not_found(fs_err::read(&path))?.unwrap_or_default();
         let mut history: ChannelHistory = serde_json::from_slice(&bytes).unwrap_or_default();
         (history
@@ -47,16 +63,31 @@ impl HistoryFile {
     }
 }
 
-/// Returns the date for the next `Release` of `channel`: the current time, unless an earlier one had
-/// a later date. apt silently ignores a `Release` that is dated before its copy.
-pub(super) fn advance_release_date(
-    client: &Client,
-    channel: &ChannelName,
-) -> anyhow::Result<String> {
-    let (path, now) = (get_path(client, channel, "date"), SystemTime::now());
-    let bytes = ignore_not_found(fs_err::read(&path))?.unwrap_or_default();
-    let last_date = httpdate::parse_http_date(&String::from_utf8_lossy(&bytes)).unwrap_or(now);
-    let date = httpdate::fmt_http_date(now.max(last_date));
-    write_durable(&path, date.as_bytes())?;
-    Ok(date)
+/// Returns the date for the `Release` that apt requests as `lists/partial/NAME`: the current time, unless
+/// its copy `lists/NAME` has a later date. apt silently ignores a `Release` that is dated before that.
+pub(super) fn compute_release_date(destination: &Path) -> anyhow::Result<String> {
+    let path = (destination.with_file_name("..")).join(destination.file_name().unwrap_or_default());
+    let bytes = ignore_not_found(fs_err::read(path))?.unwrap_or_default();
+    let date = (String::from_utf8_lossy(&bytes).lines())
+        .filter_map(|line| httpdate::parse_http_date(line.strip_prefix("Date: ")?).ok())
+        .fold(SystemTime::now(), SystemTime::max);
+    Ok(httpdate::fmt_http_date(date))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn release_date_stays_in_the_future_only_while_apt_has_such_a_copy() {
+        let lists = tempfile::tempdir().unwrap();
+        let [copy, destination] =
+            ["Release", "partial/Release"].map(|name| lists.path().join(name));
+        let future_date = "Fri, 01 Jan 2100 00:00:00 GMT";
+        fs_err::create_dir(lists.path().join("partial")).unwrap();
+        fs_err::write(&copy, format!("Origin: Hearth\nDate: {future_date}\n")).unwrap();
+        assert_eq!(compute_release_date(&destination).unwrap(), future_date);
+        fs_err::remove_file(copy).unwrap();
+        assert_ne!(compute_release_date(&destination).unwrap(), future_date);
+    }
 }

@@ -19,7 +19,7 @@ use crate::ARCHITECTURE;
 use crate::control::Control;
 use crate::installed::InstalledBinaries;
 use crate::release::{MAX_QUERY_PACKAGE_COUNT, find_blob_to_install};
-use crate::version::{Build, split_revision};
+use crate::version::{ARCHIVE_REVISION, Build, split_revision};
 
 /// Fails if `input`, which has one path on each line, names a build of `channel` that the client
 /// `home` may not install. Returns warnings. It changes the process's working directory and user.
@@ -34,7 +34,20 @@ pub async fn check_apt_files(
             std::path::absolute(PathBuf::from(String::from_utf8_lossy(&line?).into_owned()))?;
         files.extend(parse_file_name(&path).map(|(name, version)| (name, (version, path))));
     }
-    if files.is_empty() {
+    // No fault of the client's configuration may block the archive's files.
+    files.retain(|_, (version, _)| !version.ends_with(ARCHIVE_REVISION));
+    let has_revision = (files.values()).any(|(version, _)| split_revision(version).1.is_some());
+    let has_known_version = |file: &HistoryFile| {
+        (file.history.values().flatten()).any(|(name, binary)| {
+            (files.get(name.as_str()))
+                .is_some_and(|(version, _)| binary.find_version(version).is_some())
+        })
+    };
+    if !has_revision
+        && !HistoryFile::read_all(home, channel)?
+            .iter()
+            .any(has_known_version)
+    {
         return Ok(Vec::new());
     }
     let installed = InstalledBinaries::read(read_apt_option("Dir::State::status/f")?.as_ref())?;
@@ -42,10 +55,7 @@ pub async fn check_apt_files(
     let client = open_client(home)?;
     let history = HistoryFile::read(&client, channel)?.history;
     ensure!(
-        !history.is_empty()
-            || files
-                .values()
-                .all(|(version, _)| split_revision(version).1.is_none()),
+        !history.is_empty() || !has_revision,
         "the builds of the channel {channel} are not known: run `apt update`"
     );
     let mut releases = BTreeMap::<_, Vec<_>>::new();

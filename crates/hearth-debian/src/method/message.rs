@@ -29,6 +29,21 @@ impl Message {
         Self::new(status, &[("URI", uri), ("Message", &text)])
     }
 
+    /// `sha256` is what apt is to compare with its index.
+    pub(super) fn create_success(request: &Self, sha256: &str) -> anyhow::Result<Self> {
+        let size = &*fs_err::metadata(request.get_field("Absolute-Filename")?)?
+            .len()
+            .to_string();
+        let fields = [
+            ("URI", request.get_field("URI")?),
+            ("Filename", request.get_field("Filename")?),
+            ("Size", size),
+            ("Checksum-FileSize-Hash", size),
+            ("SHA256-Hash", sha256),
+        ];
+        Ok(Self::new("201 URI Done", &fields))
+    }
+
     pub(super) fn create_failure(uri: &str, error: &anyhow::Error) -> Self {
         Self::with_text("400 URI Failure", uri, &format!("{error:#}"))
     }
@@ -74,6 +89,12 @@ impl Message {
             .iter()
             .filter_map(|line| line.strip_prefix("Config-Item: ")?.split_once('=')))
         .find_map(|(key, value)| key.eq_ignore_ascii_case(name).then_some(value))
+    }
+
+    /// apt clears this option if that user cannot write the destination.
+    pub(super) fn find_sandbox_user(&self) -> Option<&str> {
+        self.find_option("APT::Sandbox::User")
+            .filter(|user| !user.is_empty())
     }
 
     /// Joins the options `names`, of which each is absolute or relative to the one before it.

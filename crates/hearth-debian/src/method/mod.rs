@@ -1,7 +1,8 @@
 //! apt's method, for the source `deb [trusted=yes] hearth:HOME CHANNEL/`.
 //!
-//! apt starts one process as root for all such sources. That one only routes messages to a worker
-//! process for each `HOME`, which drops its privileges before it reads from the network.
+//! apt starts one process as root for all such sources. That one routes messages to a worker
+//! process for each `HOME`, which drops its privileges before it reads from the network. For a file
+//! of the archive it runs apt, which does the same.
 
 mod archive_update;
 mod foreign;
@@ -21,6 +22,7 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 use anyhow::Context;
 use hearth_core::ChannelName;
 
+use archive_update::{answer_cache_query, fetch_archive_binary};
 pub(crate) use foreign::ForeignInstances;
 pub use hook::check_apt_files;
 use message::Message;
@@ -74,15 +76,27 @@ pub fn serve_apt_method(
             // A worker has another working directory.
             let path = std::path::absolute(message.get_field("Filename")?)?;
             message.add_field("Absolute-Filename", &path.to_string_lossy());
-            let result = Uri::parse(&uri).and_then(|Uri { home, .. }| {
-                let worker = match workers.entry(home.to_owned()) {
-                    Entry::Occupied(entry) => entry.into_mut(),
-                    Entry::Vacant(entry) => {
-                        entry.insert(Worker::start(create_command(home), &configuration)?)
+            let result = Uri::parse(&uri).and_then(
+                |Uri {
+                     home, file_name, ..
+                 }| {
+                    if let Some(stem) = file_name
+                        .strip_prefix("archive_")
+                        .and_then(|name| name.strip_suffix(".deb"))
+                    {
+                        let sha256 =
+                            fetch_archive_binary(stem, &path, configuration.find_sandbox_user())?;
+                        return Ok(Message::create_success(&message, &sha256)?.write(&mut output)?);
                     }
-                };
-                worker.forward_request(&message, &mut output)
-            });
+                    let worker = match workers.entry(home.to_owned()) {
+                        Entry::Occupied(entry) => entry.into_mut(),
+                        Entry::Vacant(entry) => {
+                            entry.insert(Worker::start(create_command(home), &configuration)?)
+                        }
+                    };
+                    worker.forward_request(&message, &mut output)
+                },
+            );
             if let Err(error) = result {
                 Message::create_failure(&uri, &error).write(&mut output)?;
             }
@@ -111,10 +125,15 @@ impl Worker {
         request: &Message,
         output: &mut impl Write,
     ) -> anyhow::Result<()> {
-        request.write(self.child.stdin.as_mut().expect("stdin is piped"))?;
+        let requests = self.child.stdin.as_mut().expect("stdin is piped");
+        request.write(requests)?;
         loop {
             let response =
                 Message::read(&mut self.responses)?.context("the method's worker has exited")?;
+            if response.has_code("900") {
+                answer_cache_query(&response)?.write(requests)?;
+                continue;
+            }
             response.write(output)?;
             if response.has_code("201") || response.has_code("400") {
                 return Ok(());

@@ -2,12 +2,16 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, ensure};
 use hearth_client::{Client, Directories};
 use hearth_io::SourceLocation;
+
+pub(super) fn get_state_directory(home: &Path) -> PathBuf {
+    home.join("apt")
+}
 
 /// Opens the client of `home`, with its state in `home/apt`. That becomes the working directory,
 /// because the sandbox user may be unable to traverse `home`, and must not write to the rest of it.
@@ -17,7 +21,7 @@ pub(super) fn open_client(home: &Path) -> anyhow::Result<Client> {
         config: own_directories.config,
         ..Directories::under(Path::new("."))
     })?;
-    let state_directory = home.join("apt");
+    let state_directory = get_state_directory(home);
     if !state_directory.try_exists()? {
         // The method starts from what this client has verified, so that no answer goes backward.
         let staging = tempfile::tempdir_in(home)?;

@@ -28,11 +28,11 @@ pub fn set_up_apt(home: &Path, channel: &ChannelName, program: &Path) -> anyhow:
     );
     fs_err::create_dir_all(home.join("methods"))?;
     replace_symlink(&home.join("methods/hearth"), program)?;
-    // apt must keep working after `program` is removed.
+    // apt must keep working after `program` is removed, or replaced by a version without the hook.
     let method = format!("{home_text}/methods/hearth");
     let configuration = format!(
         "Dir::Bin::Methods::hearth \"{method}\";\n\
-         DPkg::Pre-Install-Pkgs {{ \"if [ -x {method} ]; then {method} --home {home_text} debian apt-hook {channel}; fi\"; }};\n"
+         DPkg::Pre-Install-Pkgs {{ \"if {method} debian apt-hook --help >/dev/null 2>&1; then {method} --home {home_text} debian apt-hook {channel}; fi\"; }};\n"
     );
     write_durable(
         &read_apt_path("Dir::Etc::parts")?.join("50hearth"),

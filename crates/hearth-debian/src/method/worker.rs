@@ -5,9 +5,9 @@
 //! | `Release`, `Packages` | the newest installable build of each binary |
 //! | `SEQUENCE_SOURCE_BINARY.deb` | that output, if the policy accepts it at the time of the request |
 //! | `SEQUENCE_SOURCE_BINARY=VERSION.deb` | the same, with that version in its control file |
-//! | `archive_BINARY_ARCHIVE-VERSION=VERSION.deb` | an update from the archive, with `VERSION` in its control file |
+//! | `archive_BINARY_ARCHIVE-VERSION=VERSION.deb` | an update from the archive, with `VERSION` in its control file; the parent process serves it |
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
@@ -20,8 +20,8 @@ use hearth_verify::Query;
 use sha2::{Digest, Sha256};
 
 use super::Uri;
-use super::archive_update::{download_archive_file, find_hidden_update};
-use super::history::{HistoryFile, advance_release_date};
+use super::archive_update::find_hidden_update;
+use super::history::{HistoryFile, compute_release_date};
 use super::message::Message;
 use super::privileges::{drop_privileges, open_client};
 use crate::ARCHITECTURE;
@@ -37,7 +37,8 @@ const MAX_REFUSAL_WARNING_COUNT: usize = 10;
 /// apt's default for `Acquire::Retries`.
 const DEFAULT_RETRY_COUNT: u32 = 3;
 
-struct Worker<W> {
+struct Worker<R, W> {
+    input: R,
     output: W,
     /// The text of `Packages`, or the error, so that it agrees with the `Release` before it.
     indexes: HashMap<ChannelName, Result<String, String>>,
@@ -61,6 +62,7 @@ pub async fn serve_apt_worker(
         .and_then(|text| text.parse().ok()))
     .unwrap_or(DEFAULT_RETRY_COUNT);
     let mut worker = Worker {
+        input,
         output,
         indexes: HashMap::new(),
         fetcher: None,
@@ -71,11 +73,7 @@ pub async fn serve_apt_worker(
         let status_path =
             configuration.get_path_option(&["Dir", "Dir::State", "Dir::State::status"]);
         worker.installed = InstalledBinaries::read(&status_path)?;
-        // apt clears the option if that user cannot write the destination.
-        if let Some(user) = configuration
-            .find_option("APT::Sandbox::User")
-            .filter(|user| !user.is_empty())
-        {
+        if let Some(user) = configuration.find_sandbox_user() {
             worker.warnings.extend(drop_privileges(&client, user)?);
         }
         Ok(client)
@@ -83,7 +81,7 @@ pub async fn serve_apt_worker(
     // A change of user clears this setting.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     let mut failure_counts: HashMap<String, u32> = HashMap::new();
-    while let Some(request) = Message::read(&mut input)? {
+    while let Some(request) = Message::read(&mut worker.input)? {
         let (uri, path) = (
             request.get_field("URI")?,
             Path::new(request.get_field("Absolute-Filename")?),
@@ -93,17 +91,7 @@ pub async fn serve_apt_worker(
             Err(error) => Err(anyhow!("{error:#}")),
         };
         let response = match result {
-            Ok(sha256) => {
-                let size = &*fs_err::metadata(path)?.len().to_string();
-                let fields = [
-                    ("URI", uri),
-                    ("Filename", request.get_field("Filename")?),
-                    ("Size", size),
-                    ("Checksum-FileSize-Hash", size),
-                    ("SHA256-Hash", &sha256),
-                ];
-                Message::new("201 URI Done", &fields)
-            }
+            Ok(sha256) => Message::create_success(&request, &sha256)?,
             Err(error) => {
                 let mut response = Message::create_failure(uri, &error);
                 let failure_count = failure_counts.entry(uri.to_owned()).or_default();
@@ -134,7 +122,7 @@ fn is_transient(error: &anyhow::Error) -> bool {
     )
 }
 
-impl<W: Write> Worker<W> {
+impl<R: BufRead, W: Write> Worker<R, W> {
     /// Returns the SHA-256 that apt is to compare with its index.
     async fn create_file(
         &mut self,
@@ -146,10 +134,7 @@ impl<W: Write> Worker<W> {
             channel, file_name, ..
         } = Uri::parse(uri)?;
         if let Some(stem) = file_name.strip_suffix(".deb") {
-            return match stem.strip_prefix("archive_") {
-                Some(stem) => fetch_archive_binary(stem, path),
-                None => self.fetch_binary(client, uri, channel, stem, path).await,
-            };
+            return self.fetch_binary(client, uri, channel, stem, path).await;
         }
         let packages = match (file_name, self.indexes.get(&channel)) {
             ("Release", _) | ("Packages", None) => {
@@ -169,11 +154,7 @@ impl<W: Write> Worker<W> {
             _ => bail!("a channel has no file {file_name}"),
         };
         let text = match file_name {
-            "Release" => format_release(
-                &channel,
-                &advance_release_date(client, &channel)?,
-                &packages,
-            ),
+            "Release" => format_release(&channel, &compute_release_date(path)?, &packages),
             _ => packages,
         };
         self.announce_download(uri, text.len() as u64)?;
@@ -208,27 +189,31 @@ impl<W: Write> Worker<W> {
         file.write()?;
         self.warnings.extend(list_warnings(&index));
         let mut packages = String::new();
+        // An installed binary keeps its raised version after the channel has dropped it.
+        let mut builds =
+            BTreeMap::from_iter(self.installed.native.keys().map(|name| (&**name, None)));
         for Binary { output, build, .. } in &index.binaries {
             let OutputRef { package, output } = output;
             if let Some(build) = build {
                 let stem = format!("{channel}/{}_{package}_{output}", build.sequence);
                 packages +=
                     &format_stanza(Control::parse(&build.stanza)?, stem, &build.apt_version)?;
+                builds.insert(output.as_str(), Some(build));
             }
-            let installed = self.installed.native.get(output.as_str());
-            match installed.map_or(Ok(None), |installed| {
-                find_hidden_update(installed, build.as_ref())
-            }) {
+        }
+        for (name, build) in builds {
+            let send_query = |query: Message| {
+                query.write(&mut self.output)?;
+                Message::read(&mut self.input)?.context("the method's parent process has exited")
+            };
+            match find_hidden_update(name, self.installed.native.get(name), build, send_query) {
                 Ok(None) => {}
                 Ok(Some((control, version))) => {
-                    let stem = format!(
-                        "{channel}/archive_{output}_{}",
-                        control.get_value("Version")
-                    );
+                    let stem = format!("{channel}/archive_{name}_{}", control.get_value("Version"));
                     packages += &format_stanza(control, stem, &version)?;
                 }
                 Err(error) => self.warnings.push(format!(
-                    "the version of {output} may hide an update from the archive: {error:#}"
+                    "the version of {name} may hide an update from the archive: {error:#}"
                 )),
             }
         }
@@ -286,19 +271,12 @@ impl<W: Write> Worker<W> {
     }
 }
 
-/// `stem` is `BINARY_ARCHIVE-VERSION=VERSION`. Returns the SHA-256 of the archive's file.
-fn fetch_archive_binary(stem: &str, path: &Path) -> anyhow::Result<String> {
-    let (name, (archive_version, version)) = (stem.split_once('_'))
-        .and_then(|(name, versions)| Some((name, versions.split_once('=')?)))
-        .with_context(|| format!("expected BINARY_VERSION=VERSION, got {stem}"))?;
-    let directory = tempfile::tempdir_in(path.with_file_name("."))?;
-    let archive_path = download_archive_file(name, archive_version, directory.path())?;
-    write_revised_file(&archive_path, version, path)?;
-    hash_file(&archive_path)
-}
-
 /// The two paths may be equal.
-fn write_revised_file(built_path: &Path, version: &str, path: &Path) -> anyhow::Result<()> {
+pub(super) fn write_revised_file(
+    built_path: &Path,
+    version: &str,
+    path: &Path,
+) -> anyhow::Result<()> {
     let built_file = fs_err::File::open(built_path)?;
     let size = built_file.metadata()?.len();
     replace_deb_version(

@@ -30,11 +30,34 @@ list_changed_patches() {
   done
 }
 
+# Removes and prints the lines of the quilt series that follow the last hunk of the patch $1.
+split_series() {
+  perl -0777 -ne 's/\r$//mg; $path = "debian/patches/series";
+    ($hunks) = m{^\+\+\+ [^/\n]*/$path(?:\t.*)?\n((?:(?!--- .*\n\+\+\+ )(?:[-+ \\@].*)?\n)*)}m;
+    ($start, $count, $hunk) = $hunks =~ /.*^\@\@ -(\d+)(?:,(\d+))? [^\n]*\n(.*)/ms or exit;
+    $old = join "", (map { s/^[- ]//r } grep { !/^[+\\]/ } split /^/, $hunk)[0 .. ($count // 1) - 1];
+    ($old || !$start) && open(SERIES, $path) && ($series = <SERIES>) =~ /^\Q$old\E(.+)/ms or exit;
+    print $1; ($-[1] ? truncate $path, $-[1] : unlink $path) or die "$path: $!"' <"$1"
+}
+
+# A hunk for the end of the series applies only at its end, so the lines that a Debian update has appended are added back afterwards.
+apply_with_series_update() {
+  split_series "$1" >"$HOME"/series.end
+  apply_once "$1"
+  if [ ! -s "$HOME"/series.end ]; then return; fi
+  if grep '^[^#[:space:]]' "$HOME"/series.end | grep -sxFf - debian/patches/series; then
+    report_error "debian/patches/series already has a line that $1 adds"
+  fi
+  grep -ahs '' debian/patches/series "$HOME"/series.end >"$HOME"/series || true
+  mkdir -p debian/patches
+  mv "$HOME"/series debian/patches/series
+}
+
 # Applies the file $1 to the extracted source in the working directory, once and completely, or fails.
 apply_patch() {
   rm -rf "$HOME"/a "$HOME"/b
   cp -a . "$HOME"/a
-  apply_once "$1"
+  apply_with_series_update "$1"
   list_changed_patches >"$HOME"/unverified
   if ! grep -qsF '3.0 (quilt)' debian/source/format || [ -z "$(diff -rqN "$HOME"/a/debian/patches debian/patches 2>/dev/null)" ]; then return; fi
   # dpkg-buildpackage skips a quilt patch that is changed or does not apply, so the series starts again.
@@ -91,12 +114,35 @@ print_build_conditions() {
   awk -v name="$1" '/^Package:/ { is_selected = $2 == name } is_selected && /^(Package|Architecture|Build-Profiles):/' "$2"
 }
 
+# Prints each directory that has a file of the patch $1, whose paths lose $2 components.
+list_target_directories() {
+  sed -n "s|^+++ \([^/]*/\)\{$2\}\([^\t\r]*\).*|\2|p" "$1" | while IFS= read -r path; do
+    find . -path "./*/$path" | while IFS= read -r file; do printf '%s\n' "${file%/"$path"}"; done
+  done | sort -u
+}
+
+# Succeeds if the directory $3 has the result of the patch $1, whose paths lose $2 components.
+has_patch_result() {
+  patch -d "$3" -p"$2" -Rf -F0 --dry-run <"$1" >/dev/null 2>&1
+}
+
+# Succeeds if the patch $1 is applied to the source, or to a directory in it that lacked its result before the build.
+is_patch_applied() {
+  for strip_count in 1 0; do
+    if has_patch_result "$1" "$strip_count" .; then return; fi
+    list_target_directories "$1" "$strip_count" >"$HOME"/trees
+    while IFS= read -r tree; do
+      if has_patch_result "$1" "$strip_count" "$tree" && ! has_patch_result "$1" "$strip_count" "$HOME/a/$tree"; then return; fi
+    done <"$HOME"/trees
+  done
+  return 1
+}
+
 # Fails if the build has not applied a patch in debian/patches, or has produced a binary that is no output because the patch adds it.
 check_patched_build() {
   while read -r name; do
-    grep -qsxF "$name" .pc/applied-patches ||
-      patch -p1 -Rf -F0 --dry-run <"debian/patches/$name" >/dev/null || patch -p0 -Rf -F0 --dry-run <"debian/patches/$name" >/dev/null ||
-      report_error "the build did not apply debian/patches/$name; list it in the series, or change the source's files directly"
+    grep -qsxF "$name" .pc/applied-patches || is_patch_applied "debian/patches/$name" ||
+      report_error "the build did not apply debian/patches/$name, or did not keep its result; list it in the series, or change the source's files directly"
   done <"$HOME"/unverified
   for file in ../*.deb; do
     name=${file#../} && name=${name%%_*}

@@ -246,9 +246,12 @@ fn new_version_never_takes_the_released_source_of_its_old_digest() {
         )
     };
     network.publish(&[format_import("1", &url, "a")]);
-    for url in [&url, dead_url] {
+    for (url, version) in [&url, dead_url]
+        .into_iter()
+        .flat_map(|url| [(url, "2"), (url, "1+git2")])
+    {
         hearth_io::remove_tree(&network.get_path("home/cache")).unwrap();
-        network.write_file("recipes/all.toml", format_import("2", url, "b"));
+        network.write_file("recipes/all.toml", format_import(version, url, "b"));
         let transcript = network.record(&["publish recipes --channel stable"]);
         assert!(
             transcript.contains("source of version \"1\""),
