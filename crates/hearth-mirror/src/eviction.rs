@@ -18,6 +18,7 @@ use crate::repair::Cause;
 use crate::store::{Retention, budget};
 
 const MIN_EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_EVICTION_INTERVAL: Duration = Duration::from_secs(60);
 /// The pause after a pass, as a multiple of its duration. Live outputs alone may exceed the budget.
 const EVICTION_PAUSE_FACTOR: u32 = 20;
 /// A pass frees one part in this many of the budget, since it first reads every live derivation.
@@ -57,7 +58,8 @@ impl Mirror {
                 self.report_disk_error(&error);
             }
             tokio::time::sleep(
-                (started_at.elapsed() * EVICTION_PAUSE_FACTOR).max(MIN_EVICTION_INTERVAL),
+                (started_at.elapsed() * EVICTION_PAUSE_FACTOR)
+                    .clamp(MIN_EVICTION_INTERVAL, MAX_EVICTION_INTERVAL),
             )
             .await;
         }
@@ -93,44 +95,61 @@ impl Mirror {
             .saturating_mul(PROTECTION_RESERVE_FACTOR))
         .saturating_add(self.refused_bytes.swap(0, Relaxed));
         let (mut last_sequence, mut failed_urls) = (0, HashSet::new());
+        let is_replaying = !self.store.is_complete()?;
         // During a replay on an empty disk, all that other mirrors have evicted looks lost. That must
         // not keep the absent dependents expected, or history would be rebuilt.
         let mut checks = [false, true].map(|counts_losses| RebuildCheck::new(self, counts_losses));
         loop {
-            let candidates = self.store.database.read(|reader| {
-                match budget::read_usage(reader)?.size > target_size {
-                    true => {
-                        budget::list_candidates(reader, last_sequence, CANDIDATES_PER_TRANSACTION)
-                    }
-                    false => Ok(Vec::new()),
-                }
+            let usage = self.store.database.read(budget::read_usage)?;
+            let mut excess_bytes = usage.size.saturating_sub(target_size);
+            let is_disk_short = directory.read_free_bytes()? < target_free_bytes;
+            let candidates = self.store.database.read(|reader| match excess_bytes > 0 {
+                true => budget::list_candidates(reader, last_sequence, CANDIDATES_PER_TRANSACTION),
+                false => Ok(Vec::new()),
             })?;
             let (mut evictions, mut queried_ids) = (Vec::new(), Vec::new());
             let (previous_sequence, charter_sequence) =
                 (last_sequence, self.get_charter_sequence());
-            for (sequence, budget::Candidate { id, .. }) in candidates {
+            for (
+                sequence,
+                budget::Candidate {
+                    id,
+                    protected_until,
+                },
+            ) in candidates
+            {
                 // `live_ids` does not cover outputs that were bound after the pass began.
-                if sequence > max_sequence {
+                if sequence > max_sequence || excess_bytes == 0 {
                     break;
                 }
                 last_sequence = sequence;
-                if live_ids.contains(&id) {
+                // Each confirmation costs a download, so none is requested for an output that stays.
+                if live_ids.contains(&id)
+                    || (protected_until > now && !is_disk_short)
+                    || self.store.is_pinned(id)?
+                {
                     continue;
                 }
-                let is_present = directory.contains(id);
+                let file_size = self.store.read_file_size(id)?;
+                let is_present = file_size.is_some();
                 match checks[usize::from(is_present)].find_evictable_copies(id)? {
                     Some(EvictableCopies::All) => evictions.push((sequence, false)),
                     Some(EvictableCopies::Redundant) if !self.placement.read().is_primary(id) => {
                         queried_ids.extend(is_present.then_some(id));
                         evictions.push((sequence, true));
                     }
-                    _ => {}
+                    // The handover after the replay expects it again if another mirror stores it.
+                    Some(EvictableCopies::Absent) if is_replaying && !is_present => {
+                        evictions.push((sequence, true));
+                    }
+                    _ => continue,
                 }
+                excess_bytes = excess_bytes.saturating_sub(file_size.unwrap_or(0));
             }
             if last_sequence == previous_sequence {
                 return Ok(());
             }
-            let confirmed_ids = self.confirm_primary_copies(queried_ids, &mut failed_urls);
+            let confirmed_ids = self.confirm_primary_copies(queried_ids, &mut failed_urls)?;
             let _lock = self.eviction_lock.lock();
             if self.get_charter_sequence() != charter_sequence {
                 return Ok(());
@@ -193,7 +212,10 @@ impl Mirror {
         Ok(())
     }
 
-    fn find_evicted_output(&self, id: BlobId) -> io::Result<Option<(BlobRef, Retention)>> {
+    pub(crate) fn find_evicted_output(
+        &self,
+        id: BlobId,
+    ) -> io::Result<Option<(BlobRef, Retention)>> {
         if (self.store.find_row(id)?).is_some_and(|row| row.retention.is_bound()) {
             return Ok(None);
         }
@@ -285,8 +307,13 @@ impl Mirror {
         let Some((blob, retention)) = self.find_evicted_output(id)? else {
             return Ok(());
         };
-        if requester == Requester::Reader && self.restore_limiter.check().is_err() {
-            return Ok(());
+        if requester == Requester::Reader {
+            if self.restore_limiter.check().is_err() {
+                return Ok(());
+            } else if self.is_from_earlier_sandbox(id)? && !self.has_headroom_for(blob)? {
+                tracing::warn!(blob = %id, "too little disk space is free to restore an output of an earlier sandbox");
+                return Ok(());
+            }
         }
         let row = self.store.update(|update| {
             let row = update.retain_blob(blob, retention, || blob.size)?;
@@ -306,6 +333,13 @@ impl Mirror {
             self.queue_blob(id, row, cause);
         }
         Ok(())
+    }
+
+    /// Returns whether `blob`, with the queued blobs, leaves space for new releases. It blocks.
+    pub(crate) fn has_headroom_for(&self, blob: BlobRef) -> io::Result<bool> {
+        let queued_bytes = self.repairs.lock().get_bound_bytes();
+        let free_bytes = (self.store.directory.read_free_bytes()?).saturating_sub(queued_bytes);
+        Ok(free_bytes.saturating_sub(self.store.limits.get_headroom_bytes()) >= blob.size)
     }
 
     /// Returns the size of the file of `blob`, or a bound on it if this mirror has yet to obtain it.

@@ -29,6 +29,8 @@ pub(crate) enum EvictableCopies {
     All,
     /// All but that of the primary mirror.
     Redundant,
+    /// None that exists. An earlier sandbox built the output, and an earlier version may have evicted it.
+    Absent,
 }
 
 /// Remembers its answers, so that one pass visits each node of the build graphs once.
@@ -64,7 +66,7 @@ impl<'a> RebuildCheck<'a> {
             Some(action) if self.check_node(Node::Run(action))? => {
                 state.read(|state| classify_job(state, &action))
             }
-            _ => Ok(None),
+            _ => Ok((self.mirror.is_from_earlier_sandbox(id)?).then_some(EvictableCopies::Absent)),
         }
     }
 
@@ -148,6 +150,20 @@ impl<'a> RebuildCheck<'a> {
     }
 }
 
+impl Mirror {
+    /// Returns which copies of `id` the job of its producer allows to be evicted.
+    pub(crate) fn classify_output(&self, id: BlobId) -> io::Result<Option<EvictableCopies>> {
+        self.state.read(|state| match state.find_producer(&id)? {
+            Some((action, _)) => classify_job(state, &action),
+            None => Ok(None),
+        })
+    }
+
+    pub(crate) fn is_from_earlier_sandbox(&self, id: BlobId) -> io::Result<bool> {
+        Ok(self.classify_output(id)? == Some(EvictableCopies::Absent))
+    }
+}
+
 /// A recipe can bypass sealing, so no domain's output depends on the recipe of another.
 fn find_sealed_producer(state: &LogState, id: BlobId) -> Result<Option<ActionId>, StoreError> {
     let Some((action, _)) = state.find_producer(&id)? else {
@@ -158,7 +174,7 @@ fn find_sealed_producer(state: &LogState, id: BlobId) -> Result<Option<ActionId>
 
 /// Returns whether the job of `action` reads neither the host's clock nor its randomness.
 fn is_sealed(state: &LogState, action: &ActionId) -> Result<bool, StoreError> {
-    Ok(classify_job(state, action)?.is_some())
+    Ok(classify_job(state, action)?.is_some_and(|copies| copies != EvictableCopies::Absent))
 }
 
 /// Returns which copies of the outputs of `action` its job allows to be evicted.
@@ -171,10 +187,12 @@ fn classify_job(
     };
     Ok(match &state.get_package(&origin.package)?.recipe.job {
         // The binary that built an older command may have had another executor or sandbox.
-        Job::Command(job) => (job.profile.get_seal_parameters().is_some()
-            && job.profile.get_version() == SANDBOX_VERSION
-            && origin.format == Format::V3)
-            .then_some(EvictableCopies::Redundant),
+        Job::Command(job) => job.profile.get_seal_parameters().map(|_| {
+            match job.profile.get_version() == SANDBOX_VERSION && origin.format == Format::V3 {
+                true => EvictableCopies::Redundant,
+                false => EvictableCopies::Absent,
+            }
+        }),
         Job::Synthetic(job) => (job.nondeterminism_ppm == 0).then_some(EvictableCopies::All),
         Job::Import(_) => None,
     })

@@ -168,12 +168,9 @@ async fn list_missing_blobs(
     State(mirror): State<Arc<Mirror>>,
     Query(query): Query<MissingBlobsQuery>,
 ) -> Borsh<MissingBlobsPage> {
-    Borsh(
-        mirror
-            .repairs
-            .lock()
-            .list_missing_blobs(query.key, query.cursor),
-    )
+    // Until then the queue may hold outputs that exceed the disk budget.
+    let key = query.key.filter(|_| mirror.check_caught_up().is_ok());
+    Borsh(mirror.repairs.lock().list_missing_blobs(key, query.cursor))
 }
 
 async fn list_lost_outputs(State(mirror): State<Arc<Mirror>>) -> Borsh<Vec<LostOutput>> {

@@ -230,6 +230,12 @@ impl<S: Store> State<S> {
         Ok(row.map(|producer| (producer.action, producer.level)))
     }
 
+    /// Returns every blob for which [`Self::find_producer`] finds a run.
+    pub fn list_produced_blobs(&self) -> Result<Vec<BlobId>, StoreError> {
+        let keys = ProducerKey::list_keys(&self.store)?;
+        Ok(keys.into_iter().map(|key| key.0).collect())
+    }
+
     /// Returns the run of [`Self::find_producer`], and then the latest others that bound `blob`.
     pub fn list_producers(&self, blob: &BlobId) -> Result<Vec<(ActionId, Level)>, StoreError> {
         let first = self.find_producer(blob)?;

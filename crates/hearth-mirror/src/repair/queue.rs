@@ -134,6 +134,10 @@ impl Entry {
         self.is_damage && self.missing.retention.is_required()
     }
 
+    fn get_bound_bytes(&self) -> u128 {
+        u128::from(self.missing.retention.is_bound()) * u128::from(self.missing.blob.size)
+    }
+
     fn is_lost_everywhere(&self) -> bool {
         self.is_damaged() && self.is_lost && self.is_absent
     }
@@ -162,6 +166,7 @@ pub(crate) struct RepairQueue {
     lost: [BTreeMap<BlobId, LostOutput>; 2],
     damaged_count: usize,
     lost_everywhere_count: usize,
+    bound_bytes: u128,
     /// Of the entries that only records call for.
     operator_entry_counts: HashMap<OperatorId, usize>,
     record_entry_count: usize,
@@ -214,6 +219,19 @@ impl RepairQueue {
     pub(super) fn has_untried_optional_blobs(&self) -> bool {
         (self.entries.values())
             .any(|entry| entry.is_damage && !entry.is_damaged() && !entry.has_failed)
+    }
+
+    /// Returns the blobs that the log refers to and that this mirror should already hold.
+    pub(super) fn list_damaged_ids(&self) -> Vec<BlobId> {
+        (self.entries.iter())
+            .filter(|(_, entry)| entry.is_damage && entry.missing.retention != Retention::Unbound)
+            .map(|(&id, _)| id)
+            .collect()
+    }
+
+    /// Returns the total NAR size of the queued bound blobs.
+    pub(crate) fn get_bound_bytes(&self) -> u64 {
+        self.bound_bytes.try_into().unwrap_or(u64::MAX)
     }
 
     pub(crate) fn count_lost_outputs(&self) -> usize {
@@ -558,6 +576,7 @@ impl RepairQueue {
             };
             self.lost[usize::from(entry.cause >= Cause::Request)].insert(blob.id, output);
         }
+        self.bound_bytes += entry.get_bound_bytes();
         self.damaged_count += usize::from(entry.is_damaged());
         self.lost_everywhere_count += usize::from(entry.is_lost_everywhere());
         self.entries.insert(blob.id, entry);
@@ -577,6 +596,7 @@ impl RepairQueue {
             self.record_entry_count -= 1;
         }
         self.lost[usize::from(entry.cause >= Cause::Request)].remove(&id);
+        self.bound_bytes -= entry.get_bound_bytes();
         self.damaged_count -= usize::from(entry.is_damaged());
         self.lost_everywhere_count -= usize::from(entry.is_lost_everywhere());
         Some(entry)

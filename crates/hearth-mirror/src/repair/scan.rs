@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use hearth_blob::BlobError;
 use hearth_core::BlobId;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -39,9 +40,14 @@ struct ScanStep {
 /// one is pending.
 #[derive(Default)]
 pub(crate) struct ScanRequests {
-    requested_count: AtomicU64,
-    completed_count: AtomicU64,
+    pub(super) requested_count: AtomicU64,
+    /// The requests that wait only for their handover, or are complete.
+    pub(super) scanned_count: AtomicU64,
+    pub(super) completed_count: AtomicU64,
     added: Notify,
+    pub(super) scanned: Notify,
+    /// The removed mirrors that hold a missing blob, or have not answered.
+    pub(crate) awaited_urls: Mutex<Vec<String>>,
 }
 
 impl ScanRequests {
@@ -50,19 +56,27 @@ impl ScanRequests {
         self.added.notify_one();
     }
 
+    fn needs_scan(&self) -> bool {
+        self.scanned_count.load(SeqCst) < self.requested_count.load(SeqCst)
+    }
+
     pub(crate) fn is_pending(&self) -> bool {
         self.completed_count.load(SeqCst) < self.requested_count.load(SeqCst)
     }
 }
 
 impl Mirror {
+    pub(crate) async fn run_scans(self: &Arc<Self>) {
+        tokio::join!(self.run_file_scans(), self.run_handovers());
+    }
+
     /// Looks for missing and changed files forever. After the start, any damage or a request, the
     /// whole table is scanned without pauses.
-    pub(crate) async fn run_scans(self: &Arc<Self>) {
+    async fn run_file_scans(self: &Arc<Self>) {
         let (mut start, mut is_urgent) = (None, true);
         loop {
             let started_at = Instant::now();
-            let result = if self.scan_requests.is_pending() && self.has_caught_up.load(Relaxed) {
+            let result = if self.scan_requests.needs_scan() && self.has_caught_up.load(Relaxed) {
                 (self.run_requested_scan().await).map(|()| ScanStep::default())
             } else if is_urgent {
                 self.scan_table().await.map(|()| ScanStep::default())
@@ -88,6 +102,7 @@ impl Mirror {
             // The follower retains a reused output only while it is current and its writes last.
             let live_ids = mirror.list_live_blobs()?;
             mirror.retain_outputs(live_ids, Cause::Damage)?;
+            mirror.record_earlier_evictions()?;
             mirror.retain_primary_outputs()
         };
         self.run_blocking(retain_outputs).await?;
@@ -104,7 +119,8 @@ impl Mirror {
             sleep(RESCAN_PAUSE).await;
             self.scan_table().await?;
         }
-        (self.scan_requests.completed_count).store(requested_count, SeqCst);
+        (self.scan_requests.scanned_count).store(requested_count, SeqCst);
+        self.scan_requests.scanned.notify_one();
         Ok(())
     }
 

@@ -15,6 +15,9 @@ const DEFAULT_UNBOUND_DIVISOR: u64 = 4;
 const DEFAULT_VARIANT_DIVISOR: u64 = 8;
 /// The same for bound blobs.
 const DEFAULT_BOUND_DIVISOR: u64 = 2;
+/// Restored outputs that are never evicted again leave one part in this many of the budget for bound
+/// blobs free, for new releases.
+const HEADROOM_DIVISOR: u64 = 2;
 
 #[derive(Debug)]
 pub(crate) struct Limits {
@@ -24,6 +27,7 @@ pub(crate) struct Limits {
     pub(crate) max_variant_bytes: u64,
     pub(crate) max_bound_bytes: u64,
     pub(crate) min_free_bytes: u64,
+    file_system_bytes: u64,
 }
 
 impl Limits {
@@ -37,7 +41,14 @@ impl Limits {
             max_bound_bytes: (config.max_bound_bytes).unwrap_or(size / DEFAULT_BOUND_DIVISOR),
             min_free_bytes: (config.min_free_bytes)
                 .unwrap_or(DEFAULT_MIN_FREE_BYTES.min(size / DEFAULT_MIN_FREE_DIVISOR)),
+            file_system_bytes: size,
         })
+    }
+
+    /// Returns the free space that the restoration of an output of an earlier sandbox must leave.
+    pub(crate) fn get_headroom_bytes(&self) -> u64 {
+        let budget = (self.max_bound_bytes).min(self.file_system_bytes / DEFAULT_BOUND_DIVISOR);
+        (budget / HEADROOM_DIVISOR).saturating_add(self.min_free_bytes)
     }
 
     /// Adapts the default of `max_unbound_bytes` to `free_bytes`. Unbound blobs take `used_bytes`.

@@ -23,7 +23,7 @@ use prometheus_client::metrics::counter::Counter;
 pub(crate) use database::{Database, Table, Writer};
 pub(crate) use limits::Limits;
 pub(crate) use quota::{Item, Owner, Pool};
-use rows::{BLOBS, DELEGATED_OUTPUTS, Fingerprint, GROUP_ACTIONS};
+use rows::{ABANDONED_BLOBS, BLOBS, DELEGATED_OUTPUTS, Fingerprint, GROUP_ACTIONS};
 pub(crate) use rows::{BlobRow, Retention, Update, VARIANT_POOLS, VariantGroup};
 
 const DATABASE_FILE: &str = "blobs.redb";
@@ -152,6 +152,18 @@ impl BlobStore {
         })
     }
 
+    /// As [`Self::list_rows`], for the variants and failure logs that no node delivered.
+    pub(crate) fn list_abandoned_blobs(
+        &self,
+        start: Option<BlobId>,
+        max_count: usize,
+    ) -> io::Result<Vec<BlobId>> {
+        self.database.read(|reader| {
+            let rows = reader.iter_after(ABANDONED_BLOBS, start)?.take(max_count);
+            rows.map(|row| Ok(row?.0)).collect()
+        })
+    }
+
     /// Returns the size of the file of `id`, verified or not, if there is one.
     pub(crate) fn read_file_size(&self, id: BlobId) -> io::Result<Option<u64>> {
         Ok(self.read_fingerprint(id)?.map(|file| file.size))
@@ -160,6 +172,10 @@ impl BlobStore {
     /// Whether the log refers to `blob` as a source or as an output that others depend on.
     pub(crate) fn is_required(&self, blob: BlobRef) -> bool {
         matches!(self.find_row(blob.id), Ok(Some(row)) if row.nar_size == blob.size && row.retention.is_required())
+    }
+
+    pub(crate) fn is_pinned(&self, id: BlobId) -> io::Result<bool> {
+        (self.database).read(|reader| Pool::Pins.contains(reader, Item::Pin(id)))
     }
 
     pub(crate) fn is_stored(&self, id: BlobId) -> bool {
@@ -325,5 +341,36 @@ impl BlobStore {
                 _ => Ok(()),
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_late_upload_of_an_abandoned_variant_is_kept_as_a_variant() {
+        let root = tempfile::tempdir().unwrap();
+        let config = Config::new(
+            ([127, 0, 0, 1], 0).into(),
+            root.path().into(),
+            "trust.toml".into(),
+        );
+        let store = BlobStore::open(root.path(), Limits::from_config(&config).unwrap()).unwrap();
+        let nar = hearth_blob::Tree::from_contents(b"variant".to_vec()).to_nar();
+        let (blob, retention) = (
+            BlobRef::from_nar(&nar),
+            Retention::Variant([0; 32], OperatorId(0)),
+        );
+        (store.update(|update| update.retain_blob(blob, retention, || 0))).unwrap();
+        store.update(|update| update.forget_blob(blob.id)).unwrap();
+        assert_eq!(store.find_row(blob.id).unwrap(), None);
+        store.directory.insert_nar(&nar).unwrap();
+        store.record_insertion(blob, Some(OperatorId(0))).unwrap();
+        assert_eq!(
+            store.find_row(blob.id).unwrap().unwrap().retention,
+            retention
+        );
     }
 }

@@ -24,8 +24,11 @@ pub(crate) const VARIANT_POOLS: [Pool; 3] =
 /// The primary variants of each group, or `None` once one of its outputs is accepted.
 const PRIMARY_VARIANTS: Table<VariantGroup, Option<Vec<BlobId>>> = Table::new(b'v');
 
-/// The evicted outputs whose last copy is on another mirror. They have no bound row in [`BLOBS`].
+/// The evicted outputs whose last copy, if there is one, is on another mirror. They have no bound row in [`BLOBS`].
 pub(super) const DELEGATED_OUTPUTS: Table<BlobId, ()> = Table::new(b'd');
+
+/// The variants and failure logs that no node delivered. They have no row in [`BLOBS`].
+pub(super) const ABANDONED_BLOBS: Table<BlobId, BlobRow> = Table::new(b'A');
 
 pub(super) const GROUP_ACTIONS: Table<VariantGroup, ActionId> = Table::new(b'w');
 
@@ -269,6 +272,7 @@ impl Update<'_, '_> {
         file: Fingerprint,
         owners: Vec<Owner>,
     ) -> io::Result<()> {
+        self.restore_abandoned_row(blob.id)?;
         let previous = self.writer.get(BLOBS, &blob.id)?;
         let row = BlobRow {
             nar_size: blob.size,
@@ -289,11 +293,25 @@ impl Update<'_, '_> {
     /// Stops expecting the variant or speculative output `id`, which no node delivers.
     pub(crate) fn forget_blob(&mut self, id: BlobId) -> io::Result<()> {
         let row = self.writer.get(BLOBS, &id)?;
-        if row.is_some_and(|row| row.file.is_none() && !row.retention.is_bound()) {
+        if let Some(row) = row.filter(|row| row.file.is_none() && !row.retention.is_bound()) {
             budget::release_blob(self.writer, id)?;
             self.writer.remove(BLOBS, &id)?;
+            if row.retention.get_operator().is_some() {
+                self.writer.insert(ABANDONED_BLOBS, &id, &row)?;
+            }
         }
         Ok(())
+    }
+
+    /// Reverses [`Self::forget_blob`] for a variant or a failure log, and returns its row.
+    pub(crate) fn restore_abandoned_row(&mut self, id: BlobId) -> io::Result<Option<BlobRow>> {
+        let row = self.writer.remove(ABANDONED_BLOBS, &id)?;
+        match row {
+            Some(row) if self.writer.get(BLOBS, &id)?.is_none() => {
+                self.writer.insert(BLOBS, &id, &row).map(|()| Some(row))
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Stores `row`, and moves the claims on its file, with those of `owners`, to its pool.

@@ -1,11 +1,14 @@
 //! The last copies of evicted outputs, and changes to the set of mirrors.
 
+use std::time::Duration;
+
+use hearth_blob::get_blob_path;
 use hearth_core::{BlobRef, CharterChange, SandboxProfile};
 use hearth_evidence::fixture::{create_recipe, derive_key};
 use hearth_transfer::rank_mirrors;
 
 use crate::AMPLE_BYTES;
-use crate::common::{Network, wait_until};
+use crate::common::{Network, append_vote, wait_until};
 use crate::durability::{check_blobs, wait_for_copies, wait_for_health};
 use crate::releases::{bind_release, create_command, replace_release, upload_outputs};
 
@@ -17,6 +20,24 @@ async fn amend_mirrors(network: &Network, indexes: &[usize]) {
     network
         .update_log(|log| log.amend_charter(&[derive_key("curator")], change))
         .await;
+}
+
+fn create_earlier_profile() -> SandboxProfile {
+    let SandboxProfile::Sealed(mut parameters) = SandboxProfile::default() else {
+        panic!("the default profile is not `sealed`");
+    };
+    parameters.version -= 1;
+    SandboxProfile::Sealed(parameters)
+}
+
+/// Restarts a mirror without its table of blobs and its copy of `output`, and waits until it is healthy.
+async fn restart_without_output(network: &Network, index: usize, output: BlobRef) {
+    network.stop_mirror(index);
+    let directory = &network.directories[index];
+    directory.remove(output.id).unwrap();
+    std::fs::remove_file(directory.get_root().join("blobs.redb")).unwrap();
+    network.start_mirror(index);
+    wait_for_health(network, index, "ok").await;
 }
 
 /// Supersedes the outputs of a command with `profile`, and of a later sealed one. Returns both once
@@ -70,11 +91,7 @@ async fn a_command_output_is_not_evicted_while_its_primary_mirror_is_down() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_output_of_an_earlier_sandbox_keeps_three_copies() {
     let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
-    let SandboxProfile::Sealed(mut parameters) = SandboxProfile::default() else {
-        panic!("the default profile is not `sealed`");
-    };
-    parameters.version -= 1;
-    let [output, _] = supersede_commands(&network, SandboxProfile::Sealed(parameters)).await;
+    let [output, _] = supersede_commands(&network, create_earlier_profile()).await;
     assert_eq!(network.count_intact_copies(output), 3);
 }
 
@@ -100,10 +117,77 @@ async fn a_copy_that_is_pending_at_a_change_of_mirrors_fails_the_health_check() 
     network.bind_output(output).await;
     amend_mirrors(&network, &[kept_index]).await;
     let fetch_health = async || network.fetch_text(kept_index, "/health").await;
-    wait_until(async || !fetch_health().await.contains("checking")).await;
+    wait_until(async || !fetch_health().await.starts_with("checking")).await;
     let health = fetch_health().await;
     assert!(health.contains("missing or damaged blobs: 1"), "{health}");
     network.start_mirror(1 - kept_index);
     wait_for_health(&network, kept_index, "ok").await;
     assert_eq!(check_blobs(&network, kept_index, &[output]).await, [true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handover_waits_for_a_removed_mirror_that_does_not_answer() {
+    let network = Network::start(2, AMPLE_BYTES).await;
+    let variants: [_; 2] = upload_outputs(&network, 100).await;
+    let recipe = create_recipe("disputed", &[]);
+    network
+        .update_log(|log| {
+            log.publish_release(std::slice::from_ref(&recipe));
+            let action = log.schedule_recipe(&recipe);
+            append_vote(log, 0, action, variants[0].into());
+            append_vote(log, 1, action, variants[1].into());
+        })
+        .await;
+    wait_for_copies(&network, &variants).await;
+    network.stop_mirror(1);
+    network.directories[0].remove(variants[0].id).unwrap();
+    amend_mirrors(&network, &[0]).await;
+    let wait = tokio::time::timeout(Duration::from_secs(3), wait_for_health(&network, 0, "ok"));
+    assert!(
+        wait.await.is_err(),
+        "the mirror is healthy without the variant"
+    );
+    network.start_mirror(1);
+    wait_for_health(&network, 0, "ok").await;
+    assert_eq!(check_blobs(&network, 0, &variants).await, [true; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_expects_an_output_of_an_earlier_sandbox_only_if_a_mirror_stores_it() {
+    let network = Network::start_with(2, |config| config.max_bound_bytes = Some(1)).await;
+    let [output, _] = supersede_commands(&network, create_earlier_profile()).await;
+    restart_without_output(&network, 0, output).await;
+    assert_eq!(network.count_intact_copies(output), 2);
+    network.stop_mirror(1);
+    restart_without_output(&network, 0, output).await;
+    assert_eq!(crate::list_lost_outputs(&network, 0).await, []);
+    let url = network.get_url(0, &format!("/{}", get_blob_path(output.id)));
+    assert_eq!(network.http.get(url).send().await.unwrap().status(), 202);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_restores_no_output_of_an_earlier_sandbox_on_a_short_disk() {
+    let network = Network::start_with(1, |config| {
+        (config.max_bound_bytes, config.min_free_bytes) = (Some(1), Some(1 << 60))
+    })
+    .await;
+    let outputs = [100, 101].map(|size| crate::create_nar(size).0);
+    let recipes = [
+        create_recipe("root", &[]),
+        create_command("command", &["root"], create_earlier_profile()),
+    ];
+    network.stop_mirror(0);
+    std::fs::remove_file(network.directories[0].get_root().join("blobs.redb")).unwrap();
+    bind_release(&network, &recipes, &outputs).await;
+    (network.update_log(|log| log.publish_release(&recipes[..1]))).await;
+    network.start_mirror(0);
+    wait_until(async || {
+        !network
+            .fetch_text(0, "/health")
+            .await
+            .contains("catching up")
+    })
+    .await;
+    let url = network.get_url(0, &format!("/{}", get_blob_path(outputs[1].id)));
+    assert_eq!(network.http.get(url).send().await.unwrap().status(), 404);
 }
