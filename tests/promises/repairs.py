@@ -82,6 +82,8 @@ def check_mirror_repair(
     yield from wait_for_copies(mirrors, damaged_blobs, "damage to running mirrors")
     for mirror in mirrors:
         for problem in list_fsck_problems(network, mirror, leaves):
+            if (match := re.match("blob ([0-9a-f]+) is missing", problem)) and match[1] not in blobs + held_blobs:
+                continue
             yield f"fsck of {mirror.name}: {problem}"
 
 

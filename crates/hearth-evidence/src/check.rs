@@ -18,8 +18,24 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Checks every leaf, tree hash and index entry of the mirror in `mirror_directory` against its
 /// signed checkpoint. Returns the number of leaves, which is 0 if nothing is published.
 pub fn check_directory(mirror_directory: &Path, genesis: &Charter) -> Result<u64, WriteError> {
-    let state = read_checked_state(&mirror_directory.join(EVIDENCE_DIRECTORY), genesis)?;
+    let state = read_checked_state(
+        &mirror_directory.join(EVIDENCE_DIRECTORY),
+        FileName::Head,
+        genesis,
+    )?;
     Ok(state.map_or(0, |(head, _)| head.get_size()))
+}
+
+impl Snapshot {
+    /// Returns the latest charter in the evidence of the mirror in `mirror_directory`.
+    pub fn read_charter(mirror_directory: &Path, genesis: &Charter) -> Result<Charter, WriteError> {
+        Ok(read_unchecked_state(mirror_directory, genesis)?.1.charter)
+    }
+}
+
+pub(crate) fn read_head(directory: &Path, file: FileName) -> Result<Option<Head>, ReadError> {
+    let bytes = read_limited(&directory.join(file.to_string()), MAX_HEAD_BYTES as u64);
+    (ignore_not_found(bytes)?.map(|bytes| Head::from_bytes(&bytes))).transpose()
 }
 
 /// Checks only the charter, the checkpoint, the right edge of the tree and the end of the leaf file.
@@ -54,17 +70,13 @@ pub(crate) fn read_unchecked_state(
 
 pub(crate) fn read_checked_state(
     directory: &Path,
+    head_file: FileName,
     genesis: &Charter,
 ) -> Result<Option<(Head, LogPrefix)>, WriteError> {
     let get_path = |file: FileName| directory.join(file.to_string());
-    let Some(head_bytes) = ignore_not_found(read_limited(
-        &get_path(FileName::Head),
-        MAX_HEAD_BYTES as u64,
-    ))?
-    else {
+    let Some(head) = read_head(directory, head_file)? else {
         return Ok(None);
     };
-    let head = Head::from_bytes(&head_bytes)?;
     let require = |condition: bool, file: FileName| match condition {
         true => Ok(()),
         false => Err(ReadError::corrupt(format!(

@@ -9,13 +9,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hearth_api::{LogClient, LogError, LogFollower};
+use hearth_core::Charter;
 use hearth_io::CancellationToken;
 use hearth_tlog::SignedCheckpoint;
-use hearth_verify::{EvidenceError, verify_checkpoint};
+use hearth_verify::{EvidenceError, verify_checkpoint, verify_cosigned_time};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cache::MAX_LISTING_COUNT;
-use crate::layout::Head;
+use crate::check::read_head;
+use crate::layout::{FileName, Head};
+use crate::writer::sync_head;
 use crate::{EvidenceService, EvidenceWriter, WriteError, check_directory};
 
 /// The shortest time between two heads.
@@ -28,6 +31,7 @@ const PUBLISH_BURST_LENGTH: u32 = 16;
 const POLL_WAIT: Duration = Duration::from_secs(1);
 /// Preloading sleeps this many times as long as it worked, so it takes at most 5% of a core.
 const PRELOAD_IDLE_FACTOR: u32 = 20;
+const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 const CHARTER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The delay before the files are checked again after a failure to write them.
@@ -54,12 +58,33 @@ impl EvidenceService {
     /// Follows the log until `shutdown`. Failures are logged and retried; meanwhile the routes
     /// serve the last head.
     pub async fn follow_log(self, log: LogClient, shutdown: CancellationToken) {
-        let tasks = futures::future::join3(
+        let tasks = futures::future::join4(
             self.run_rounds(&log),
             self.preload_releases(),
             self.run_checks(),
+            self.run_syncs(),
         );
         shutdown.run_until_cancelled(tasks).await;
+    }
+
+    /// Syncs the served head whenever the log has grown, without delaying a round.
+    async fn run_syncs(&self) {
+        loop {
+            let (directory, head) = (self.get_directory(), self.0.head.borrow().clone());
+            // A head of an earlier version gets its checksums with the next publication.
+            let head = head.filter(|head| head.list_runs().all(|run| run.has_checksums));
+            let sync_new_head = move || {
+                let synced_head = read_head(&directory, FileName::SyncedHead).unwrap_or_default();
+                head.filter(|head| {
+                    synced_head.is_none_or(|synced| synced.get_size() != head.get_size())
+                })
+                .map_or(Ok(()), |head| sync_head(&directory, &head))
+            };
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(sync_new_head).await {
+                tracing::warn!(%error, "cannot sync the evidence files");
+            }
+            sleep(SYNC_INTERVAL).await;
+        }
     }
 
     /// Finds the damage that no request reads, or that only a reader of the static files does.
@@ -211,12 +236,14 @@ impl EvidenceService {
                 .await?;
             size += count;
         }
+        let checkpoint = signed.clone();
         let (head, charter) = self
             .use_writer(|writer| {
                 writer.publish(signed)?;
                 Ok((writer.get_head().cloned(), writer.get_charter().clone()))
             })
             .await?;
+        self.record_checkpoint(checkpoint, &charter);
         log.update_replicas(&charter);
         *self.0.channels.lock() = charter.channels.keys().cloned().collect();
         self.0.charter_sequence.store(charter.sequence, Relaxed);
@@ -226,6 +253,17 @@ impl EvidenceService {
         });
         sleep_until(next_round_time).await;
         Ok(())
+    }
+
+    /// A replica that is cut off from the others repeats its last checkpoint. An idle log repeats one
+    /// only if its replicas do not cosign.
+    fn record_checkpoint(&self, checkpoint: SignedCheckpoint, charter: &Charter) {
+        let mut latest = self.0.latest_checkpoint.lock();
+        if latest.1.as_ref() != Some(&checkpoint)
+            || verify_cosigned_time(&checkpoint, charter).is_ok_and(|time| time.0.is_none())
+        {
+            *latest = (Instant::now(), Some(checkpoint));
+        }
     }
 
     async fn use_writer<T: Send + 'static>(

@@ -13,7 +13,7 @@ use hearth_core::{
 use hearth_tlog::SignedCheckpoint;
 
 use crate::ReadError;
-use crate::index::{IndexEntry, IndexManifest};
+use crate::index::{IndexEntry, IndexManifest, Run};
 
 /// The directory, and the URL prefix, of the evidence files within a mirror.
 pub const EVIDENCE_DIRECTORY: &str = "evidence";
@@ -30,6 +30,8 @@ const CHECKSUM_KEY: u64 = u64::MAX;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FileName {
     Head,
+    /// An earlier head whose files have been synced.
+    SyncedHead,
     Leaves,
     /// The roots of the subtrees of `16^level` leaves.
     Hashes {
@@ -43,6 +45,7 @@ impl fmt::Display for FileName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Head => write!(formatter, "head"),
+            Self::SyncedHead => write!(formatter, "synced-head"),
             Self::Leaves => write!(formatter, "leaves"),
             Self::Hashes { level } => write!(formatter, "hashes/{level}"),
             Self::Run(id) => write!(formatter, "{RUN_DIRECTORY}/{id:032x}"),
@@ -88,6 +91,10 @@ impl Head {
             runs.for_each(|run| run.has_checksums = true);
         }
         Ok(head)
+    }
+
+    pub(crate) fn list_runs(&self) -> impl Iterator<Item = Run> {
+        self.indexes.iter().flat_map(|index| &index.runs).copied()
     }
 
     /// Grows with each release, and with each change of a key or of the roster.

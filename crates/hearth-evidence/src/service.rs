@@ -17,10 +17,11 @@ use hearth_api::log::{CheckpointQuery, MAX_WAIT_MS};
 use hearth_core::{ChannelName, Charter, decode, encode};
 use hearth_io::HttpError;
 use hearth_io::load::RequestQueue;
+use hearth_tlog::SignedCheckpoint;
 use hearth_verify::{BundleRequest, MAX_BUNDLE_BYTES};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tower_http::services::ServeDir;
 
 use crate::cache::Cache;
@@ -62,6 +63,8 @@ pub(crate) struct ServiceState {
     /// The channels of the latest charter.
     pub(crate) channels: Mutex<Vec<ChannelName>>,
     pub(crate) charter_sequence: AtomicU32,
+    /// The checkpoint of the latest round, and when it was last new.
+    pub(crate) latest_checkpoint: Mutex<(Instant, Option<SignedCheckpoint>)>,
     pub(crate) head: watch::Sender<Option<Arc<Head>>>,
     /// One request for each core bounds the CPU and the memory that requests take.
     queue: RequestQueue,
@@ -78,6 +81,7 @@ impl EvidenceService {
             charter_sequence: writer.get_charter().sequence.into(),
             head: watch::Sender::new(writer.get_head().cloned()),
             writer: Mutex::new(Some(writer)),
+            latest_checkpoint: Mutex::new((Instant::now(), None)),
             cache: Arc::default(),
             responses: Mutex::default(),
             has_caught_up: AtomicBool::new(false),
@@ -101,6 +105,11 @@ impl EvidenceService {
     /// The sequence of the latest charter in the served evidence.
     pub fn get_charter_sequence(&self) -> u32 {
         self.0.charter_sequence.load(Relaxed)
+    }
+
+    /// The time since the log last gave a new checkpoint and all of its leaves.
+    pub fn get_checkpoint_age(&self) -> Duration {
+        self.0.latest_checkpoint.lock().0.elapsed()
     }
 
     /// The name of each cache, with an estimate of the memory that it takes.
@@ -130,7 +139,7 @@ impl EvidenceService {
             .with_state(self.clone())
     }
 
-    fn get_directory(&self) -> PathBuf {
+    pub(crate) fn get_directory(&self) -> PathBuf {
         self.0.mirror_directory.join(EVIDENCE_DIRECTORY)
     }
 

@@ -1,21 +1,23 @@
 //! Appends log leaves to an evidence directory and publishes them under a checkpoint.
 //!
-//! Nothing is synced: the files are a function of the log, so [`EvidenceWriter::open`] checks them
-//! in full and starts again from the first leaf if any is damaged. A mirror that starts checks only
-//! their ends, and the rest in the background.
+//! A publication syncs nothing: the files are a function of the log. [`EvidenceWriter::open`] checks them
+//! in full, and if any is damaged returns to the head of [`sync_head`], or else to the first leaf. A
+//! mirror that starts checks only their ends, and the rest in the background.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{BufWriter, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hearth_core::{Charter, Entry, NetworkId, decode};
-use hearth_io::fs::{ignore_not_found, remove_temporary_files, write_atomic};
+use hearth_io::fs::{
+    ignore_not_found, remove_temporary_files, sync_directory, write_atomic, write_durable,
+};
 use hearth_tlog::{Frontier, Hash, SignedCheckpoint, hash_leaf};
 use hearth_verify::{CheckpointRule, verify_checkpoint, verify_cosigned_time};
 
-use crate::check::{read_checked_state, read_unchecked_state};
+use crate::check::{read_checked_state, read_head, read_unchecked_state};
 use crate::index::{IndexEntry, IndexManifest, Run};
 use crate::layout::{
     EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, HASH_LEVEL_HEIGHT, Head, INDEX_COUNT,
@@ -114,17 +116,25 @@ impl EvidenceWriter {
     /// are removed.
     pub fn open(mirror_directory: &Path, genesis: &Charter) -> Result<Self, WriteError> {
         let directory = mirror_directory.join(EVIDENCE_DIRECTORY);
-        let (head, prefix) = match read_checked_state(&directory, genesis) {
-            Ok(Some((head, prefix))) => (Some(head), prefix),
-            result => {
-                if let Err(error) = result {
-                    tracing::warn!(%error, "the evidence files are damaged; rebuilding them from the log");
+        for file in [FileName::Head, FileName::SyncedHead] {
+            match read_checked_state(&directory, file, genesis) {
+                Ok(Some((head, prefix))) => {
+                    if file != FileName::Head {
+                        write_durable(
+                            &directory.join(FileName::Head.to_string()),
+                            &head.to_bytes(),
+                        )?;
+                    }
+                    return Self::open_files(directory, Some(head), prefix);
                 }
-                ignore_not_found(fs_err::remove_dir_all(&directory))?;
-                (None, LogPrefix::new(genesis))
+                Ok(None) => {}
+                Err(error) => {
+                    tracing::warn!(%error, %file, "the evidence files are damaged; rebuilding them from the log");
+                }
             }
-        };
-        Self::open_files(directory, head, prefix)
+        }
+        ignore_not_found(fs_err::remove_dir_all(&directory))?;
+        Self::open_files(directory, None, LogPrefix::new(genesis))
     }
 
     /// Like [`Self::open`], in time that does not grow with the log if the files end as the head says.
@@ -148,7 +158,16 @@ impl EvidenceWriter {
             .as_ref()
             .map(|head| head.indexes.clone())
             .unwrap_or_default();
-        remove_unused_files(&directory, &indexes)?;
+        let size = head.as_ref().map_or(0, Head::get_size);
+        let runs = Vec::from_iter(head.iter().flat_map(Head::list_runs));
+        let synced_head = read_head(&directory, FileName::SyncedHead).unwrap_or_default();
+        let synced_runs = (synced_head
+            .iter()
+            .filter(|synced| synced.get_size() <= size))
+        .flat_map(Head::list_runs)
+        .filter(|run| !runs.contains(run));
+        let synced_runs = Vec::from_iter(synced_runs);
+        remove_unused_files(&directory, runs.iter().chain(&synced_runs))?;
         let hash_files = (0..HASH_LEVEL_COUNT)
             .map(|level| {
                 open_at(
@@ -166,7 +185,7 @@ impl EvidenceWriter {
             indexes,
             head: head.map(Arc::new),
             merged_runs: Vec::new(),
-            retired_runs: VecDeque::new(),
+            retired_runs: (synced_runs.into_iter().map(|run| (Instant::now(), run))).collect(),
         })
     }
 
@@ -266,6 +285,21 @@ impl EvidenceWriter {
     }
 }
 
+/// Makes the files of the published `head` durable, so that a power loss discards only later leaves.
+/// It may run beside the writer of `directory`.
+pub(crate) fn sync_head(directory: &Path, head: &Head) -> std::io::Result<()> {
+    let get_path = |file: FileName| directory.join(file.to_string());
+    let hash_files = (0..HASH_LEVEL_COUNT).map(|level| FileName::Hashes { level });
+    let run_files = head.list_runs().map(|run| run.get_file());
+    let mut parents = BTreeSet::new();
+    for path in (hash_files.chain(run_files).chain([FileName::Leaves])).map(get_path) {
+        fs_err::File::open(&path)?.sync_data()?;
+        parents.extend(path.parent().map(Path::to_owned));
+    }
+    parents.iter().try_for_each(|path| sync_directory(path))?;
+    write_durable(&get_path(FileName::SyncedHead), &head.to_bytes())
+}
+
 /// Opens `file` for appending after its first `size` bytes, and discards the rest.
 fn open_at(
     directory: &Path,
@@ -284,11 +318,13 @@ fn open_at(
     Ok(BufWriter::with_capacity(WRITE_BUFFER_BYTES, file))
 }
 
-fn remove_unused_files(directory: &Path, indexes: &[IndexManifest]) -> std::io::Result<()> {
+fn remove_unused_files<'a>(
+    directory: &Path,
+    runs: impl Iterator<Item = &'a Run>,
+) -> std::io::Result<()> {
     let run_directory = directory.join(RUN_DIRECTORY);
     fs_err::create_dir_all(&run_directory)?;
     remove_temporary_files(directory)?;
-    let runs = indexes.iter().flat_map(|index| &index.runs);
     let used_paths: Vec<_> = runs
         .map(|run| directory.join(run.get_file().to_string()))
         .collect();
@@ -299,4 +335,33 @@ fn remove_unused_files(directory: &Path, indexes: &[IndexManifest]) -> std::io::
         }
     }
     Ok(())
+}
+
+#[cfg(all(test, feature = "fixture"))]
+mod tests {
+    use hearth_core::{DrawPolicy, OperatorId};
+
+    use super::*;
+    use crate::fixture::TestLog;
+
+    #[test]
+    fn a_lost_end_of_the_leaf_file_discards_only_the_unsynced_leaves() {
+        let (root, mut log) = (
+            tempfile::tempdir().unwrap(),
+            TestLog::new(3, DrawPolicy::DEFAULT),
+        );
+        let directory = root.path().join(EVIDENCE_DIRECTORY);
+        log.write_mirror(root.path());
+        let head = read_head(&directory, FileName::Head).unwrap().unwrap();
+        sync_head(&directory, &head).unwrap();
+        log.delegate_key(OperatorId(0));
+        log.write_mirror(root.path());
+        open_at(&directory, FileName::Leaves, head.leaf_file_size).unwrap();
+        let writer = EvidenceWriter::resume(root.path(), &log.genesis).unwrap();
+        assert_eq!(writer.get_size(), head.get_size());
+        assert_eq!(
+            crate::check_directory(root.path(), &log.genesis).unwrap(),
+            head.get_size()
+        );
+    }
 }

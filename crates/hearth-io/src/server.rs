@@ -1,14 +1,15 @@
 //! The HTTP/1.1 listener of every node: bounded, optionally TLS, with graceful shutdown.
 
+use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::Router;
 use axum::extract::{ConnectInfo, DefaultBodyLimit};
-use axum::http::{Request, header};
+use axum::http::{HeaderValue, Request, header};
 use axum::routing::get;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
@@ -26,6 +27,10 @@ const BACKLOG: u32 = 65_535;
 /// Bounds a request's head, and each connection's read and write buffers.
 const MAX_BUFFER_BYTES: usize = 256 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A killed process holds its port until the kernel has released its memory, which can be after its
+/// successor has started.
+const BIND_TIMEOUT: Duration = Duration::from_secs(5);
+const BIND_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Handlers have no timeout, so a long poll bounds its own wait.
 #[derive(Debug, Clone, Copy)]
@@ -67,19 +72,30 @@ pub struct Listener {
     limits: ServerLimits,
 }
 
-impl Listener {
-    /// Binds `address`; port 0 picks a free port. Must be called inside a tokio runtime.
-    pub fn bind(address: SocketAddr, tls: Option<&TlsConfig>) -> anyhow::Result<Self> {
-        let acceptor = tls.map(crate::tls::create_acceptor).transpose()?;
+fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
+    let deadline = Instant::now() + BIND_TIMEOUT;
+    loop {
         let socket = if address.is_ipv4() {
             TcpSocket::new_v4()
         } else {
             TcpSocket::new_v6()
         }?;
         socket.set_reuseaddr(true)?;
-        let listener = socket
-            .bind(address)
-            .and_then(|()| socket.listen(BACKLOG))
+        match socket.bind(address).and_then(|()| socket.listen(BACKLOG)) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
+                std::thread::sleep(BIND_RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
+}
+
+impl Listener {
+    /// Binds `address`; port 0 picks a free port. Must be called inside a tokio runtime. It blocks for
+    /// up to 5 s while the port is in use.
+    pub fn bind(address: SocketAddr, tls: Option<&TlsConfig>) -> anyhow::Result<Self> {
+        let acceptor = tls.map(crate::tls::create_acceptor).transpose()?;
+        let listener = bind_socket(address)
             .with_context(|| format!("cannot listen on {address}"))
             .with_hint("set `listen` to a free port on one of this machine's addresses")?;
         Ok(Self {
@@ -199,7 +215,14 @@ impl Connection {
         let router = TowerToHyperService::new(router);
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(peer));
-            router.call(request.map(|body| TimedBody::new(body, limits.stall_timeout)))
+            let call = router.call(request.map(|body| TimedBody::new(body, limits.stall_timeout)));
+            async move {
+                let Ok(mut response) = call.await;
+                // A proxy may keep any response that has no `Cache-Control`, also a 404.
+                (response.headers_mut().entry(header::CACHE_CONTROL))
+                    .or_insert(HeaderValue::from_static("no-store"));
+                Ok::<_, std::convert::Infallible>(response)
+            }
         });
         let mut builder = hyper::server::conn::http1::Builder::new();
         builder

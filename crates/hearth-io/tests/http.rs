@@ -144,3 +144,29 @@ async fn idle_clients_cannot_take_every_connection() {
         fetch_bytes(request, 0).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_response_without_cache_control_is_not_cacheable() {
+    let (address, client) = (
+        start_server(None),
+        build_client(&ClientOptions::default()).unwrap(),
+    );
+    for path in ["/metrics", "/absent"] {
+        let response = client.get(format!("http://{address}{path}")).send().await;
+        assert_eq!(response.unwrap().headers()["cache-control"], "no-store");
+    }
+}
+
+#[tokio::test]
+async fn bind_waits_for_the_previous_owner_of_the_port() {
+    let previous = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = previous.local_addr().unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(SHORT_TIMEOUT);
+        drop(previous);
+    });
+    assert_eq!(
+        Listener::bind(address, None).unwrap().get_address(),
+        address
+    );
+}

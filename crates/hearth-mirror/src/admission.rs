@@ -157,9 +157,11 @@ pub(crate) async fn admit_upload(
     next: Next,
 ) -> Result<Response, HttpError> {
     let has_priority = mirror.is_receiving(id) || mirror.repairs.lock().is_needed(id);
-    mirror.check_capacity(match has_priority {
+    let class = match has_priority {
         true => RequestClass::PriorityUpload,
         false => RequestClass::OptionalUpload,
-    })?;
+    };
+    (mirror.check_capacity(class))
+        .inspect_err(|_| mirror.repairs.lock().record_overload(Instant::now()))?;
     Ok(next.run(request).await)
 }

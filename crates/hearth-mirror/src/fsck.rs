@@ -1,13 +1,22 @@
-//! Recomputes every blob in the data directory of a mirror or a cache.
+//! Recomputes every blob in the data directory of a mirror or a cache, and finds the missing ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use hearth_blob::{BlobDirectory, BlobError};
-use hearth_core::BlobId;
+use hearth_core::{BlobId, Charter};
 use rayon::prelude::*;
 use serde::Serialize;
+
+use crate::placement::Placement;
+use crate::store::{BLOBS, DATABASE_FILE, Database, IS_COMPLETE, Retention, is_damage};
+
+/// A running mirror may change the table while it is copied.
+const MAX_COPY_ATTEMPTS: u32 = 5;
+/// Within this time, a running mirror flushes the removal of an evicted blob's row.
+const RECHECK_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct FsckReport {
@@ -44,4 +53,79 @@ pub fn check_directory(data_directory: &Path, should_repair: bool) -> io::Result
         }
     }
     Ok(report)
+}
+
+/// Returns a problem for each blob that the mirror with `own_url` under `charter` should hold and has no
+/// file for, or one for its table of blobs. With `should_repair` it deletes a damaged table.
+pub fn check_table(
+    data_directory: &Path,
+    charter: Charter,
+    own_url: Option<&str>,
+    should_repair: bool,
+) -> io::Result<Vec<String>> {
+    let placement = Placement::new(charter, &[], own_url, &Default::default());
+    let path = data_directory.join(DATABASE_FILE);
+    let list_lasting_ids = || {
+        let mut ids = list_missing_ids(data_directory, &placement)?;
+        if !ids.is_empty() {
+            std::thread::sleep(RECHECK_DELAY);
+            ids = &ids & &list_missing_ids(data_directory, &placement)?;
+        }
+        io::Result::Ok(ids)
+    };
+    match list_lasting_ids() {
+        Ok(ids) => Ok(ids
+            .iter()
+            .map(|id| format!("blob {id} is missing"))
+            .collect()),
+        Err(error) => {
+            if should_repair && is_damage(&error) {
+                fs_err::remove_file(path)?;
+            }
+            Ok(vec![format!(
+                "cannot look for missing blobs in {DATABASE_FILE}: {error}"
+            )])
+        }
+    }
+}
+
+/// Reads a copy of the table, since a running mirror locks it.
+fn list_missing_ids(data_directory: &Path, placement: &Placement) -> io::Result<BTreeSet<BlobId>> {
+    let (path, temporary) = (data_directory.join(DATABASE_FILE), tempfile::tempdir()?);
+    let directory = BlobDirectory::open_read_only(data_directory);
+    for _ in 0..MAX_COPY_ATTEMPTS {
+        let modified_at = fs_err::metadata(&path)?.modified()?;
+        let copy_path = temporary.path().join(DATABASE_FILE);
+        // The copy must be writable, whatever the mode of the original.
+        io::copy(
+            &mut fs_err::File::open(&path)?,
+            &mut fs_err::File::create(&copy_path)?,
+        )?;
+        let has_changed = fs_err::metadata(&path)?.modified()? != modified_at;
+        let database = Database::open_verified(copy_path);
+        if has_changed && database.as_ref().is_err_and(is_damage) {
+            continue;
+        }
+        return database?.read(|reader| {
+            if reader.get(IS_COMPLETE, &())?.is_none() {
+                return Err(io::Error::other("the mirror has not applied the whole log"));
+            }
+            let mut ids = BTreeSet::new();
+            for row in reader.iter_after(BLOBS, None)? {
+                let (id, row) = row?;
+                // A variant or a failure log that was never stored may not exist.
+                let was_stored = row.file.is_some() && row.retention != Retention::Unbound;
+                if (was_stored || row.retention.is_bound())
+                    && placement.is_holder(id)
+                    && !directory.contains(id)
+                {
+                    ids.insert(id);
+                }
+            }
+            Ok(ids)
+        });
+    }
+    Err(io::Error::other(format!(
+        "it changed during each of {MAX_COPY_ATTEMPTS} copies; stop the mirror first"
+    )))
 }

@@ -44,7 +44,15 @@ pub(crate) async fn check_primary_blobs(
             && matches!(mirror.store.find_row(id), Ok(Some(row)) if row.retention.is_bound())
             && matches!(mirror.check_blob(id), Ok(true))
     };
-    query_blobs(&mirror, ids, is_kept).await
+    let flags = query_blobs(&mirror, ids, is_kept).await?;
+    if flags.0.contains(&true) {
+        // After a crash, a file without its row counts as an unbound upload, which may be evicted.
+        (mirror.state_queries[1]
+            .run_step(&mirror, Mirror::flush_table)
+            .await?)
+            .map_err(HttpError::unavailable)?;
+    }
+    Ok(flags)
 }
 
 /// Returns those of `blobs` that the mirror at `url` keeps as their primary and serves intact, and

@@ -24,5 +24,5 @@ mod store;
 mod upload;
 
 pub use config::Config;
-pub use fsck::{FsckReport, check_directory};
+pub use fsck::{FsckReport, check_directory, check_table};
 pub use node::{Mirror, run};

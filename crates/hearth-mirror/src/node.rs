@@ -35,6 +35,8 @@ const MAX_BLOCKING_TASK_COUNT: usize = 24;
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// For how long after a failed disk operation the mirror reports itself unhealthy.
 const DISK_ERROR_LIFETIME: Duration = Duration::from_secs(5);
+/// An idle log is cosigned every few seconds, so a mirror without a new checkpoint for this long lags.
+const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(30);
 /// A request that falls further behind the insertions returns early.
 const MAX_BUFFERED_INSERTION_COUNT: usize = 4096;
 /// The blob cache is cleared this often, so its size follows the current load and not the uptime.
@@ -244,17 +246,18 @@ impl Mirror {
         loop {
             tokio::time::sleep(FLUSH_INTERVAL).await;
             let flush = |mirror: &Self| {
-                // A failed flush discards the latest rows.
-                let flush_table = || {
-                    (mirror.store.database.flush())
-                        .inspect_err(|_| mirror.scan_requests.request_scan())
-                };
-                (mirror.measure_free_space().and(flush_table())).and(mirror.update_gauges())
+                (mirror.measure_free_space().and(mirror.flush_table())).and(mirror.update_gauges())
             };
             if let Err(error) = self.run_blocking(flush).await {
                 self.report_disk_error(&error);
             }
         }
+    }
+
+    /// It blocks.
+    pub(crate) fn flush_table(&self) -> io::Result<()> {
+        // A failed flush discards the latest rows.
+        (self.store.database.flush()).inspect_err(|_| self.scan_requests.request_scan())
     }
 
     fn measure_free_space(&self) -> io::Result<()> {
@@ -327,6 +330,13 @@ impl Mirror {
 
     fn check_health(&self) -> Result<(), String> {
         let mut problems = Vec::from_iter(self.check_caught_up().err());
+        let age = self.evidence.get_checkpoint_age();
+        if problems.is_empty() && age > MAX_CHECKPOINT_AGE {
+            problems.push(format!(
+                "no new checkpoint from the log for {} s",
+                age.as_secs()
+            ));
+        }
         // An amendment passes through these stages in this order, and then through the repair queue.
         let is_checking = self.evidence.get_charter_sequence() > self.get_charter_sequence()
             || self.scan_requests.is_pending();
@@ -343,7 +353,12 @@ impl Mirror {
             let lost_count = repairs.count_lost_outputs();
             problems.push(format!("missing or damaged blobs: {damaged_count}; outputs that need a rebuild: {lost_count}"));
         }
-        if is_checking {
+        let awaited_urls = self.scan_requests.awaited_urls.lock().join(", ");
+        if !awaited_urls.is_empty() {
+            problems.push(format!(
+                "waiting for blobs from removed mirrors: {awaited_urls}"
+            ));
+        } else if is_checking {
             problems.push("checking the blob files".into());
         }
         if problems.is_empty() {
@@ -396,5 +411,35 @@ impl Mirror {
         self.has_caught_up.store(true, Relaxed);
         self.sweep_requested.notify_one();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_evidence::fixture::TestLog;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_mirror_without_a_new_checkpoint_fails_the_health_check() {
+        let root = tempfile::tempdir().unwrap();
+        let (trust_file, log) = (
+            root.path().join("trust.toml"),
+            TestLog::with_genesis(3, |_| ()),
+        );
+        std::fs::write(&trust_file, hearth_api::format_trust_file(&log.genesis)).unwrap();
+        let config = Config::new(
+            ([127, 0, 0, 1], 0).into(),
+            root.path().join("data"),
+            trust_file,
+        );
+        let mirror = Mirror::open(config).unwrap();
+        mirror.has_caught_up.store(true, Relaxed);
+        assert_eq!(mirror.check_health(), Ok(()));
+        tokio::time::advance(2 * MAX_CHECKPOINT_AGE).await;
+        assert_eq!(
+            mirror.check_health().unwrap_err(),
+            "no new checkpoint from the log for 60 s"
+        );
     }
 }

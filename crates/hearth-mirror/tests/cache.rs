@@ -111,3 +111,17 @@ async fn machines_behind_one_cache_download_a_slow_blob_once() {
         (404, "no-store".into())
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reaches_a_healthy_upstream_after_two_hung_ones_within_the_timeout_of_a_client() {
+    let mut urls = Vec::from(
+        [(); 2].map(|()| start_server(Router::new().fallback(std::future::pending::<()>))),
+    );
+    urls.push(start_server(Router::new().fallback(async || "head")));
+    let (url, _root) = start_cache(urls);
+    let response = tokio::time::timeout(
+        Duration::from_secs(8),
+        fetch_head(format!("{url}/evidence/head")),
+    );
+    assert_eq!(response.await.unwrap().0, 200);
+}

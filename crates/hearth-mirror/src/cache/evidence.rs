@@ -12,13 +12,18 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::Response;
 use axum::routing::{get, post};
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hearth_api::LogClient;
 use hearth_evidence::{BUNDLE_PATH, EVIDENCE_DIRECTORY, SEARCH_PATH};
 use hearth_io::{HttpError, SourceLocation};
 use hearth_transfer::Source;
+use tokio::time::timeout;
 
 /// How long one upstream server may take to begin its response.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The next server is asked too after this long without a response. A client waits for only 8 s.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 /// The cache's upstream HTTP servers.
 #[derive(Clone)]
@@ -85,7 +90,7 @@ async fn forward_request(
     let mut refusal_status = None;
     let urls = upstream.get_urls();
     let (first_index, url_count) = (preferred_index.load(Relaxed).min(urls.len()), urls.len());
-    for index in (first_index..url_count).chain(0..first_index) {
+    let send_request = |index: usize| {
         let url = [&urls[index], path].concat();
         let mut request = upstream
             .http
@@ -94,8 +99,16 @@ async fn forward_request(
         if let Some(range) = headers.get(header::RANGE) {
             request = request.header(header::RANGE, range);
         }
-        let Ok(Ok(response)) = tokio::time::timeout(RESPONSE_TIMEOUT, request.send()).await else {
-            continue;
+        async move { (index, timeout(RESPONSE_TIMEOUT, request.send()).await) }
+    };
+    let mut indexes = (first_index..url_count).chain(0..first_index);
+    let mut requests = FuturesUnordered::new();
+    loop {
+        requests.extend(indexes.next().map(send_request));
+        let (index, response) = match timeout(HEDGE_DELAY, requests.next()).await {
+            Ok(Some((index, Ok(Ok(response))))) => (index, response),
+            Ok(None) => break,
+            _ => continue,
         };
         let is_page = (response.headers().get(header::CONTENT_TYPE))
             .is_some_and(|value| value.as_bytes().starts_with(b"text/html"));

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::middleware::map_response;
 use hearth_api::{LogClient, UrlOverrides, read_trust_file};
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_evidence::EVIDENCE_DIRECTORY;
@@ -21,7 +20,7 @@ use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, SourceLocation, TlsConfig, WithHint,
     build_client, create_monitoring_router,
 };
-use hearth_transfer::server::{BlobServer, forbid_caching_by_default};
+use hearth_transfer::server::BlobServer;
 use hearth_transfer::{Fetcher, Source, VolunteerFetcher};
 use serde::{Deserialize, Serialize};
 use tower_http::services::ServeDir;
@@ -127,8 +126,10 @@ pub async fn serve(
     server.register_metrics(&mut registry);
     store.register_metrics(&mut registry);
     let router = (server.create_router())
-        .merge(evidence_router.layer(map_response(forbid_caching_by_default)))
-        .merge(create_monitoring_router(registry, || Ok(())));
+        .merge(evidence_router)
+        .merge(create_monitoring_router(registry, move || {
+            store.check_health()
+        }));
     tracing::info!(url = listener.get_url(), "cache is listening");
     let adopt_charter = |_| {
         let sources = list_sources();

@@ -1,19 +1,22 @@
 //! Fills a cache's directory on demand, and evicts its least recently used blobs.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select_ok};
 use hearth_blob::{
-    BlobDirectory, PREAMBLE_BYTES, get_blob_path, get_max_stored_size, parse_preamble,
+    BlobDirectory, BlobError, PREAMBLE_BYTES, get_blob_path, get_max_stored_size, parse_preamble,
 };
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::wire::fetch_bytes;
 use hearth_io::{Registry, SizedLru};
 use hearth_transfer::server::{Fill, ServerHooks};
-use hearth_transfer::{Destination, PlacedJob, PlacementKey, VolunteerFetcher, run_blocking};
+use hearth_transfer::{
+    Destination, FetchError, PlacedJob, PlacementKey, VolunteerFetcher, run_blocking,
+};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -30,6 +33,8 @@ const DOWNLOAD_SPACE_DIVISOR: u64 = 4;
 const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 128;
 const MAX_QUEUED_DOWNLOAD_COUNT: usize = 20_000;
 const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For how long after a failed write the cache reports itself unhealthy.
+const WRITE_ERROR_LIFETIME: Duration = Duration::from_secs(30);
 
 type Download = Shared<BoxFuture<'static, Fill>>;
 
@@ -52,6 +57,8 @@ pub(super) struct CacheStore {
     download_count: Counter,
     refused_count: Counter,
     stored_bytes: Gauge,
+    /// The latest failed write that no eviction could remedy, with its time.
+    write_error: Mutex<Option<(Instant, io::ErrorKind)>>,
 }
 
 impl CacheStore {
@@ -81,6 +88,7 @@ impl CacheStore {
             download_count: Counter::default(),
             refused_count: Counter::default(),
             stored_bytes: Gauge::default(),
+            write_error: Mutex::default(),
         };
         let mut ids = store.directory.list_ids()?;
         ids.sort_by_cached_key(|&id| {
@@ -118,19 +126,49 @@ impl CacheStore {
         let Ok(metadata) = self.directory.get_path(id).metadata() else {
             return 0;
         };
+        (self.usage.lock()).insert(id, (), metadata.len().next_multiple_of(BLOCK_BYTES));
+        self.evict_blobs(self.max_stored_bytes);
+        metadata.len()
+    }
+
+    /// Deletes the least recently used blobs beyond `max_bytes`, and returns their number. This blocks.
+    fn evict_blobs(&self, max_bytes: u64) -> usize {
         let evicted = {
             let mut usage = self.usage.lock();
-            usage.insert(id, (), metadata.len().next_multiple_of(BLOCK_BYTES));
-            let evicted = usage.evict_entries(self.max_stored_bytes, |()| true);
+            let evicted = usage.evict_entries(max_bytes, |()| true);
             self.stored_bytes.set(usage.get_total_size() as i64);
             evicted
         };
-        for (id, ()) in evicted {
+        for &(id, ()) in &evicted {
             if let Err(error) = self.directory.remove(id) {
                 tracing::warn!(%error, "cannot delete an evicted blob");
             }
         }
-        metadata.len()
+        evicted.len()
+    }
+
+    /// Evicts blobs if `error` shows that the disk has no space for `byte_count` bytes, and otherwise
+    /// fails the health check. Returns the answer for the reader. This blocks.
+    fn handle_write_error(&self, error: &io::Error, byte_count: u64) -> Fill {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        let stored_bytes = self.usage.lock().get_total_size();
+        if matches!(error.kind(), StorageFull | QuotaExceeded)
+            && self.evict_blobs(stored_bytes.saturating_sub(byte_count)) > 0
+        {
+            return Fill::Pending;
+        }
+        tracing::error!(%error, "cannot store a blob");
+        *self.write_error.lock() = Some((Instant::now(), error.kind()));
+        Fill::Refused
+    }
+
+    pub(super) fn check_health(&self) -> Result<(), String> {
+        match *self.write_error.lock() {
+            Some((time, kind)) if time.elapsed() < WRITE_ERROR_LIFETIME => {
+                Err(format!("a disk operation failed: {kind}"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the download of `blob`, or starts one that outlives the request.
@@ -196,6 +234,16 @@ impl CacheStore {
             base: None,
         };
         if let Err(error) = self.fetcher.fetch_many(vec![job], |_| {}).await {
+            if let FetchError::Destination {
+                source: BlobError::Io(error),
+                ..
+            } = error
+            {
+                let (store, byte_count) = (self.clone(), u64::from(block_count) * BLOCK_BYTES);
+                return Err(
+                    run_blocking(move || store.handle_write_error(&error, byte_count)).await,
+                );
+            }
             tracing::debug!(%error, "cannot fill the cache");
             self.upstream.iter().for_each(Upstream::report_failure);
             return Err(if error.is_pending() || error.is_busy() {
@@ -257,5 +305,43 @@ impl ServerHooks for CacheHooks {
 
     fn record_use(&self, id: BlobId) {
         self.0.usage.lock().get(&id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_blob::{Durability, Tree};
+    use hearth_transfer::{Fetcher, Source};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_disk_evicts_blobs_and_then_fails_the_health_check() {
+        let root = tempfile::tempdir().unwrap();
+        let [(upstream, new_blob), (directory, old_blob)] = ["upstream", "cache"].map(|name| {
+            let directory =
+                BlobDirectory::open(root.path().join(name), Durability::Unsynced).unwrap();
+            let blob =
+                directory.insert_nar(&Tree::from_contents(name.as_bytes().to_vec()).to_nar());
+            (directory, blob.unwrap())
+        });
+        let http = hearth_io::build_client(&Default::default()).unwrap();
+        let sources = vec![Source::parse(upstream.get_root().to_str().unwrap())];
+        let fetcher = VolunteerFetcher::from_fallback(Fetcher::new(http, sources));
+        let directory = directory.with_reserve(1 << 60);
+        let hold_duration = Duration::from_secs(60);
+        let store =
+            CacheStore::open(directory, fetcher, None, None, 1 << 20, hold_duration).unwrap();
+        let placement = PlacementKey::from_blob(new_blob.id);
+        assert!(matches!(
+            store.wait_for_download(new_blob, placement).await,
+            Fill::Pending
+        ));
+        assert!(!store.directory.contains(old_blob.id) && store.check_health().is_ok());
+        assert!(matches!(
+            store.wait_for_download(new_blob, placement).await,
+            Fill::Refused
+        ));
+        assert!(store.check_health().is_err());
     }
 }

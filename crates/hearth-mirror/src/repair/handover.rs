@@ -89,7 +89,9 @@ impl Mirror {
             );
         }
         let write_urls = move |mirror: &Self| {
-            (mirror.store.database).write(|writer| writer.insert(RETIRED_URLS, &(), &former_urls))
+            (mirror.store.database)
+                .write(|writer| writer.insert(RETIRED_URLS, &(), &former_urls))?;
+            mirror.flush_table()
         };
         self.run_blocking(write_urls).await
     }

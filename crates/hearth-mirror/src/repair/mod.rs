@@ -19,6 +19,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use hearth_api::mirror::{BLOB_STATES_PATH, BlobState};
+use hearth_blob::BlobError;
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
@@ -214,7 +215,10 @@ impl Mirror {
                 self.run_blocking(move |mirror| mirror.record_insertion(blob, None))
                     .await
             }
-            Err(FetchError::Destination { source, .. }) => Err(source.into()),
+            Err(FetchError::Destination {
+                source: BlobError::Io(error),
+                ..
+            }) => Err(error),
             Err(error) => {
                 tracing::debug!(%error, "cannot copy a blob");
                 let failure = match error.is_busy() {

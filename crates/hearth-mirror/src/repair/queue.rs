@@ -30,6 +30,8 @@ const LISTING_DELAY: Duration = Duration::from_millis(500);
 const RELISTING_INTERVAL: Duration = Duration::from_secs(60);
 /// A removed mirror that does not answer delays a query, so each blob is asked of them at most this often.
 const FORMER_QUERY_INTERVAL: Duration = Duration::from_secs(4);
+/// While readers wait for an evicted output, it is requested from the peers at most this often.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 /// The time that builders have to offer a listed output before it is reported as lost. It covers
 /// two of their polls, and restarts while they are restoring other damaged blobs.
 const REFILL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -126,6 +128,8 @@ struct Entry {
     /// When a peer last answered 429.
     busy_at: Option<Instant>,
     former_query_at: Option<Instant>,
+    /// When a request last started a copy.
+    requested_at: Instant,
     is_at_former_mirror: bool,
 }
 
@@ -176,6 +180,8 @@ pub(crate) struct RepairQueue {
     /// When a damaged blob was last declared lost, or a lost one arrived.
     restoration_changed_at: Option<Instant>,
     refilled_at: Option<Instant>,
+    /// When this mirror last refused an upload because of its load.
+    overloaded_at: Option<Instant>,
 }
 
 impl RepairQueue {
@@ -281,6 +287,7 @@ impl RepairQueue {
             has_failed: false,
             busy_at: None,
             former_query_at: None,
+            requested_at: now,
             is_at_former_mirror: false,
         });
         if entry.missing.retention != missing.retention {
@@ -290,9 +297,14 @@ impl RepairQueue {
                 *due_at = now.min(*due_at);
             }
         }
+        // Only a copy, and no query, makes a peer restore an output that it has evicted too.
+        let repeats_request = cause >= Cause::Request
+            && entry.cause == Cause::Restoration
+            && !entry.is_damage
+            && now >= entry.requested_at + REQUEST_INTERVAL;
         // Damage tends to come in bulk, so it is queried in batches. A new blob is probably at a peer.
-        if cause > entry.cause && matches!(entry.phase, Phase::Waiting(_)) {
-            entry.phase = Phase::ReadyToCopy;
+        if (cause > entry.cause || repeats_request) && matches!(entry.phase, Phase::Waiting(_)) {
+            (entry.phase, entry.requested_at) = (Phase::ReadyToCopy, now);
         }
         (entry.missing, entry.cause) = (missing, entry.cause.max(cause));
         self.insert_entry(entry);
@@ -331,6 +343,11 @@ impl RepairQueue {
             Some(entry) if entry.is_lost_everywhere() => self.restoration_changed_at = Some(now),
             _ => {}
         }
+    }
+
+    /// Delays reports of a loss, since a builder's offer may be among the refused uploads.
+    pub(crate) fn record_overload(&mut self, now: Instant) {
+        self.overloaded_at = Some(now);
     }
 
     pub(super) fn get_next_query_time(&self) -> Option<Instant> {
@@ -430,7 +447,8 @@ impl RepairQueue {
                     .refilled_at
                     .is_some_and(|time| now < time + REFILL_TIMEOUT);
             let is_uncertain = now < listed_at + BUSY_TIMEOUT
-                && (entry.busy_at).is_some_and(|time| now < time + REFILL_TIMEOUT);
+                && (entry.busy_at.max(self.overloaded_at))
+                    .is_some_and(|time| now < time + REFILL_TIMEOUT);
             if !entry.is_lost && now >= listed_at + REFILL_TIMEOUT && !is_refilling && !is_uncertain
             {
                 entry.is_lost = true;

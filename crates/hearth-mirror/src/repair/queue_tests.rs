@@ -235,3 +235,28 @@ fn an_output_that_no_rebuild_reproduces_stays_listed_but_is_no_lasting_damage() 
     assert_eq!(queue.count_repairable_blobs(now + SECOND), 0);
     assert_eq!(list_lost_blobs(&queue), [create_output(0).blob]);
 }
+
+#[test]
+fn a_later_request_for_an_evicted_output_starts_another_copy() {
+    let (mut queue, now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    queue.add_blob(now, output, Cause::Restoration);
+    assert_eq!(queue.begin_copy(Cause::Request), Some(output));
+    queue.record_failure(now, output.blob.id, Failure::Unavailable);
+    for (delay, expected) in [(SECOND, None), (REQUEST_INTERVAL, Some(output))] {
+        queue.add_blob(now + delay, output, Cause::Request);
+        assert_eq!(queue.begin_copy(Cause::Request), expected);
+    }
+}
+
+#[test]
+fn refused_uploads_delay_the_report_of_a_loss() {
+    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    queue.add_blob(now, output, Cause::Damage);
+    for _ in 0..30 {
+        queue.record_overload(now);
+        fail_queries(&mut queue, &mut now, SECOND, Failure::Absent);
+    }
+    assert_eq!(list_lost_blobs(&queue), []);
+    fail_queries(&mut queue, &mut now, 2 * REFILL_TIMEOUT, Failure::Absent);
+    assert_eq!(list_lost_blobs(&queue), [output.blob]);
+}

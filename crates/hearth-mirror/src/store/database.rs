@@ -18,7 +18,10 @@ use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 
 type Slice = &'static [u8];
-const ROWS: TableDefinition<Slice, Slice> = TableDefinition::new("rows-v1");
+/// Each value ends with a checksum of the key and the value, since redb checks none on reads.
+const ROWS: TableDefinition<Slice, Slice> = TableDefinition::new("rows-v2");
+/// The rows without checksums that 4ae497b and earlier versions wrote.
+const UNCHECKED_ROWS: TableDefinition<Slice, Slice> = TableDefinition::new("rows-v1");
 /// The kernel's page cache holds the rest of the file.
 const CACHE_BYTES: usize = 2 << 20;
 /// A writer waits for a flush once this many changed rows, about 10 MB, are in memory.
@@ -90,7 +93,7 @@ impl<'a> Reader<'a> {
         match self.list_layers().iter().find_map(|layer| layer.get(key)) {
             Some(value) => value.as_deref().map(V::try_from_slice),
             None => (self.rows.flushed_rows.get(key).map_err(convert_error)?)
-                .map(|value| V::try_from_slice(value.value())),
+                .map(|value| V::try_from_slice(verify_row(key, value.value())?)),
         }
         .transpose()
     }
@@ -111,7 +114,12 @@ impl<'a> Reader<'a> {
             let changed_rows = (self.list_layers().into_iter())
                 .filter_map(|layer| layer.range::<[u8], _>(range).next())
                 .map(|(key, value)| (&key[..], value.as_deref()));
-            let next_flushed = (flushed_row.iter()).map(|row| (row.0.value(), Some(row.1.value())));
+            let next_flushed = match &flushed_row {
+                Some((key, value)) => {
+                    Some((key.value(), Some(verify_row(key.value(), value.value())?)))
+                }
+                None => None,
+            };
             // Of equal keys, the first is from the newest layer.
             let Some((key, value)) = changed_rows.chain(next_flushed).min_by_key(|row| row.0)
             else {
@@ -162,6 +170,46 @@ fn encode_compactly(value: &impl BorshSerialize) -> Vec<u8> {
     bytes
 }
 
+fn compute_checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(key);
+    hasher.update(value);
+    hasher.finalize().to_le_bytes()
+}
+
+fn append_checksum(key: &[u8], value: &[u8]) -> Vec<u8> {
+    [value, &compute_checksum(key, value)].concat()
+}
+
+/// Returns `stored` without its checksum.
+fn verify_row<'a>(key: &[u8], stored: &'a [u8]) -> io::Result<&'a [u8]> {
+    match stored.split_last_chunk() {
+        Some((value, checksum)) if *checksum == compute_checksum(key, value) => Ok(value),
+        _ => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            "a row does not match its checksum",
+        )),
+    }
+}
+
+/// redb may panic on a damaged page.
+fn catch_panic<T>(operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    catch_unwind(AssertUnwindSafe(operation)).unwrap_or_else(|_| {
+        Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            "a page is malformed",
+        ))
+    })
+}
+
+/// Whether `error`, of an operation on a [`Database`], means that its file is damaged.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
+    )
+}
+
 /// `InvalidData` means that the file is damaged.
 fn convert_error(error: impl Into<redb::Error>) -> io::Error {
     match error.into() {
@@ -198,6 +246,15 @@ impl Database {
             tracing::error!(%error, "cannot open the table of blobs");
         }
         database
+    }
+
+    /// As [`Self::open`], but reads every page first, and fails if one is damaged.
+    pub(crate) fn open_verified(path: PathBuf) -> io::Result<Self> {
+        catch_panic(|| {
+            let file = (redb::Builder::new().set_cache_size(CACHE_BYTES)).open(&path);
+            (file.map_err(convert_error)?.check_integrity()).map_err(convert_error)
+        })?;
+        Ok(Self::open(path))
     }
 
     pub(crate) fn read<T>(&self, read: impl FnOnce(&Reader) -> io::Result<T>) -> io::Result<T> {
@@ -265,6 +322,7 @@ impl Database {
             self.path.parent().map_or(Ok(()), create_directory)?;
             let opened = (redb::Builder::new().set_cache_size(CACHE_BYTES)).create(&self.path);
             let opened = opened.map_err(convert_error)?;
+            migrate_rows(&opened).map_err(convert_error)?;
             *rows = Some(Rows {
                 changes: Changes::new(),
                 flushing_changes: Arc::default(),
@@ -277,13 +335,8 @@ impl Database {
 
     /// Adds the path to an error of `operation`, and has the next flush recover from it.
     fn record_errors<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        use io::ErrorKind::{InvalidData, UnexpectedEof};
-        // redb checks no checksum on reads, and may panic on a damaged page.
-        let result = catch_unwind(AssertUnwindSafe(operation))
-            .unwrap_or_else(|_| Err(io::Error::new(InvalidData, "a page is malformed")));
-        result.map_err(|error| {
-            let is_damaged = matches!(error.kind(), InvalidData | UnexpectedEof);
-            self.is_damaged.fetch_or(is_damaged, Relaxed);
+        catch_panic(operation).map_err(|error| {
+            self.is_damaged.fetch_or(is_damage(&error), Relaxed);
             self.needs_flush.store(true, Relaxed);
             io::Error::new(error.kind(), format!("{}: {error}", self.path.display()))
         })
@@ -303,6 +356,28 @@ fn create_closed_error() -> io::Error {
     io::Error::other("the file is not open")
 }
 
+/// Replaces [`ROWS`] with [`UNCHECKED_ROWS`], if those exist.
+fn migrate_rows(file: &redb::Database) -> Result<(), redb::Error> {
+    let old_rows = match file.begin_read()?.open_table(UNCHECKED_ROWS) {
+        Err(redb::TableError::TableDoesNotExist(_)) => return Ok(()),
+        result => result?,
+    };
+    let mut transaction = file.begin_write()?;
+    transaction.set_quick_repair(true);
+    transaction.delete_table(ROWS)?;
+    let mut table = transaction.open_table(ROWS)?;
+    for row in old_rows.iter()? {
+        let (key, value) = row?;
+        table.insert(
+            key.value(),
+            &append_checksum(key.value(), value.value())[..],
+        )?;
+    }
+    drop(table);
+    transaction.delete_table(UNCHECKED_ROWS)?;
+    Ok(transaction.commit()?)
+}
+
 /// Writes `changes` atomically and durably, and returns all rows.
 fn commit_rows(
     file: &redb::Database,
@@ -314,7 +389,7 @@ fn commit_rows(
     let mut table = transaction.open_table(ROWS)?;
     for (key, value) in changes {
         match value {
-            Some(value) => table.insert(&key[..], &value[..])?,
+            Some(value) => table.insert(&key[..], &append_checksum(key, value)[..])?,
             None => table.remove(&key[..])?,
         };
     }
@@ -331,6 +406,40 @@ mod tests {
 
     const ROWS: Table<u8, u32> = Table::new(b'b');
     const NEXT_ROWS: Table<u8, u32> = Table::new(b'c');
+
+    #[test]
+    fn a_migrated_row_is_intact_and_a_flipped_bit_in_it_resets_the_table() {
+        const VALUE: u32 = 0xa1b2_c3d4;
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("table");
+        let file = redb::Database::create(&path).unwrap();
+        let transaction = file.begin_write().unwrap();
+        (transaction.open_table(UNCHECKED_ROWS).unwrap())
+            .insert(&ROWS.encode_key(&1)[..], &VALUE.to_le_bytes()[..])
+            .unwrap();
+        transaction.commit().unwrap();
+        drop(file);
+        let read_row = |database: &Database| database.read(|reader| reader.get(ROWS, &1));
+        for _ in 0..2 {
+            assert_eq!(
+                read_row(&Database::open(path.clone())).unwrap(),
+                Some(VALUE)
+            );
+        }
+
+        let mut bytes = std::fs::read(&path).unwrap();
+        while let Some(offset) = bytes
+            .windows(4)
+            .position(|each| each == VALUE.to_le_bytes())
+        {
+            bytes[offset] ^= 1;
+        }
+        std::fs::write(&path, bytes).unwrap();
+        let database = Database::open(path);
+        assert!(!matches!(read_row(&database), Ok(Some(_))));
+        database.flush().unwrap();
+        assert_eq!(read_row(&database).unwrap(), None);
+    }
 
     #[test]
     fn reads_agree_with_a_model_across_failed_writes_flushes_and_restarts() {

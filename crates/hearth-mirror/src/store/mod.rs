@@ -20,16 +20,16 @@ use hearth_io::fs::ignore_not_found;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 
-pub(crate) use database::{Database, Table, Writer};
+pub(crate) use database::{Database, Table, Writer, is_damage};
 pub(crate) use limits::Limits;
 pub(crate) use quota::{Item, Owner, Pool};
-use rows::{ABANDONED_BLOBS, BLOBS, DELEGATED_OUTPUTS, Fingerprint, GROUP_ACTIONS};
-pub(crate) use rows::{BlobRow, Retention, Update, VARIANT_POOLS, VariantGroup};
+use rows::{ABANDONED_BLOBS, DELEGATED_OUTPUTS, Fingerprint, GROUP_ACTIONS};
+pub(crate) use rows::{BLOBS, BlobRow, Retention, Update, VARIANT_POOLS, VariantGroup};
 
-const DATABASE_FILE: &str = "blobs.redb";
+pub(crate) const DATABASE_FILE: &str = "blobs.redb";
 /// Has its one row once the table reflects the whole log. Until then a blob without a row may be
 /// required by an entry that has not been applied.
-const IS_COMPLETE: Table<(), ()> = Table::new(b'i');
+pub(crate) const IS_COMPLETE: Table<(), ()> = Table::new(b'i');
 
 pub(crate) enum Insertion {
     Stored,

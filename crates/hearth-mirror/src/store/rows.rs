@@ -17,7 +17,7 @@ use super::quota::{Item, Owner, Pool};
 /// make a diff, and the third covers the eviction of one whose operator floods the pool.
 const PRIMARY_VARIANT_COUNT: usize = 3;
 
-pub(super) const BLOBS: Table<BlobId, BlobRow> = Table::new(b'b');
+pub(crate) const BLOBS: Table<BlobId, BlobRow> = Table::new(b'b');
 /// The pools that share `max_variant_bytes`. Each gets what the earlier ones leave.
 pub(crate) const VARIANT_POOLS: [Pool; 3] =
     [Pool::PrimaryVariants, Pool::SurplusVariants, Pool::Pins];

@@ -377,3 +377,44 @@ async fn no_upload_uses_the_reserve_and_the_mirror_still_follows_the_log() {
     wait_until(async || (network.fetch_text(0, "/health").await).contains("the disk is full"))
         .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fsck_finds_a_deleted_blob_and_a_damaged_table() {
+    let network = Network::start(1, AMPLE_BYTES).await;
+    let output = store_outputs(&network, [100]).await[0];
+    let root = network.directories[0].get_root();
+    let list_problems =
+        || hearth_mirror::check_table(root, network.charter.clone(), None, true).unwrap();
+    wait_until(async || list_problems().is_empty()).await;
+    network.stop_mirror(0);
+    network.directories[0].remove(output.id).unwrap();
+    assert_eq!(list_problems(), [format!("blob {} is missing", output.id)]);
+    std::fs::write(root.join("blobs.redb"), [1; 4096]).unwrap();
+    assert_eq!(list_problems().len(), 1);
+    assert!(!root.join("blobs.redb").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_with_an_impossible_size_is_no_disk_error() {
+    let network = Network::start(2, AMPLE_BYTES).await;
+    let blob = upload_output(&network, 0, 100).await.unwrap();
+    let index = usize::from(network.directories[0].contains(blob.id));
+    wait_for_health(&network, index, "ok").await;
+    let recipe = create_recipe("package", &[]);
+    let outcome = Outcome::Failure {
+        log: BlobRef { size: 0, ..blob },
+    };
+    network
+        .update_log(|log| {
+            log.publish_release(std::slice::from_ref(&recipe));
+            let action = log.schedule_recipe(&recipe);
+            log.append_record(KeyIndex(0), Record::new(action, Level::Base, outcome));
+        })
+        .await;
+    let wait = wait_for_health(&network, index, "a disk operation failed");
+    assert!(
+        tokio::time::timeout(std::time::Duration::from_secs(2), wait)
+            .await
+            .is_err()
+    );
+}

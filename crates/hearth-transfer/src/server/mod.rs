@@ -31,7 +31,7 @@ use crate::{BATCH_PATH, PlacementKey};
 use deltas::DeltaEncoder;
 use local_copy::{LocalCopy, Part, ReadMode};
 pub use receiver::{BlobReceiver, ChunkedUpload};
-pub use routes::{BlobPath, forbid_caching_by_default};
+pub use routes::BlobPath;
 pub use single_request::{check_stored_size, convert_upload_error, discard_body, receive_blob};
 
 /// The route of one blob. Merge a `PUT` handler with this path into [`BlobServer::create_router`].
@@ -197,7 +197,6 @@ impl BlobServer {
         Router::new()
             .route(BLOB_ROUTE, get(routes::get_blob).head(routes::probe_blob))
             .route(BATCH_PATH, get(routes::get_batch))
-            .layer(axum::middleware::map_response(forbid_caching_by_default))
             .with_state(self.clone())
     }
 

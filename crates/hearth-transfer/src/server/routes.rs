@@ -195,14 +195,6 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for ReservedBody<T> {
     }
 }
 
-/// An HTTP cache may keep a 404 that has no `Cache-Control`, but the blob may exist a moment later.
-/// The same holds for the blobs that a batch omits.
-pub async fn forbid_caching_by_default(mut response: Response) -> Response {
-    (response.headers_mut().entry(header::CACHE_CONTROL))
-        .or_insert(HeaderValue::from_static("no-store"));
-    response
-}
-
 fn create_response(size: u64, body: Body) -> Response {
     let mut response = Response::new(body);
     let headers = response.headers_mut();

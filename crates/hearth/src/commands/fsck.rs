@@ -35,11 +35,12 @@ enum Role {
     Cache,
 }
 
-/// The part of a node's configuration that every role has.
+/// The part of a node's configuration that the check of a mirror or a cache reads.
 #[derive(Deserialize)]
 struct NodePaths {
     data_directory: PathBuf,
     trust_file: Option<PathBuf>,
+    url: Option<String>,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
@@ -66,25 +67,36 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         ))),
         (Role::Log, Some(config_path)) => check_replica(&config_path, repair, context),
         (Role::Mirror | Role::Cache, Some(config_path)) => {
-            check_mirror(&config_path, repair, context)
+            check_mirror(role, &config_path, repair, context)
         }
     }
 }
 
-/// A cache's directory is a mirror's without the evidence.
-fn check_mirror(config_path: &Path, repair: bool, context: &Context) -> anyhow::Result<()> {
+/// A cache's directory is a mirror's without the evidence and the tables.
+fn check_mirror(
+    role: Role,
+    config_path: &Path,
+    repair: bool,
+    context: &Context,
+) -> anyhow::Result<()> {
     let (paths, base): (NodePaths, _) = (load_toml(config_path)?, config_path.with_file_name(""));
     let directory = base.join(paths.data_directory);
     let blobs = hearth_mirror::check_directory(&directory, repair)?;
     let blob_count = blobs.blob_count as usize + blobs.damaged_blobs.len();
     let (mut problems, mut leaf_count): (Vec<_>, _) =
         (blobs.damaged_blobs.into_values().collect(), 0);
-    if let Some(trust_file) = paths.trust_file {
-        match hearth_evidence::check_directory(
-            &directory,
-            &read_trust_file(&base.join(trust_file))?,
-        ) {
-            Ok(count) => leaf_count = count,
+    if let (Role::Mirror, Some(trust_file)) = (role, paths.trust_file) {
+        let genesis = read_trust_file(&base.join(trust_file))?;
+        match hearth_evidence::check_directory(&directory, &genesis) {
+            Ok(0) => problems.push("evidence: the head is missing".into()),
+            Ok(count) => {
+                leaf_count = count;
+                let charter = hearth_evidence::Snapshot::read_charter(&directory, &genesis)?;
+                let url = paths.url.as_deref();
+                problems.extend(hearth_mirror::check_table(
+                    &directory, charter, url, repair,
+                )?);
+            }
             Err(error) => problems.push(format!("evidence: {:#}", anyhow!(error))),
         }
     }
