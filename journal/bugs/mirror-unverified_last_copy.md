@@ -8,4 +8,4 @@
 
 **Cost.** One download for each evicted copy.
 
-**Test.** `a_confirmed_copy_counts_only_if_the_primary_serves_it_intact`; the flush has none.
+**Test.** `a_confirmed_copy_counts_only_if_the_primary_serves_it_intact` and `the_row_of_a_confirmed_copy_is_on_disk`. tests/bugs/mirror3/crash_after_handover_deletes_last_copy.py rarely hits the race.

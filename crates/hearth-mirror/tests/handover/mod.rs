@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use hearth_api::mirror::PRIMARY_BLOBS_PATH;
 use hearth_blob::get_blob_path;
 use hearth_core::{BlobRef, CharterChange, SandboxProfile};
 use hearth_evidence::fixture::{create_recipe, derive_key};
+use hearth_io::wire::{encode, fetch_borsh};
 use hearth_transfer::rank_mirrors;
 
 use crate::AMPLE_BYTES;
@@ -190,4 +192,25 @@ async fn a_reader_restores_no_output_of_an_earlier_sandbox_on_a_short_disk() {
     .await;
     let url = network.get_url(0, &format!("/{}", get_blob_path(outputs[1].id)));
     assert_eq!(network.http.get(url).send().await.unwrap().status(), 404);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_row_of_a_confirmed_copy_is_on_disk() {
+    let network = Network::start(1, AMPLE_BYTES).await;
+    wait_for_health(&network, 0, "ok").await;
+    let [output] = upload_outputs(&network, 100).await;
+    network.bind_output(output).await;
+    let request = network.http.post(network.get_url(0, PRIMARY_BLOBS_PATH));
+    let flags = fetch_borsh::<Vec<bool>>(request.body(encode(&vec![output.id])), 100).await;
+    assert_eq!(flags.unwrap(), [true]);
+    let (root, copy) = (
+        network.directories[0].get_root(),
+        tempfile::tempdir().unwrap(),
+    );
+    std::fs::copy(root.join("blobs.redb"), copy.path().join("blobs.redb")).unwrap();
+    let problems = hearth_mirror::check_table(copy.path(), network.charter.clone(), None, false);
+    assert_eq!(
+        problems.unwrap(),
+        [format!("blob {} is missing", output.id)]
+    );
 }
