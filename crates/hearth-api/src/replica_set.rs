@@ -32,7 +32,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first timeout of an append that the leader may be committing. It exceeds the time that the
 /// leader takes to answer or to give up, so that a slow leader is not sent the same entries again.
-const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(12);
+pub(crate) const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(12);
 /// A response that arrives at this rate neither times out nor is requested from another replica.
 const MIN_DOWNLOAD_BYTES_PER_SECOND: f64 = 25e3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,6 +1,7 @@
 //! A client of the replicated log that finds the leader and retries across replicas.
 
 mod charter;
+mod forwarding;
 mod quorum;
 
 use std::collections::BTreeMap;
@@ -184,11 +185,11 @@ impl LogClient {
         };
         let decode = |body| decode_list(body, submissions.len()..=submissions.len());
         self.retry_until_attested(|| async {
-            let (results, responder) = self
+            let (mut results, responder) = self
                 .send(leader_index, options, &create_request, &decode)
                 .await?;
             let is_attested = self
-                .check_results(submissions, &results, &responder)
+                .check_results(submissions, &mut results, &responder)
                 .await?;
             if is_attested {
                 // The leader is the first replica to have each entry.

@@ -1,7 +1,7 @@
 //! Collects a majority's attestations of what one replica has answered.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -155,19 +155,47 @@ impl LogClient {
     }
 
     /// Whether a majority holds each submission that has a receipt. Some rules are the leader's
-    /// alone, so a rejection counts if a majority follows the replica that `responder` spoke for.
+    /// alone, so a rejection counts if a majority follows `responder`, or relays the rejection too.
     pub(super) async fn check_results(
         &self,
         submissions: &[Submission],
-        results: &[AppendResult],
+        results: &mut [AppendResult],
         responder: &Responder,
     ) -> Result<bool, LogError> {
-        let has_rejection = results.iter().any(Result::is_err);
-        let is_sufficient = |_, attestation: &Attestation| {
-            !has_rejection
-                || (attestation.leader_id)
-                    .is_some_and(|id| id == responder.id || Some(id) == responder.forwarded_to)
+        let (has_rejection, other_leader_id) =
+            (results.iter().any(Result::is_err), OnceLock::new());
+        let is_sufficient = |_, attestation: &Attestation| match attestation.leader_id {
+            _ if !has_rejection => true,
+            Some(id) if Some(id) == responder.forwarded_to => {
+                let _ = other_leader_id.set(id);
+                true
+            }
+            leader_id => leader_id == Some(responder.id),
         };
+        if !self
+            .check_receipts(submissions, results, &is_sufficient)
+            .await?
+        {
+            return Ok(false);
+        }
+        let Some(&leader_id) = other_leader_id.get() else {
+            return Ok(true);
+        };
+        let is_confirmed = self
+            .resubmit_rejected(submissions, results, responder.id, leader_id)
+            .await;
+        Ok(is_confirmed
+            && self
+                .check_receipts(submissions, results, &|_, _| true)
+                .await?)
+    }
+
+    async fn check_receipts(
+        &self,
+        submissions: &[Submission],
+        results: &[AppendResult],
+        is_sufficient: &(dyn Fn(u64, &Attestation) -> bool + Sync),
+    ) -> Result<bool, LogError> {
         let mut remaining = submissions.iter().zip(results);
         while remaining.len() > 0 {
             let (mut receipts, mut byte_count, mut log_size) = (Vec::new(), 0, 0);
@@ -182,7 +210,7 @@ impl LogClient {
                 }
             }
             if !self
-                .check_claim(log_size, &Claim::Receipts(receipts), &is_sufficient)
+                .check_claim(log_size, &Claim::Receipts(receipts), is_sufficient)
                 .await?
             {
                 return Ok(false);

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use axum::http::{StatusCode, Uri};
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::routing::post;
 use hearth_api::log::{
     APPEND_PATH, AppendResult, CHECKPOINT_PATH, ENTRIES_PATH, EntryPage, KNOWN_AMENDMENTS_PATH,
-    Receipt, Rejection, STATE_PATH,
+    LEADER_HEADER, Receipt, Rejection, STATE_PATH, UNREACHABLE_HEADER,
 };
 use hearth_api::{LogClient, LogError, LogFollower, UrlOverrides};
 use hearth_core::{Amendment, CharterChange, Entry, MultiSigned, Submission};
@@ -125,6 +126,63 @@ async fn an_append_is_logged_whatever_the_first_replica_answers() {
             }
         );
     }
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forwarded_rejection_counts_only_if_a_majority_relays_it() {
+    let mut cluster = Cluster::start(5, Default::default()).await;
+    cluster.append_all(&cluster.network.create_setup(4)).await;
+    let leader_index = cluster.find_leader().await;
+    // The first follower names the leader, and the second is asked to forward.
+    let forwarder_index = (0..5)
+        .filter(|index| *index != leader_index)
+        .nth(1)
+        .unwrap();
+    // Like a follower, it names the leader until it is asked to forward. Then it forges a rejection.
+    let answer = async move |headers: HeaderMap| match headers.contains_key(UNREACHABLE_HEADER) {
+        true => Ok(encode(&vec![AppendResult::Err(
+            Rejection::InvalidSignature,
+        )])),
+        false => Err((
+            StatusCode::MISDIRECTED_REQUEST,
+            [(LEADER_HEADER, leader_index)],
+        )),
+    };
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
+    let overrides = UrlOverrides(
+        [
+            (cluster.urls[forwarder_index].clone(), listener.get_url()),
+            // No replica listens at this URL.
+            (cluster.urls[leader_index].clone(), cluster.urls[5].clone()),
+        ]
+        .into(),
+    );
+    tokio::spawn(listener.serve(
+        axum::Router::new().route(APPEND_PATH, post(answer)),
+        CancellationToken::new(),
+    ));
+    let log = create_client(&cluster, &overrides);
+    let submission = cluster.network.create_delegation(0, 101);
+    let index = log.append(submission.clone()).await.unwrap().index;
+    assert_eq!(
+        cluster.log.append(submission).await.unwrap(),
+        Receipt {
+            index,
+            is_duplicate: true
+        }
+    );
+
+    let state = cluster.log.fetch_state().await.unwrap();
+    let release = &state.releases[&get_channel()].1.body;
+    let result = log
+        .append(
+            cluster
+                .network
+                .create_release(release.sequence + 2, release.root),
+        )
+        .await;
+    assert!(matches!(result, Err(LogError::Rejected(_))), "{result:?}");
     cluster.stop().await;
 }
 
