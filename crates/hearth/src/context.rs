@@ -68,7 +68,11 @@ impl Context {
         &self,
         future: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
-        create_runtime()?.block_on(future)
+        let runtime = create_runtime()?;
+        let result = runtime.block_on(future);
+        // Dropping the runtime would wait for every abandoned name lookup.
+        runtime.shutdown_timeout(std::time::Duration::from_secs(1));
+        result
     }
 
     /// Prints a command's result on stdout: `report` under `--json`, or else `format_text(report)`.
