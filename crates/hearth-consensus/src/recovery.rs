@@ -108,13 +108,14 @@ impl Consensus {
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
             let recovery_override = take_override(&config.directory).unwrap_or_default();
+            // A peer that learned only the declaration could resume without a new epoch.
+            if recovery_override.accept_data_loss {
+                let acceptance = LossAcceptance::from_reports(&self.probe_peers().await?.reports);
+                self.0.loss_acceptances.lock().insert(acceptance);
+            }
             self.merge_absences(&Absences::from_ids(&recovery_override.lost_replica_ids))
                 .await?;
             let round = self.probe_peers().await?;
-            if recovery_override.accept_data_loss {
-                let acceptance = LossAcceptance::from_reports(&round.reports);
-                self.0.loss_acceptances.lock().insert(acceptance);
-            }
             let decision = match plan_from_leader(config.id, &round.reports) {
                 Some(plan) => Ok(plan),
                 None => plan_from_all(

@@ -170,30 +170,34 @@ pub fn plan_from_all(
     let has_no_entries = source.last == Position::default();
     let may_hide_entries =
         !absent.is_empty() || (answered.iter()).any(|id| has_disk_state(id, DiskState::Damaged));
+    // The founding marker makes an empty disk intact, and a copy of it may be deployed again.
+    let has_only_marker = |id: &u64| {
+        !has_no_entries && reports[id].last == Position::default() && reports[id].ballot.term == 0
+    };
     let lost: BTreeSet<u64> = (answered.into_iter())
-        .filter(|id| !has_disk_state(id, DiskState::Intact))
+        .filter(|id| !has_disk_state(id, DiskState::Intact) || has_only_marker(id))
         .chain(absent)
         .collect();
     let mut ballot = find_highest_ballot(reports);
-    if (has_no_entries && may_hide_entries)
-        || (source.membership.voter_sets.iter()).any(|voters| is_majority(voters, &lost))
-    {
-        let covers_loss = |acceptance: &&LossAcceptance| {
-            (lost
-                .iter()
-                .chain([&own_id])
-                .chain(acceptance.incarnations.keys()))
-            .all(|id| acceptance.covers_replica(*id, reports))
-        };
-        let Some(acceptance) = acceptances.iter().rfind(covers_loss) else {
-            return Err(match has_no_entries {
-                true => Wait::NotFounded(lost),
-                false => Wait::MajorityLost(lost),
-            });
-        };
+    let covers_loss = |acceptance: &&LossAcceptance| {
+        (lost
+            .iter()
+            .chain([&own_id])
+            .chain(acceptance.incarnations.keys()))
+        .all(|id| acceptance.covers_replica(*id, reports))
+    };
+    // Restored disks look intact, so an acceptance starts an epoch even if `lost` is a minority.
+    if let Some(acceptance) = acceptances.iter().rfind(covers_loss) {
         ballot = ballot.max(Ballot {
             term: acceptance.term,
             replica_id: 0,
+        });
+    } else if (has_no_entries && may_hide_entries)
+        || (source.membership.voter_sets.iter()).any(|voters| is_majority(voters, &lost))
+    {
+        return Err(match has_no_entries {
+            true => Wait::NotFounded(lost),
+            false => Wait::MajorityLost(lost),
         });
     }
     Ok(Plan {
@@ -201,4 +205,61 @@ pub fn plan_from_all(
         ballot,
         peer_ids: reports.keys().copied().filter(|id| *id != own_id).collect(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the reports of intact disks in a group of three. Each log ends in the given term.
+    fn create_reports(terms: &[u64]) -> BTreeMap<u64, Report> {
+        let create_report = |&term| {
+            let ballot = Ballot {
+                term,
+                replica_id: 0,
+            };
+            Report {
+                incarnation: 0,
+                phase: Phase::Recovering,
+                disk_state: DiskState::Intact,
+                ballot,
+                last: Position {
+                    ballot,
+                    index: term,
+                },
+                membership: Membership {
+                    voter_sets: vec![(0..3).collect()],
+                    members: BTreeMap::new(),
+                },
+            }
+        };
+        (0..).zip(terms.iter().map(create_report)).collect()
+    }
+
+    #[test]
+    fn an_acceptance_starts_an_epoch_although_restored_disks_look_intact() {
+        let reports = create_reports(&[1, 1]);
+        let acceptances = [LossAcceptance::from_reports(&reports)].into();
+        let plan = plan_from_all(
+            0,
+            &reports,
+            &list_incarnations(&reports),
+            &[2].into(),
+            &acceptances,
+        );
+        assert_eq!(plan.unwrap().ballot.term, TERMS_PER_EPOCH);
+    }
+
+    #[test]
+    fn a_founding_marker_hides_no_lost_disk_once_the_log_has_entries() {
+        let reports = create_reports(&[0, 0, 1]);
+        let plan = plan_from_all(
+            0,
+            &reports,
+            &list_incarnations(&reports),
+            &[].into(),
+            &[].into(),
+        );
+        assert_eq!(plan, Err(Wait::MajorityLost([0, 1].into())));
+    }
 }

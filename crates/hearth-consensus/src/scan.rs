@@ -55,6 +55,8 @@ pub(crate) fn evict_last_segment(directory: &Path) -> io::Result<()> {
 
 /// Segments that are read and verified at once. One thread manages about 1 GB/s.
 const SCAN_THREAD_COUNT: usize = 8;
+/// EIO can be transient, so a sector counts as unreadable only after a retry at each of these delays.
+const READ_RETRY_DELAYS_MS: [u64; 3] = [100, 900, 2000];
 
 /// The valid entries of one segment, and the bytes after them.
 struct SegmentContent {
@@ -72,12 +74,17 @@ struct ReadablePrefix {
 
 impl Read for ReadablePrefix {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.file.read(buffer) {
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
-                self.has_failed = true;
-                Ok(0)
+        let mut delays = READ_RETRY_DELAYS_MS.into_iter();
+        loop {
+            match self.file.read(buffer) {
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {}
+                result => return result,
             }
-            result => result,
+            let Some(delay_ms) = delays.next().filter(|_| !self.has_failed) else {
+                self.has_failed = true;
+                return Ok(0);
+            };
+            std::thread::sleep(std::time::Duration::from_millis(delay_ms));
         }
     }
 }

@@ -24,6 +24,7 @@ use hearth_transfer::{
 };
 use rustix::io::Errno;
 
+use super::decode_command;
 use super::peer::PeerRequest;
 use super::{Node, NodeError};
 use crate::Operation;
@@ -37,11 +38,16 @@ const MAX_REPAIR_INTERVAL: Duration = Duration::from_secs(60);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 /// Blobs leave this much free for `raft/` and `index/`, or a quarter of a smaller file system.
 const MAX_RESERVED_BYTES: u64 = 1 << 30;
+/// The reserve is divided by this for the blobs that a replica needs to recover.
+const RECOVERY_RESERVE_DIVISOR: u64 = 16;
+
+fn compute_reserved_bytes(data_directory: &Path) -> std::io::Result<u64> {
+    let status = rustix::fs::statvfs(data_directory)?;
+    Ok(MAX_RESERVED_BYTES.min(status.f_blocks.saturating_mul(status.f_frsize) / 4))
+}
 
 pub(super) fn open_blob_directory(data_directory: &Path) -> std::io::Result<BlobDirectory> {
-    let status = rustix::fs::statvfs(data_directory)?;
-    let reserved_bytes =
-        MAX_RESERVED_BYTES.min(status.f_blocks.saturating_mul(status.f_frsize) / 4);
+    let reserved_bytes = compute_reserved_bytes(data_directory)?;
     Ok(BlobDirectory::open(data_directory, Durability::Synced)?.with_reserve(reserved_bytes))
 }
 
@@ -276,9 +282,14 @@ impl Node {
     }
 
     /// Stores those of `blobs` that are absent.
-    async fn fetch_blobs(&self, blobs: &[BlobRef], sources: Vec<Source>) -> Result<(), NodeError> {
+    async fn fetch_blobs(
+        &self,
+        directory: &BlobDirectory,
+        blobs: &[BlobRef],
+        sources: Vec<Source>,
+    ) -> Result<(), NodeError> {
         let jobs = (blobs.iter().filter(|blob| !self.blobs.contains(blob.id)))
-            .map(|blob| (*blob, Destination::Directory(self.blobs.clone())))
+            .map(|blob| (*blob, Destination::Directory(directory.clone())))
             .collect();
         let count_blob = |_| _ = self.metrics.repaired_blobs.inc();
         (Fetcher::new(self.http.clone(), sources).fetch_many(jobs, count_blob))
@@ -286,9 +297,44 @@ impl Node {
             .map_err(NodeError::unavailable)
     }
 
+    /// Returns where a recovery stores `blobs`. If they do not fit above the reserve, it removes those
+    /// that no command of the Raft log needs, and the others may use most of the reserve.
+    async fn plan_recovery_copy(&self, blobs: &mut Vec<BlobRef>) -> std::io::Result<BlobDirectory> {
+        // An upper bound, with the hash tree and the file system's blocks.
+        let sizes = blobs
+            .iter()
+            .map(|blob| blob.size + blob.size / 16 + (16 << 10));
+        if self.blobs.check_free_space(sizes.sum()).is_ok() {
+            return Ok(self.blobs.clone());
+        }
+        let (mut unused_blobs, mut start) = (BTreeSet::from_iter(blobs.clone()), 1);
+        while !unused_blobs.is_empty()
+            && let Some((commands, next_index)) = self.consensus.read_commands(start).await?
+        {
+            for operation in commands.iter().flat_map(decode_command).flatten() {
+                for blob in list_required_blobs(&operation) {
+                    unused_blobs.remove(&blob);
+                }
+            }
+            start = next_index;
+        }
+        blobs.retain(|blob| !unused_blobs.contains(blob));
+        let reserved_bytes =
+            compute_reserved_bytes(self.blobs.get_root())? / RECOVERY_RESERVE_DIVISOR;
+        let directory = self.blobs.clone().with_reserve(reserved_bytes);
+        if !blobs.is_empty() {
+            directory.check_free_space(blobs.iter().map(|blob| blob.size).sum())?;
+        }
+        Ok(directory)
+    }
+
     /// Copies every blob that replica `peer_id` has and this one lacks. If that replica cannot
-    /// deliver one, any other may.
-    pub(super) async fn copy_blobs(self: &Arc<Self>, peer_id: u64) -> Result<(), NodeError> {
+    /// deliver one, any other may. With `is_recovery`, [`Self::plan_recovery_copy`] applies.
+    pub(super) async fn copy_blobs(
+        self: &Arc<Self>,
+        peer_id: u64,
+        is_recovery: bool,
+    ) -> Result<(), NodeError> {
         let url = self
             .consensus
             .get_peer_url(peer_id)
@@ -317,15 +363,21 @@ impl Node {
                     .into_iter()
                     .flatten()
                     .filter(|blob| blob.size <= MAX_BLOB_BYTES);
-                let blobs = Vec::from_iter(blobs);
+                let mut blobs = Vec::from_iter(blobs);
+                let directory = match is_recovery {
+                    true => (self.plan_recovery_copy(&mut blobs).await)
+                        .map_err(NodeError::unavailable)?,
+                    false => self.blobs.clone(),
+                };
                 if self
-                    .fetch_blobs(&blobs, vec![Source::parse(&url)])
+                    .fetch_blobs(&directory, &blobs, vec![Source::parse(&url)])
                     .await
                     .is_err()
                 {
                     let sources = (self.consensus.list_peer_ids().into_iter())
                         .filter_map(|id| Some(Source::parse(&self.consensus.get_peer_url(id)?)));
-                    self.fetch_blobs(&blobs, sources.collect()).await?;
+                    self.fetch_blobs(&directory, &blobs, sources.collect())
+                        .await?;
                 }
             }
             if after.is_none() {
@@ -351,7 +403,7 @@ pub(super) async fn run_repair(node: Arc<Node>) {
             .iter()
             .filter(|replica| replica.id != node.id)
         {
-            if let Err(error) = node.copy_blobs(replica.id).await {
+            if let Err(error) = node.copy_blobs(replica.id, false).await {
                 tracing::debug!(replica_id = replica.id, %error, "cannot copy blobs");
             }
         }

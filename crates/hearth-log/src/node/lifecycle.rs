@@ -318,7 +318,7 @@ async fn recover(node: &Arc<Node>) -> anyhow::Result<Recovered> {
         let derived_index = expected_index.max(node.applied_index.load(Relaxed));
         let recovered = node.consensus.recover(derived_index).await?;
         for peer_id in recovered.peer_ids.iter().filter(|id| **id != node.id) {
-            if let Err(error) = node.copy_blobs(*peer_id).await {
+            if let Err(error) = node.copy_blobs(*peer_id, true).await {
                 tracing::warn!(peer_id, %error, "cannot copy blobs during recovery");
                 sleep(RETRY_DELAY).await;
                 continue 'recovery;
