@@ -131,7 +131,7 @@ define_commands! {
 }
 
 impl Command {
-    /// Returns the `tracing` filter that applies when `$HEARTH_LOG` is unset.
+    /// Whether the command serves until a signal, and logs as it does.
     pub(crate) fn is_server(&self) -> bool {
         matches!(self, Self::Node(_) | Self::Dashboard(_))
     }
