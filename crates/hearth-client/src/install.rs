@@ -57,7 +57,8 @@ impl InstallOptions {
 
 impl Client {
     /// Adds `options.packages` to a profile, or moves them to the selected release. Other packages
-    /// of the profile keep their closures. Either all of them are installed or none is.
+    /// of the profile keep their closures, except that a local build can replace a waived variant
+    /// that no pinned package uses. Either all of `options.packages` are installed or none is.
     pub async fn install(
         &self,
         options: &InstallOptions,

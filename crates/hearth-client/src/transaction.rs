@@ -295,7 +295,10 @@ impl<'a> Transaction<'a> {
             .list_closure(other_roots.map(|(_, root)| root.closure_id));
         self.manifest.prefer_local_builds(&retained_ids, closure);
         self.local_builder.build_outputs(graph, closure).await?;
-        if let Some(name) = self.manifest.find_other_variant(&retained_ids, closure) {
+        if let Some(name) = self
+            .manifest
+            .find_other_variant(roots, &retained_ids, closure)
+        {
             return Err(ClientError::OtherVariant(name.clone()));
         }
         match prefetch {
@@ -415,6 +418,14 @@ impl<'a> Transaction<'a> {
         report.packages = (self.roots.iter())
             .filter_map(|name| describe_change(name, &current.manifest, &self.manifest))
             .collect();
+        if !self.local_builder.local_runs.is_empty() {
+            // A local build can replace a waived variant in the closure of another root.
+            let other_changes = (self.manifest.roots.keys())
+                .filter(|name| !self.roots.contains(name))
+                .filter_map(|name| describe_change(name, &current.manifest, &self.manifest))
+                .filter(|change| change.is_changed);
+            report.packages.extend(other_changes);
+        }
         let Cow::Owned(mut manifest) = self.manifest else {
             report.generation = current.number;
             run_blocking(move || profile.update_links(&current)).await?;

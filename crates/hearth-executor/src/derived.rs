@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use hearth_blob::{BlobError, hash_path};
-use hearth_core::{OutputName, Outputs, hash_in_domain};
+use hearth_core::{BlobId, OutputName, Outputs, hash_in_domain};
 use hearth_io::CancellationToken;
 use hearth_io::fs::ignore_not_found;
 use hearth_sandbox::{HostError, normalize_tree};
@@ -238,24 +238,35 @@ impl DerivedCache {
     }
 
     /// Removes each entry that has none of `keys` or of their variants, and whose outputs fail `is_needed`.
+    /// An entry whose outputs cannot be identified stays, and is reported after the others are removed.
     pub(crate) fn retain_entries(
         &self,
         keys: impl Iterator<Item = DerivedKey>,
-        is_needed: impl Fn(&Outputs) -> bool,
+        is_needed: impl Fn(BlobId) -> bool,
     ) -> io::Result<()> {
         let kept_prefixes: HashSet<_> =
             keys.map(|key| key.0[..KEY_PREFIX_BYTES].to_vec()).collect();
+        let mut result = Ok(());
         for entry in fs_err::read_dir(&self.directory)? {
             let path = entry?.path();
             let key =
                 blake3::Hash::from_hex(path.file_name().unwrap_or_default().as_encoded_bytes());
-            if !key.is_ok_and(|key| kept_prefixes.contains(&key.as_bytes()[..KEY_PREFIX_BYTES]))
-                && !read_manifest(&path)?.is_some_and(|outputs| is_needed(&outputs))
-            {
-                self.remove_entry(&path)?;
+            if key.is_ok_and(|key| kept_prefixes.contains(&key.as_bytes()[..KEY_PREFIX_BYTES])) {
+                continue;
+            }
+            match has_needed_output(&path, &is_needed) {
+                Ok(true) => {}
+                Ok(false) => self.remove_entry(&path)?,
+                Err(error) => {
+                    let message = format!(
+                        "cannot read the local build {}: {error}; retry, or delete that directory",
+                        path.display()
+                    );
+                    result = Err(io::Error::new(error.kind(), message));
+                }
             }
         }
-        Ok(())
+        result
     }
 
     fn remove_entry(&self, directory: &Path) -> io::Result<()> {
@@ -310,6 +321,19 @@ fn read_manifest(directory: &Path) -> io::Result<Option<Outputs>> {
     }
 }
 
+/// Hashes the trees of the entry at `directory` if its manifest is unreadable.
+fn has_needed_output(directory: &Path, is_needed: impl Fn(BlobId) -> bool) -> io::Result<bool> {
+    if let Ok(outputs) = read_manifest(directory) {
+        return Ok(outputs.is_some_and(|outputs| outputs.values().any(|blob| is_needed(blob.id))));
+    }
+    for entry in fs_err::read_dir(directory.join("trees"))? {
+        if is_needed(hash_path(&entry?.path()).map_err(io::Error::other)?.id) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn is_absent(error: &io::Error) -> bool {
     matches!(
         error.kind(),
@@ -335,6 +359,23 @@ fn is_damaged(directory: &Path) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn entry_with_unreadable_manifest_is_removed_unless_needed() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        let cache = DerivedCache::open(root.join("derived"), root.into(), u64::MAX).unwrap();
+        let entry_path = cache.get_entry_path(DerivedKey([1; 32]));
+        std::fs::create_dir_all(entry_path.join("trees/out")).unwrap();
+        // Each read of the manifest fails with EISDIR.
+        std::fs::create_dir(entry_path.join("manifest")).unwrap();
+        let output_id = hash_path(&entry_path.join("trees/out")).unwrap().id;
+        for is_installed in [true, false] {
+            let is_needed = |id| is_installed && id == output_id;
+            cache.retain_entries(std::iter::empty(), is_needed).unwrap();
+            assert_eq!(entry_path.exists(), is_installed);
+        }
+    }
 
     #[test]
     fn io_error_removes_no_entry_of_a_cache_without_eviction() {

@@ -359,10 +359,8 @@ impl LocalStore {
         is_installed: impl Fn(hearth_core::BlobId) -> bool,
     ) -> io::Result<()> {
         let keys = actions.iter().map(|action| compute_copy_key(*action, None));
-        self.derived.retain_entries(keys, |outputs| {
-            outputs.values().any(|blob| is_installed(blob.id))
-        })?;
-        remove_tree(&self.directory.join("trees"))
+        let result = self.derived.retain_entries(keys, is_installed);
+        result.and(remove_tree(&self.directory.join("trees")))
     }
 }
 

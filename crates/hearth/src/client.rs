@@ -137,7 +137,7 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
         }
         ClientError::OtherVariant(_) => (
             Refused,
-            "name them all in one `hearth install`, or use another --profile",
+            "unpin them and name them all in one `hearth install`, or use another --profile",
         ),
         ClientError::LockMismatch(_) => (
             Refused,

@@ -4,12 +4,24 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use hearth_core::{ClosureId, PackageName};
-use hearth_verify::ClosurePackage;
+use hearth_core::{ClosureId, OutputRef, PackageName};
+use hearth_verify::{ClosurePackage, Status, VerifiedGraph};
 
 use crate::Manifest;
 
 impl Manifest {
+    /// Sets each waived output of `graph` that is installed as a local build to `BuiltLocally`.
+    pub fn cancel_unused_waivers(&self, graph: &mut VerifiedGraph) {
+        for output in graph.packages.iter_mut().flat_map(|each| &mut each.outputs) {
+            let installed = output.closure_id.and_then(|id| self.packages.get(&id));
+            if matches!(output.status, Status::Waived { .. })
+                && installed.is_some_and(|package| package.local_run.is_some())
+            {
+                output.status = Status::BuiltLocally;
+            }
+        }
+    }
+
     /// Cancels the waiver of each package of `closure` of which `retained_ids` has a local build.
     pub(crate) fn prefer_local_builds(
         &self,
@@ -28,9 +40,11 @@ impl Manifest {
     }
 
     /// Returns a package of which `closure` has another variant than `retained_ids`. A local build
-    /// may replace a waived variant that no package outside `closure` can embed.
+    /// may replace a waived variant that no package outside `closure` can embed, unless a
+    /// pinned root outside `roots` uses it.
     pub(crate) fn find_other_variant<'a>(
         &self,
+        roots: &BTreeSet<OutputRef>,
         retained_ids: &BTreeSet<ClosureId>,
         closure: &'a [ClosurePackage],
     ) -> Option<&'a PackageName> {
@@ -42,10 +56,17 @@ impl Manifest {
         let embedded_actions: HashSet<_> = (self.list_closure(variant_ids).iter())
             .map(|id| self.packages[id].action)
             .collect();
+        let pinned_ids = self.list_closure(
+            (self.roots.iter())
+                .filter(|(name, root)| root.is_pinned && !roots.contains(name))
+                .map(|(_, root)| root.closure_id),
+        );
         let is_conflict = |package: &&ClosurePackage| {
             retained_ids.contains(&package.closure_id)
                 && self.packages[&package.closure_id].output != package.output
-                && (!self.replaces_waiver(package) || embedded_actions.contains(&package.action))
+                && (!self.replaces_waiver(package)
+                    || pinned_ids.contains(&package.closure_id)
+                    || embedded_actions.contains(&package.action))
         };
         closure
             .iter()

@@ -254,8 +254,12 @@ fn format_report(report: &Report) -> String {
             ),
         };
         if let Some(difference) = &comparison.difference {
+            let origin = match comparison.status {
+                Status::Waived { .. } => "the waived variant",
+                _ => "the network's output",
+            };
             text += &format!(
-                "--- the network's output\n+++ {}\n{difference}",
+                "--- {origin}\n+++ {}\n{difference}",
                 comparison.local_path.display()
             );
         }

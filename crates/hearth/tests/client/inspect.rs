@@ -452,3 +452,15 @@ fn audit_is_unconfirmed_if_its_only_source_lacks_a_yank() {
     network.run("yank data 1 --channel stable --message CVE");
     network.assert_failure("--home other audit", 4, "the log did not confirm");
 }
+
+#[test]
+fn audit_ignores_the_revoked_key_of_a_replaced_variant() {
+    let network = install_waived_library();
+    network.run("install library --policy default --build-locally");
+    let key = read_builder_key(&network, 0).public_key();
+    network.run(&format!(
+        "operator revoke {key} --root-key network/keys/operator-0.key"
+    ));
+    let report = network.run("audit");
+    assert!(report.contains("no revoked key"), "{report}");
+}

@@ -286,8 +286,8 @@ fn local_and_accepted_dependents_of_a_waived_package_install_in_either_order() {
     }
 }
 
-#[test]
-fn another_variant_in_the_closure_is_reported_as_a_change() {
+/// Publishes `library` and its dependents, and installs `dynamic` under the policy `waiver.toml`.
+fn install_waived_dependency() -> TestNetwork {
     let network = TestNetwork::start_with_operators(OPERATOR_COUNT);
     publish_library(&network, "1");
     let root_key = network.devnet.operators[0].root_key.public_key();
@@ -296,6 +296,52 @@ fn another_variant_in_the_closure_is_reported_as_a_change() {
         format!("[[waivers]]\nroot_key = '{root_key}'\n"),
     );
     network.run("install dynamic --policy waiver.toml");
+    network
+}
+
+#[test]
+fn local_build_replaces_a_waived_variant_unless_it_is_pinned() {
+    let network = install_waived_dependency();
+    let line = "install static --policy waiver.toml --build-locally";
+    network.run("pin dynamic");
+    network.assert_failure(line, 3, "another variant of library");
+    network.run("pin --remove dynamic");
+    let changes = network.run_json(line)["packages"].to_string();
+    assert!(changes.contains("dynamic"), "{changes}");
+}
+
+#[test]
+fn export_describes_the_local_build_that_replaced_a_waived_variant() {
+    let network = install_waived_dependency();
+    let assert_status = |expected: &str| {
+        let statement = network.run_json("export library --policy waiver.toml");
+        assert_eq!(statement["subject"][0]["annotations"]["status"], expected);
+    };
+    assert_status("waived");
+    network.run("install static --policy waiver.toml --build-locally");
+    assert_status("built_locally");
+}
+
+#[test]
+fn audit_accepts_the_variant_of_any_waiver() {
+    let network = install_waived_dependency();
+    let waivers = Vec::from_iter(network.devnet.operators.iter().rev().map(|operator| {
+        let root_key = operator.root_key.public_key();
+        format!("[[waivers]]\nroot_key = '{root_key}'\n")
+    }));
+    network.write_file("all.toml", waivers.concat());
+    network.write_file("others.toml", waivers[..waivers.len() - 1].concat());
+    network.run("audit --policy all.toml");
+    network.assert_failure(
+        "audit --policy others.toml",
+        3,
+        "a waived variant of library",
+    );
+}
+
+#[test]
+fn another_variant_in_the_closure_is_reported_as_a_change() {
+    let network = install_waived_dependency();
     for expected in [true, false] {
         let report = network.run_json("upgrade --build-locally");
         assert_eq!(report["packages"][0]["is_changed"], expected);

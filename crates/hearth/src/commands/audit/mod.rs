@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use hearth_client::{Client, Manifest};
-use hearth_core::{ActionId, ClosureId, OutputRef, PackageName};
+use hearth_core::{ActionId, BlobId, ClosureId, OutputRef, PackageName};
 use hearth_evidence::confirm_yanks;
 use hearth_inspect::{Finding, LogCheck, list_findings};
-use hearth_verify::{Detail, Freshness, Query, Status, VerifiedGraph};
+use hearth_verify::{Detail, Freshness, OutputReport, Query, Status, VerifiedGraph};
 use serde::Serialize;
 
 use crate::client::{ProfileArguments, convert_client_error, open_client};
@@ -120,20 +120,45 @@ async fn fetch_graphs(
             roots,
             ..Query::new(channel, [])
         };
-        graphs.push(
-            client
-                .fetch_graph(query)
-                .await
-                .map_err(convert_client_error)?,
-        );
+        graphs.push(fetch_installed_graph(client, manifest, query).await?);
     }
     Ok(graphs)
+}
+
+/// Fetches the graph of `query` with the variants of `manifest`, as far as the policy permits them.
+/// An install can take a later waiver, so each other variant is excluded in turn.
+async fn fetch_installed_graph(
+    client: &Client,
+    manifest: &Manifest,
+    mut query: Query,
+) -> anyhow::Result<VerifiedGraph> {
+    loop {
+        let mut graph = (client.fetch_graph(query.clone()).await).map_err(convert_client_error)?;
+        let excluded_count = query.unavailable_variants.len();
+        let outputs = graph.packages.iter().flat_map(|package| &package.outputs);
+        (query.unavailable_variants)
+            .extend(outputs.filter_map(|output| find_unused_variant(manifest, output)));
+        if query.unavailable_variants.len() == excluded_count {
+            manifest.cancel_unused_waivers(&mut graph);
+            return Ok(graph);
+        }
+    }
+}
+
+/// Returns the waived variant of `output` if `manifest` has another waived variant of it.
+fn find_unused_variant(manifest: &Manifest, output: &OutputReport) -> Option<BlobId> {
+    let Status::Waived { output: blob, .. } = output.status else {
+        return None;
+    };
+    let installed = manifest.packages.get(&output.closure_id?)?;
+    (installed.waived_by.is_some() && installed.output != blob).then_some(blob?.id)
 }
 
 /// Lists the findings on `graph`. Only actions whose verdict a finding could change are fetched
 /// in detail.
 async fn collect_findings(
     client: &Client,
+    manifest: &Manifest,
     graph: &VerifiedGraph,
     log_check: &LogCheck,
 ) -> anyhow::Result<Vec<Finding>> {
@@ -157,10 +182,7 @@ async fn collect_findings(
             roots,
             ..Query::new(graph.release.channel.clone(), [])
         };
-        let detailed_graph = client
-            .fetch_graph(query)
-            .await
-            .map_err(convert_client_error)?;
+        let detailed_graph = fetch_installed_graph(client, manifest, query).await?;
         let all_findings = list_findings(&detailed_graph, log_check).into_iter();
         findings.extend(
             all_findings.filter(|finding| detailed_graph.roots.contains(&finding.to_output_ref())),
@@ -239,7 +261,7 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
     let mut findings = Vec::new();
     if let Some(log_check) = &log_check {
         for graph in &graphs {
-            findings.extend(collect_findings(client, graph, log_check).await?);
+            findings.extend(collect_findings(client, manifest, graph, log_check).await?);
         }
     } else {
         for graph in fetch_graphs(client, manifest, Detail::Graph).await? {
@@ -273,7 +295,7 @@ async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<
                 Some(id) if id == manifest.roots[name].closure_id => {
                     match find_refused_variant(graph, manifest, id) {
                         Some(output) => format!(
-                            "has a waived variant of {output} that the policy does not select"
+                            "has a waived variant of {output} that the policy does not permit"
                         ),
                         None => continue,
                     }
