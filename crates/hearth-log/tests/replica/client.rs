@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use axum::extract::Query;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use futures::StreamExt;
-use hearth_api::attestation::ATTEST_PATH;
+use hearth_api::attestation::{ATTEST_PATH, Attestation, AttestationRequest};
 use hearth_api::log::{
     AppendResult, ENTRIES_PATH, EntriesQuery, EntryPage, KNOWN_AMENDMENTS_PATH, LEADER_HEADER,
-    STATUS_PATH,
+    NETWORK_HEADER, STATUS_PATH,
 };
 use hearth_api::{LogClient, LogError, LogFollower, UrlOverrides};
 use hearth_io::{Borsh, CancellationToken, ClientOptions, Listener, build_client};
@@ -207,9 +207,9 @@ async fn a_minority_that_names_its_old_leader_does_not_hold_the_call() {
     }
 }
 
-/// Starts a replica of a log that gains an entry every 20 ms from `origin` on. It has each entry
+/// Starts replica `id` of a log that gains an entry every 20 ms from `origin` on. It has each entry
 /// after `lag`, and reads a request after `delay`. Returns its URL.
-fn start_late_replica(origin: Instant, lag: Duration, delay: Duration) -> String {
+fn start_late_replica(id: u32, origin: Instant, lag: Duration, delay: Duration) -> String {
     let get_size = move || origin.elapsed().saturating_sub(lag).as_millis() as u64 / 20;
     let genesis = crate::support::Network::new(&["http://127.0.0.1:1".into()]).genesis;
     let leaf = hearth_core::encode(&hearth_core::Entry::Genesis(genesis.into()));
@@ -222,6 +222,23 @@ fn start_late_replica(origin: Instant, lag: Duration, delay: Duration) -> String
         let leaves = vec![leaf; (log_size - query.start) as usize];
         Borsh(EntryPage { log_size, leaves })
     };
+    let attest_claim =
+        async move |headers: HeaderMap, Borsh(request): Borsh<AttestationRequest>| {
+            tokio::time::sleep(delay).await;
+            while get_size() < request.log_size {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            let attestation = Attestation {
+                request_hash: request.compute_hash(),
+                is_true: true,
+                is_latest: true,
+                log_size: get_size(),
+                ..Attestation::default()
+            };
+            let network = headers[NETWORK_HEADER].to_str().unwrap().parse().unwrap();
+            let key = crate::support::create_key("replica", id);
+            Borsh(hearth_core::Signed::new(&network, &key, attestation))
+        };
     let get_status = async move || {
         axum::Json(serde_json::json!({
             "replica_id": 0, "verifier_key": "", "role": "follower", "term": 1, "voter_ids": [],
@@ -230,6 +247,7 @@ fn start_late_replica(origin: Instant, lag: Duration, delay: Duration) -> String
     };
     let router = axum::Router::new()
         .route(ENTRIES_PATH, axum::routing::get(get_entries))
+        .route(ATTEST_PATH, axum::routing::post(attest_claim))
         .route(STATUS_PATH, axum::routing::get(get_status));
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
     let url = listener.get_url();
@@ -239,11 +257,16 @@ fn start_late_replica(origin: Instant, lag: Duration, delay: Duration) -> String
 
 #[tokio::test]
 async fn a_follower_leaves_a_replica_that_answers_but_is_late() {
-    let follow_log = async |lag, delay| {
+    let follow_log = async |lag, delay, requires_attestation| {
         let origin = Instant::now() - Duration::from_secs(6);
-        let late_url = start_late_replica(origin, lag, delay);
-        let other_url = start_late_replica(origin, Duration::ZERO, Duration::ZERO);
-        let genesis = crate::support::Network::new(&[late_url, other_url]).genesis;
+        // The late replica also attests late, so attestation needs a majority without it.
+        let replica_count = if requires_attestation { 3 } else { 2 };
+        let mut urls = vec![start_late_replica(0, origin, lag, delay)];
+        urls.extend(
+            (1..replica_count)
+                .map(|id| start_late_replica(id, origin, Duration::ZERO, Duration::ZERO)),
+        );
+        let genesis = crate::support::Network::new(&urls).genesis;
         let http = build_client(&ClientOptions::default()).unwrap();
         let mut follower = loop {
             // A new client prefers a random replica.
@@ -254,7 +277,7 @@ async fn a_follower_leaves_a_replica_that_answers_but_is_late() {
                 break LogFollower::new(log, &genesis, 0);
             }
         };
-        follower.set_attestation(false);
+        follower.set_attestation(requires_attestation);
         loop {
             let (started_at, page) = (Instant::now(), follower.fetch_page().await);
             let age = origin.elapsed() - Duration::from_millis(20 * page.log_size);
@@ -265,8 +288,10 @@ async fn a_follower_leaves_a_replica_that_answers_but_is_late() {
     };
     let faults = async {
         tokio::join!(
-            follow_log(Duration::from_secs(3), Duration::ZERO),
-            follow_log(Duration::ZERO, Duration::from_secs(1))
+            follow_log(Duration::from_secs(3), Duration::ZERO, true),
+            follow_log(Duration::ZERO, Duration::from_secs(1), true),
+            follow_log(Duration::from_secs(3), Duration::ZERO, false),
+            follow_log(Duration::ZERO, Duration::from_secs(1), false)
         )
     };
     tokio::time::timeout(Duration::from_secs(60), faults)
