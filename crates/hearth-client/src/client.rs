@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_api::{format_trust_file, read_trust_file};
+use hearth_api::{LogClient, format_trust_file, read_trust_file};
 use hearth_core::Charter;
 use hearth_evidence::{FetchError, GraphFetcher, Preview, Recency};
 use hearth_io::{ClientOptions, SourceLocation, build_client};
@@ -126,7 +126,11 @@ impl Client {
 
     /// Returns the newest charter that this client has verified.
     pub(crate) fn read_charter(&self) -> Result<Charter, ClientError> {
-        Ok(self.read_state()?.get_charter(&self.genesis))
+        Ok(self.read_state()?.get_charter(&self.create_log_client()))
+    }
+
+    fn create_log_client(&self) -> LogClient {
+        create_log_client(self.http.clone(), &self.genesis, &self.directories)
     }
 
     /// Reads the state without its lock, so another process may advance it at any time.
@@ -182,13 +186,22 @@ impl Client {
             directory.read_state().map(|state| (directory, state))
         })
         .await?;
+        let log = self.create_log_client();
+        let charter = state.get_charter(&log);
+        let mut verified = state.verified.clone();
+        // Retired replicas must not sign the evidence. A source may lag behind any other amendment
+        // that a command has stored.
+        if charter.replicas != state.charter.as_ref().unwrap_or(&self.genesis).replicas {
+            verified.charter = verified
+                .charter
+                .max(Some((charter.sequence, charter.compute_hash())));
+        }
         let verifier = Arc::new(Verifier::new(
             self.genesis.clone(),
             self.policy.clone(),
-            state.verified.clone(),
+            verified,
             query,
         ));
-        let charter = state.get_charter(&self.genesis);
         let log_charter = self.settings.use_mirrors.then(|| charter.clone());
         let mut fetcher = GraphFetcher::new(&self.http, verifier, log_charter);
         let bind_charter = |charter: Charter| {
@@ -222,8 +235,16 @@ impl Client {
             verified: fetcher.get_state().clone(),
             charter: state.charter.clone(),
         };
+        if next.verified.checkpoint == state.verified.checkpoint {
+            // The state file holds only a charter that its checkpoint covers.
+            next.verified.charter = state.verified.charter;
+        }
         run_blocking(move || {
             if let Ok(graph) = &result {
+                if graph.charter.sequence > log.get_charter().sequence {
+                    log.adopt_amendments(graph.amendments.clone())?;
+                    directory.write_amendments(&log)?;
+                }
                 next.verified.record_graph(graph);
                 next.charter = Some(graph.charter.clone());
             }
@@ -252,7 +273,8 @@ impl Client {
         if !self.settings.use_mirrors {
             return None;
         }
-        let log = create_log_client(self.http.clone(), &self.genesis, &self.directories);
+        let log = self.create_log_client();
+        log.update_replicas(known);
         let (Ok(charter) | Err(charter)) = log.refresh_charter(CHARTER_TIMEOUT).await;
         let has_new_replicas = log.get_charter().replicas != known.replicas;
         if has_new_replicas {

@@ -25,8 +25,13 @@ pub(crate) struct SavedState {
 }
 
 impl SavedState {
-    pub(crate) fn get_charter(&self, genesis: &Charter) -> Charter {
-        self.charter.as_ref().unwrap_or(genesis).clone()
+    /// Returns the charter of the last query, or that of `log` if it is later.
+    pub(crate) fn get_charter(&self, log: &LogClient) -> Charter {
+        let stored = log.get_charter();
+        (self.charter.as_ref())
+            .filter(|charter| charter.sequence >= stored.sequence)
+            .unwrap_or(&stored)
+            .clone()
     }
 }
 
@@ -53,10 +58,6 @@ pub(crate) fn read_state(directory: &Path) -> Result<SavedState, ClientError> {
     if fork_path.try_exists()? {
         return Err(ClientError::InconsistentLog(fork_path));
     }
-    read_state_file(directory)
-}
-
-fn read_state_file(directory: &Path) -> Result<SavedState, ClientError> {
     let path = directory.join(STATE_FILE_NAME);
     let Some(bytes) = ignore_not_found(fs_err::read(&path))? else {
         return Ok(SavedState::default());
@@ -87,6 +88,10 @@ impl StateDirectory {
         write_durable(&self.directory.join(STATE_FILE_NAME), &bytes)
     }
 
+    pub(crate) fn write_amendments(&self, log: &LogClient) -> io::Result<()> {
+        log.save_amendments(&self.directory)
+    }
+
     /// Saves `proof` in a form that needs no Hearth code to check, and returns its path.
     pub(crate) fn write_fork_proof(&self, proof: &ForkProof) -> io::Result<PathBuf> {
         let document = serde_json::json!({
@@ -110,20 +115,16 @@ pub fn read_verified_state(
     Ok(read_state(&get_state_directory(directories, network))?.verified)
 }
 
-/// Returns a client of the log that starts from the newest charter that was verified in
-/// `directories`, and stores later ones there.
+/// Returns a client of the log that starts from the amendments that commands and queries stored in
+/// `directories`, and stores later ones there. It ignores the state file, which outlives an
+/// amendment that the log has lost.
 pub fn create_log_client(
     http: reqwest::Client,
     genesis: &Charter,
     directories: &Directories,
 ) -> LogClient {
     let directory = get_state_directory(directories, &genesis.compute_network_id());
-    let log = LogClient::new(http, genesis, Default::default()).with_charter_directory(&directory);
-    // Queries report a damaged state. It does not stop a command that needs only the log.
-    if let Ok(state) = read_state_file(&directory) {
-        log.update_replicas(&state.get_charter(genesis));
-    }
-    log
+    LogClient::new(http, genesis, Default::default()).with_charter_directory(&directory)
 }
 
 /// Saves a fork that was found outside a query, which stops the client, and returns the error.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hearth_core::{
-    ActionId, Advisory, BlobRef, Charter, ClosureId, OperatorId, OperatorName, OutputName,
-    OutputRef, PackageName, Release, Roster, Subscription,
+    ActionId, Advisory, Amendment, BlobRef, Charter, ClosureId, MultiSigned, OperatorId,
+    OperatorName, OutputName, OutputRef, PackageName, Release, Roster, Subscription,
 };
 use hearth_tlog::SignedCheckpoint;
 use serde::Serialize;
@@ -39,6 +39,8 @@ pub struct VerifiedGraph {
     /// False if the log, which was to be asked, did not confirm the votes on the requested packages.
     pub has_all_votes: bool,
     pub charter: Charter,
+    /// The chain from the genesis to `charter`.
+    pub amendments: Vec<MultiSigned<Amendment>>,
     pub roster: Roster,
     pub release: Release,
     /// The current yanks of any version of `packages` by leaf index, or of the whole channel if

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use hearth_core::{
-    ActionId, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, DrawPolicy, Entry,
-    KeyIndex, LoggedRecord, NetworkId, OperatorId, Platform, PublicKey, Release, Roster,
-    RosterUpdate, Seed, Signable, Signed, Subscription, TrustDomains, decode,
+    ActionId, Amendment, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, DrawPolicy,
+    Entry, KeyIndex, LoggedRecord, MultiSigned, NetworkId, OperatorId, Platform, PublicKey,
+    Release, Roster, RosterUpdate, Seed, Signable, Signed, Subscription, TrustDomains, decode,
 };
 
 use crate::signatures::SignatureQueue;
@@ -48,6 +48,7 @@ impl ActionEntries {
 pub(crate) struct LogView {
     pub(crate) network: NetworkId,
     pub(crate) charter: Charter,
+    pub(crate) amendments: Vec<MultiSigned<Amendment>>,
     pub(crate) roster: Roster,
     pub(crate) release: Option<Release>,
     pub(crate) subscriptions: BTreeMap<OperatorId, Subscription>,
@@ -90,6 +91,7 @@ impl LogView {
         let mut view = Self {
             network: genesis.compute_network_id(),
             charter: genesis.clone(),
+            amendments: Vec::new(),
             roster: Roster::default(),
             release: None,
             subscriptions: BTreeMap::new(),
@@ -117,6 +119,7 @@ impl LogView {
         match entry {
             Entry::Amendment(amendment) => {
                 // `replay_amendments` has checked its signatures.
+                self.amendments.push(MultiSigned::clone(&amendment));
                 self.domains.apply_change(&amendment.body.change);
                 self.charter = self.charter.apply_change(amendment.body.change)?;
             }

@@ -183,6 +183,7 @@ impl Verifier {
             newer_sequence: None,
             known_advisories: view.advisories,
             charter: view.charter,
+            amendments: view.amendments,
             roster: view.roster,
             release,
             subscriptions: view.subscriptions,

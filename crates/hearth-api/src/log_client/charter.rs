@@ -68,8 +68,15 @@ impl LogClient {
 
     fn load_amendments(&self, directory: &Path) -> io::Result<()> {
         if let Some(bytes) = ignore_not_found(std::fs::read(directory.join(FILE_NAME)))? {
-            self.set_chain(self.verify_chain(borsh::from_slice(&bytes)?)?);
+            self.adopt_amendments(borsh::from_slice(&bytes)?)?;
         }
+        Ok(())
+    }
+
+    /// Uses the charter of `amendments` from now on. Fails unless they include every known one.
+    /// The caller has verified that the log holds them.
+    pub fn adopt_amendments(&self, amendments: Vec<MultiSigned<Amendment>>) -> io::Result<()> {
+        self.set_chain(self.verify_chain(amendments)?);
         Ok(())
     }
 
