@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O7, A4, and docs/operators.md ("If the log has lost an amendment ..., delete each file named `amendments`").
 Trigger: a curator installs a package after an amendment. The log loses that amendment through `--accept-data-loss`, and
 every file named `amendments` is deleted.
