@@ -182,7 +182,26 @@ fn collection_keeps_the_closure_of_a_process_without_the_pin() {
     let Some(network) = start_network() else {
         return;
     };
-    publish_callers(&network, "old");
+    // No other test may have these trees: if a process exits while `gc` reads its mounts, `gc`
+    // cannot tell which store they belong to, and keeps the trees with those ids.
+    create_package(&network, "host", &[], &[("bin/helper", "echo host")]);
+    network.publish(&[
+        create_package(
+            &network,
+            "helper",
+            &[],
+            &[
+                ("bin/helper", "cat /pkg/helper/version # gc"),
+                ("version", "old"),
+            ],
+        ),
+        create_package(
+            &network,
+            "first",
+            &["helper"],
+            &[("bin/first", "helper # gc")],
+        ),
+    ]);
     network.write_file(
         "daemon.pl",
         "use POSIX; POSIX::close($_) for 3..1023; exit if fork; exec 'sh', '-c', 'echo $$ >started; read line <collected; first'",
