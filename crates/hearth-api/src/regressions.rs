@@ -105,7 +105,7 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
         Ok(statuses)
     }
 
-    /// Returns the packages of `release` that only its own channel refuses for a yank, and those that
+    /// Returns the packages of `release` with a yank that only its own channel has, and those that
     /// `target` would refuse for one although they are installable in `baseline`.
     fn compare_yanks(
         &self,
@@ -113,8 +113,9 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
         target: &ChannelName,
         baseline: Option<&LoggedRelease>,
     ) -> Result<PackageMap<PackageStatus>, StoreError> {
-        let mut source_yanks = YankFinder::new(&*self.0(), &release.channel)?;
         let mut target_yanks = YankFinder::new(&*self.0(), target)?;
+        let mut source_yanks =
+            YankFinder::new(&*self.0(), &release.channel)?.subtract_yanks(&target_yanks);
         let (mut statuses, mut accepted_ids) = (PackageMap::new(), PackageMap::new());
         if source_yanks.is_empty() && target_yanks.is_empty() {
             return Ok(statuses);
@@ -131,10 +132,12 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
             finder.find_yank(&*self.0(), id).map(|yank| yank.is_some())
         };
         for (key, id) in self.list_members(release)? {
-            let is_regression = match (is_yanked(&mut target_yanks, id)?, accepted_ids.get(&key)) {
-                (false, _) => is_yanked(&mut source_yanks, id)?,
-                (true, Some(previous)) => !is_yanked(&mut target_yanks, *previous)?,
-                (true, None) => false,
+            let is_regression = match accepted_ids.get(&key) {
+                _ if is_yanked(&mut source_yanks, id)? => true,
+                Some(previous) => {
+                    is_yanked(&mut target_yanks, id)? && !is_yanked(&mut target_yanks, *previous)?
+                }
+                None => false,
             };
             statuses.extend(is_regression.then_some((key, PackageStatus::Yanked)));
         }

@@ -77,9 +77,13 @@ impl Network {
     }
 
     fn yank_library(&mut self, channel: &str, version: &str) {
+        self.yank_package(channel, "library", version);
+    }
+
+    fn yank_package(&mut self, channel: &str, package: &str, version: &str) {
         let advisory = Advisory {
             channel: channel.parse().unwrap(),
-            package: "library".parse().unwrap(),
+            package: package.parse().unwrap(),
             version: version.to_owned(),
             is_yanked: true,
             issued_at_ms: 0,
@@ -205,4 +209,18 @@ fn any_lost_output_is_reported_in_any_release() {
     };
     let counts = [1, 2].map(|sequence| [1, 2, 3, 4].map(|variant| count_lost(sequence, variant)));
     assert_eq!(counts, [[1, 1, 0, 0], [0, 0, 1, 1]]);
+}
+
+#[test]
+fn yank_of_a_dependency_on_the_target_masks_no_yank_of_the_source() {
+    for has_baseline in [true, false] {
+        let mut network = Network::new();
+        network.publish_library("staging", "1", AGREEING);
+        if has_baseline {
+            network.publish_library("stable", "1", AGREEING);
+        }
+        network.yank_package("staging", "application", "1");
+        network.yank_library("stable", "1");
+        assert_eq!(network.list_regressions(), "application yanked");
+    }
 }

@@ -1,6 +1,6 @@
 //! Finds the yank for which an install refuses a package.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use hearth_core::{
@@ -31,6 +31,21 @@ impl YankFinder {
             yanks.push(Arc::new(signed.body));
         }
         Ok(finder)
+    }
+
+    /// Returns a finder of the yanks for whose package and version `other` has none.
+    pub fn subtract_yanks(&self, other: &Self) -> Self {
+        let mut yanks = self.yanks.clone();
+        yanks.retain(|name, own_yanks| {
+            let other_yanks = other.yanks.get(name).into_iter().flatten();
+            let versions: HashSet<_> = other_yanks.map(|yank| &yank.version).collect();
+            own_yanks.retain(|yank| !versions.contains(&yank.version));
+            !own_yanks.is_empty()
+        });
+        Self {
+            yanks,
+            ..Self::default()
+        }
     }
 
     pub fn is_empty(&self) -> bool {
