@@ -5,21 +5,29 @@
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequest, Request};
+use borsh::BorshDeserialize;
+use futures::StreamExt;
 use hearth_api::scheduler::POLL_WAIT_MS;
 use hearth_core::{OperatorId, PublicKey};
-use hearth_io::HttpError;
+use hearth_io::{Borsh, HttpError};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
 pub(crate) const REFUSAL_DELAY: Duration = Duration::from_millis(POLL_WAIT_MS);
+pub(crate) const MAX_POLL_BYTES: usize = 1 << 20;
 /// A poll up to this size, which lists over a hundred runs, is read at once.
 const MAX_SMALL_POLL_BYTES: usize = 16 << 10;
 /// The bytes of larger polls of one address that are read and verified at a time.
 const MAX_ADDRESS_BYTES: usize = 2 << 20;
+/// A body that is incomplete after this long stops counting toward [`MAX_ADDRESS_BYTES`].
+const BODY_PERMIT_TIMEOUT: Duration = Duration::from_millis(250);
 /// About a quarter of what a node can serve.
 const OPERATOR_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 /// An operator may be this far ahead of its rate. Its polls then wait, for at most as long.
@@ -61,8 +69,30 @@ pub(crate) struct PollLimiter {
 }
 
 impl PollLimiter {
+    /// Reads and decodes the body of `request` from `address`. A body takes a permit only once it has
+    /// begun to arrive, and a slow one is finished without it, so that it blocks no other poll.
+    pub(crate) async fn read_body<T: BorshDeserialize>(
+        &self,
+        address: IpAddr,
+        request: Request,
+    ) -> Result<(T, Option<OwnedSemaphorePermit>), HttpError> {
+        let (parts, body) = request.into_parts();
+        let length = body.size_hint().upper().unwrap_or(u64::MAX);
+        let length = length.min(MAX_POLL_BYTES as u64) as usize;
+        let mut chunks = body.into_data_stream().peekable();
+        Pin::new(&mut chunks).peek().await;
+        let permit = self.admit_body(address, length).await?;
+        let request = Request::from_parts(parts, Body::from_stream(chunks));
+        let mut decoding = pin!(Borsh::<T>::from_request(request, &()));
+        if let Ok(result) = timeout(BODY_PERMIT_TIMEOUT, &mut decoding).await {
+            return Ok((result?.0, permit));
+        }
+        drop(permit);
+        Ok((decoding.await?.0, None))
+    }
+
     /// Waits until a body of `byte_count` from `address` may be read.
-    pub(crate) async fn admit_body(
+    async fn admit_body(
         &self,
         address: IpAddr,
         byte_count: usize,
@@ -188,5 +218,28 @@ mod tests {
         assert!(limiter.admit_body(first, 100_000).await.is_err());
         assert!(limiter.admit_body(first, 1_000).await.is_ok());
         assert!(limiter.admit_body(second, 100_000).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_bodies_block_no_large_poll_of_their_address() {
+        let (limiter, address) = (PollLimiter::default(), IpAddr::from([127, 0, 0, 1]));
+        // Each body has two bytes and no declared length, so it counts as `MAX_POLL_BYTES`.
+        let read_body = |delay_seconds: [u64; 2]| {
+            let chunks = futures::stream::iter(delay_seconds).then(|seconds| async move {
+                tokio::time::sleep(Duration::from_secs(seconds)).await;
+                std::io::Result::Ok(vec![7])
+            });
+            let request = Request::new(Body::from_stream(chunks));
+            async {
+                limiter
+                    .read_body::<[u8; 2]>(address, request)
+                    .await
+                    .unwrap()
+                    .0
+            }
+        };
+        let delays = [vec![[20, 0]; 100], vec![[0, 25]; 2], vec![[1, 0]]].concat();
+        let bodies = futures::future::join_all(delays.into_iter().map(read_body)).await;
+        assert_eq!(bodies, [[7, 7]; 103]);
     }
 }

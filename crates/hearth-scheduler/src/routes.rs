@@ -4,8 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use axum::body::HttpBody;
-use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request, State};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, Request, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
@@ -22,11 +21,10 @@ use crate::election::RETRY_HEADER;
 use crate::link::{ESTIMATES_PATH, EstimatesRequest, LINK_PATH, LinkRequest};
 use crate::node::Node;
 use crate::order_batch::OrderBatch;
-use crate::poll_limiter::{Admission, REFUSAL_DELAY};
+use crate::poll_limiter::{Admission, MAX_POLL_BYTES, REFUSAL_DELAY};
 
 pub(crate) const NOT_READY_MESSAGE: &str =
     "this node is replaying the log, or its key is not a scheduler of the charter";
-const MAX_POLL_BYTES: usize = 1 << 20;
 /// A snapshot of 25,000 busy machines takes about 4 MB.
 pub(crate) const MAX_REPORT_BYTES: usize = 16 << 20;
 /// The memory for polls that wait for the driver thread. Beyond it the node answers 429.
@@ -87,10 +85,8 @@ async fn handle_poll(
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     request: Request,
 ) -> Result<Response, HttpError> {
-    let length = request.body().size_hint().upper().unwrap_or(u64::MAX);
-    let length = length.min(MAX_POLL_BYTES as u64) as usize;
-    let body_permit = node.poll_limiter.admit_body(peer.ip(), length).await?;
-    let Borsh(poll) = Borsh::<Signed<Poll>>::from_request(request, &()).await?;
+    let (poll, body_permit): (Signed<Poll>, _) =
+        node.poll_limiter.read_body(peer.ip(), request).await?;
     let (signer, decoder_id) = (poll.signer, poll.body.closure_decoder_id);
     let mut answer = answer_poll(&node, memory, poll, body_permit).await;
     if let Ok(response) = &mut answer {
