@@ -45,6 +45,8 @@ pub(super) struct PropagationBudget {
     /// The releases that each admitted derivation counts toward.
     charges: HashMap<DerivationId, Vec<ReleaseIndex>>,
     deferred_ids: BTreeSet<DerivationId>,
+    /// The derivations that lost their admission to a configured budget while they were unbuildable.
+    suspended_ids: BTreeSet<DerivationId>,
 }
 
 impl PropagationBudget {
@@ -112,7 +114,40 @@ impl PropagationBudget {
         indexes
     }
 
+    /// Frees the configured budget that the unbuildable action of the derivations `ids` holds.
+    pub(super) fn suspend_admission(&mut self, ids: &[DerivationId]) {
+        for id in ids {
+            if self.is_charged(id) || self.suspended_ids.contains(id) {
+                self.withdraw_request(id);
+                self.suspended_ids.insert(*id);
+            }
+        }
+    }
+
+    /// Returns whether the action of the derivations `ids` may have runs. After
+    /// [`Self::suspend_admission`], that takes a new admission.
+    pub(super) fn resume_admission(
+        &mut self,
+        now: Millis,
+        graph: &Graph,
+        ids: &[DerivationId],
+    ) -> bool {
+        if !ids.iter().any(|id| self.suspended_ids.contains(id)) {
+            return true;
+        }
+        let mut vertices = ids.iter().filter_map(|id| graph.get_vertex(id));
+        let is_admitted = vertices.any(|vertex| self.request_admission(now, graph, vertex));
+        if is_admitted {
+            for id in ids {
+                self.suspended_ids.remove(id);
+                self.deferred_ids.remove(id);
+            }
+        }
+        is_admitted
+    }
+
     pub(super) fn close_derivation(&mut self, id: &DerivationId, is_local: bool) {
+        self.suspended_ids.remove(id);
         for index in self.withdraw_request(id) {
             if let Some(account) = self.accounts.get_mut(&index) {
                 account.finished_count += 1;

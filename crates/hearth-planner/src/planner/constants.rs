@@ -64,11 +64,11 @@ pub(super) const DISPUTE_DEVIATIONS: f32 = 3.75;
 /// Operators that differ without a dispute proof each repeat this many runs before the action is
 /// inconclusive. If 30% of the runs differ, three operators miss the proof once in a million times.
 pub(super) const MAX_REPEAT_COUNT: u32 = 20;
+/// The repeats end when this many operators have done so: all of the smallest network.
+pub(super) const REPEATING_OPERATOR_COUNT: usize = 3;
 /// The serial level waits this long for the only capable machine of an operator that is online with
 /// others. It covers a reboot or a repair. An operator without any machine online has no such limit.
 pub(super) const MACHINE_RETURN_TIMEOUT_MS: Millis = 24 * 3_600_000;
-/// The repeats end when this many operators have done so: all of the smallest network.
-pub(super) const REPEATING_OPERATOR_COUNT: usize = 3;
 
 // Hedging
 
@@ -98,6 +98,8 @@ pub(super) const SPECULATION_VOTE_SHARE: f32 = 0.22;
 /// A run that took less than this share of the expected time may be a forgery. It starts no
 /// dependent and sets no timeout.
 pub(super) const MIN_PLAUSIBLE_SHARE: f32 = 0.2;
+/// A failing job shows as being built once a run has outlasted its failed ones by this much.
+pub(super) const RECOVERY_MARGIN_MS: Millis = 10_000;
 
 // The budget of the third stage
 

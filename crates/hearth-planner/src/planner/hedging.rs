@@ -30,6 +30,8 @@ pub(super) struct Hedging {
     pub host_error_count: u32,
     /// Whether they have repeated so often that no machine seems able to finish the job.
     pub is_failing: bool,
+    /// The longest time from a lease to its host error.
+    pub max_host_error_ms: Millis,
     /// Until then, the job gets no new run without a reservation.
     pub paused_until: Millis,
     /// Until then, it gets none at all, because its runs keep failing.

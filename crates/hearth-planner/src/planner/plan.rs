@@ -215,6 +215,9 @@ impl Planner {
         if !quorum.members.is_empty() {
             job.reselect_at =
                 now + (quorum.finish_ms as Millis / 2).clamp(REVIEW_INTERVAL_MS, MAX_BACKOFF_MS);
+            if !self.budget.resume_admission(now, &self.graph, &derivations) {
+                quorum.members.clear();
+            }
         }
         self.get_ticket_issuer()
             .update_runs(now, job, &quorum, &priority);
@@ -223,6 +226,13 @@ impl Planner {
         }
         if !job.has_run(Run::is_active) {
             (job.stage, job.task) = (Stage::Starved, None);
+            // An escalated action can become local without a further run.
+            if action.status == ActionStatus::Building(Level::Base)
+                && self.budget.is_hard
+                && self.classify_job(job).is_unbuildable()
+            {
+                self.budget.suspend_admission(&derivations);
+            }
         }
         if job.is_voting && action.status == ActionStatus::Building(Level::Serial) {
             self.advance_escalation(now, state, job, action, draw, &quorum)?;

@@ -276,12 +276,14 @@ impl Reconciler<'_> {
         }
         job.last_error = Some(error?);
         let run = job.get_or_add_run(operator);
+        let age_ms = (run.is_started()).then(|| now.saturating_sub(run.times.leased_at));
         run.fail(now, self.fleet);
         if !std::mem::take(&mut run.has_ticket) {
             return None;
         }
         if matches!(listed.result, Some(RunResult::HostError(_))) {
             job.hedging.host_error_count += 1;
+            job.hedging.max_host_error_ms = job.hedging.max_host_error_ms.max(age_ms.unwrap_or(0));
         }
         // Once a whole quorum has failed, the cause is probably the action and not its operators.
         let earlier_round_count = (job.count_failures() / threshold).checked_sub(1)?;

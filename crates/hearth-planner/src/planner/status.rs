@@ -6,6 +6,7 @@ use hearth_core::{BlobId, DerivationId, Level};
 use hearth_state::{State, Store};
 
 use super::Planner;
+use super::constants::RECOVERY_MARGIN_MS;
 use super::graph::Vertex;
 use super::job::{Job, Stage};
 use super::priority::Remainder;
@@ -201,8 +202,9 @@ impl Planner {
 
     fn classify_vertex(&self, vertex: &Vertex) -> (WaitKind, Option<&Job>) {
         match (self.jobs.find_job(vertex), vertex.action) {
-            (Some(job), _) => (self.classify_job(job), Some(job)),
+            (Some(job), _) if job.stage != Stage::Starved => (self.classify_job(job), Some(job)),
             _ if self.budget.is_exhausted(&self.graph, vertex) => (WaitKind::OverBudget, None),
+            (Some(job), _) => (self.classify_job(job), Some(job)),
             _ if self.budget.is_deferred(vertex) => (WaitKind::Capacity, None),
             (None, None) => (WaitKind::Dependencies, None),
             (None, action) if action == vertex.requested_action => (WaitKind::Draw, None),
@@ -210,7 +212,7 @@ impl Planner {
         }
     }
 
-    fn classify_job(&self, job: &Job) -> WaitKind {
+    pub(super) fn classify_job(&self, job: &Job) -> WaitKind {
         let fleet = &self.fleet.platforms[job.platform];
         let (has_quorum, run_count) = (!job.is_short_of_operators, job.count_runs(Run::is_active));
         let lacks_only_overdue_runs = job.has_run(|run| run.is_started() && run.is_overdue)
@@ -219,17 +221,24 @@ impl Planner {
             self.fleet.get_pool(job.platform, id).is_some()
                 && self.get_selector().is_incapable(job, id)
         };
+        let recovery_ms = job.hedging.max_host_error_ms + RECOVERY_MARGIN_MS;
+        let is_recovering = job.has_run(|run| {
+            run.is_started() && run.times.leased_at + recovery_ms < self.next_review_at
+        });
         match job.stage {
             Stage::Drawing => WaitKind::Draw,
             Stage::MissingInput => WaitKind::MissingInput,
             _ if fleet.slot_count == 0.0 => WaitKind::TooFewOperators,
-            _ if job.hedging.is_failing => WaitKind::HostErrors,
+            _ if job.hedging.is_failing && !is_recovering => WaitKind::HostErrors,
             Stage::Waiting if has_quorum => WaitKind::Capacity,
             _ if has_quorum && job.is_stalled() => WaitKind::Overdue,
             _ if has_quorum && run_count > 0 => WaitKind::Building,
             _ if has_quorum && job.last_error.is_none() => WaitKind::Capacity,
             _ if has_quorum => WaitKind::Retrying,
             _ if lacks_only_overdue_runs => WaitKind::Overdue,
+            // A serial level that lacks capable machines is abandoned, which gives a verdict.
+            _ if job.id.level == Level::Serial && run_count > 0 => WaitKind::Building,
+            _ if job.abandon_at.is_some() => WaitKind::TooFewOperators,
             _ if job.has_run(|run| run.exceeded_limit.is_some()) => WaitKind::OverLimit,
             _ if job.has_run(|run| matches!(run.get_state(), RunState::Backoff(_))) => {
                 WaitKind::Retrying

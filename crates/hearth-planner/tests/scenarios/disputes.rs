@@ -9,7 +9,7 @@ use hearth_core::{
 use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::{Inconclusive, Installable, NeedsLocalBuild};
 
-use crate::network::{Ending, Network, Script, create_package, get_name};
+use crate::network::{Ending, GIB, Network, Script, create_package, get_name};
 
 /// Each run of `library` at one of `levels` gives new bytes.
 fn create_network(operator_count: u32, levels: &'static [Level]) -> Network {
@@ -435,4 +435,60 @@ fn the_serial_level_is_not_abandoned_while_suspensions_leave_no_quorum() {
     network.update_roster(active_operators);
     network.builders[4].is_online = true;
     network.wait_for_status("stable", "library", Installable, 60_000);
+}
+
+#[test]
+fn unbuildable_actions_hold_no_configured_budget_and_need_it_to_resume() {
+    let mut network = create_network_with_budget();
+    let mut packages = create_dependents("static", 6);
+    for package in &mut packages[1..] {
+        package.metadata.resources.memory_bytes = 900 * GIB;
+    }
+    // `generator` delays `program` until the others have requested the budget.
+    let mut choose_script = network.choose_script;
+    network.choose_script = Box::new(move |index, task| match get_name(task) {
+        "generator" => Script::with_build_ms(30_000),
+        _ => choose_script(index, task),
+    });
+    packages.push(create_package("generator", &[]));
+    packages.push(create_package("program", &["library", "generator"]));
+    network.publish("stable", packages);
+    network.wait_for_status("stable", "program", NeedsLocalBuild, 60_000);
+
+    for builder in &mut network.builders {
+        builder.poll.capacity.memory_bytes = 1_000 * GIB;
+    }
+    network.advance(180_000);
+    let names = (0..6).map(|index| format!("static-{index}"));
+    let deferred_names =
+        Vec::from_iter(names.filter(|name| network.get_status("stable", name) != NeedsLocalBuild));
+    assert_eq!(deferred_names.len(), 2);
+    for name in &deferred_names {
+        assert_eq!(network.count_started(name), 0);
+        assert_eq!(
+            network.get_reason("stable", name).kind,
+            WaitKind::OverBudget
+        );
+    }
+}
+
+#[test]
+fn a_serial_level_that_will_be_abandoned_is_not_unbuildable() {
+    let mut network = Network::new(5, |index, task| match (index, task.build.level) {
+        (0..=2, Level::Serial) => Script::with_ending(Ending::OverLimit),
+        (_, level) => Script {
+            build_ms: if level == Level::Serial { 50_000 } else { 500 },
+            ..Script::with_ending(Ending::Output(index as u64 + 1))
+        },
+    });
+    for builder in &mut network.builders[3..] {
+        builder.poll.capacity.memory_bytes *= 2;
+    }
+    network.publish("stable", [create_package("library", &[])]);
+    for _ in 0..15 {
+        network.advance(5_000);
+        let reason = network.get_reason("stable", "library");
+        assert!(!reason.kind.is_unbuildable(), "{reason:?}");
+    }
+    network.wait_for_status("stable", "library", NeedsLocalBuild, 60_000);
 }

@@ -135,3 +135,22 @@ fn exceeded_limits_exclude_no_capacity_on_which_a_run_has_succeeded() {
     network.publish("stable", [create_package("program", &[])]);
     network.wait_for_status("stable", "program", Installable, 20_000);
 }
+
+#[test]
+fn a_long_build_after_repeated_host_errors_is_not_unbuildable() {
+    let mut network = Network::new(3, |_, _| Script::with_ending(Ending::HostError));
+    network.publish("stable", [create_package("program", &[])]);
+    network.advance(20_000);
+    assert_eq!(
+        network.get_reason("stable", "program").kind,
+        WaitKind::HostErrors
+    );
+    network.choose_script = Box::new(|_, _| Script::with_build_ms(100_000));
+    network.advance(40_000);
+    for _ in 0..10 {
+        network.advance(5_000);
+        let reason = network.get_reason("stable", "program");
+        assert!(!reason.kind.is_unbuildable(), "{reason:?}");
+    }
+    network.wait_for_status("stable", "program", Installable, 60_000);
+}
