@@ -289,9 +289,9 @@ fn check_variant(variant: Variant, founder_count: usize, max_restart_count: u64)
 
 #[test]
 #[ignore = "needs a release build"]
-fn three_lost_disks_lose_only_what_an_operator_gave_up() {
-    check_variant(Variant::Correct, 1, 3);
-    check_variant(Variant::Correct, 3, 3);
+fn four_lost_disks_lose_only_what_an_operator_gave_up() {
+    check_variant(Variant::Correct, 1, 4);
+    check_variant(Variant::Correct, 3, 4);
 }
 
 #[test]
