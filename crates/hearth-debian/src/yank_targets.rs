@@ -36,15 +36,16 @@ pub struct AmbiguousVersion {
     builds: Vec<String>,
 }
 
-/// Returns the files that apt shows as `apt_version` of the source or binary `name`. Unless
-/// `allows_ambiguity`, it fails with [`AmbiguousVersion`] if a binary has it under several patches.
+/// Returns the files that apt shows as `apt_version` of the source or binary `name`. It fails with
+/// [`AmbiguousVersion`] if a binary has it under several patches. If `is_undo`, only yanked patches
+/// count as ambiguous, and `release_sequence` defaults to the release that the revision names.
 pub async fn list_yank_targets(
     client: &Client,
     channel: ChannelName,
     release_sequence: Option<u64>,
     name: &PackageName,
     apt_version: &str,
-    allows_ambiguity: bool,
+    is_undo: bool,
 ) -> anyhow::Result<Vec<YankTarget>> {
     let fetch_head = |release_sequence| {
         let query = Query {
@@ -54,6 +55,7 @@ pub async fn list_yank_targets(
         client.fetch_graph_with_recency(query, Recency::RequireConfirmed)
     };
     let named_sequence = split_revision(apt_version).1.or(release_sequence);
+    let release_sequence = release_sequence.or(named_sequence.filter(|_| is_undo));
     let head = fetch_head(named_sequence).await?;
     let reader = ReleaseReader {
         client,
@@ -76,7 +78,8 @@ pub async fn list_yank_targets(
             apt_version,
         };
         let mut states = Vec::new();
-        for sequence in named_sequence.unwrap_or(1)..=fetch_head(None).await?.release.sequence {
+        let latest_head = fetch_head(None).await?;
+        for sequence in named_sequence.unwrap_or(1)..=latest_head.release.sequence {
             states.extend(search.fetch_state(sequence).await?);
         }
         let matches = match (split_revision(apt_version).1, named_sequence) {
@@ -89,9 +92,16 @@ pub async fn list_yank_targets(
             (None, None) => search.match_own_version(&states).await?,
         };
         let matches = select_patches(&matches, &states, release_sequence);
-        let binary_count = BTreeSet::from_iter(matches.iter().map(|each| each.binary)).len();
-        if binary_count < matches.len() && !allows_ambiguity {
-            let builds = BTreeMap::from_iter(matches.iter().map(|Match { state, .. }| {
+        let is_yanked = |Match { state, .. }: &Match<'_>| {
+            latest_head.advisories.values().any(|yank| {
+                yank.package == state.recipe.name
+                    && YankScope::parse(&yank.version) == YankScope::parse(&state.recipe.version)
+            })
+        };
+        let candidates = Vec::from_iter(matches.iter().filter(|each| !is_undo || is_yanked(each)));
+        let binary_count = BTreeSet::from_iter(candidates.iter().map(|each| each.binary)).len();
+        if binary_count < candidates.len() {
+            let builds = BTreeMap::from_iter(candidates.iter().map(|Match { state, .. }| {
                 (
                     state.sequence,
                     format!(

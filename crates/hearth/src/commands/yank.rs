@@ -200,7 +200,7 @@ async fn list_targets(
             Ok(targets) if !targets.is_empty() => return Ok(targets),
             Err(Ok(error)) => convert_client_error(error),
             Err(Err(error)) if error.is::<AmbiguousVersion>() => ExitStatus::InvalidInput
-                .wrap_with_hint(error, "name the release of the faulty patch with --release"),
+                .wrap_with_hint(error, "name the release of the patch with --release"),
             Err(Err(error)) if error.is::<hearth_transfer::FetchError>() => ExitStatus::Unavailable
                 .wrap_with_hint(error, "retry, pass --release, or name the recipe's version"),
             // That error also explains why the channel cannot be read as a Debian one.
