@@ -237,6 +237,22 @@ fn change_of_the_series_carries_over_to_an_update_that_appends_to_it() {
 }
 
 #[test]
+fn change_of_applied_patches_carries_over_to_an_update_that_appends_to_it() {
+    let workspace = Workspace::new("1.0\n", "");
+    let paths = ["debian/patches/series", ".pc/applied-patches"];
+    for path in paths {
+        workspace.write_file(&format!("a/{path}"), "1\n");
+        workspace.write_file(&format!("b/{path}"), "1\nlocal\n");
+        workspace.write_file(&format!("demo/{path}"), "1\nsecurity\n");
+    }
+    workspace.expect_success("diff -ruN a b >own.patch || true; cd demo; apply_patch ~/own.patch");
+    for path in paths {
+        let content = workspace.read_file(&format!("demo/{path}"));
+        assert_eq!(content, "1\nlocal\nsecurity\n", "{path}");
+    }
+}
+
+#[test]
 fn binary_that_a_patch_adds_fails_the_build() {
     let workspace = Workspace::new("1.0\n", "original\n");
     workspace.write_file(

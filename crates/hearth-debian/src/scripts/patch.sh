@@ -30,27 +30,34 @@ list_changed_patches() {
   done
 }
 
-# Removes and prints the lines of the quilt series that follow the last hunk of the patch $1.
+# Removes and prints the lines of the list of quilt patches $2 that follow the last hunk of the patch $1.
 split_series() {
-  perl -0777 -ne 's/\r$//mg; $path = "debian/patches/series";
-    ($hunks) = m{^\+\+\+ [^/\n]*/$path(?:\t.*)?\n((?:(?!--- .*\n\+\+\+ )(?:[-+ \\@].*)?\n)*)}m;
+  series_path=$2 perl -0777 -ne 's/\r$//mg; $path = $ENV{series_path};
+    ($hunks) = m{^\+\+\+ [^/\n]*/\Q$path\E(?:\t.*)?\n((?:(?!--- .*\n\+\+\+ )(?:[-+ \\@].*)?\n)*)}m;
     ($start, $count, $hunk) = $hunks =~ /.*^\@\@ -(\d+)(?:,(\d+))? [^\n]*\n(.*)/ms or exit;
     $old = join "", (map { s/^[- ]//r } grep { !/^[+\\]/ } split /^/, $hunk)[0 .. ($count // 1) - 1];
     ($old || !$start) && open(SERIES, $path) && ($series = <SERIES>) =~ /^\Q$old\E(.+)/ms or exit;
     print $1; ($-[1] ? truncate $path, $-[1] : unlink $path) or die "$path: $!"' <"$1"
 }
 
+# Appends the lines of the file $3 to the list of quilt patches $2, or fails if the patch $1 has added one of them.
+append_series() {
+  if [ ! -s "$3" ]; then return; fi
+  if grep '^[^#[:space:]]' "$3" | grep -sxFf - "$2"; then
+    report_error "$2 already has a line that $1 adds"
+  fi
+  grep -ahs '' "$2" "$3" >"$HOME"/series || true
+  mkdir -p "${2%/*}"
+  mv "$HOME"/series "$2"
+}
+
 # A hunk for the end of the series applies only at its end, so the lines that a Debian update has appended are added back afterwards.
 apply_with_series_update() {
-  split_series "$1" >"$HOME"/series.end
+  split_series "$1" debian/patches/series >"$HOME"/series.end
+  split_series "$1" .pc/applied-patches >"$HOME"/applied-patches.end
   apply_once "$1"
-  if [ ! -s "$HOME"/series.end ]; then return; fi
-  if grep '^[^#[:space:]]' "$HOME"/series.end | grep -sxFf - debian/patches/series; then
-    report_error "debian/patches/series already has a line that $1 adds"
-  fi
-  grep -ahs '' debian/patches/series "$HOME"/series.end >"$HOME"/series || true
-  mkdir -p debian/patches
-  mv "$HOME"/series debian/patches/series
+  append_series "$1" debian/patches/series "$HOME"/series.end
+  append_series "$1" .pc/applied-patches "$HOME"/applied-patches.end
 }
 
 # Applies the file $1 to the extracted source in the working directory, once and completely, or fails.
