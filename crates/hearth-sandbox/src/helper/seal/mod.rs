@@ -231,6 +231,9 @@ impl<'a> Supervisor<'a> {
         };
         if let Some(has_timeout) = self.restarts.finish_call(tracee, status)? {
             Call::new(&mut self.shared, tracee, task)?.handle_restarted_exit(has_timeout);
+            if self.restarts.is_wait_cancelled(tracee) {
+                task.count_interrupted_wait();
+            }
         }
         if (self.restarts).handle_stop(tracee, status, |call| {
             task.waits.measure_interrupted_wait(call)
@@ -273,6 +276,14 @@ impl<'a> Supervisor<'a> {
             _ => {
                 if task.waits.has_uncounted_wait() && !is_signal_ignored(tracee, signal) {
                     task.count_interrupted_wait();
+                }
+                let process = &self.tasks[&tracee].process;
+                if Rc::strong_count(process) > 1 && !is_signal_ignored(tracee, signal) {
+                    for (&thread, task) in &self.tasks {
+                        if thread != tracee && Rc::ptr_eq(&task.process, process) {
+                            self.restarts.cancel_wait(thread);
+                        }
+                    }
                 }
                 return tracee.resume(signal);
             }

@@ -4,7 +4,7 @@
 //! afterwards. For the others, the tracer repeats the call with the remaining data, interrupts it at the
 //! original deadline, and restores the registers at its exit. It never writes to the program's memory.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -57,6 +57,8 @@ struct Restart {
 pub(super) struct Restarts {
     is_enabled: bool,
     calls: HashMap<Tracee, Restart>,
+    /// The threads whose process has handled a signal on another thread since their last traced call began.
+    signalled_threads: HashSet<Tracee>,
 }
 
 impl Restarts {
@@ -64,18 +66,35 @@ impl Restarts {
         Self {
             is_enabled: !profile.is_version_2(),
             calls: HashMap::new(),
+            signalled_threads: HashSet::new(),
         }
     }
 
     pub(super) fn remove_thread(&mut self, tracee: Tracee) {
         self.calls.remove(&tracee);
+        self.signalled_threads.remove(&tracee);
     }
 
-    /// Interrupts each repeated call whose deadline has passed. Returns the time until the next deadline.
+    /// Makes the thread's current wait fail with EINTR if it is or will be repeated. Another thread has
+    /// dequeued a signal that is not ignored, which may be the one that interrupted the wait.
+    pub(super) fn cancel_wait(&mut self, tracee: Tracee) {
+        self.signalled_threads.insert(tracee);
+    }
+
+    pub(super) fn is_wait_cancelled(&self, tracee: Tracee) -> bool {
+        self.signalled_threads.contains(&tracee)
+            && (self.calls.get(&tracee))
+                .is_some_and(|call| call.registers.rax == INTERRUPTED_RESULT)
+    }
+
+    /// Interrupts each repeated call that is cancelled or expired. Returns the time until the next deadline.
     pub(super) fn interrupt_expired_calls(&self) -> Option<Timespec> {
         let timeouts = self.calls.iter().filter_map(|(tracee, call)| {
-            let deadline = call.deadline.filter(|_| call.phase == Phase::Running)?;
-            let timeout = deadline.time.checked_duration_since(Instant::now());
+            let timeout = match call.phase {
+                Phase::Running if self.is_wait_cancelled(*tracee) => None,
+                Phase::Running => call.deadline?.time.checked_duration_since(Instant::now()),
+                _ => return None,
+            };
             if timeout.is_none() {
                 // This fails only if the thread was killed, and then its exit status follows.
                 let _ = tracee.interrupt();
@@ -137,6 +156,9 @@ impl Restarts {
         let (signal, event) = (libc::WSTOPSIG(status), status >> 16);
         if signal == SYSCALL_STOP_SIGNAL || event == libc::PTRACE_EVENT_SECCOMP {
             let Some(call) = self.calls.get_mut(&tracee) else {
+                if event == libc::PTRACE_EVENT_SECCOMP {
+                    self.signalled_threads.remove(&tracee);
+                }
                 return Ok(false);
             };
             match call.phase {
@@ -145,7 +167,9 @@ impl Restarts {
                 Phase::Returned => {
                     call.phase = Phase::Resumed;
                     let (call, result) = (*call, call.registers.rax);
-                    if result == INTERRUPTED_RESULT || Some(result) == call.buffer_end {
+                    if result == INTERRUPTED_RESULT && !self.is_wait_cancelled(tracee)
+                        || Some(result) == call.buffer_end
+                    {
                         self.repeat_call(tracee, call.registers, call.deadline)?;
                     }
                 }
