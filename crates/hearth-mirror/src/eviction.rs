@@ -13,6 +13,7 @@ use hearth_core::{BlobId, BlobRef};
 
 use crate::Mirror;
 use crate::follower::{find_recomputable_output, list_members};
+use crate::last_copy::HAS_REPLAY_EVICTIONS;
 use crate::rebuilds::{EvictableCopies, RebuildCheck};
 use crate::repair::Cause;
 use crate::store::{Retention, budget};
@@ -169,6 +170,9 @@ impl Mirror {
                         update.evict_output(id, file_size.is_some())?;
                         if needs_primary {
                             update.record_delegation(id)?;
+                        }
+                        if is_replaying {
+                            update.writer.insert(HAS_REPLAY_EVICTIONS, &(), &())?;
                         }
                         self.repairs.lock().remove_blob(id);
                         free_bytes += file_size.unwrap_or(0);

@@ -65,11 +65,12 @@ pub fn check_table(
 ) -> io::Result<Vec<String>> {
     let placement = Placement::new(charter, &[], own_url, &Default::default());
     let path = data_directory.join(DATABASE_FILE);
+    let temporary = tempfile::tempdir()?;
     let list_lasting_ids = || {
-        let mut ids = list_missing_ids(data_directory, &placement)?;
+        let mut ids = list_missing_ids(data_directory, temporary.path(), &placement)?;
         if !ids.is_empty() {
             std::thread::sleep(RECHECK_DELAY);
-            ids = &ids & &list_missing_ids(data_directory, &placement)?;
+            ids = &ids & &list_missing_ids(data_directory, temporary.path(), &placement)?;
         }
         io::Result::Ok(ids)
     };
@@ -78,6 +79,18 @@ pub fn check_table(
             .iter()
             .map(|id| format!("blob {id} is missing"))
             .collect()),
+        // Only the copy is written, so these errors say nothing about the mirror.
+        Err(error)
+            if matches!(
+                error.kind(),
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+            ) =>
+        {
+            let directory = temporary.path().display();
+            let message =
+                format!("cannot copy {DATABASE_FILE} to {directory}: {error}; set TMPDIR");
+            Err(io::Error::new(error.kind(), message))
+        }
         Err(error) => {
             if should_repair && is_damage(&error) {
                 fs_err::remove_file(path)?;
@@ -90,12 +103,16 @@ pub fn check_table(
 }
 
 /// Reads a copy of the table, since a running mirror locks it.
-fn list_missing_ids(data_directory: &Path, placement: &Placement) -> io::Result<BTreeSet<BlobId>> {
-    let (path, temporary) = (data_directory.join(DATABASE_FILE), tempfile::tempdir()?);
+fn list_missing_ids(
+    data_directory: &Path,
+    temporary_directory: &Path,
+    placement: &Placement,
+) -> io::Result<BTreeSet<BlobId>> {
+    let path = data_directory.join(DATABASE_FILE);
     let directory = BlobDirectory::open_read_only(data_directory);
     for _ in 0..MAX_COPY_ATTEMPTS {
         let modified_at = fs_err::metadata(&path)?.modified()?;
-        let copy_path = temporary.path().join(DATABASE_FILE);
+        let copy_path = temporary_directory.join(DATABASE_FILE);
         // The copy must be writable, whatever the mode of the original.
         io::copy(
             &mut fs_err::File::open(&path)?,

@@ -31,6 +31,9 @@ const MIN_VERIFICATION_BYTES_PER_SECOND: u64 = 256 << 10;
 
 /// Has its one row once every evicted output of a command is recorded as delegated.
 const HAS_ALL_DELEGATIONS: Table<(), ()> = Table::new(b'D');
+/// Has its one row once a replay has evicted an output. The table then cannot distinguish the outputs
+/// that an earlier version evicted from those that were lost with the disk.
+pub(crate) const HAS_REPLAY_EVICTIONS: Table<(), ()> = Table::new(b'E');
 
 pub(crate) async fn check_primary_blobs(
     State(mirror): State<Arc<Mirror>>,
@@ -155,7 +158,7 @@ impl Mirror {
     }
 
     /// Whether `id` is an evicted output of an earlier sandbox that this mirror copies if another stores
-    /// it: always as its primary, and as another holder while it has space.
+    /// it: always as its primary or after a replay, and otherwise while it has space.
     fn is_adoptable(&self, id: BlobId) -> io::Result<bool> {
         let (is_holder, is_primary) = {
             let placement = self.placement.read();
@@ -167,8 +170,11 @@ impl Mirror {
         if !is_holder || !self.is_from_earlier_sandbox(id)? {
             return Ok(false);
         }
+        let database = &self.store.database;
+        let has_replay_evictions =
+            (database.read(|reader| reader.get(HAS_REPLAY_EVICTIONS, &()))?).is_some();
         Ok(match self.find_evicted_output(id)? {
-            Some((blob, _)) => is_primary || self.has_headroom_for(blob)?,
+            Some((blob, _)) => is_primary || has_replay_evictions || self.has_headroom_for(blob)?,
             None => false,
         })
     }
