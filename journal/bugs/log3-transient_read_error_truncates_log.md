@@ -5,8 +5,7 @@ segments to `damaged/`, and the log waited for an operator.
 
 **Cause.** The scan took one failed read for a bad sector.
 
-**Fix.** It retries three times over 3 s. An outage of the storage that lasts longer still counts as damage.
-
-**Cost.** A start with a bad sector takes 3 s longer.
+**Fix.** It retries three times over 3 s. For a longer outage, see
+[log4-storage_outage_truncates_log](log4-storage_outage_truncates_log.md), also for the cost.
 
 **Test:** the script, which CI requires.

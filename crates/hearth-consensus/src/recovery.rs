@@ -13,10 +13,11 @@ use crate::commit_file::read_committed;
 use crate::messages::{ProbeResponse, Request};
 use crate::override_file::take_override;
 use crate::recovery_rule::{
-    LossAcceptance, Phase, Plan, Report, Wait, list_incarnations, plan_from_all, plan_from_leader,
+    DiskState, LossAcceptance, Phase, Plan, Report, Wait, list_incarnations, plan_from_all,
+    plan_from_leader,
 };
 use crate::segments::archive_tail;
-use crate::types::{Ballot, Entry, Positions};
+use crate::types::{Ballot, Entry, Position, Positions, Vote};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -113,6 +114,7 @@ impl Consensus {
                 let acceptance = LossAcceptance::from_reports(&self.probe_peers().await?.reports);
                 self.0.loss_acceptances.lock().insert(acceptance);
             }
+            self.save_accepted_epoch().await?;
             self.merge_absences(&Absences::from_ids(&recovery_override.lost_replica_ids))
                 .await?;
             let round = self.probe_peers().await?;
@@ -160,6 +162,28 @@ impl Consensus {
             tokio::time::sleep(retry_delay).await;
             retry_delay = MAX_RETRY_DELAY.min(retry_delay * 3 / 2);
         }
+    }
+
+    /// Saves the term of the latest accepted loss. A restart ends the acceptance but not the
+    /// declaration, which alone resumes the log if enough disks look intact.
+    async fn save_accepted_epoch(&self) -> std::io::Result<()> {
+        let Some(term) = self.0.loss_acceptances.lock().last().map(|last| last.term) else {
+            return Ok(());
+        };
+        let own = self.describe_replica(Absences::default()).report;
+        // With a saved vote, a lost disk would count as intact.
+        let is_intact = own.disk_state == DiskState::Intact && own.last != Position::default();
+        if !is_intact || own.ballot.term >= term {
+            return Ok(());
+        }
+        let vote = Vote {
+            ballot: Ballot {
+                term,
+                replica_id: 0,
+            },
+            is_elected: false,
+        };
+        self.0.store.save_vote(vote).await
     }
 
     /// Returns the last index of the recovered log that this replica or its source has applied.

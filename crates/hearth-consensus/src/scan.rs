@@ -3,7 +3,7 @@
 use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use hearth_core::PublicKey;
 use hearth_io::fs::{DirectoryLock, sync_directory};
 use rustix::io::Errno;
@@ -111,6 +111,7 @@ fn read_segment(
     (&mut file)
         .take(SEGMENT_HEADER_BYTES as u64)
         .read_to_end(&mut header)?;
+    ensure!(!file.has_failed, io::Error::from(Errno::IO));
     let Some(salt) = frame::decode_segment_header(&header)? else {
         return Ok(None);
     };
@@ -126,6 +127,11 @@ fn read_segment(
     let mut tail = Vec::new();
     file.file.seek(io::SeekFrom::Start(segment.end.offset))?;
     file.read_to_end(&mut tail)?;
+    // No sector follows the end of the file, so a failure there is an outage of the storage.
+    ensure!(
+        !file.has_failed || segment.end.offset < file.file.metadata()?.len(),
+        io::Error::from(Errno::IO)
+    );
     Ok(Some(SegmentContent {
         segment,
         entries,
@@ -164,7 +170,7 @@ pub(crate) fn scan_directory(
     mut visit: impl FnMut(Entry) -> anyhow::Result<()>,
 ) -> anyhow::Result<Scan> {
     let files = list_segments(directory)?;
-    let mut scan = Scan::default();
+    let (mut scan, committed) = (Scan::default(), read_committed(directory));
     let contents = files
         .chunks(SCAN_THREAD_COUNT)
         .flat_map(|files| read_segments(files, command_content));
@@ -172,6 +178,17 @@ pub(crate) fn scan_directory(
         let mut is_damaged = true;
         if let Some(content) = content?.filter(|_| *first_index == scan.entry_count) {
             scan.entry_count += content.entries.len() as u64;
+            // A failed writeback can leave the uncommitted tail unreadable. Elsewhere EIO may be an
+            // outage of the storage, which must not truncate the log.
+            let is_uncommitted_tail = file_index + 1 == files.len()
+                && committed.is_none_or(|committed| committed.index < scan.entry_count);
+            ensure!(
+                !content.is_unreadable || is_uncommitted_tail,
+                "cannot read entry {} at {}: {}",
+                scan.entry_count,
+                path.display(),
+                Errno::IO
+            );
             content.entries.into_iter().try_for_each(&mut visit)?;
             let (salt, tail) = (content.segment.salt, content.tail);
             scan.segments.push(content.segment);
@@ -195,7 +212,7 @@ pub(crate) fn scan_directory(
             break;
         }
     }
-    if let Some(committed) = read_committed(directory)
+    if let Some(committed) = committed
         && scan.damage.is_none()
         && committed.index >= scan.entry_count
     {

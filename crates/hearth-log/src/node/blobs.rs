@@ -321,11 +321,8 @@ impl Node {
         blobs.retain(|blob| !unused_blobs.contains(blob));
         let reserved_bytes =
             compute_reserved_bytes(self.blobs.get_root())? / RECOVERY_RESERVE_DIVISOR;
-        let directory = self.blobs.clone().with_reserve(reserved_bytes);
-        if !blobs.is_empty() {
-            directory.check_free_space(blobs.iter().map(|blob| blob.size).sum())?;
-        }
-        Ok(directory)
+        // Each write checks its compressed size against the reserve.
+        Ok(self.blobs.clone().with_reserve(reserved_bytes))
     }
 
     /// Copies every blob that replica `peer_id` has and this one lacks. If that replica cannot
