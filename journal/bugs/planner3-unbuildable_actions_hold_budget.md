@@ -6,6 +6,6 @@
 
 **Cause.** Every open action counted as one, also one that could not run.
 
-**Fix and cost.** An unbuildable action without a run gives up its admission, and needs a new one before its next vote, so the bound holds. An escalated action keeps its admission, because it can become local without a run. So does one that hangs, lacks an input or waits for offline operators: those can still hold the budget.
+**Fix and cost.** An unbuildable action without a run gives up its admission, and needs a new one before its next vote, so the bound holds within one process (for restarts, see planner4-restart_builds_unbuildable_actions_past_budget.md). An escalated action keeps its admission, because it can become local without a run. So does one that hangs, lacks an input or waits for offline operators: those can still hold the budget.
 
 **Tests.** `unbuildable_actions_hold_no_configured_budget_and_need_it_to_resume`, and tests/bugs/planner3/unbuildable_actions_hold_budget.sh.

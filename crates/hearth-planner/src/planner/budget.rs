@@ -101,6 +101,16 @@ impl PropagationBudget {
         true
     }
 
+    /// Applies the budget to `vertex`, which has a direct local input and an action that it did not
+    /// request. A configured budget is charged in [`Self::resume_admission`], before the next run.
+    pub(super) fn adopt_derivation(&mut self, now: Millis, graph: &Graph, vertex: &Vertex) {
+        if !self.is_hard {
+            self.request_admission(now, graph, vertex);
+        } else if !self.is_charged(&vertex.id) {
+            self.suspended_ids.insert(vertex.id);
+        }
+    }
+
     /// Withdraws the request or the admission of `id`. Returns the releases that it counted toward.
     pub(super) fn withdraw_request(&mut self, id: &DerivationId) -> Vec<ReleaseIndex> {
         self.deferred_ids.remove(id);

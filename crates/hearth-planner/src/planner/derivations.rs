@@ -188,7 +188,11 @@ impl Planner {
             None if has_inputs => self.request_draw(now, state, id),
             None => Ok(()),
             Some((action, row)) => {
-                if has_inputs && matches!(row.status, ActionStatus::Building(_)) {
+                // An escalated action can become local without a run, so it is never suspended.
+                if has_inputs
+                    && let ActionStatus::Building(level) = row.status
+                    && (level == Level::Base || !self.budget.is_hard)
+                {
                     self.update_budget_request(now, state, id, action)?;
                 }
                 let has_job = self
@@ -203,7 +207,7 @@ impl Planner {
         }
     }
 
-    /// Applies the default budget to `action`, which is scheduled, perhaps by an earlier planner.
+    /// Applies the budget to `action`, which is scheduled, perhaps by an earlier planner.
     fn update_budget_request(
         &mut self,
         now: Millis,
@@ -211,14 +215,17 @@ impl Planner {
         id: DerivationId,
         action: ActionId,
     ) -> Result {
-        let Some(vertex) = self.graph.get_vertex(&id).filter(|_| !self.budget.is_hard) else {
+        let Some(vertex) = self.graph.get_vertex(&id) else {
             return Ok(());
         };
         if vertex.requested_action != Some(action)
             && let Some(spec) = state.get_spec(&action)?
             && self.tasks.has_local_input(state, &spec.inputs)?
         {
-            self.budget.request_admission(now, &self.graph, vertex);
+            self.budget.adopt_derivation(now, &self.graph, vertex);
+        }
+        if self.budget.is_hard {
+            return Ok(());
         }
         let is_deferred = self.budget.is_deferred(vertex);
         if (self.jobs.find_job(vertex)).is_some_and(|job| job.is_over_budget != is_deferred) {

@@ -492,3 +492,30 @@ fn a_serial_level_that_will_be_abandoned_is_not_unbuildable() {
     }
     network.wait_for_status("stable", "library", NeedsLocalBuild, 60_000);
 }
+
+#[test]
+fn unbuildable_actions_need_the_configured_budget_after_a_restart() {
+    let mut network = create_network_with_budget();
+    let mut packages = create_dependents("static", 12);
+    for package in &mut packages[1..] {
+        package.metadata.resources.memory_bytes = 900 * GIB;
+    }
+    network.publish("stable", packages);
+    network.advance(60_000);
+    network.restart_scheduler();
+    for builder in &mut network.builders {
+        builder.poll.capacity.memory_bytes = 1_000 * GIB;
+    }
+    network.advance(180_000);
+    let names = (0..12).map(|index| format!("static-{index}"));
+    let deferred_names =
+        Vec::from_iter(names.filter(|name| network.get_status("stable", name) != NeedsLocalBuild));
+    assert_eq!(deferred_names.len(), 8);
+    for name in &deferred_names {
+        assert_eq!(network.count_started(name), 0);
+        assert_eq!(
+            network.get_reason("stable", name).kind,
+            WaitKind::OverBudget
+        );
+    }
+}
