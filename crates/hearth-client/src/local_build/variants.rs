@@ -11,13 +11,29 @@ use crate::Manifest;
 
 impl Manifest {
     /// Sets each waived output of `graph` that is installed as a local build to `BuiltLocally`.
+    /// Skips the build-only inputs of outputs that this machine did not build.
     pub fn cancel_unused_waivers(&self, graph: &mut VerifiedGraph) {
-        for output in graph.packages.iter_mut().flat_map(|each| &mut each.outputs) {
-            let installed = output.closure_id.and_then(|id| self.packages.get(&id));
-            if matches!(output.status, Status::Waived { .. })
-                && installed.is_some_and(|package| package.local_run.is_some())
+        let mut used_names =
+            BTreeSet::from_iter(graph.roots.iter().map(|root| root.package.clone()));
+        for package in graph.packages.iter_mut().rev() {
+            if !used_names.contains(&package.recipe.name) {
+                continue;
+            }
+            for output in &mut package.outputs {
+                let installed = output.closure_id.and_then(|id| self.packages.get(&id));
+                if matches!(output.status, Status::Waived { .. })
+                    && installed.is_some_and(|package| package.local_run.is_some())
+                {
+                    output.status = Status::BuiltLocally;
+                }
+            }
+            let get_name = |input: &OutputRef| input.package.clone();
+            if (package.outputs.iter())
+                .any(|each| each.is_needed && each.status == Status::BuiltLocally)
             {
-                output.status = Status::BuiltLocally;
+                used_names.extend(package.recipe.dependencies.keys().map(get_name));
+            } else {
+                used_names.extend(package.recipe.list_runtime_dependencies().map(get_name));
             }
         }
     }

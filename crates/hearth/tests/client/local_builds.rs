@@ -323,6 +323,18 @@ fn export_describes_the_local_build_that_replaced_a_waived_variant() {
 }
 
 #[test]
+fn export_keeps_the_waived_build_input_of_an_operator_build() {
+    let network = install_waived_dependency();
+    network.run("install static --policy waiver.toml --build-locally");
+    let statement = network.run_json("export generated --policy waiver.toml");
+    let definition = &statement["predicate"]["buildDefinition"];
+    assert_eq!(
+        definition["internalParameters"]["waivedPackages"][0],
+        "library"
+    );
+}
+
+#[test]
 fn audit_accepts_the_variant_of_any_waiver() {
     let network = install_waived_dependency();
     let waivers = Vec::from_iter(network.devnet.operators.iter().rev().map(|operator| {
