@@ -125,8 +125,12 @@ impl PropagationBudget {
     }
 
     /// Frees the configured budget that the unbuildable action of the derivations `ids` holds.
-    pub(super) fn suspend_admission(&mut self, ids: &[DerivationId]) {
+    /// A derivation that waits for the next period keeps its request.
+    pub(super) fn suspend_admission(&mut self, graph: &Graph, ids: &[DerivationId]) {
         for id in ids {
+            if (graph.get_vertex(id)).is_some_and(|vertex| self.is_exhausted(graph, vertex)) {
+                continue;
+            }
             if self.is_charged(id) || self.suspended_ids.contains(id) {
                 self.withdraw_request(id);
                 self.suspended_ids.insert(*id);

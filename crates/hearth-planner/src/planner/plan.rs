@@ -231,7 +231,7 @@ impl Planner {
                 && self.budget.is_hard
                 && self.classify_job(job).is_unbuildable()
             {
-                self.budget.suspend_admission(&derivations);
+                self.budget.suspend_admission(&self.graph, &derivations);
             }
         }
         if job.is_voting && action.status == ActionStatus::Building(Level::Serial) {

@@ -519,3 +519,22 @@ fn unbuildable_actions_need_the_configured_budget_after_a_restart() {
         );
     }
 }
+
+#[test]
+fn a_spent_budget_is_reported_instead_of_stale_host_errors() {
+    let mut network = create_network_with_budget();
+    network.choose_script = Box::new(|index, task| match get_name(task) {
+        "library" => Script::with_ending(Ending::Output(index as u64 + 1)),
+        _ => Script::with_ending(Ending::HostError),
+    });
+    network.publish("stable", create_dependents("static", 6));
+    network.advance(120_000);
+    network.choose_script =
+        Box::new(|index, _| Script::with_ending(Ending::Output(index as u64 + 1)));
+    network.advance(180_000);
+    let names = (0..6).map(|index| format!("static-{index}"));
+    let kinds = names
+        .filter(|name| network.get_status("stable", name) != NeedsLocalBuild)
+        .map(|name| network.get_reason("stable", &name).kind);
+    assert_eq!(Vec::from_iter(kinds), [WaitKind::OverBudget; 2]);
+}
