@@ -313,7 +313,7 @@ impl Store {
         .await
     }
 
-    /// Saves `vote` and marks the disk intact: only a recovered replica saves votes.
+    /// Saves `vote` and marks the disk intact: only a replica with a whole log saves votes.
     pub(crate) async fn save_vote(&self, vote: Vote) -> io::Result<()> {
         let vote_file = VoteFile {
             vote,

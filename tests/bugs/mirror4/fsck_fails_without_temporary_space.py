@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # REGRESSION (works with 4ae497b). Promise O9: `fsck` exits 3 for a problem in the directory.
 # Trigger: `fsck mirror` checks an intact mirror while TMPDIR has less space than blobs.redb takes.
 # Expected: exit status 0, or 1 for a check that could not run.
