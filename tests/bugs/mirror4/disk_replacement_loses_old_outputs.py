@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# CI: required
 # Promises M5 and M8, and docs/blobs.md: an output of an earlier format has 3 copies "always, unless an earlier version of
 # Hearth evicted it".
 # Trigger: after an upgrade from 4ae497b, three mirrors with default settings are 82% full. Nothing was evicted. Their
