@@ -11,9 +11,12 @@ use serde::{Deserialize, Serialize};
 pub const BLOB_STATES_PATH: &str = "/v1/blob-states";
 /// `POST`: as [`BLOB_STATES_PATH`], with a `bool` that is true for [`BlobState::Stored`].
 pub const HAS_BLOBS_PATH: &str = "/v1/has-blobs";
-/// `POST`: as [`HAS_BLOBS_PATH`], but true only if the mirror is also the first in the blob's placement
-/// order. It then keeps a command's output that the other mirrors evict.
+/// `POST`: as [`HAS_BLOBS_PATH`], but true only if the blob is bound and placed on the mirror, which is
+/// not about to evict it. Another mirror may then rely on that copy.
 pub const PRIMARY_BLOBS_PATH: &str = "/v1/primary-blobs";
+/// `GET`: an `Option<u32>`, the sequence of the charter that set the list of mirrors for which this
+/// mirror last completed a handover.
+pub const HANDOVER_PATH: &str = "/v1/handover";
 pub const MAX_QUERIED_BLOB_COUNT: usize = 100_000;
 
 /// The state of one blob on one mirror.

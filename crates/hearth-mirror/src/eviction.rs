@@ -41,6 +41,17 @@ pub(crate) enum Requester {
     Network,
 }
 
+/// A candidate that a pass has selected.
+struct Eviction {
+    sequence: u64,
+    /// Whether it had a file then.
+    is_present: bool,
+    /// Whether other mirrors must keep it.
+    is_delegated: bool,
+    /// Whether they must confirm that first.
+    needs_confirmation: bool,
+}
+
 pub(crate) fn create_restore_limiter() -> DefaultDirectRateLimiter {
     RateLimiter::direct(Quota::per_hour(MAX_RESTORES_PER_HOUR))
 }
@@ -58,11 +69,10 @@ impl Mirror {
             {
                 self.report_disk_error(&error);
             }
-            tokio::time::sleep(
-                (started_at.elapsed() * EVICTION_PAUSE_FACTOR)
-                    .clamp(MIN_EVICTION_INTERVAL, MAX_EVICTION_INTERVAL),
-            )
-            .await;
+            let pause = (started_at.elapsed() * EVICTION_PAUSE_FACTOR)
+                .clamp(MIN_EVICTION_INTERVAL, MAX_EVICTION_INTERVAL);
+            // Two mirrors that try to evict an output at the same time may both keep it.
+            tokio::time::sleep(pause.mul_f64(rand::random_range(0.75..1.0))).await;
         }
     }
 
@@ -77,6 +87,7 @@ impl Mirror {
         }
         let mut evicted_ids = Vec::new();
         let result = self.evict_candidates(usage.last_sequence, &mut evicted_ids);
+        self.evicting_ids.lock().clear();
         if !evicted_ids.is_empty() {
             // A release may have used one of them again during the pass.
             let live_ids = self.list_live_blobs()?;
@@ -103,7 +114,10 @@ impl Mirror {
         loop {
             let usage = self.store.database.read(budget::read_usage)?;
             let mut excess_bytes = usage.size.saturating_sub(target_size);
-            let is_disk_short = directory.read_free_bytes()? < target_free_bytes;
+            let free_bytes = directory.read_free_bytes()?;
+            let is_disk_short = free_bytes < target_free_bytes;
+            let mut shortage_bytes =
+                (limits.get_low_space_bytes().max(target_free_bytes)).saturating_sub(free_bytes);
             let candidates = self.store.database.read(|reader| match excess_bytes > 0 {
                 true => budget::list_candidates(reader, last_sequence, CANDIDATES_PER_TRANSACTION),
                 false => Ok(Vec::new()),
@@ -133,42 +147,54 @@ impl Mirror {
                 }
                 let file_size = self.store.read_file_size(id)?;
                 let is_present = file_size.is_some();
-                match checks[usize::from(is_present)].find_evictable_copies(id)? {
-                    Some(EvictableCopies::All) => evictions.push((sequence, false)),
-                    Some(EvictableCopies::Redundant) if !self.placement.read().is_primary(id) => {
-                        queried_ids.extend(is_present.then_some(id));
-                        evictions.push((sequence, true));
+                let Some(copies) = checks[usize::from(is_present)].find_evictable_copies(id)?
+                else {
+                    continue;
+                };
+                // The handover checks the other copies after a replay, and after a change of placement.
+                let is_deferred =
+                    !is_present && (is_replaying || !self.placement.read().is_listed_holder(id));
+                let is_delegated = copies != EvictableCopies::All;
+                let needs_confirmation = is_delegated && !is_deferred;
+                if needs_confirmation {
+                    if shortage_bytes == 0 && self.is_preferred_holder(id)? {
+                        continue;
                     }
-                    // The handover after the replay expects it again if another mirror stores it.
-                    Some(EvictableCopies::Absent) if is_replaying && !is_present => {
-                        evictions.push((sequence, true));
-                    }
-                    _ => continue,
+                    queried_ids.push((id, is_present));
                 }
+                evictions.push(Eviction {
+                    sequence,
+                    is_present,
+                    is_delegated,
+                    needs_confirmation,
+                });
+                shortage_bytes = shortage_bytes.saturating_sub(file_size.unwrap_or(0));
                 excess_bytes = excess_bytes.saturating_sub(file_size.unwrap_or(0));
             }
             if last_sequence == previous_sequence {
                 return Ok(());
             }
-            let confirmed_ids = self.confirm_primary_copies(queried_ids, &mut failed_urls)?;
-            let _lock = self.eviction_lock.lock();
+            let confirmed_ids = self.confirm_other_copies(queried_ids, &mut failed_urls)?;
+            let _lock = self.evicting_ids.lock();
             if self.get_charter_sequence() != charter_sequence {
                 return Ok(());
             }
             let mut free_bytes = directory.read_free_bytes()?;
             self.store.update(|update| {
-                for (sequence, needs_primary) in evictions {
-                    let Some(candidate) = budget::find_candidate(update.writer, sequence)? else {
+                for eviction in evictions {
+                    let Some(candidate) = budget::find_candidate(update.writer, eviction.sequence)?
+                    else {
                         continue;
                     };
                     let (id, file_size) = (candidate.id, self.store.read_file_size(candidate.id)?);
                     if (candidate.protected_until <= now || free_bytes < target_free_bytes)
-                        && (!needs_primary || file_size.is_none() || confirmed_ids.contains(&id))
+                        && (!eviction.needs_confirmation || confirmed_ids.contains(&id))
+                        && (!eviction.is_delegated || eviction.is_present || file_size.is_none())
                         && !update.is_pinned(id)?
                         && budget::read_usage(update.writer)?.size > target_size
                     {
                         update.evict_output(id, file_size.is_some())?;
-                        if needs_primary {
+                        if eviction.is_delegated {
                             update.record_delegation(id)?;
                         }
                         if is_replaying {
@@ -314,7 +340,9 @@ impl Mirror {
         if requester == Requester::Reader {
             if self.restore_limiter.check().is_err() {
                 return Ok(());
-            } else if self.is_from_earlier_sandbox(id)? && !self.has_headroom_for(blob)? {
+            } else if self.is_from_earlier_sandbox(id)?
+                && !self.has_space_for(blob, self.store.limits.get_headroom_bytes())?
+            {
                 tracing::warn!(blob = %id, "too little disk space is free to restore an output of an earlier sandbox");
                 return Ok(());
             }
@@ -339,11 +367,11 @@ impl Mirror {
         Ok(())
     }
 
-    /// Returns whether `blob`, with the queued blobs, leaves space for new releases. It blocks.
-    pub(crate) fn has_headroom_for(&self, blob: BlobRef) -> io::Result<bool> {
+    /// Returns whether `blob`, with the queued blobs, leaves `reserved_bytes` free. It blocks.
+    pub(crate) fn has_space_for(&self, blob: BlobRef, reserved_bytes: u64) -> io::Result<bool> {
         let queued_bytes = self.repairs.lock().get_bound_bytes();
         let free_bytes = (self.store.directory.read_free_bytes()?).saturating_sub(queued_bytes);
-        Ok(free_bytes.saturating_sub(self.store.limits.get_headroom_bytes()) >= blob.size)
+        Ok(free_bytes.saturating_sub(reserved_bytes) >= blob.size)
     }
 
     /// Returns the size of the file of `blob`, or a bound on it if this mirror has yet to obtain it.

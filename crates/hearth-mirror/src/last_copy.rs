@@ -1,8 +1,10 @@
-//! Keeps one copy of each evicted output of a command: that of its primary mirror.
+//! Keeps [`MIN_COPY_COUNT`] copies of each output of a command, which no rebuild is certain to restore.
 //!
-//! Another mirror deletes its copy only if the primary has just confirmed and served its own, and its
-//! charter has not changed since it asked. A mirror confirms only as the primary, and only after such
-//! deletions have ended. So two mirrors with different charters never each rely on the other's copy.
+//! The rule: a holder may lack such an output only while that many other holders store it. Eviction
+//! establishes this before it deletes a file, and the handover checks it for each absent output.
+//!
+//! A mirror adds an output to `evicting_ids` before it asks the other holders, and confirms none that
+//! is in that set. So of any concurrent evictions, the last to start relies only on copies that stay.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -19,13 +21,14 @@ use hearth_transfer::{Destination, FetchOptions, Fetcher, Source};
 use tokio::time::timeout;
 
 use crate::Mirror;
+use crate::placement::MIN_COPY_COUNT;
 use crate::rebuilds::EvictableCopies;
 use crate::repair::{Cause, QUERY_TIMEOUT};
 use crate::routes::query_blobs;
 use crate::store::Table;
 
 const PAGE_LENGTH: usize = 1_000;
-/// A primary has this long to serve a copy, plus its size at the next rate.
+/// A mirror has this long to serve a copy, plus its size at the next rate.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_VERIFICATION_BYTES_PER_SECOND: u64 = 256 << 10;
 
@@ -41,9 +44,10 @@ pub(crate) async fn check_primary_blobs(
 ) -> Result<Borsh<Vec<bool>>, HttpError> {
     mirror.check_caught_up().map_err(HttpError::unavailable)?;
     let is_kept = |mirror: &Mirror, id| {
-        let is_primary = mirror.placement.read().is_primary(id);
-        drop(mirror.eviction_lock.lock());
-        is_primary
+        let is_holder = mirror.placement.read().is_listed_holder(id);
+        let is_evicting = mirror.evicting_ids.lock().contains(&id);
+        is_holder
+            && !is_evicting
             && matches!(mirror.store.find_row(id), Ok(Some(row)) if row.retention.is_bound())
             && matches!(mirror.check_blob(id), Ok(true))
     };
@@ -58,73 +62,111 @@ pub(crate) async fn check_primary_blobs(
     Ok(flags)
 }
 
-/// Returns those of `blobs` that the mirror at `url` keeps as their primary and serves intact, and
-/// whether it answered in time.
-async fn verify_copies(
+/// Returns those of `blobs` that the mirror at `url` confirms, and whether it answered in time.
+async fn query_copies(
     http: reqwest::Client,
     url: String,
     blobs: Vec<BlobRef>,
-) -> (Vec<BlobId>, bool) {
+) -> (Vec<BlobRef>, bool) {
     let ids = Vec::from_iter(blobs.iter().map(|blob| blob.id));
     let request = http.post([&url, PRIMARY_BLOBS_PATH].concat());
     let request = request.timeout(QUERY_TIMEOUT).body(encode(&ids));
     let Ok(flags) = fetch_borsh::<Vec<bool>>(request, size_of::<u32>() + ids.len()).await else {
         return (Vec::new(), false);
     };
+    let kept_blobs = blobs.into_iter().zip(flags).filter(|(_, is_kept)| *is_kept);
+    (kept_blobs.map(|(blob, _)| blob).collect(), true)
+}
+
+/// Returns those of `blobs` that the mirror at `url` serves intact, and whether it answered in time.
+async fn verify_copies(
+    http: reqwest::Client,
+    url: String,
+    blobs: Vec<BlobRef>,
+) -> (Vec<BlobRef>, bool) {
     let options = FetchOptions {
         retry_window: Duration::ZERO,
         ..FetchOptions::default()
     };
     let fetcher = Fetcher::with_options(http, vec![Source::parse(&url)], options);
-    let mut intact_ids = Vec::new();
-    for (blob, is_kept) in blobs.into_iter().zip(flags) {
-        if !is_kept {
-            continue;
-        }
+    let mut intact_blobs = Vec::new();
+    for blob in blobs {
         let duration = Duration::from_secs(blob.size / MIN_VERIFICATION_BYTES_PER_SECOND);
         let fetch = fetcher.fetch(blob, Destination::Discard);
         match timeout(VERIFICATION_TIMEOUT + duration, fetch).await {
-            Ok(result) => intact_ids.extend(result.is_ok().then_some(blob.id)),
-            Err(_) => return (intact_ids, false),
+            Ok(result) => intact_blobs.extend(result.is_ok().then_some(blob)),
+            Err(_) => return (intact_blobs, false),
         }
     }
-    (intact_ids, true)
+    (intact_blobs, true)
 }
 
+/// The URLs of the mirrors that may store each blob.
+type Copies = HashMap<BlobRef, Vec<String>>;
+
 impl Mirror {
-    /// Returns those of `ids` that another mirror stores intact as their primary. A mirror that gives no
-    /// answer joins `failed_urls`, which are not asked. It blocks.
-    pub(crate) fn confirm_primary_copies(
+    /// Returns those of `ids` that [`MIN_COPY_COUNT`] other holders keep. If this mirror has a file to
+    /// delete, they must also serve it intact. A mirror that gives no answer joins `failed_urls`, which
+    /// are not asked. It blocks.
+    pub(crate) fn confirm_other_copies(
         &self,
-        ids: Vec<BlobId>,
+        ids: Vec<(BlobId, bool)>,
         failed_urls: &mut HashSet<String>,
     ) -> io::Result<HashSet<BlobId>> {
+        *self.evicting_ids.lock() = ids.iter().map(|&(id, _)| id).collect();
+        let (mut copies, mut present_ids) = (Copies::new(), HashSet::new());
+        for (id, is_present) in ids {
+            if let Some(size) = self.store.find_row(id)?.map(|row| row.nar_size) {
+                let urls = self.placement.read().list_holder_urls(id);
+                copies.insert(BlobRef { id, size }, urls);
+                present_ids.extend(is_present.then_some(id));
+            }
+        }
+        let (present, mut confirmed): (Copies, Copies) = (self
+            .filter_copies(copies, failed_urls, query_copies)
+            .into_iter())
+        .partition(|(blob, _)| present_ids.contains(&blob.id));
+        confirmed.extend(self.filter_copies(present, failed_urls, verify_copies));
+        Ok(confirmed.into_keys().map(|blob| blob.id).collect())
+    }
+
+    /// Returns the `copies` that pass `check`, of the blobs that have [`MIN_COPY_COUNT`] such. It blocks.
+    fn filter_copies<F: Future<Output = (Vec<BlobRef>, bool)> + Send + 'static>(
+        &self,
+        copies: Copies,
+        failed_urls: &mut HashSet<String>,
+        check: fn(reqwest::Client, String, Vec<BlobRef>) -> F,
+    ) -> Copies {
         let mut queries = HashMap::<_, Vec<_>>::new();
-        for id in ids {
-            if let Some(size) = self.store.find_row(id)?.map(|row| row.nar_size)
-                && let Some(url) = self.placement.read().find_primary_url(id)
-                && !failed_urls.contains(url)
-            {
-                queries
-                    .entry(url.clone())
-                    .or_default()
-                    .push(BlobRef { id, size });
+        for (blob, urls) in copies {
+            // `url_overrides` may map two mirrors to one.
+            let urls = &HashSet::from_iter(urls) - failed_urls;
+            if urls.len() >= MIN_COPY_COUNT {
+                (urls.into_iter()).for_each(|url| queries.entry(url).or_default().push(blob));
             }
         }
         let send_query = |(url, blobs): (String, _)| {
-            let verification = verify_copies(self.http.clone(), url.clone(), blobs);
-            async move { (url, verification.await) }
+            let result = check(self.http.clone(), url.clone(), blobs);
+            async move { (url, result.await) }
         };
         let task = tokio::spawn(join_all(queries.into_iter().map(send_query)));
-        let mut confirmed_ids = HashSet::new();
+        let mut copies = Copies::new();
         // Only a shutdown cancels the task.
-        for (url, (ids, has_answered)) in
+        for (url, (blobs, has_answered)) in
             (tokio::runtime::Handle::current().block_on(task)).unwrap_or_default()
         {
-            confirmed_ids.extend(ids);
+            (blobs.into_iter()).for_each(|blob| copies.entry(blob).or_default().push(url.clone()));
             failed_urls.extend((!has_answered).then_some(url));
         }
-        Ok(confirmed_ids)
+        copies.retain(|_, urls| urls.len() >= MIN_COPY_COUNT);
+        copies
+    }
+
+    /// Whether this mirror keeps the output `id` beyond `max_bound_bytes` until disk space is low, even
+    /// if enough other holders store it. This spreads the remaining copies evenly. It blocks.
+    pub(crate) fn is_preferred_holder(&self, id: BlobId) -> io::Result<bool> {
+        let rank = self.placement.read().find_rank(id);
+        Ok(rank.is_some_and(|rank| rank < MIN_COPY_COUNT) || self.is_from_earlier_sandbox(id)?)
     }
 
     /// Records the outputs of commands that 4ae497b or an earlier version evicted, once. It blocks.
@@ -143,66 +185,36 @@ impl Mirror {
         database.write(|writer| writer.insert(HAS_ALL_DELEGATIONS, &(), &()))
     }
 
-    /// Reads one page of the evicted outputs after `start`. Returns its last id, and those for which
-    /// [`Self::is_adoptable`] holds. It blocks.
+    /// Reads one page of the evicted outputs of commands after `start`. Returns its last id, and those
+    /// that are placed on this mirror. It blocks.
     pub(crate) fn list_adoptable_outputs(
         &self,
         start: Option<BlobId>,
     ) -> io::Result<Option<(BlobId, Vec<BlobId>)>> {
-        let ids = self.store.list_delegated_outputs(start, PAGE_LENGTH)?;
-        let mut adoptable_ids = Vec::new();
-        for &id in &ids {
-            adoptable_ids.extend(self.is_adoptable(id)?.then_some(id));
-        }
-        Ok(ids.last().map(|&id| (id, adoptable_ids)))
+        // An eviction that has checked an earlier charter must have ended.
+        drop(self.evicting_ids.lock());
+        let mut ids = self.store.list_delegated_outputs(start, PAGE_LENGTH)?;
+        let last_id = ids.last().copied();
+        ids.retain(|&id| self.placement.read().is_listed_holder(id));
+        Ok(last_id.map(|id| (id, ids)))
     }
 
-    /// Whether `id` is an evicted output of an earlier sandbox that this mirror copies if another stores
-    /// it: always as its primary or after a replay, and otherwise while it has space.
-    fn is_adoptable(&self, id: BlobId) -> io::Result<bool> {
-        let (is_holder, is_primary) = {
-            let placement = self.placement.read();
-            (
-                placement.own_index.is_some() && placement.is_holder(id),
-                placement.is_primary(id),
-            )
+    /// Expects the evicted output `id` again if this mirror is a preferred holder and has the space.
+    /// Another mirror stores it. It blocks.
+    pub(crate) fn adopt_optional_output(&self, id: BlobId) -> io::Result<()> {
+        if !self.is_preferred_holder(id)? {
+            return Ok(());
+        }
+        let (database, limits) = (&self.store.database, &self.store.limits);
+        let reserved_bytes = match database.read(|reader| reader.get(HAS_REPLAY_EVICTIONS, &()))? {
+            Some(()) => limits.get_low_space_bytes(),
+            None => (limits.get_headroom_bytes()).max(limits.get_low_space_bytes()),
         };
-        if !is_holder || !self.is_from_earlier_sandbox(id)? {
-            return Ok(false);
-        }
-        let database = &self.store.database;
-        let has_replay_evictions =
-            (database.read(|reader| reader.get(HAS_REPLAY_EVICTIONS, &()))?).is_some();
-        Ok(match self.find_evicted_output(id)? {
-            Some((blob, _)) => is_primary || has_replay_evictions || self.has_headroom_for(blob)?,
-            None => false,
-        })
-    }
-
-    /// Expects those of `ids` again that are adoptable. Another mirror stores each. It blocks.
-    pub(crate) fn adopt_outputs(&self, ids: HashSet<BlobId>) -> io::Result<()> {
-        for id in ids {
-            self.retain_outputs(self.is_adoptable(id)?.then_some(id), Cause::Damage)?;
-        }
-        Ok(())
-    }
-
-    /// Expects each evicted output again whose primary this mirror has become. It blocks.
-    pub(crate) fn retain_primary_outputs(&self) -> io::Result<()> {
-        let mut start = None;
-        loop {
-            let mut ids = self.store.list_delegated_outputs(start, PAGE_LENGTH)?;
-            start = ids.last().copied();
-            if start.is_none() {
-                return Ok(());
+        match self.find_evicted_output(id)? {
+            Some((blob, _)) if self.has_space_for(blob, reserved_bytes)? => {
+                self.retain_outputs([id], Cause::Damage)
             }
-            ids.retain(|&id| self.placement.read().is_primary(id));
-            for id in ids {
-                // An output of an earlier sandbox may have no copy left, and is then not restored.
-                if !self.is_from_earlier_sandbox(id)? {
-                    self.retain_outputs([id], Cause::Damage)?;
-                }
-            }
+            _ => Ok(()),
         }
     }
 }
@@ -228,15 +240,13 @@ mod tests {
         *stored.last_mut().unwrap() ^= 1;
         std::fs::write(directory.get_path(corrupt.id), stored).unwrap();
         directory.remove(absent.id).unwrap();
-        let confirm_all = axum::routing::post(async || Borsh(vec![true; 3]));
-        let router = (BlobServer::new(directory, 0, Arc::new(())).create_router())
-            .route(PRIMARY_BLOBS_PATH, confirm_all);
+        let router = BlobServer::new(directory, 0, Arc::new(())).create_router();
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
         let (url, http) = (
             listener.get_url(),
             build_client(&Default::default()).unwrap(),
         );
         tokio::spawn(listener.serve(router, CancellationToken::new()));
-        assert_eq!(verify_copies(http, url, blobs.into()).await.0, [intact.id]);
+        assert_eq!(verify_copies(http, url, blobs.into()).await.0, [intact]);
     }
 }

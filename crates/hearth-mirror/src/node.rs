@@ -1,5 +1,6 @@
 //! Assembles a mirror: its state, its routes and its tasks.
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -86,8 +87,9 @@ pub struct Mirror {
     pub(crate) log_size: watch::Sender<u64>,
     /// Held from the commit of log entries until their blobs are queued.
     pub(crate) follower_lock: Mutex<()>,
-    /// Held from an eviction's check of the charter until its files are deleted.
-    pub(crate) eviction_lock: Mutex<()>,
+    /// The outputs for whose eviction other mirrors are being asked. The lock is held from an eviction's
+    /// check of the charter until its files are deleted.
+    pub(crate) evicting_ids: Mutex<HashSet<BlobId>>,
     /// The size of the largest required blob that did not fit since the last eviction pass.
     pub(crate) refused_bytes: AtomicU64,
     pub(crate) scan_requests: ScanRequests,
@@ -105,7 +107,7 @@ pub struct Mirror {
     pub(crate) state_queries: [QueryQueue; 2],
     /// For requests of logs, and of blobs that are not stored.
     pub(crate) reader_queries: QueryQueue,
-    config: Config,
+    pub(crate) config: Config,
     _lock: DirectoryLock,
 }
 
@@ -163,7 +165,7 @@ impl Mirror {
             http,
             log_size: watch::Sender::new(0),
             follower_lock: Mutex::default(),
-            eviction_lock: Mutex::default(),
+            evicting_ids: Mutex::default(),
             refused_bytes: AtomicU64::new(0),
             scan_requests: ScanRequests::default(),
             has_caught_up: AtomicBool::new(false),
@@ -356,7 +358,7 @@ impl Mirror {
         let awaited_urls = self.scan_requests.awaited_urls.lock().join(", ");
         if !awaited_urls.is_empty() {
             problems.push(format!(
-                "waiting for blobs from removed mirrors: {awaited_urls}"
+                "waiting for blobs from other mirrors: {awaited_urls}"
             ));
         } else if is_checking {
             problems.push("checking the blob files".into());

@@ -8,6 +8,8 @@ use hearth_transfer::{COPY_COUNT, rank_mirrors};
 
 /// Only the most recently removed mirrors are asked.
 const MAX_FORMER_MIRROR_COUNT: usize = 64;
+/// Eviction leaves this many copies of a command's output, so that one damaged file loses nothing.
+pub(crate) const MIN_COPY_COUNT: usize = 2;
 
 pub(crate) struct Placement {
     pub(crate) charter: Charter,
@@ -17,6 +19,8 @@ pub(crate) struct Placement {
     pub(crate) peer_urls: Vec<String>,
     /// The same for those that only earlier charters list. They may hold the only copies of a blob.
     pub(crate) former_urls: Vec<String>,
+    /// The sequence of the charter that last changed the list of mirrors.
+    pub(crate) list_sequence: u32,
 }
 
 impl Placement {
@@ -32,6 +36,10 @@ impl Placement {
         let is_own = |url: &String| Some(url.as_str()) == own_url;
         let mut seen_urls = HashSet::<_>::from_iter(urls);
         Self {
+            list_sequence: (history.iter().rev())
+                .take_while(|charter| charter.services.mirror_urls == *urls)
+                .last()
+                .map_or(charter.sequence, |charter| charter.sequence),
             former_urls: (history
                 .iter()
                 .rev()
@@ -48,22 +56,33 @@ impl Placement {
         }
     }
 
-    /// Returns the charter's index of the mirror that keeps the last copy of `id`.
-    pub(crate) fn find_primary(&self, id: BlobId) -> Option<usize> {
-        (rank_mirrors(id, &self.charter.services.mirror_urls).first()).copied()
+    /// Returns the position of this mirror in the placement order of `id`, if the charter lists it.
+    pub(crate) fn find_rank(&self, id: BlobId) -> Option<usize> {
+        let own_index = self.own_index?;
+        (rank_mirrors(id, &self.charter.services.mirror_urls).iter())
+            .position(|&index| index == own_index)
     }
 
     pub(crate) fn is_primary(&self, id: BlobId) -> bool {
-        self.own_index.is_some() && self.find_primary(id) == self.own_index
+        self.find_rank(id) == Some(0)
     }
 
-    /// Returns the URL at which the primary mirror of `id` is dialed, unless it is this mirror.
-    pub(crate) fn find_primary_url(&self, id: BlobId) -> Option<&String> {
-        let index = self
-            .find_primary(id)
-            .filter(|&index| Some(index) != self.own_index)?;
-        let follows_own = self.own_index.is_some_and(|own_index| own_index < index);
-        self.peer_urls.get(index - usize::from(follows_own))
+    /// As [`Self::is_holder`], but false for a mirror that the charter does not list.
+    pub(crate) fn is_listed_holder(&self, id: BlobId) -> bool {
+        self.own_index.is_some() && self.is_holder(id)
+    }
+
+    /// Returns the URLs at which the other holders of `id` are dialed.
+    pub(crate) fn list_holder_urls(&self, id: BlobId) -> Vec<String> {
+        let get_url = |index: usize| {
+            let follows_own = self.own_index.is_some_and(|own_index| own_index < index);
+            self.peer_urls[index - usize::from(follows_own)].clone()
+        };
+        (rank_mirrors(id, &self.charter.services.mirror_urls).into_iter())
+            .take(COPY_COUNT)
+            .filter(|&index| Some(index) != self.own_index)
+            .map(get_url)
+            .collect()
     }
 
     /// Whether this mirror is one of those that hold `id` once the log refers to it.

@@ -2,7 +2,7 @@
 //!
 //! Agreement between runs does not show that: three runs on one day agree on the date. So its producer
 //! must be sealed, and each input must be kept for good or pass the same test. Sealing does not pin the
-//! kernel, the processor or the file system, so one copy of a command's output always stays. Every
+//! kernel, the processor or the file system, so two copies of a command's output always stay. Every
 //! method blocks.
 
 use std::collections::HashMap;
@@ -27,9 +27,10 @@ enum Node {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum EvictableCopies {
     All,
-    /// All but that of the primary mirror.
+    /// All but two.
     Redundant,
-    /// None that exists. An earlier sandbox built the output, and an earlier version may have evicted it.
+    /// The same, but only while disk space is low. An earlier sandbox built the output, and an earlier
+    /// version may have evicted every copy.
     Absent,
 }
 

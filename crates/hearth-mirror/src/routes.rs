@@ -9,7 +9,7 @@ use axum::Router;
 use axum::extract::{Query, State};
 use axum::routing::{get, post};
 use hearth_api::mirror::{
-    AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, DISPUTES_PATH, HAS_BLOBS_PATH,
+    AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, DISPUTES_PATH, HANDOVER_PATH, HAS_BLOBS_PATH,
     LOST_OUTPUTS_PATH, LostOutput, MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT,
     MISSING_BLOBS_PATH, MissingBlobsPage, MissingBlobsQuery, PRIMARY_BLOBS_PATH, SYNC_BLOBS_PATH,
     SyncRequest,
@@ -52,6 +52,14 @@ pub(crate) fn create_query_router() -> Router<Arc<Mirror>> {
         )
         .route(HAS_BLOBS_PATH, post(check_blobs))
         .route(PRIMARY_BLOBS_PATH, post(check_primary_blobs))
+        .route(HANDOVER_PATH, get(get_handover_sequence))
+}
+
+async fn get_handover_sequence(
+    State(mirror): State<Arc<Mirror>>,
+) -> Result<Borsh<Option<u32>>, HttpError> {
+    let step = mirror.state_queries[0].run_step(&mirror, Mirror::read_handover_sequence);
+    step.await?.map(Borsh).map_err(HttpError::unavailable)
 }
 
 fn check_blob_count(count: usize, max_count: usize) -> Result<(), HttpError> {

@@ -88,8 +88,10 @@ def create_last_copies(network, evicting_mirrors):
     is_replicated = base.wait_until(lambda: all(len(network.list_holders(blob_id)) == 3 for blob_id in blob_ids), 30)
     base.require_condition(is_replicated, "an output has fewer than 3 copies")
     network.publish_release(format_host_dependent_recipes(2), "--strict")
+    # The current version keeps two copies.
+    max_count = 2 if network.binary == "hearth" else 1
     is_evicted = base.wait_until(
-        lambda: all(len(set(network.list_holders(blob_id)) & set(evicting_mirrors)) <= 1 for blob_id in blob_ids), 30)
+        lambda: all(len(set(network.list_holders(blob_id)) & set(evicting_mirrors)) <= max_count for blob_id in blob_ids), 30)
     base.require_condition(is_evicted, "the redundant copies were not evicted")
     time.sleep(3)
     for name in builders:

@@ -179,6 +179,7 @@ impl Mirror {
                         Err(io::Error::new(io::ErrorKind::InvalidData, message))
                     }
                 })?;
+        self.record_upgrade(table_position.index)?;
         let start = state_position.min(table_position);
         self.has_caught_up.fetch_and(start.index > 0, Relaxed);
         self.log_size.send_replace(start.index);

@@ -1,7 +1,10 @@
-//! Ends each requested scan by asking the other mirrors, removed ones too, for the blobs that this
-//! mirror lacks. A removed mirror that has not answered may hold their last copies.
+//! Ends each requested scan by asking the other mirrors, removed ones too, about the blobs of this
+//! mirror's share that it lacks. It copies those that the rule of [`crate::last_copy`] requires.
+//!
+//! No answer is neither a copy nor a denial. So the first handover of a table for a list of mirrors
+//! lasts until each answer that matters has arrived. Later ones only repeat the check, and await nobody.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -9,32 +12,63 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::join_all;
-use hearth_api::mirror::BlobState;
+use hearth_api::mirror::{BlobState, HANDOVER_PATH};
 use hearth_core::BlobId;
+use hearth_io::wire::fetch_borsh;
 use tokio::time::{sleep, timeout};
 
-use super::{Cause, MAX_QUERY_LENGTH};
+use super::{Cause, MAX_QUERY_LENGTH, QUERY_TIMEOUT};
 use crate::Mirror;
-use crate::store::Table;
+use crate::placement::MIN_COPY_COUNT;
+use crate::store::{IS_COMPLETE, Table};
 
-/// A removed mirror that has not answered for this long counts as retired.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3600);
 /// How often the other mirrors are asked for the blobs that this mirror has stopped expecting.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(3600);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The pause after an attempt that a removed mirror did not answer, as a multiple of its duration.
+/// The pause after an attempt that a mirror did not answer, as a multiple of its duration.
 const RETRY_PAUSE_FACTOR: u32 = 2;
 
-/// The removed mirrors whose handover has ended.
+/// The `list_sequence` of the placement of the latest complete handover.
+const HANDOVER_SEQUENCE: Table<(), u32> = Table::new(b'H');
+/// The removed mirrors whose handover had ended, in a table of a version without [`HANDOVER_SEQUENCE`].
 const RETIRED_URLS: Table<(), Vec<String>> = Table::new(b'R');
+/// The number of log entries that a version without handovers applied to the table.
+const UPGRADE_LOG_SIZE: Table<(), u64> = Table::new(b'U');
 
-/// What the mirrors answered in one attempt.
+/// The state of one attempt at a handover.
 #[derive(Default)]
-struct Answers {
+struct Attempt {
+    /// The removed mirrors that have not completed a handover to this one.
+    unretired_urls: HashSet<String>,
+    /// The listed mirrors that have completed their handover for the current list.
+    completed_urls: HashSet<String>,
     /// The mirrors that failed to answer a query. They are not asked again in the attempt.
     failed_urls: HashSet<String>,
-    /// The mirrors that store a queried blob.
-    holder_urls: HashSet<String>,
+    awaited_urls: BTreeSet<String>,
+    has_found_copies: bool,
+}
+
+/// What the other mirrors answered about one blob.
+struct Locations {
+    /// The mirrors that store it, listed or not.
+    source_urls: Vec<String>,
+    /// The number of its other holders among them.
+    copy_count: usize,
+    /// Its other holders that have not answered.
+    silent_holder_urls: Vec<String>,
+    /// Its possible former holders that have not answered, and may store its only copies.
+    silent_former_urls: Vec<String>,
+}
+
+impl Locations {
+    /// Whether the other holders have too few copies, whatever the silent ones store.
+    fn has_too_few_copies(&self) -> bool {
+        self.copy_count + self.silent_holder_urls.len() < MIN_COPY_COUNT
+    }
+
+    fn list_silent_urls(self) -> Vec<String> {
+        [self.silent_holder_urls, self.silent_former_urls].concat()
+    }
 }
 
 impl Mirror {
@@ -51,83 +85,191 @@ impl Mirror {
         }
     }
 
-    async fn run_handover(self: &Arc<Self>) -> io::Result<()> {
-        let (requests, started_at) = (&self.scan_requests, Instant::now());
-        let scanned_count = requests.scanned_count.load(SeqCst);
-        let former_urls = self.placement.read().former_urls.clone();
-        let read_urls =
-            |mirror: &Self| (mirror.store.database).read(|reader| reader.get(RETIRED_URLS, &()));
-        let retired_urls = self.run_blocking(read_urls).await?.unwrap_or_default();
-        let mut has_found_copies = false;
-        while started_at.elapsed() < HANDOVER_TIMEOUT {
-            // The next scan may queue further blobs, and another handover follows it.
-            if requests.requested_count.load(SeqCst) > scanned_count {
-                return Ok(());
-            }
-            let attempt_started_at = Instant::now();
-            let answers = self.query_missing_blobs().await?;
-            let awaited_urls = former_urls.iter().filter(|&url| {
-                !retired_urls.contains(url)
-                    && (answers.failed_urls.contains(url) || answers.holder_urls.contains(url))
-            });
-            let awaited_urls = Vec::from_iter(awaited_urls.cloned());
-            requests.awaited_urls.lock().clone_from(&awaited_urls);
-            if awaited_urls.is_empty() && has_found_copies {
-                // The queue takes a limited number of variants and failure logs from one scan.
-                requests.request_scan();
-                return Ok(());
-            } else if awaited_urls.is_empty() {
-                break;
-            }
-            has_found_copies |= (awaited_urls.iter()).any(|url| answers.holder_urls.contains(url));
-            sleep(RETRY_DELAY.max(attempt_started_at.elapsed() * RETRY_PAUSE_FACTOR)).await;
+    /// Records, once, that an earlier version has applied `log_size` entries to the table. It blocks.
+    pub(crate) fn record_upgrade(&self, log_size: u64) -> io::Result<()> {
+        let database = &self.store.database;
+        if (database.read(|reader| reader.get(UPGRADE_LOG_SIZE, &()))?).is_some() {
+            return Ok(());
         }
-        for url in std::mem::take(&mut *requests.awaited_urls.lock()) {
-            tracing::warn!(
-                url,
-                "a removed mirror has not handed over its blobs in {HANDOVER_TIMEOUT:?}"
-            );
-        }
-        let write_urls = move |mirror: &Self| {
-            (mirror.store.database)
-                .write(|writer| writer.insert(RETIRED_URLS, &(), &former_urls))?;
-            mirror.flush_table()
-        };
-        self.run_blocking(write_urls).await
+        database.write(|writer| {
+            // The table may have been reset since `log_size` was read.
+            let is_upgrade =
+                writer.get(IS_COMPLETE, &())?.is_some() && writer.get(RETIRED_URLS, &())?.is_none();
+            writer.insert(UPGRADE_LOG_SIZE, &(), &(log_size * u64::from(is_upgrade)))
+        })
     }
 
-    /// Asks about the damaged blobs, and expects each evicted or abandoned one again that a mirror stores.
-    async fn query_missing_blobs(self: &Arc<Self>) -> io::Result<Answers> {
-        let (mut answers, mut start) = (Answers::default(), None);
-        let damaged_ids = self.repairs.lock().list_damaged_ids();
-        for ids in damaged_ids.chunks(MAX_QUERY_LENGTH) {
-            self.find_stored_ids(ids, &mut answers).await;
+    /// It blocks.
+    pub(crate) fn read_handover_sequence(&self) -> io::Result<Option<u32>> {
+        (self.store.database).read(|reader| reader.get(HANDOVER_SEQUENCE, &()))
+    }
+
+    /// Returns the mirrors that were removed after the latest handover and the upgrade. It blocks.
+    fn list_unretired_urls(&self) -> io::Result<HashSet<String>> {
+        let database = &self.store.database;
+        let log_size = database.read(|reader| reader.get(UPGRADE_LOG_SIZE, &()))?;
+        let retired_urls = database.read(|reader| reader.get(RETIRED_URLS, &()))?;
+        let sequence = self.read_handover_sequence()?;
+        let mut urls: HashSet<_> = self.state.read(|state| {
+            let registry = state.get_registry();
+            let sequence =
+                sequence.unwrap_or(registry.get_charter_at(log_size.unwrap_or(0)).sequence);
+            Ok((registry.list_charters())
+                .filter(|charter| charter.sequence >= sequence)
+                .flat_map(|charter| &charter.services.mirror_urls)
+                .map(|url| self.config.url_overrides.resolve_url(url))
+                .collect())
+        })?;
+        let (placement, retired_urls) = (self.placement.read(), retired_urls.unwrap_or_default());
+        urls.retain(|url| placement.former_urls.contains(url) && !retired_urls.contains(url));
+        Ok(urls)
+    }
+
+    /// Returns the listed mirrors that have completed their handover for `list_sequence`.
+    async fn fetch_completed_urls(&self, list_sequence: u32) -> HashSet<String> {
+        let urls = self.placement.read().peer_urls.clone();
+        let send_query = |url: String| {
+            let request = self.http.get([&url, HANDOVER_PATH].concat());
+            let answer = fetch_borsh(request.timeout(QUERY_TIMEOUT), size_of::<Option<u32>>());
+            async move { (answer.await.ok() == Some(Some(list_sequence))).then_some(url) }
+        };
+        let urls = join_all(urls.into_iter().map(send_query)).await;
+        urls.into_iter().flatten().collect()
+    }
+
+    async fn run_handover(self: &Arc<Self>) -> io::Result<()> {
+        let requests = &self.scan_requests;
+        let scanned_count = requests.scanned_count.load(SeqCst);
+        let list_sequence = self.placement.read().list_sequence;
+        if self.run_blocking(Self::read_handover_sequence).await? == Some(list_sequence) {
+            return self.query_missing_blobs(&mut Attempt::default()).await;
         }
+        let unretired_urls = self.run_blocking(Self::list_unretired_urls).await?;
+        let mut has_found_copies = false;
+        loop {
+            let (started_at, mut attempt) = (Instant::now(), Attempt::default());
+            if !unretired_urls.is_empty() {
+                attempt.unretired_urls.clone_from(&unretired_urls);
+                attempt.completed_urls = self.fetch_completed_urls(list_sequence).await;
+            }
+            self.query_missing_blobs(&mut attempt).await?;
+            // The next scan may queue further blobs, and another handover follows it.
+            if requests.requested_count.load(SeqCst) > scanned_count
+                || self.check_caught_up().is_err()
+            {
+                return Ok(());
+            }
+            let is_complete = attempt.awaited_urls.is_empty();
+            *requests.awaited_urls.lock() = Vec::from_iter(attempt.awaited_urls);
+            if is_complete {
+                break;
+            }
+            has_found_copies |= attempt.has_found_copies;
+            sleep(RETRY_DELAY.max(started_at.elapsed() * RETRY_PAUSE_FACTOR)).await;
+        }
+        if has_found_copies {
+            // The queue takes a limited number of variants and failure logs from one scan.
+            requests.request_scan();
+            return Ok(());
+        }
+        let write_sequence = move |mirror: &Self| {
+            mirror.store.database.write(|writer| {
+                writer.remove(RETIRED_URLS, &())?;
+                // A table that has been reset meanwhile needs its own handover.
+                (writer.get(IS_COMPLETE, &())?).map_or(Ok(()), |()| {
+                    writer.insert(HANDOVER_SEQUENCE, &(), &list_sequence)
+                })
+            })?;
+            mirror.flush_table()
+        };
+        self.run_blocking(write_sequence).await
+    }
+
+    async fn query_missing_blobs(self: &Arc<Self>, attempt: &mut Attempt) -> io::Result<()> {
+        self.query_evicted_outputs(attempt).await?;
+        self.query_damaged_blobs(attempt).await;
+        self.query_abandoned_blobs(attempt).await
+    }
+
+    /// Expects each evicted output of a command again that this mirror must or should hold.
+    async fn query_evicted_outputs(self: &Arc<Self>, attempt: &mut Attempt) -> io::Result<()> {
+        let mut start = None;
         loop {
             let list_ids = move |mirror: &Self| mirror.list_adoptable_outputs(start);
             let Some((last_id, ids)) = self.run_blocking(list_ids).await? else {
-                break;
+                return Ok(());
             };
             start = Some(last_id);
-            let ids = self.find_stored_ids(&ids, &mut answers).await;
-            (self.run_blocking(|mirror| mirror.adopt_outputs(ids))).await?;
+            let [mut required_ids, mut optional_ids, mut lost_ids] = [const { Vec::new() }; 3];
+            for (&id, locations) in ids.iter().zip(self.locate_blobs(&ids, attempt).await) {
+                match (
+                    locations.source_urls.is_empty(),
+                    locations.has_too_few_copies(),
+                ) {
+                    (false, true) => {
+                        required_ids.push(id);
+                        continue;
+                    }
+                    (false, false) => optional_ids.push(id),
+                    (true, true) => lost_ids.push(id),
+                    (true, false) => {}
+                }
+                if locations.copy_count < MIN_COPY_COUNT {
+                    attempt.awaited_urls.extend(locations.list_silent_urls());
+                }
+            }
+            let adopt_outputs = move |mirror: &Self| {
+                for id in lost_ids {
+                    // An earlier version may have evicted every copy of an earlier sandbox's output.
+                    required_ids.extend((!mirror.is_from_earlier_sandbox(id)?).then_some(id));
+                }
+                mirror.retain_outputs(required_ids, Cause::Damage)?;
+                (optional_ids.into_iter()).try_for_each(|id| mirror.adopt_optional_output(id))
+            };
+            self.run_blocking(adopt_outputs).await?;
         }
-        // Every mirror has once denied these, so no answer is awaited.
-        let (mut optional_answers, mut start) = (Answers::default(), None);
-        optional_answers.failed_urls = answers.failed_urls.clone();
+    }
+
+    /// Awaits the mirrors that store a blob which this one expects and lacks, or that may store it.
+    async fn query_damaged_blobs(&self, attempt: &mut Attempt) {
+        let damaged_blobs = self.repairs.lock().list_damaged_blobs();
+        for blobs in damaged_blobs.chunks(MAX_QUERY_LENGTH) {
+            let ids = Vec::from_iter(blobs.iter().map(|missing| missing.blob.id));
+            for (missing, mut locations) in blobs.iter().zip(self.locate_blobs(&ids, attempt).await)
+            {
+                if locations.source_urls.is_empty() {
+                    attempt.awaited_urls.extend(locations.list_silent_urls());
+                    continue;
+                }
+                // A required blob fails the health check until it has been copied.
+                if missing.retention.is_required() {
+                    (locations.source_urls).retain(|url| attempt.unretired_urls.contains(url));
+                }
+                attempt.has_found_copies |= !locations.source_urls.is_empty();
+                attempt.awaited_urls.extend(locations.source_urls);
+            }
+        }
+    }
+
+    /// Expects each abandoned blob again that a mirror stores. Every mirror has once denied these, so
+    /// no answer is awaited.
+    async fn query_abandoned_blobs(self: &Arc<Self>, attempt: &mut Attempt) -> io::Result<()> {
+        let mut start = None;
         loop {
             let list_ids =
                 move |mirror: &Self| mirror.store.list_abandoned_blobs(start, MAX_QUERY_LENGTH);
             let ids = self.run_blocking(list_ids).await?;
             start = ids.last().copied();
             if start.is_none() {
-                return Ok(answers);
+                return Ok(());
             }
-            for id in self.find_stored_ids(&ids, &mut optional_answers).await {
+            for (&id, locations) in ids.iter().zip(self.locate_blobs(&ids, attempt).await) {
                 let restore_row = move |mirror: &Self| {
                     (mirror.store).update(|update| update.restore_abandoned_row(id))
                 };
-                if let Some(row) = self.run_blocking(restore_row).await? {
+                if !locations.source_urls.is_empty()
+                    && let Some(row) = self.run_blocking(restore_row).await?
+                {
                     self.queue_blob(id, row, Cause::Damage);
                     self.scan_requests.request_scan();
                 }
@@ -135,31 +277,49 @@ impl Mirror {
         }
     }
 
-    /// Returns those of `ids` that another mirror stores.
-    async fn find_stored_ids(&self, ids: &[BlobId], answers: &mut Answers) -> HashSet<BlobId> {
+    /// Asks every other mirror about `ids`, and returns the answers for each.
+    async fn locate_blobs(&self, ids: &[BlobId], attempt: &mut Attempt) -> Vec<Locations> {
         let mut urls = {
             let placement = self.placement.read();
             [&placement.peer_urls[..], &placement.former_urls].concat()
         };
-        urls.retain(|url| !answers.failed_urls.contains(url));
+        urls.retain(|url| !attempt.failed_urls.contains(url));
         let send_query = |url: &String| {
             self.fetch_states(std::slice::from_ref(url), ids)
                 .into_future()
         };
         let queries = Vec::from_iter(urls.iter().map(send_query));
-        let mut stored_ids = HashSet::new();
+        let mut sources = vec![Vec::new(); ids.len()];
         for ((answer, _), url) in join_all(queries).await.into_iter().zip(urls) {
             let Ok(states) = answer.transpose() else {
-                answers.failed_urls.insert(url);
+                attempt.failed_urls.insert(url);
                 continue;
             };
-            for (&id, state) in ids.iter().zip(states.unwrap_or_default()) {
-                if state == BlobState::Stored {
-                    stored_ids.insert(id);
-                    answers.holder_urls.insert(url.clone());
+            for (source_urls, state) in sources.iter_mut().zip(states.unwrap_or_default()) {
+                if state == BlobState::Stored && !source_urls.contains(&url) {
+                    source_urls.push(url.clone());
                 }
             }
         }
-        stored_ids
+        let placement = self.placement.read();
+        let summarize_answers = |(&id, source_urls): (_, Vec<String>)| {
+            let holder_urls = placement.list_holder_urls(id);
+            // A holder that has completed its handover has asked the mirrors that held the blob earlier.
+            let may_be_elsewhere = source_urls.is_empty()
+                && !(holder_urls.iter()).any(|url| attempt.completed_urls.contains(url));
+            let (silent_holder_urls, mut silent_former_urls): (Vec<_>, Vec<_>) =
+                (attempt.failed_urls.iter().cloned()).partition(|url| holder_urls.contains(url));
+            silent_former_urls.retain(|url| {
+                may_be_elsewhere
+                    && (attempt.unretired_urls.contains(url) || placement.peer_urls.contains(url))
+            });
+            Locations {
+                copy_count: (source_urls.iter().filter(|url| holder_urls.contains(url))).count(),
+                source_urls,
+                silent_holder_urls,
+                silent_former_urls,
+            }
+        };
+        ids.iter().zip(sources).map(summarize_answers).collect()
     }
 }

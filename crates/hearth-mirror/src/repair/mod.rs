@@ -267,6 +267,11 @@ impl Mirror {
             self.repairs_changed.notify_one();
         }
         self.query_former_mirrors(&ids).await;
+        // A blob is not given up while a mirror that may store it is awaited.
+        if default_failure == Failure::Absent && !self.scan_requests.awaited_urls.lock().is_empty()
+        {
+            default_failure = Failure::Unavailable;
+        }
         let (mut abandoned_ids, now) = (ids.clone(), Instant::now());
         abandoned_ids.retain(|&id| {
             let is_receiving = receiving_ids.contains(&id) || self.is_receiving(id);

@@ -228,10 +228,10 @@ impl RepairQueue {
     }
 
     /// Returns the blobs that the log refers to and that this mirror should already hold.
-    pub(super) fn list_damaged_ids(&self) -> Vec<BlobId> {
+    pub(super) fn list_damaged_blobs(&self) -> Vec<MissingBlob> {
         (self.entries.iter())
             .filter(|(_, entry)| entry.is_damage && entry.missing.retention != Retention::Unbound)
-            .map(|(&id, _)| id)
+            .map(|(_, entry)| entry.missing)
             .collect()
     }
 

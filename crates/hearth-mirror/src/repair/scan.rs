@@ -46,7 +46,7 @@ pub(crate) struct ScanRequests {
     pub(super) completed_count: AtomicU64,
     added: Notify,
     pub(super) scanned: Notify,
-    /// The removed mirrors that hold a missing blob, or have not answered.
+    /// The mirrors that hold a missing blob, or may hold one and have not answered.
     pub(crate) awaited_urls: Mutex<Vec<String>>,
 }
 
@@ -102,8 +102,7 @@ impl Mirror {
             // The follower retains a reused output only while it is current and its writes last.
             let live_ids = mirror.list_live_blobs()?;
             mirror.retain_outputs(live_ids, Cause::Damage)?;
-            mirror.record_earlier_evictions()?;
-            mirror.retain_primary_outputs()
+            mirror.record_earlier_evictions()
         };
         self.run_blocking(retain_outputs).await?;
         let mark_copies = |mirror: &Self| {

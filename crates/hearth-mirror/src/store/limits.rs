@@ -15,9 +15,11 @@ const DEFAULT_UNBOUND_DIVISOR: u64 = 4;
 const DEFAULT_VARIANT_DIVISOR: u64 = 8;
 /// The same for bound blobs.
 const DEFAULT_BOUND_DIVISOR: u64 = 2;
-/// Restored outputs that are never evicted again leave one part in this many of the budget for bound
+/// Restored outputs of an earlier sandbox leave one part in this many of the budget for bound
 /// blobs free, for new releases.
 const HEADROOM_DIVISOR: u64 = 2;
+/// Disk space is low while less than one part in this many of that budget is free.
+const LOW_SPACE_DIVISOR: u64 = 4;
 
 #[derive(Debug)]
 pub(crate) struct Limits {
@@ -49,6 +51,12 @@ impl Limits {
     pub(crate) fn get_headroom_bytes(&self) -> u64 {
         let budget = (self.max_bound_bytes).min(self.file_system_bytes / DEFAULT_BOUND_DIVISOR);
         (budget / HEADROOM_DIVISOR).saturating_add(self.min_free_bytes)
+    }
+
+    /// Returns the free space below which a mirror keeps no third copy of an unused output.
+    pub(crate) fn get_low_space_bytes(&self) -> u64 {
+        let budget = (self.max_bound_bytes).min(self.file_system_bytes / DEFAULT_BOUND_DIVISOR);
+        (budget / LOW_SPACE_DIVISOR).max(self.min_free_bytes.saturating_mul(2))
     }
 
     /// Adapts the default of `max_unbound_bytes` to `free_bytes`. Unbound blobs take `used_bytes`.

@@ -238,7 +238,7 @@ impl Update<'_, '_> {
         Ok(())
     }
 
-    /// Records that the last copy of the evicted output `id` is on its primary mirror.
+    /// Records that the last copies of the evicted output `id` are on other mirrors.
     pub(crate) fn record_delegation(&mut self, id: BlobId) -> io::Result<()> {
         self.writer.insert(DELEGATED_OUTPUTS, &id, &())
     }

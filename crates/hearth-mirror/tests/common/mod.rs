@@ -35,7 +35,7 @@ pub(crate) struct Network {
     pub(crate) directories: Vec<BlobDirectory>,
     pub(crate) stopped_status: Arc<Mutex<StatusCode>>,
     log: Log,
-    configs: Vec<Config>,
+    pub(crate) configs: Vec<Config>,
     processes: Vec<ProcessSlot>,
     _root: tempfile::TempDir,
 }

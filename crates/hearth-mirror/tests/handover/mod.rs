@@ -32,14 +32,23 @@ fn create_earlier_profile() -> SandboxProfile {
     SandboxProfile::Sealed(parameters)
 }
 
-/// Restarts a mirror without its table of blobs and its copy of `output`, and waits until it is healthy.
-async fn restart_without_output(network: &Network, index: usize, output: BlobRef) {
+/// Restarts a mirror without its table of blobs and its copy of `output`.
+fn restart_without_output(network: &Network, index: usize, output: BlobRef) {
     network.stop_mirror(index);
     let directory = &network.directories[index];
     directory.remove(output.id).unwrap();
     std::fs::remove_file(directory.get_root().join("blobs.redb")).unwrap();
     network.start_mirror(index);
-    wait_for_health(network, index, "ok").await;
+}
+
+/// Waits until a mirror reports that it waits for another. It must not be healthy before.
+async fn wait_for_blocked_handover(network: &Network, index: usize) {
+    wait_until(async || {
+        let health = network.fetch_text(index, "/health").await;
+        assert_ne!(health, "ok\n");
+        health.contains("waiting for blobs")
+    })
+    .await;
 }
 
 /// Supersedes the outputs of a command with `profile`, and of a later sealed one. Returns both once
@@ -54,7 +63,7 @@ async fn supersede_commands(network: &Network, profile: SandboxProfile) -> [Blob
     bind_release(network, &recipes, &outputs).await;
     wait_for_copies(network, &outputs).await;
     replace_release(network).await;
-    wait_until(async || network.count_intact_copies(second) <= 1).await;
+    wait_until(async || network.count_intact_copies(second) <= 2).await;
     [first, second]
 }
 
@@ -63,7 +72,9 @@ async fn the_last_copy_of_a_command_output_is_kept_and_follows_the_charter() {
     let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
     let [_, output] = supersede_commands(&network, SandboxProfile::default()).await;
     let ranks = rank_mirrors(output.id, &network.charter.services.mirror_urls);
-    assert_eq!(check_blobs(&network, ranks[0], &[output]).await, [true]);
+    for index in [ranks[0], ranks[1]] {
+        assert_eq!(check_blobs(&network, index, &[output]).await, [true]);
+    }
     for rank in 1..3 {
         amend_mirrors(&network, &ranks[rank..]).await;
         wait_for_health(&network, ranks[rank], "ok").await;
@@ -74,7 +85,7 @@ async fn the_last_copy_of_a_command_output_is_kept_and_follows_the_charter() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_command_output_is_not_evicted_while_its_primary_mirror_is_down() {
-    let network = Network::start_with(2, |config| config.max_bound_bytes = Some(1)).await;
+    let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
     let outputs @ [_, command, synthetic] = upload_outputs(&network, 100).await;
     let recipes = [
         create_recipe("root", &[]),
@@ -86,8 +97,10 @@ async fn a_command_output_is_not_evicted_while_its_primary_mirror_is_down() {
     let ranks = rank_mirrors(command.id, &network.charter.services.mirror_urls);
     network.stop_mirror(ranks[0]);
     replace_release(&network).await;
-    wait_until(async || !network.directories[ranks[1]].contains(synthetic.id)).await;
-    assert_eq!(check_blobs(&network, ranks[1], &[command]).await, [true]);
+    for index in [ranks[1], ranks[2]] {
+        wait_until(async || !network.directories[index].contains(synthetic.id)).await;
+        assert_eq!(check_blobs(&network, index, &[command]).await, [true]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -156,12 +169,14 @@ async fn a_handover_waits_for_a_removed_mirror_that_does_not_answer() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replay_expects_an_output_of_an_earlier_sandbox_only_if_a_mirror_stores_it() {
-    let network = Network::start_with(2, |config| config.max_bound_bytes = Some(1)).await;
+    let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
     let [output, _] = supersede_commands(&network, create_earlier_profile()).await;
-    restart_without_output(&network, 0, output).await;
-    assert_eq!(network.count_intact_copies(output), 2);
-    network.stop_mirror(1);
-    restart_without_output(&network, 0, output).await;
+    restart_without_output(&network, 0, output);
+    wait_for_health(&network, 0, "ok").await;
+    assert_eq!(network.count_intact_copies(output), 3);
+    (0..3).for_each(|index| network.stop_mirror(index));
+    (0..3).for_each(|index| restart_without_output(&network, index, output));
+    wait_for_health(&network, 0, "ok").await;
     assert_eq!(crate::list_lost_outputs(&network, 0).await, []);
     let url = network.get_url(0, &format!("/{}", get_blob_path(output.id)));
     assert_eq!(network.http.get(url).send().await.unwrap().status(), 202);
@@ -213,4 +228,73 @@ async fn the_row_of_a_confirmed_copy_is_on_disk() {
         problems.unwrap(),
         [format!("blob {} is missing", output.id)]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_table_waits_for_listed_mirrors_and_a_plain_restart_does_not() {
+    let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
+    let [output, evicted] = supersede_commands(&network, create_earlier_profile()).await;
+    let ranks = rank_mirrors(evicted.id, &network.charter.services.mirror_urls);
+    let (index, peer_indexes) = (ranks[2], [ranks[0], ranks[1]]);
+    (peer_indexes.iter()).for_each(|&index| network.stop_mirror(index));
+    restart_without_output(&network, index, output);
+    wait_for_blocked_handover(&network, index).await;
+    (peer_indexes.iter()).for_each(|&index| network.start_mirror(index));
+    wait_for_health(&network, index, "ok").await;
+    assert_eq!(network.count_intact_copies(output), 3);
+
+    network.stop_mirror(ranks[0]);
+    network.stop_mirror(index);
+    network.start_mirror(index);
+    wait_for_health(&network, index, "ok").await;
+    assert_eq!(check_blobs(&network, index, &[evicted]).await, [false]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_evicted_output_survives_the_loss_of_one_file() {
+    let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
+    let [_, output] = supersede_commands(&network, SandboxProfile::default()).await;
+    // Each mirror runs another eviction pass meanwhile.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(network.count_intact_copies(output), 2);
+    let index = rank_mirrors(output.id, &network.charter.services.mirror_urls)[0];
+    network.directories[index].remove(output.id).unwrap();
+    wait_until(async || network.count_intact_copies(output) == 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mirrors_with_low_disk_space_keep_two_copies_and_fetch_no_third() {
+    let mut network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
+    let [output, _] = supersede_commands(&network, create_earlier_profile()).await;
+    (0..3).for_each(|index| network.stop_mirror(index));
+    for index in 0..3 {
+        network.configs[index].min_free_bytes = Some(1 << 60);
+        network.start_mirror(index);
+    }
+    wait_until(async || network.count_intact_copies(output) < 3).await;
+    let lacks_output = |&index: &usize| !network.directories[index].contains(output.id);
+    let index = (0..3).find(lacks_output).unwrap();
+    restart_without_output(&network, index, output);
+    // No blob is missing, and no handover is pending.
+    wait_until(async || {
+        let health = network.fetch_text(index, "/health").await;
+        health.starts_with("the disk is full") && !health.contains(';')
+    })
+    .await;
+    assert_eq!(network.count_intact_copies(output), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_table_does_not_wait_for_a_mirror_that_has_completed_its_handover() {
+    let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
+    let [output, _] = supersede_commands(&network, create_earlier_profile()).await;
+    (0..3).for_each(|index| network.stop_mirror(index));
+    (0..3).for_each(|index| restart_without_output(&network, index, output));
+    amend_mirrors(&network, &[0, 1]).await;
+    for index in [0, 1] {
+        wait_for_health(&network, index, "ok").await;
+    }
+    network.stop_mirror(2);
+    restart_without_output(&network, 0, output);
+    wait_for_health(&network, 0, "ok").await;
 }

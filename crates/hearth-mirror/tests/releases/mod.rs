@@ -257,7 +257,7 @@ pub(crate) async fn replace_release(network: &Network) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_output_is_evicted_only_if_it_is_sealed_and_its_inputs_can_be_had() {
-    let network = Network::start_with(2, |config| config.max_bound_bytes = Some(1)).await;
+    let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
     let [root, isolated, orphan, sealed] = upload_outputs(&network, 100).await;
     let recipes = [
         create_recipe("root", &[]),
@@ -270,11 +270,13 @@ async fn an_output_is_evicted_only_if_it_is_sealed_and_its_inputs_can_be_had() {
     bind_release(&network, &recipes, &outputs).await;
     wait_until(async || list_lost_outputs(&network, 0).await.len() == 1).await;
     wait_for_copies(&network, &[root, isolated, orphan, sealed]).await;
-    wait_until(async || list_lost_outputs(&network, 1).await.len() == 1).await;
+    for index in [1, 2] {
+        wait_until(async || list_lost_outputs(&network, index).await.len() == 1).await;
+    }
     replace_release(&network).await;
     let count_copies = || outputs.map(|output| network.count_intact_copies(output));
-    wait_until(async || matches!(count_copies(), [0, .., 0 | 1])).await;
-    assert_eq!(count_copies(), [0, 2, 0, 2, 1]);
+    wait_until(async || matches!(count_copies(), [0, .., 0..=2])).await;
+    assert_eq!(count_copies(), [0, 3, 0, 3, 2]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
