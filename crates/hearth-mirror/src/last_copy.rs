@@ -206,10 +206,8 @@ impl Mirror {
             return Ok(());
         }
         let (database, limits) = (&self.store.database, &self.store.limits);
-        let reserved_bytes = match database.read(|reader| reader.get(HAS_REPLAY_EVICTIONS, &()))? {
-            Some(()) => limits.get_low_space_bytes(),
-            None => (limits.get_headroom_bytes()).max(limits.get_low_space_bytes()),
-        };
+        let marker = database.read(|reader| reader.get(HAS_REPLAY_EVICTIONS, &()))?;
+        let reserved_bytes = limits.get_adoption_reserve_bytes(marker.is_some());
         match self.find_evicted_output(id)? {
             Some((blob, _)) if self.has_space_for(blob, reserved_bytes)? => {
                 self.retain_outputs([id], Cause::Damage)

@@ -14,29 +14,30 @@ from lib import base, check_old_release, create_last_copies
 
 def check_case(network):
     network.start_network("--operators", 3)
-    *mirrors, removed = network.list_nodes("mirror")
-    network.amend_mirror_urls([network.urls[name] for name in mirrors])
+    mirrors = network.list_nodes("mirror")
     recipes = "".join(base.format_synthetic_package(f"package-{index}", 1, 100) for index in range(1500))
     network.publish_release(recipes, channel="staging", timeout_seconds=150)
     sequence, blob_ids = create_last_copies(network, mirrors)
-    network.stop_node(removed)
     network.restart_nodes(mirrors, max_unbound_bytes=500_000)
     network.wait_for_health(mirrors)
     for attempt in range(24):
-        primary, other = mirrors[attempt % 2], mirrors[1 - attempt % 2]
-        network.amend_mirror_urls([network.urls[primary]])
+        # The mirror that the previous amendment removed has no copies. An eviction needs two other holders.
+        primary, other, third = (mirrors[(attempt + offset) % 3] for offset in range(3))
+        network.amend_mirror_urls([network.urls[primary], network.urls[third]])
         paths = [network.get_blob_path(other, blob_id) for blob_id in blob_ids]
         is_deleted = base.wait_until(lambda paths=paths: not any(map(os.path.exists, paths)), 30, 0.005)
         base.require_condition(is_deleted, "the removed mirror kept its copies")
         time.sleep(3 if base.IS_CONTROL else 0)
         network.stop_node(primary)
+        # The restarted mirror cannot copy a deleted file again.
+        network.stop_node(third)
         base.require_condition(blob_ids <= network.list_blob_ids(primary), f"{primary} lacks an output before its restart")
         network.start_node(primary)
         time.sleep(2 + attempt * 0.137 % 1)
-        missing_ids = blob_ids.difference(*map(network.list_blob_ids, mirrors))
-        base.log_message(f"attempt {attempt}: {len(missing_ids)} outputs are on no mirror")
+        missing_ids = blob_ids - network.list_blob_ids(primary)
+        network.start_node(third)
         if missing_ids:
-            break
+            return False, f"attempt {attempt}: {primary} deleted {len(missing_ids)} copies that it had confirmed"
     # A mirror serves a deleted blob from its memory cache for up to 30 s.
     network.restart_nodes(mirrors)
     return check_old_release(network, sequence, blob_ids, mirrors)

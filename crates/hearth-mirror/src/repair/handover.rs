@@ -8,14 +8,14 @@ use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use hearth_api::mirror::{BlobState, HANDOVER_PATH};
 use hearth_core::BlobId;
 use hearth_io::wire::fetch_borsh;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cause, MAX_QUERY_LENGTH, QUERY_TIMEOUT};
 use crate::Mirror;
@@ -323,3 +323,7 @@ impl Mirror {
         ids.iter().zip(sources).map(summarize_answers).collect()
     }
 }
+
+#[cfg(test)]
+#[path = "handover_tests.rs"]
+mod tests;

@@ -59,11 +59,41 @@ impl Limits {
         (budget / LOW_SPACE_DIVISOR).max(self.min_free_bytes.saturating_mul(2))
     }
 
+    /// Returns the free space that fetching a third copy of an evicted output must leave. With
+    /// `has_replay_evictions`, the mirror may have held that copy before it lost its disk.
+    pub(crate) fn get_adoption_reserve_bytes(&self, has_replay_evictions: bool) -> u64 {
+        match has_replay_evictions {
+            true => self.get_low_space_bytes(),
+            false => self.get_headroom_bytes().max(self.get_low_space_bytes()),
+        }
+    }
+
     /// Adapts the default of `max_unbound_bytes` to `free_bytes`. Unbound blobs take `used_bytes`.
     pub(super) fn raise_unbound_limit(&self, free_bytes: u64, used_bytes: u64) {
         if self.has_default_unbound_limit {
             let limit = ((free_bytes + used_bytes) / DEFAULT_UNBOUND_DIVISOR).max(used_bytes);
             self.max_unbound_bytes.fetch_max(limit, Relaxed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replaced_disk_that_was_82_percent_full_has_space_for_its_copies_but_is_not_filled() {
+        let limits = Limits {
+            max_unbound_bytes: Arc::default(),
+            has_default_unbound_limit: true,
+            max_variant_bytes: 1600 / DEFAULT_VARIANT_DIVISOR,
+            max_bound_bytes: 1600 / DEFAULT_BOUND_DIVISOR,
+            min_free_bytes: 1600 / DEFAULT_MIN_FREE_DIVISOR,
+            file_system_bytes: 1600,
+        };
+        let free_bytes = 1600 * 18 / 100;
+        let expected = 2 * limits.min_free_bytes..free_bytes;
+        assert!(expected.contains(&limits.get_adoption_reserve_bytes(true)));
+        assert!(limits.get_adoption_reserve_bytes(false) > free_bytes);
     }
 }
