@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use hearth_core::DerivationId;
+use hearth_core::{ActionId, DerivationId};
 
 use super::constants::{BUDGET_PERIOD_MS, PACKAGES_PER_PROPAGATION, PROPAGATION_MARGIN};
 use super::graph::{Graph, ReleaseIndex, Vertex};
@@ -47,6 +47,8 @@ pub(super) struct PropagationBudget {
     deferred_ids: BTreeSet<DerivationId>,
     /// The derivations that lost their admission to a configured budget while they were unbuildable.
     suspended_ids: BTreeSet<DerivationId>,
+    /// The admission time of each action that no release needed then, and that is open or became local.
+    superseded_charges: HashMap<ActionId, Millis>,
 }
 
 impl PropagationBudget {
@@ -160,6 +162,17 @@ impl PropagationBudget {
         is_admitted
     }
 
+    /// Returns whether `action`, which no release needs, is within the budget that all such actions share.
+    pub(super) fn admit_superseded_action(&mut self, now: Millis, action: ActionId) -> bool {
+        let is_admitted = self.superseded_charges.len() < self.min_budget.max(1);
+        (self.superseded_charges).extend(is_admitted.then_some((action, now)));
+        is_admitted
+    }
+
+    pub(super) fn refund_superseded_action(&mut self, action: &ActionId) {
+        self.superseded_charges.remove(action);
+    }
+
     pub(super) fn close_derivation(&mut self, id: &DerivationId, is_local: bool) {
         self.suspended_ids.remove(id);
         for index in self.withdraw_request(id) {
@@ -176,6 +189,7 @@ impl PropagationBudget {
         self.accounts.retain(|index, account| {
             graph.releases.contains_key(index) && now < account.started_at + BUDGET_PERIOD_MS
         });
+        (self.superseded_charges).retain(|_, admitted_at| now < *admitted_at + BUDGET_PERIOD_MS);
         let mut vertices = Vec::from_iter(
             (self.deferred_ids.iter())
                 .filter_map(|id| graph.get_vertex(id))

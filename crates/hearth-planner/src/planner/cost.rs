@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hearth_core::{Level, OperatorId, Resources};
-use hearth_state::Draw;
+use hearth_state::{Action, Draw};
 
 use super::constants::{
     ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, DRAW_WINDOW_FACTOR,
@@ -17,7 +17,7 @@ use super::pool::{Request, Timing};
 use super::priority::Priority;
 use super::run::RunState;
 use super::selection::{Candidate, Goal, Quorum, select_quorum};
-use super::tally::{Tally, list_operators};
+use super::tally::{Tally, list_operators, list_votes};
 use crate::Millis;
 use crate::protocol::{Class, Requirements};
 
@@ -32,7 +32,7 @@ impl Job {
     /// Finds the capacities that are too small for every operator. The operators that exceeded a limit
     /// with at least that capacity must pass the draw rule, which colluders do not. A success with no
     /// more capacity shows that the limit is one that no offer states, such as a timeout.
-    pub(super) fn judge_exceeded_limits(&mut self, draw: &Draw) {
+    pub(super) fn judge_exceeded_limits(&mut self, action: &Action, draw: &Draw, fleet: &Fleet) {
         let limits =
             (self.runs.iter()).filter_map(|run| Some((run.operator, run.exceeded_limit?.0)));
         let mut capacities = Vec::<Resources>::new();
@@ -46,11 +46,21 @@ impl Job {
             Level::Base => 0,
             Level::Serial => DRAW_WINDOW_FACTOR * draw.rule.quorum_size() as usize,
         };
+        // Only the log shows the successes under an earlier planner. An offline machine may be small.
+        let has_inherited_success = |capacity: &Resources| {
+            self.is_inherited
+                && list_votes(action, self.id.level).any(|vote| {
+                    action.get_outcome(vote).get_outputs().is_some()
+                        && (fleet.get_machine(vote.key_index))
+                            .is_none_or(|machine| capacity.covers(&machine.offer.capacity))
+                })
+        };
         capacities.retain(|capacity| {
             let operators =
                 (limits.clone()).filter_map(|(id, own)| own.covers(capacity).then_some(id));
             operators.clone().count() >= min_count.max(self.hedging.answer_count + 1)
                 && !self.has_run(|run| run.is_credible && capacity.covers(&run.capacity))
+                && !has_inherited_success(capacity)
                 && draw.create_judge().check_vouchers(operators).is_some()
         });
         self.exceeded_capacities = capacities;

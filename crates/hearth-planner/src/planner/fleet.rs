@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_api::scheduler::LeaseId;
 use hearth_core::{KeyIndex, OperatorId, Platform};
+use hearth_state::BuilderKey;
 
 use super::constants::{
     MACHINE_RETURN_TIMEOUT_MS, MAX_POOL_FACTOR, OUTAGE_WAIT_MS, QUEUED_RUNS_PER_SLOT, SAMPLE_WINDOW,
@@ -157,6 +158,22 @@ impl Fleet {
             .range((operator, KeyIndex(0))..=(operator, KeyIndex(u32::MAX))))
         .filter(move |(_, (_, left_at))| now < left_at + MACHINE_RETURN_TIMEOUT_MS)
         .map(|(_, (offer, _))| offer)
+    }
+
+    /// Returns the operators of those `keys` that are not revoked and that this planner has not seen.
+    /// Such a machine counts as having left at the takeover, with an unknown offer.
+    pub(super) fn list_operators_with_unseen_machines(
+        &self,
+        now: Millis,
+        keys: &[BuilderKey],
+    ) -> BTreeSet<OperatorId> {
+        let may_return = |key: &&BuilderKey| {
+            now < self.created_at + MACHINE_RETURN_TIMEOUT_MS
+                && !key.is_revoked()
+                && self.get_machine(key.index).is_none()
+                && !self.offline_offers.contains_key(&(key.operator, key.index))
+        };
+        BTreeSet::from_iter(keys.iter().filter(may_return).map(|key| key.operator))
     }
 
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) -> Option<Machine> {

@@ -74,7 +74,10 @@ pub(super) struct Job {
     pub exceeded_capacities: Vec<Resources>,
     pub needs: Needs,
     /// Whether its releases are past the default budget of local builds. It then uses idle slots.
+    /// With a configured budget, whether it is superseded and waits for the budget of such actions.
     pub is_over_budget: bool,
+    /// Whether the budget of local builds has admitted it since it was last unbuildable.
+    pub has_admission: bool,
     /// They become extra operators if the action is disputed.
     pub reference_operators: Vec<OperatorId>,
     /// When the serial level is given up for a lack of capable machines.
@@ -132,6 +135,7 @@ impl Job {
             exceeded_capacities: Vec::new(),
             needs: Needs::Largest,
             is_over_budget: false,
+            has_admission: false,
             reference_operators: Vec::new(),
             abandon_at: None,
             missing_input_since: None,

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use hearth_core::{Level, OperatorId};
+use hearth_core::{DerivationId, Level, OperatorId};
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
 use super::constants::{
@@ -131,7 +131,11 @@ impl Planner {
         let derivations = state.list_action_derivations(&job.id.action);
         self.graph.assign_owners(job, &derivations);
         job.is_over_budget = self.budget.is_over_budget(&derivations);
-        job.judge_exceeded_limits(draw);
+        job.has_admission |= derivations.iter().any(|id| self.budget.is_charged(id));
+        if !matches!(action.status, ActionStatus::Building(_)) && !has_local_output(action) {
+            self.budget.refund_superseded_action(&job.id.action);
+        }
+        job.judge_exceeded_limits(action, draw, &self.fleet);
         if action.status == ActionStatus::Building(Level::Serial) || has_local_output(action) {
             job.extra_operators.append(&mut job.reference_operators);
         }
@@ -215,7 +219,7 @@ impl Planner {
         if !quorum.members.is_empty() {
             job.reselect_at =
                 now + (quorum.finish_ms as Millis / 2).clamp(REVIEW_INTERVAL_MS, MAX_BACKOFF_MS);
-            if !self.budget.resume_admission(now, &self.graph, &derivations) {
+            if !self.request_budget(now, state, job, action, &derivations)? {
                 quorum.members.clear();
             }
         }
@@ -232,12 +236,37 @@ impl Planner {
                 && self.classify_job(job).is_unbuildable()
             {
                 self.budget.suspend_admission(&self.graph, &derivations);
+                self.budget.refund_superseded_action(&job.id.action);
+                job.has_admission = false;
             }
         }
         if job.is_voting && action.status == ActionStatus::Building(Level::Serial) {
             self.advance_escalation(now, state, job, action, draw, &quorum)?;
         }
         Ok(true)
+    }
+
+    /// Returns whether a configured budget lets `job` have runs. `derivations` resolve to its action.
+    fn request_budget(
+        &mut self,
+        now: Millis,
+        state: &State<impl Store>,
+        job: &mut Job,
+        action: &Action,
+        derivations: &[DerivationId],
+    ) -> Result<bool> {
+        if self.budget.is_hard
+            && !job.has_admission
+            && action.status == ActionStatus::Building(Level::Base)
+            && (derivations.iter()).all(|id| self.graph.get_vertex(id).is_none())
+            && let Some(task) = &job.task
+            && self.tasks.has_local_input(state, &task.build.inputs)?
+        {
+            job.has_admission = self.budget.admit_superseded_action(now, job.id.action);
+            job.is_over_budget = !job.has_admission;
+            return Ok(job.has_admission);
+        }
+        Ok(self.budget.resume_admission(now, &self.graph, derivations))
     }
 
     /// States only the smallest declared needs from now on, if the largest exclude one of `operators`.
@@ -268,8 +297,11 @@ impl Planner {
                 &mut self.graph,
             );
         }
-        if action.status == ActionStatus::Building(Level::Serial) {
-            self.open_job(state, JobId::new(job.id.action, Level::Serial))?;
+        // A stricter policy can also return an action from the serial level to the base level.
+        if let ActionStatus::Building(level) = action.status
+            && level != job.id.level
+        {
+            self.open_job(state, JobId::new(job.id.action, level))?;
         }
         Ok(())
     }
@@ -304,12 +336,18 @@ impl Planner {
         } else {
             // An outage is waited out. Only a lack of capable machines ends the level.
             let operator_count = draw.latest_rule.table().operator_count();
+            let keys = state.get_registry().get_keys();
+            let unseen_operators =
+                LazyCell::new(|| self.fleet.list_operators_with_unseen_machines(now, keys));
+            let may_vote = |id| {
+                self.get_selector().may_be_capable(now, job, id) || unseen_operators.contains(&id)
+            };
             let is_hopeless = job.stage == Stage::Starved
                 && self.fleet.has_majority(operator_count)
                 && list_operators(draw)
                     .any(|operator| self.get_selector().is_incapable(job, operator))
                 && !Tally::new(action, draw, job.id.level, false, |_| true)
-                    .can_pass(draw, |id| self.get_selector().may_be_capable(now, job, id));
+                    .can_pass(draw, may_vote);
             job.abandon_at = is_hopeless.then(|| job.abandon_at.unwrap_or(now + MAX_BACKOFF_MS));
             if job.abandon_at.take_if(|time| *time <= now).is_some() {
                 self.abandon_escalation(draw);

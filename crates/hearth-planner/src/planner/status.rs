@@ -136,7 +136,9 @@ impl Planner {
             counts.slot_count += u64::from(machine.offer.slot_count);
             counts.running_run_count += machine.occupants.len() as u64;
         }
-        for job in self.jobs.list_jobs() {
+        for job in
+            (self.jobs.list_jobs()).filter(|job| !(self.budget.is_hard && job.is_over_budget))
+        {
             counts.open_action_count += 1;
             counts.unrunnable_action_count +=
                 u64::from(matches!(job.stage, Stage::MissingInput | Stage::Starved));

@@ -538,3 +538,72 @@ fn a_spent_budget_is_reported_instead_of_stale_host_errors() {
         .map(|name| network.get_reason("stable", &name).kind);
     assert_eq!(Vec::from_iter(kinds), [WaitKind::OverBudget; 2]);
 }
+
+#[test]
+fn a_new_planner_waits_a_day_for_a_builder_that_it_has_not_seen() {
+    for (is_returning, expected) in [(true, Installable), (false, NeedsLocalBuild)] {
+        let mut network = Network::with_builders(&[0, 1, 2, 3, 4, 4], |index, task| {
+            Script::with_ending(match (index, task.build.level) {
+                (_, Level::Base) => Ending::Output(index as u64 + 1),
+                (2..=4, Level::Serial) => Ending::Output(0),
+                (_, Level::Serial) => Ending::OverLimit,
+            })
+        });
+        network.builders[4].poll.capacity.memory_bytes *= 2;
+        network.advance(1_000);
+        network.builders[4].is_online = false;
+        network.advance(10_000);
+        network.publish("stable", [create_package("library", &[])]);
+        network.advance(20_000);
+        network.restart_scheduler();
+        network.advance(300_000);
+        match is_returning {
+            true => network.builders[4].is_online = true,
+            false => network.now += 24 * 3_600_000,
+        }
+        network.wait_for_status("stable", "library", expected, 90_000);
+    }
+}
+
+#[test]
+fn superseded_unbuildable_actions_share_one_configured_budget() {
+    for should_restart in [false, true] {
+        let mut network = create_network_with_budget();
+        let mut packages = create_dependents("static", 12);
+        for package in &mut packages[1..] {
+            package.metadata.resources.memory_bytes = 900 * GIB;
+        }
+        network.publish("stable", packages);
+        network.advance(60_000);
+        network.publish("stable", create_dependents("static", 0));
+        if should_restart {
+            network.restart_scheduler();
+        }
+        for expected_count in [8, 4, 0] {
+            network.advance(180_000);
+            assert_eq!(
+                network.log.state.list_open_actions().count(),
+                expected_count
+            );
+            network.wait_until_idle(1_000);
+            network.now += 24 * 3_600_000;
+        }
+    }
+}
+
+#[test]
+fn a_stricter_policy_during_the_serial_level_reopens_the_base_level() {
+    let mut network = Network::new(7, |index, _| Script {
+        build_ms: 40_000,
+        ..Script::with_ending(Ending::Output(index as u64))
+    });
+    network.enable_amendments();
+    (network.builders[4..].iter_mut()).for_each(|builder| builder.is_online = false);
+    network.advance(10_000);
+    network.publish("stable", [create_package("library", &[])]);
+    network.advance(75_000);
+    assert!((network.get_reason("stable", "library").text).starts_with("escalated"));
+    network.set_min_operators(4);
+    (network.builders.iter_mut()).for_each(|builder| builder.is_online = true);
+    network.wait_for_status("stable", "library", NeedsLocalBuild, 300_000);
+}

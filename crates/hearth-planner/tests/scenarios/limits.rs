@@ -154,3 +154,24 @@ fn a_long_build_after_repeated_host_errors_is_not_unbuildable() {
     }
     network.wait_for_status("stable", "program", Installable, 60_000);
 }
+
+#[test]
+fn a_success_before_a_restart_still_shows_that_its_capacity_suffices() {
+    let mut network = Network::new(8, |index, _| match index {
+        2..5 => Script::with_ending(Ending::OverLimit),
+        _ => Script::QUICK,
+    });
+    let set_online_count = |network: &mut Network, online_count| {
+        for (index, builder) in network.builders.iter_mut().enumerate() {
+            builder.is_online = index < online_count;
+        }
+        network.advance(20_000);
+    };
+    set_online_count(&mut network, 2);
+    network.publish("stable", [create_package("program", &[])]);
+    network.advance(10_000);
+    network.restart_scheduler();
+    set_online_count(&mut network, 5);
+    set_online_count(&mut network, 8);
+    assert_eq!(network.get_status("stable", "program"), Installable);
+}
