@@ -17,7 +17,7 @@ use crate::frame::{encode_checksummed, strip_checksum};
 use crate::recovery_rule::{Phase, Report};
 
 const FILE_NAME: &str = "absences";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// One declaration. `nonce` distinguishes it from a later one about the same replica.
@@ -27,15 +27,18 @@ pub(crate) struct Absence {
     pub nonce: u64,
 }
 
-/// Both sets only grow, so replicas can merge theirs in any order.
+/// All fields only grow, so replicas can merge theirs in any order.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Absences {
     declared: BTreeSet<Absence>,
     ended: BTreeSet<Absence>,
+    /// The first term of the latest accepted loss. It is saved and sent with the declarations,
+    /// which could otherwise resume the log in the abandoned epoch.
+    pub min_term: u64,
 }
 
 impl Absences {
-    pub(crate) fn from_ids(replica_ids: &BTreeSet<u64>) -> Self {
+    pub(crate) fn from_ids(replica_ids: &BTreeSet<u64>, min_term: u64) -> Self {
         let declare = |&replica_id| Absence {
             replica_id,
             nonce: rand::random(),
@@ -43,6 +46,7 @@ impl Absences {
         Self {
             declared: replica_ids.iter().map(declare).collect(),
             ended: BTreeSet::new(),
+            min_term,
         }
     }
 
@@ -54,6 +58,8 @@ impl Absences {
             .and_then(|bytes| strip_checksum(0, bytes)?.split_first())
         {
             Some((&VERSION, content)) => borsh::from_slice(content),
+            // Version 1 lacks `min_term`.
+            Some((1, content)) => borsh::from_slice(&[content, &0_u64.to_le_bytes()].concat()),
             Some((version, _)) => Err(io::Error::other(format!(
                 "unsupported version {version} of `{FILE_NAME}`: this program reads version {VERSION}"
             ))),
@@ -93,6 +99,7 @@ impl Consensus {
         let merge = |own: &Absences| Absences {
             declared: &own.declared | &other.declared,
             ended: &own.ended | &other.ended,
+            min_term: own.min_term.max(other.min_term),
         };
         let current = self.0.absences.read().await.clone();
         if merge(&current) == current {

@@ -8,6 +8,7 @@ mod absence;
 mod apply;
 mod authentication;
 mod commit_file;
+mod durable_count;
 mod election_backoff;
 mod frame;
 mod handover;
@@ -35,7 +36,7 @@ pub use override_file::{RecoveryOverride, submit_recovery_override};
 pub use recovery::{Recovered, RestartReason};
 pub use requests::{Applied, ConsensusError};
 pub use scan::{DirectoryReport, check_directory, find_stored_member_id};
-pub use store::write_founding_marker;
+pub use store::{has_founding_marker, write_founding_marker};
 pub use transport::{PeerError, find_member_id};
 pub use types::{Ballot, Member, Membership, Position};
 

@@ -26,7 +26,7 @@ pub(crate) enum Request {
         last: Option<Position>,
         fence: Option<Fence>,
     },
-    /// Answered by the index that a linearizable read must wait for.
+    /// Answered by the position that a linearizable read must wait for.
     ReadIndex,
     /// Answered by [`ProbeResponse`], once the receiver has saved `absences`.
     Probe {

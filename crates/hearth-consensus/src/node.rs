@@ -383,6 +383,12 @@ impl Consensus {
         self.0.progress.borrow().applied_index
     }
 
+    /// The epoch of entry `index`, or of the last entry if the log is shorter.
+    pub fn get_entry_epoch(&self, index: u64) -> u64 {
+        let positions = &self.0.store.lock_state().positions;
+        (positions.get(index).unwrap_or(positions.last).ballot).get_epoch()
+    }
+
     /// The URL under which this replica reaches replica `id`.
     pub fn get_peer_url(&self, id: u64) -> Option<String> {
         self.0.transport.find_peer(id).map(|(url, _)| url)

@@ -1,7 +1,7 @@
 //! Carries out the [recovery rule](crate::recovery_rule) before openraft starts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::ensure;
 use futures::StreamExt;
@@ -13,11 +13,10 @@ use crate::commit_file::read_committed;
 use crate::messages::{ProbeResponse, Request};
 use crate::override_file::take_override;
 use crate::recovery_rule::{
-    DiskState, LossAcceptance, Phase, Plan, Report, Wait, list_incarnations, plan_from_all,
-    plan_from_leader,
+    LossAcceptance, Phase, Plan, Report, Wait, list_incarnations, plan_from_all, plan_from_leader,
 };
 use crate::segments::archive_tail;
-use crate::types::{Ballot, Entry, Position, Positions, Vote};
+use crate::types::{Ballot, Entry, Positions};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -67,6 +66,9 @@ impl Round {
     fn describe_wait(&self, wait: &Wait) -> String {
         match wait {
             Wait::SecondRound => "a second answer from every replica".to_owned(),
+            Wait::LaterMembers => {
+                "a message from any replica that joined after the last entry of this log".to_owned()
+            }
             Wait::MissingReplicas(ids) => {
                 let describe = |id| {
                     format!(
@@ -94,29 +96,45 @@ impl Consensus {
     /// Waits until the recovery rule applies, and restores the log. Meanwhile the status says what
     /// is missing. It fails only if the disk does, or with [`RestartReason::DerivedStateLost`] if
     /// the log would change at or before `derived_index`. It may be called again before [`Self::run`].
-    pub async fn recover(&self, derived_index: u64) -> anyhow::Result<Recovered> {
+    ///
+    /// Until `listen_deadline` it only joins a leader, so that the application can discover members.
+    pub async fn recover(
+        &self,
+        derived_index: u64,
+        listen_deadline: Instant,
+    ) -> anyhow::Result<Recovered> {
         ensure!(self.get_raft().is_err(), "the replica is already running");
         tokio::select! {
             biased;
             error = self.0.store.wait_for_failure() => Err(error),
-            result = Box::pin(self.repeat_recovery_rounds(derived_index)) => result,
+            result = Box::pin(self.repeat_recovery_rounds(derived_index, listen_deadline)) => result,
         }
     }
 
-    async fn repeat_recovery_rounds(&self, derived_index: u64) -> anyhow::Result<Recovered> {
+    async fn repeat_recovery_rounds(
+        &self,
+        derived_index: u64,
+        listen_deadline: Instant,
+    ) -> anyhow::Result<Recovered> {
         let config = &self.0.transport.config;
         let mut previous_incarnations = BTreeMap::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
             let recovery_override = take_override(&config.directory).unwrap_or_default();
-            // A peer that learned only the declaration could resume without a new epoch.
+            let mut min_term = 0;
             if recovery_override.accept_data_loss {
-                let acceptance = LossAcceptance::from_reports(&self.probe_peers().await?.reports);
+                let reports = self.probe_peers().await?.reports;
+                let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+                let acceptance = LossAcceptance::from_reports(&reports, unix_seconds);
+                min_term = acceptance.term;
                 self.0.loss_acceptances.lock().insert(acceptance);
             }
-            self.save_accepted_epoch().await?;
-            self.merge_absences(&Absences::from_ids(&recovery_override.lost_replica_ids))
-                .await?;
+            self.merge_absences(&Absences::from_ids(
+                &recovery_override.lost_replica_ids,
+                min_term,
+            ))
+            .await?;
+            let is_listening = Instant::now() < listen_deadline;
             let round = self.probe_peers().await?;
             let decision = match plan_from_leader(config.id, &round.reports) {
                 Some(plan) => Ok(plan),
@@ -126,7 +144,8 @@ impl Consensus {
                     &previous_incarnations,
                     &round.absent_ids,
                     &self.0.loss_acceptances.lock(),
-                ),
+                )
+                .and_then(|plan| (!is_listening).then_some(plan).ok_or(Wait::LaterMembers)),
             };
             previous_incarnations = list_incarnations(&round.reports);
             match decision {
@@ -154,7 +173,7 @@ impl Consensus {
                 },
                 Err(wait) => {
                     self.set_waiting_for(round.describe_wait(&wait));
-                    if wait == Wait::SecondRound {
+                    if matches!(wait, Wait::SecondRound | Wait::LaterMembers) {
                         retry_delay = MIN_RETRY_DELAY;
                     }
                 }
@@ -162,28 +181,6 @@ impl Consensus {
             tokio::time::sleep(retry_delay).await;
             retry_delay = MAX_RETRY_DELAY.min(retry_delay * 3 / 2);
         }
-    }
-
-    /// Saves the term of the latest accepted loss. A restart ends the acceptance but not the
-    /// declaration, which alone resumes the log if enough disks look intact.
-    async fn save_accepted_epoch(&self) -> std::io::Result<()> {
-        let Some(term) = self.0.loss_acceptances.lock().last().map(|last| last.term) else {
-            return Ok(());
-        };
-        let own = self.describe_replica(Absences::default()).report;
-        // With a saved vote, a lost disk would count as intact.
-        let is_intact = own.disk_state == DiskState::Intact && own.last != Position::default();
-        if !is_intact || own.ballot.term >= term {
-            return Ok(());
-        }
-        let vote = Vote {
-            ballot: Ballot {
-                term,
-                replica_id: 0,
-            },
-            is_elected: false,
-        };
-        self.0.store.save_vote(vote).await
     }
 
     /// Returns the last index of the recovered log that this replica or its source has applied.
@@ -205,6 +202,10 @@ impl Consensus {
         let state = self.0.store.lock_state();
         let vote = state.vote_file.vote;
         let is_leader = vote.is_elected && vote.ballot.replica_id == self.0.transport.config.id;
+        let min_ballot = Ballot {
+            term: if is_running { 0 } else { absences.min_term },
+            replica_id: 0,
+        };
         let report = Report {
             incarnation: self.0.incarnation,
             phase: match (is_running, is_leader) {
@@ -213,7 +214,7 @@ impl Consensus {
                 (true, true) => Phase::Leading,
             },
             disk_state: state.vote_file.disk_state,
-            ballot: vote.ballot,
+            ballot: vote.ballot.max(min_ballot),
             last: state.positions.last,
             membership: state.get_membership(u64::MAX).1.clone(),
         };
@@ -296,6 +297,16 @@ impl Consensus {
             source
         };
         let mut last_index = own.find_last_common_index(source);
+        if let Some(committed) = read_committed(&self.0.transport.config.directory) {
+            // Only an accepted loss replaces committed entries.
+            ensure!(
+                committed.index <= last_index
+                    || own.get(committed.index) != Some(committed)
+                    || committed.ballot.get_epoch() < source.last.ballot.get_epoch(),
+                "it contradicts the committed entry {}, so one of the two replicas holds a fork; move that one's data directory away",
+                last_index + 1
+            );
+        }
         // Checked first, because after a crash nothing would show that the log had changed.
         ensure!(derived_index <= last_index, RestartReason::DerivedStateLost);
         if last_index < own.last.index

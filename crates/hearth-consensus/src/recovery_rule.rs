@@ -9,6 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::types::{Ballot, Membership, Position, TERMS_PER_EPOCH};
 
+/// The Unix time of 2026-01-01, from which an accepted loss counts its epoch in seconds.
+pub const CLOCK_ORIGIN_SECONDS: u64 = 1_767_225_600;
+/// Leaves half of all epochs for later losses if a clock is far ahead.
+const MAX_CLOCK_EPOCH: u64 = 1 << 31;
+
 /// What a replica can tell about its own disk. A rolled-back disk looks intact.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum DiskState {
@@ -51,9 +56,13 @@ pub struct LossAcceptance {
 }
 
 impl LossAcceptance {
-    pub fn from_reports(reports: &BTreeMap<u64, Report>) -> Self {
+    /// The epoch exceeds all those in `reports`. `unix_seconds` only orders it after an earlier epoch
+    /// that no reporting replica has seen, for which nothing but a clock can.
+    pub fn from_reports(reports: &BTreeMap<u64, Report>, unix_seconds: u64) -> Self {
+        let clock_epoch = (unix_seconds.saturating_sub(CLOCK_ORIGIN_SECONDS)).min(MAX_CLOCK_EPOCH);
+        let epoch = clock_epoch.max(find_highest_ballot(reports).get_epoch() + 1);
         Self {
-            term: (find_highest_ballot(reports).get_epoch() + 1).saturating_mul(TERMS_PER_EPOCH),
+            term: epoch.saturating_mul(TERMS_PER_EPOCH),
             incarnations: list_incarnations(reports),
         }
     }
@@ -94,6 +103,8 @@ pub enum Wait {
     MissingReplicas(BTreeSet<u64>),
     /// All voters answered, but must do so twice in a row without a restart in between.
     SecondRound,
+    /// The rule applies, but replicas that none of the reports knows may still make contact.
+    LaterMembers,
     /// These voters lost their disks, and they are a majority.
     MajorityLost(BTreeSet<u64>),
     /// No report holds an entry, and these voters are absent, damaged or lack the founding marker.
@@ -172,7 +183,9 @@ pub fn plan_from_all(
         !absent.is_empty() || (answered.iter()).any(|id| has_disk_state(id, DiskState::Damaged));
     // The founding marker makes an empty disk intact, and a copy of it may be deployed again.
     let has_only_marker = |id: &u64| {
-        !has_no_entries && reports[id].last == Position::default() && reports[id].ballot.term == 0
+        // Nobody campaigns in the first term of an epoch.
+        let has_no_vote = reports[id].ballot.term.is_multiple_of(TERMS_PER_EPOCH);
+        !has_no_entries && reports[id].last == Position::default() && has_no_vote
     };
     let lost: BTreeSet<u64> = (answered.into_iter())
         .filter(|id| !has_disk_state(id, DiskState::Intact) || has_only_marker(id))
@@ -239,7 +252,7 @@ mod tests {
     #[test]
     fn an_acceptance_starts_an_epoch_although_restored_disks_look_intact() {
         let reports = create_reports(&[1, 1]);
-        let acceptances = [LossAcceptance::from_reports(&reports)].into();
+        let acceptances = [LossAcceptance::from_reports(&reports, 0)].into();
         let plan = plan_from_all(
             0,
             &reports,

@@ -7,7 +7,7 @@ use openraft::ReadPolicy;
 use openraft::errors::{ClientWriteError, RaftError};
 
 use crate::messages::Request;
-use crate::types::CommandBytes;
+use crate::types::{CommandBytes, Position};
 use crate::{Consensus, MAX_COMMAND_BYTES};
 
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -113,17 +113,29 @@ impl Consensus {
                 .await
                 .map_err(to_unavailable),
         };
+        let own_epoch = self.0.store.lock_state().positions.last.ballot.get_epoch();
+        // The entries of an earlier epoch may be abandoned, whatever their indexes are.
+        let result = result.and_then(|position| match position.ballot.get_epoch() > own_epoch {
+            true => Err(to_unavailable(
+                "this replica holds no entry of the leader's epoch",
+            )),
+            false => Ok(position.index),
+        });
         *last = Some((requested, result.clone()));
         result
     }
 
     /// Confirms leadership with a majority. No clock is trusted.
-    pub(crate) async fn confirm_read_index(&self) -> Result<u64, ConsensusError> {
+    pub(crate) async fn confirm_read_index(&self) -> Result<Position, ConsensusError> {
         let linearizer = self
             .get_raft()?
             .get_read_linearizer(ReadPolicy::ReadIndex)
             .await
             .map_err(to_unavailable)?;
-        Ok(linearizer.read_log_id().index())
+        let read_log_id = linearizer.read_log_id();
+        Ok(Position {
+            ballot: (*read_log_id.committed_leader_id()).into(),
+            index: read_log_id.index(),
+        })
     }
 }

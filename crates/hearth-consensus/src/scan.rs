@@ -10,6 +10,7 @@ use rustix::io::Errno;
 
 use crate::Command;
 use crate::commit_file::read_committed;
+use crate::durable_count::read_durable_count;
 use crate::frame::{self, FrameReader, SEGMENT_HEADER_BYTES};
 use crate::recovery_rule::DiskState;
 use crate::segments::Segment;
@@ -171,6 +172,7 @@ pub(crate) fn scan_directory(
 ) -> anyhow::Result<Scan> {
     let files = list_segments(directory)?;
     let (mut scan, committed) = (Scan::default(), read_committed(directory));
+    let durable_count = read_durable_count(directory);
     let contents = files
         .chunks(SCAN_THREAD_COUNT)
         .flat_map(|files| read_segments(files, command_content));
@@ -196,6 +198,7 @@ pub(crate) fn scan_directory(
             is_damaged = content.is_unreadable
                 || !tail.is_empty()
                     && (file_index + 1 < files.len()
+                        || durable_count.is_none()
                         || frame::proves_durability(salt, scan.entry_count, &tail));
         }
         if is_damaged {
@@ -212,14 +215,15 @@ pub(crate) fn scan_directory(
             break;
         }
     }
-    if let Some(committed) = committed
+    let committed_count = committed.map(|committed| committed.index + 1);
+    if let Some(expected_count) = durable_count.max(committed_count)
         && scan.damage.is_none()
-        && committed.index >= scan.entry_count
+        && expected_count > scan.entry_count
     {
         scan.torn_byte_count = 0;
         scan.damage = Some(format!(
-            "entry {} is corrupt or missing, although entry {} was committed",
-            scan.entry_count, committed.index
+            "entry {} is corrupt or missing, although {expected_count} entries were durable",
+            scan.entry_count
         ));
         scan.damaged_paths = Vec::from_iter(files.last().map(|(_, path)| path.clone()));
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use hearth_io::fs::{create_directory, ignore_not_found, sync_directory, write_durable};
 use parking_lot::Mutex;
 
+use crate::durable_count::DurableCountFile;
 use crate::frame::{self, FrameReader, SEGMENT_HEADER_BYTES};
 use crate::scan::{Scan, list_segments};
 use crate::types::Entry;
@@ -152,6 +153,7 @@ pub(crate) struct SegmentWriter {
     directory: PathBuf,
     segments: Arc<Mutex<Vec<Segment>>>,
     last_file: Option<fs_err::File>,
+    durable_count_file: DurableCountFile,
     buffer: Vec<u8>,
 }
 
@@ -182,6 +184,7 @@ impl SegmentWriter {
             directory: directory.to_owned(),
             segments: segments.clone(),
             last_file: None,
+            durable_count_file: DurableCountFile::create(directory, scan.entry_count)?,
             buffer: Vec::new(),
         };
         writer.truncate(scan.entry_count)?;
@@ -190,6 +193,7 @@ impl SegmentWriter {
 
     /// Keeps the first `entry_count` entries.
     pub(crate) fn truncate(&mut self, entry_count: u64) -> io::Result<()> {
+        self.durable_count_file.save_count(entry_count)?;
         let mut segments = self.segments.lock();
         while let Some(segment) = segments.pop_if(|segment| segment.first_index >= entry_count) {
             fs_err::remove_file(segment.path)?;
@@ -213,7 +217,7 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// Appends consecutive entries with one write and one `fdatasync`.
+    /// Appends consecutive entries with one write, and then saves their count.
     pub(crate) fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
         let Some(first_index) = entries.first().map(|entry| entry.position.index) else {
             return Ok(());
@@ -239,6 +243,7 @@ impl SegmentWriter {
             let _ = file.set_len(length);
             return Err(error);
         }
+        (self.durable_count_file).save_count(first_index + entries.len() as u64)?;
         if let Some(segment) = self.segments.lock().last_mut() {
             frame_lengths
                 .into_iter()
@@ -303,7 +308,7 @@ mod tests {
     }
 
     #[test]
-    fn bit_flip_is_damage_unless_it_is_in_the_last_batch() {
+    fn every_bit_flip_and_every_truncation_is_damage() {
         let directory = tempfile::tempdir().unwrap();
         let (path, offsets) = write_three_batches(directory.path());
         let original = fs_err::read(&path).unwrap();
@@ -317,7 +322,12 @@ mod tests {
                 entries,
                 (0..expected_count).map(create_entry).collect::<Vec<_>>()
             );
-            assert_eq!(scan.damage.is_some(), expected_count < 3, "offset {offset}");
+            assert!(scan.damage.is_some(), "offset {offset}");
+            fs_err::write(&path, &original[..offset]).unwrap();
+            assert!(
+                read_back(directory.path()).1.damage.is_some(),
+                "length {offset}"
+            );
         }
     }
 
@@ -327,6 +337,8 @@ mod tests {
         let (path, offsets) = write_three_batches(directory.path());
         let original = fs_err::read(&path).unwrap();
         for length in (offsets[3]..offsets[5]).step_by(7) {
+            // The crash precedes the end of the last batch's flush, and so the save of its count.
+            DurableCountFile::create(directory.path(), 3).unwrap();
             fs_err::write(&path, [&original[..length as usize], &[0; 100]].concat()).unwrap();
             let (entries, scan) = read_back(directory.path());
             assert_eq!(scan.damage, None);

@@ -34,6 +34,10 @@ pub fn write_founding_marker(directory: &Path) -> io::Result<()> {
     write_durable(&directory.join(FOUNDING_MARKER_NAME), &[])
 }
 
+pub fn has_founding_marker(directory: &Path) -> io::Result<bool> {
+    directory.join(FOUNDING_MARKER_NAME).try_exists()
+}
+
 type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 type Job = (Operation, Callback);
@@ -163,13 +167,12 @@ impl Store {
                 payload: Payload::Membership(genesis),
             }])?;
         }
-        let marker_path = directory.join(FOUNDING_MARKER_NAME);
-        if marker_path.try_exists()? {
+        if has_founding_marker(directory)? {
             if state.vote_file.disk_state == DiskState::Empty && entry_count <= 1 {
                 state.vote_file.disk_state = DiskState::Intact;
                 state.vote_file.write(directory)?;
             }
-            fs_err::remove_file(marker_path)?;
+            fs_err::remove_file(directory.join(FOUNDING_MARKER_NAME))?;
             sync_directory(directory)?;
         }
         state.durable_count = entry_count.max(1);

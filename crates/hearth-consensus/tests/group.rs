@@ -522,6 +522,68 @@ async fn a_corrupt_or_missing_last_entry_is_damage_once_committed() {
     wait_for_reason(&group, 1, "--accept-data-loss").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_accepted_loss_outranks_a_first_that_no_replica_remembers() {
+    let mut group = start_with_command(3).await;
+    group.restart_replicas(&[0, 1], &[0, 1, 2]).await;
+    wait_for_reason(&group, 0, "--accept-data-loss").await;
+    group.declare_lost(0, &[], true);
+    for _ in 0..3 {
+        group.assert_commands(&["a"]).await;
+        group.restart_replicas(&[], &[0, 1, 2]).await;
+    }
+    // Epochs count seconds.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    group.restart_replicas(&[0, 1], &[0, 1]).await;
+    group.declare_lost(0, &[2], true);
+    group.commit("b").await;
+    group.restart_replicas(&[], &[0, 1, 2]).await;
+    group.assert_commands(&["b"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_of_an_abandoned_epoch_passes_no_barrier() {
+    let mut group = start_with_command(3).await;
+    let leader_id = group.wait_for_leader().await;
+    let (other_id, absent_id) = ((leader_id + 1) % 3, (leader_id + 2) % 3);
+    let absent = group.replicas.remove(&absent_id).unwrap();
+    absent.is_unreachable.store(true, Relaxed);
+    // The absent replica asks only its former leader, so that one must win the election.
+    let ids = [leader_id, other_id];
+    wait_until("the former leader leads the new epoch", async || {
+        group.restart_replicas(&ids, &ids).await;
+        group.declare_lost(leader_id, &[absent_id], true);
+        group.wait_for_leader().await == leader_id
+    })
+    .await;
+    assert!(absent.consensus.wait_for_read_barrier().await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_keeps_committed_entries_that_a_fork_of_the_same_epoch_lacks() {
+    let mut group = start_with_command(3).await;
+    group.restart_replicas(&[], &[]).await;
+    let backup = group.get_directory(99);
+    copy_directory(&group.get_directory(0), &backup);
+    group.restart_replicas(&[], &[0, 1, 2]).await;
+    group.commit("b").await;
+    group.assert_commands(&["a", "b"]).await;
+    let term = group.replicas[&2].consensus.get_status().term;
+    group.restart_replicas(&[], &[]).await;
+    (0..2).for_each(|id| copy_directory(&backup, &group.get_directory(id)));
+    group.restart_replicas(&[], &[0, 1]).await;
+    group.declare_lost(0, &[2], false);
+    wait_until("the fork has the higher term", async || {
+        group.assert_commands(&["a"]).await;
+        group.restart_replicas(&[], &[0, 1]).await;
+        group.assert_commands(&["a"]).await;
+        group.replicas[&0].consensus.get_status().term > term + 1
+    })
+    .await;
+    group.start_replica(2);
+    wait_for_reason(&group, 2, "holds a fork").await;
+}
+
 async fn wait_for_other_leader(group: &Group, leader_id: u64) {
     wait_until("another replica leads", async || {
         group.wait_for_leader().await != leader_id

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_consensus::recovery_rule::{
-    DiskState, LossAcceptance, Phase, Plan, Report, Wait, list_incarnations, plan_from_all,
+    CLOCK_ORIGIN_SECONDS, DiskState, LossAcceptance, Phase, Plan, Report, Wait, list_incarnations,
+    plan_from_all,
 };
 use hearth_consensus::{Ballot, Membership, Position};
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -30,6 +31,10 @@ struct Replica {
     ballot: Ballot,
     /// Each entry's ballot and its unique content.
     log: Vec<(Ballot, u8)>,
+    /// The term that is saved with the declarations.
+    min_term: u64,
+    /// It has not recovered since it was restored from a backup.
+    is_restored: bool,
 }
 
 impl Replica {
@@ -40,6 +45,8 @@ impl Replica {
             disk_state,
             ballot: Ballot::default(),
             log: Vec::new(),
+            min_term: 0,
+            is_restored: false,
         }
     }
 
@@ -55,8 +62,9 @@ impl Replica {
 struct State {
     replicas: [Replica; REPLICA_COUNT],
     acknowledged: Vec<(Ballot, u8)>,
-    /// The operator accepts one loss at most.
+    /// The latest one.
     acceptance: Option<LossAcceptance>,
+    acceptance_count: u64,
     commit_count: u8,
     has_lost_entries: bool,
 }
@@ -67,6 +75,8 @@ enum Step {
     Commit(ReplicaSet),
     Restart,
     Wipe,
+    /// The disk is replaced by a backup with the first entry only.
+    Restore,
     /// These replicas answer, and the others are declared lost.
     Recover(ReplicaSet),
     /// As `Recover`, but the replica crashes after it has truncated its log and copied one entry.
@@ -83,17 +93,52 @@ enum Variant {
     WithoutEpochs,
     /// An acceptance applies to whichever processes wait later.
     UnboundAcceptance,
+    /// An epoch only exceeds those that the reporting replicas have seen.
+    WithoutClock,
+    /// A declaration is saved without the epoch of its acceptance.
+    DeclarationWithoutEpoch,
 }
 
+#[derive(Clone, Copy)]
 struct Group {
     /// The first entry makes all replicas voters.
     founder_count: usize,
     max_restart_count: u64,
+    max_acceptance_count: u64,
+    has_backups: bool,
     variant: Variant,
 }
 
+fn find_min_term(state: &State, set: ReplicaSet) -> u64 {
+    list_ids(set)
+        .map(|id| state.replicas[id].min_term)
+        .max()
+        .unwrap()
+}
+
+fn has_restored_replica(state: &State, set: ReplicaSet) -> bool {
+    list_ids(set).any(|id| state.replicas[id].is_restored)
+}
+
 impl Group {
+    fn new(founder_count: usize, max_restart_count: u64) -> Self {
+        Self {
+            founder_count,
+            max_restart_count,
+            max_acceptance_count: 1,
+            has_backups: false,
+            variant: Variant::Correct,
+        }
+    }
+
     fn create_reports(&self, state: &State, set: ReplicaSet) -> BTreeMap<u64, Report> {
+        let min_ballot = match self.variant {
+            Variant::DeclarationWithoutEpoch => Ballot::default(),
+            _ => Ballot {
+                term: find_min_term(state, set),
+                replica_id: 0,
+            },
+        };
         let create_report = |replica: &Replica| {
             let voter_count = match replica.log.is_empty() {
                 true => self.founder_count,
@@ -103,7 +148,10 @@ impl Group {
                 incarnation: replica.incarnation,
                 phase: replica.phase,
                 disk_state: replica.disk_state,
-                ballot: replica.ballot,
+                ballot: match replica.phase {
+                    Phase::Recovering => replica.ballot.max(min_ballot),
+                    _ => replica.ballot,
+                },
                 last: replica.get_last(),
                 membership: Membership {
                     voter_sets: vec![(0..voter_count as u64).collect()],
@@ -123,8 +171,16 @@ impl Group {
     ) -> Option<Result<Plan, Wait>> {
         let (reports, own_id) = (self.create_reports(state, set), id as u64);
         (reports.get(&own_id)?.phase == Phase::Recovering).then_some(())?;
+        // A restored and an absent replica are a majority, so the operator declares the latter
+        // only together with an acceptance.
+        let is_declared = |acceptance: &LossAcceptance| {
+            acceptance.incarnations.keys().eq(reports.keys()) && find_min_term(state, set) > 0
+        };
+        if has_restored_replica(state, set) && !state.acceptance.as_ref().is_some_and(is_declared) {
+            return Some(Err(Wait::MissingReplicas(BTreeSet::new())));
+        }
         let acceptance = (state.acceptance.clone()).map(|acceptance| match self.variant {
-            Variant::UnboundAcceptance => LossAcceptance::from_reports(&reports),
+            Variant::UnboundAcceptance => LossAcceptance::from_reports(&reports, 0),
             _ => acceptance,
         });
         let result = plan_from_all(
@@ -148,10 +204,12 @@ impl Group {
         let leader = &state.replicas[id];
         let list_voters = || list_ids(set).map(|id| &state.replicas[id]);
         let is_voter = set >> id & 1 == 1 && (id < self.founder_count || !leader.log.is_empty());
+        // The backups hold one of the commits.
+        let max_commit_count = MAX_COMMIT_COUNT + u8::from(self.has_backups);
         let grants_vote = |voter: &Replica| {
             voter.phase == Phase::Running && voter.get_last() <= leader.get_last()
         };
-        (is_voter && state.commit_count < MAX_COMMIT_COUNT && list_voters().all(grants_vote))
+        (is_voter && state.commit_count < max_commit_count && list_voters().all(grants_vote))
             .then_some(())?;
         let ballot = Ballot {
             term: list_voters().map(|voter| voter.ballot.term).max()? + 1,
@@ -185,6 +243,7 @@ impl Model for Group {
             replicas: std::array::from_fn(create_replica),
             acknowledged: Vec::new(),
             acceptance: None,
+            acceptance_count: 0,
             commit_count: 0,
             has_lost_entries: false,
         }]
@@ -192,7 +251,7 @@ impl Model for Group {
 
     fn actions(&self, _: &State, actions: &mut Vec<Self::Action>) {
         for id in 0..REPLICA_COUNT {
-            actions.extend([(id, Step::Restart), (id, Step::Wipe)]);
+            actions.extend([(id, Step::Restart), (id, Step::Wipe), (id, Step::Restore)]);
             for majority in [0b011, 0b101, 0b110, 0b111] {
                 let steps = [
                     Step::Commit,
@@ -213,8 +272,23 @@ impl Model for Group {
             Step::Restart => {
                 (replica.incarnation, replica.phase) = (replica.incarnation + 1, Phase::Recovering)
             }
+            // With the restored disk, that would be another loss of a majority, and an invisible one.
+            Step::Wipe if has_restored_replica(previous, !0) && state.acceptance.is_some() => {
+                return None;
+            }
             Step::Wipe => *replica = Replica::new(replica.incarnation + 1, DiskState::Empty),
+            Step::Restore => {
+                (self.has_backups && state.acceptance.is_none()).then_some(())?;
+                let first_entry = *replica.log.first()?;
+                *replica = Replica {
+                    ballot: first_entry.0,
+                    log: vec![first_entry],
+                    is_restored: true,
+                    ..Replica::new(replica.incarnation + 1, DiskState::Intact)
+                }
+            }
             Step::Recover(set) => {
+                (replica.min_term, replica.is_restored) = (find_min_term(previous, set), false);
                 let plan = self.plan_recovery(previous, id, set)?.ok()?;
                 replica.log = previous.replicas[plan.source_id as usize].log.clone();
                 (replica.ballot, replica.phase, replica.disk_state) =
@@ -229,18 +303,24 @@ impl Model for Group {
                 replica.incarnation += 1;
             }
             Step::AcceptLoss(set) => {
-                (self.plan_recovery(previous, id, set)?.is_err() && state.acceptance.is_none())
+                (self.plan_recovery(previous, id, set)?.is_err()
+                    && state.acceptance_count < self.max_acceptance_count)
                     .then_some(())?;
                 let reports = self.create_reports(previous, set);
-                // An operator who gives up the growth itself must empty the absent disks.
+                // The voters of an abandoned growth are stopped outside of Raft, by hearth-log.
                 (reports.values())
                     .find(|report| report.membership.voter_sets[0].len() == REPLICA_COUNT)?;
-                let acceptance = state
-                    .acceptance
-                    .insert(LossAcceptance::from_reports(&reports));
+                state.acceptance_count += 1;
+                let unix_seconds = match self.variant {
+                    Variant::WithoutClock => 0,
+                    _ => CLOCK_ORIGIN_SECONDS + state.acceptance_count,
+                };
+                let acceptance =
+                    (state.acceptance).insert(LossAcceptance::from_reports(&reports, unix_seconds));
                 if self.variant == Variant::WithoutEpochs {
                     acceptance.term = 0;
                 }
+                state.replicas[id].min_term = acceptance.term;
                 let count_held = |id: usize| {
                     count_common_entries(&previous.replicas[id].log, &previous.acknowledged)
                 };
@@ -268,12 +348,8 @@ impl Model for Group {
     }
 }
 
-fn check_variant(variant: Variant, founder_count: usize, max_restart_count: u64) {
-    let group = Group {
-        founder_count,
-        max_restart_count,
-        variant,
-    };
+fn check_variant(variant: Variant, group: Group) {
+    let group = Group { variant, ..group };
     let checker = (group
         .checker()
         .threads(8)
@@ -290,24 +366,46 @@ fn check_variant(variant: Variant, founder_count: usize, max_restart_count: u64)
 #[test]
 #[ignore = "needs a release build"]
 fn four_lost_disks_lose_only_what_an_operator_gave_up() {
-    check_variant(Variant::Correct, 1, 4);
-    check_variant(Variant::Correct, 3, 4);
+    check_variant(Variant::Correct, Group::new(1, 4));
+    check_variant(Variant::Correct, Group::new(3, 4));
 }
 
 #[test]
 fn inferred_founding_is_unsafe_after_a_growth_or_a_declaration() {
-    check_variant(Variant::InferredFounding, 1, 2);
-    check_variant(Variant::InferredFounding, 3, 2);
+    check_variant(Variant::InferredFounding, Group::new(1, 2));
+    check_variant(Variant::InferredFounding, Group::new(3, 2));
 }
 
 #[test]
 #[ignore = "needs a release build"]
 fn an_accepted_loss_is_unsafe_without_a_new_epoch() {
-    check_variant(Variant::WithoutEpochs, 3, 2);
+    check_variant(Variant::WithoutEpochs, Group::new(3, 2));
 }
 
 #[test]
 #[ignore = "needs a release build"]
 fn an_acceptance_is_unsafe_unless_it_is_bound_to_the_waiting_processes() {
-    check_variant(Variant::UnboundAcceptance, 3, 2);
+    check_variant(Variant::UnboundAcceptance, Group::new(3, 2));
+}
+
+#[test]
+#[ignore = "needs a release build"]
+fn a_second_accepted_loss_needs_a_clock_to_outrank_an_unseen_first() {
+    let group = Group {
+        max_acceptance_count: 2,
+        ..Group::new(3, 2)
+    };
+    check_variant(Variant::Correct, group);
+    check_variant(Variant::WithoutClock, group);
+}
+
+#[test]
+#[ignore = "needs a release build"]
+fn a_saved_declaration_needs_the_epoch_of_its_acceptance() {
+    let group = Group {
+        has_backups: true,
+        ..Group::new(3, 2)
+    };
+    check_variant(Variant::Correct, group);
+    check_variant(Variant::DeclarationWithoutEpoch, group);
 }

@@ -1,6 +1,8 @@
 //! A replica's three keys, which derive from its one key file.
 
-use hearth_core::{Charter, NetworkId, Replica, SecretKey, Signable, Signed, VrfKey, VrfProof};
+use hearth_core::{
+    Charter, NetworkId, PublicKey, Replica, SecretKey, Signable, Signed, VrfKey, VrfProof,
+};
 use hearth_tlog::{Checkpoint, NoteKey, NoteSignature, NoteSigner};
 
 /// Signs checkpoints and produces seed shares.
@@ -21,6 +23,10 @@ impl ReplicaKeys {
             cosigner_key: key.derive_key("cosigner"),
             vrf_key: vrf_r255::SecretKey::from_bytes(scalar).expect("the scalar is canonical"),
         }
+    }
+
+    pub(crate) fn get_public_key(&self) -> PublicKey {
+        self.key.public_key()
     }
 
     pub(crate) fn get_verifier_key(&self, origin: &str) -> NoteKey {

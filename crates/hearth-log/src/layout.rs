@@ -8,6 +8,7 @@ use hearth_io::fs::{ignore_not_found, sync_directory, write_durable};
 use hearth_io::{WithHint, remove_tree};
 
 const FOUNDING_MARKER_NAME: &str = "founding";
+const FORK_MARKER_NAME: &str = "forked";
 
 pub struct Layout {
     pub raft_directory: PathBuf,
@@ -22,14 +23,15 @@ impl Layout {
         }
     }
 
-    /// Lets the replica take part in founding a new log, at its first start only.
+    /// Lets the replica take part in founding a new log, at its first start only. The caller must
+    /// have just created the network, because the replica does not listen for later members first.
     pub fn write_founding_marker(&self) -> io::Result<()> {
         hearth_consensus::write_founding_marker(&self.raft_directory)
     }
 }
 
-/// As [`Layout::write_founding_marker`], but beside the replica's key file, because the operator may
-/// still mount or choose the data directory.
+/// Writes a founding marker beside the replica's key file, because the operator may still mount or
+/// choose the data directory. A copy of this marker may be deployed again after the log has grown.
 pub fn mark_founder(key_directory: &Path) -> io::Result<()> {
     write_durable(&key_directory.join(FOUNDING_MARKER_NAME), &[])
 }
@@ -43,6 +45,22 @@ pub(crate) fn move_founding_marker(config: &crate::Config) -> anyhow::Result<()>
         sync_directory(&path.with_file_name(""))?;
     }
     Ok(())
+}
+
+pub(crate) fn write_fork_marker(data_directory: &Path, cause: &str) -> io::Result<()> {
+    write_durable(&data_directory.join(FORK_MARKER_NAME), cause.as_bytes())
+}
+
+/// Fails if the directory holds a fork of the log, whose terms could outrank the log's in a recovery.
+pub(crate) fn check_fork_marker(data_directory: &Path) -> io::Result<()> {
+    let path = data_directory.join(FORK_MARKER_NAME);
+    match ignore_not_found(fs_err::read_to_string(path))? {
+        None => Ok(()),
+        Some(cause) => Err(io::Error::other(format!(
+            "{} holds a fork of the log: {cause}; move that directory away, and start the replica with an empty one",
+            data_directory.display()
+        ))),
+    }
 }
 
 /// Removes the index, by a rename first so that a crash leaves all of it or none.

@@ -6,40 +6,13 @@
 # Expected: the replicas wait for an operator, or serve the yank.
 # Got: the founders start an empty log under the same network id, and acknowledge appends.
 # CONTROL=1 omits the markers.
-import re
 import shutil
 
-from lib import IS_CONTROL, Publisher, append_advisory, log_lib, run_case, start_replicas, stop_replicas, wait_until
-
-
-def add_replica(devnet):
-    new, keys = devnet.create_replica()
-    key, cosigner_key, vrf_key = re.findall("[0-9a-f]{64}", keys)
-    section = f'[[replicas]]\nid = {new.replica_id}\nurl = "{new.url}"\nkey = "{key}"\ncosigner_key = "{cosigner_key}"\nvrf_key = "{vrf_key}"\n\n'
-    new.start_process()
-    devnet.amend_replicas(lambda charter: charter.replace("[services]\n", section + "[services]\n"))
-    devnet.replicas.append(new)
-    devnet.wait_for_voters()
-    devnet.wait_for_health()
+from lib import IS_CONTROL, Publisher, append_advisory, run_case, start_grown_log, start_replicas, stop_replicas, wait_until
 
 
 def check_promise(devnet):
-    urls = [devnet.allocate_url() for _ in range(3)]
-    options = [word for url in urls for word in ("--log", url)] + ["--scheduler", devnet.allocate_url(), "--mirror", devnet.allocate_url()]
-    devnet.run_hearth("network", "create", "--origin", "example.invalid/log", "--directory", devnet.directory, *options)
-    (devnet.directory / "nodes").mkdir()
-    devnet.replicas = [log_lib.Node("log", devnet.directory / f"log-{index}", url, replica_id=index) for index, url in enumerate(urls, 1)]
-    devnet.nodes = list(devnet.replicas)
-    for founder in devnet.replicas:
-        founder.config_path.write_text(
-            f'data_directory = "{founder.data_directory}"\nkey_file = "{founder.directory}/node.key"\n'
-            f'listen = "{founder.url[7:]}"\ntrust_file = "{devnet.directory}/trust.toml"\n'
-        )
-    start_replicas(devnet.replicas)
-    devnet.wait_for_health()
-    add_replica(devnet)
-    add_replica(devnet)
-    replicas, publisher = devnet.replicas, Publisher(devnet)
+    replicas, publisher = start_grown_log(devnet, 5), Publisher(devnet)
     append_advisory(replicas, publisher, "before-the-loss")
     stop_replicas(replicas)
     for replica in replicas[:3]:

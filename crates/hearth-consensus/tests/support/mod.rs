@@ -196,7 +196,10 @@ impl Group {
         let task = tokio::spawn(async move {
             let run = async {
                 let _guard = token.drop_guard_ref();
-                let Some(recovered) = token.run_until_cancelled(node.recover(0)).await else {
+                let Some(recovered) = token
+                    .run_until_cancelled(node.recover(0, Instant::now()))
+                    .await
+                else {
                     return Ok(());
                 };
                 node.run(recovered?, recorder, token.clone()).await

@@ -3,7 +3,7 @@
 //!
 //! The chain only supplies keys and URLs. Its last amendment may be uncommitted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,6 +12,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::routing::get;
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures::future::join_all;
 use hearth_api::UrlOverrides;
@@ -22,28 +23,35 @@ use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_io::{ClientOptions, HttpError, build_client};
 use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::{Node, decode_command};
 use crate::Operation;
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
-const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+const OFFER_INTERVAL: Duration = Duration::from_millis(500);
+/// Ends TCP's backoff, which would delay the offer to a machine that has just started.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A replica listens for this long before it resumes or founds the log without a leader. Its disk
+/// and its peers' may all precede the replicas that joined later, whose offers then arrive first.
+pub(super) const MIN_LISTEN_DURATION: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_CONCURRENT_OFFER_COUNT: usize = 4;
 
 /// Verified amendments from the genesis on, and the charter that they give.
-struct Chain {
-    amendments: Vec<MultiSigned<Amendment>>,
+pub(super) struct Chain {
+    pub amendments: Vec<MultiSigned<Amendment>>,
     encoded: Bytes,
-    charter: Charter,
+    pub charter: Charter,
 }
 
 /// Outlives the rebuilds of the index.
 pub(super) struct Discovery {
     genesis: Charter,
-    http: reqwest::Client,
+    pub http: reqwest::Client,
     url_overrides: UrlOverrides,
     chain: Mutex<Arc<Chain>>,
     /// The amendments of the index, which every other chain must extend.
@@ -58,7 +66,10 @@ impl Discovery {
         let amendments = Vec::new();
         Ok(Arc::new(Self {
             genesis: genesis.clone(),
-            http: build_client(&ClientOptions::default())?,
+            http: build_client(&ClientOptions {
+                connect_timeout: CONNECT_TIMEOUT,
+                ..ClientOptions::default()
+            })?,
             url_overrides,
             chain: Mutex::new(Arc::new(Chain {
                 encoded: encode(&amendments).into(),
@@ -71,7 +82,7 @@ impl Discovery {
         }))
     }
 
-    fn get_chain(&self) -> Arc<Chain> {
+    pub(super) fn get_chain(&self) -> Arc<Chain> {
         self.chain.lock().clone()
     }
 
@@ -88,11 +99,8 @@ impl Discovery {
         }
     }
 
-    /// Builds a chain from those of `candidates` that continue it, and keeps it if it is longer.
-    async fn merge_amendments(&self, mut candidates: Vec<MultiSigned<Amendment>>) {
-        if candidates.len() <= self.get_chain().amendments.len() {
-            return;
-        }
+    /// Builds a chain from those of `candidates` that continue it.
+    pub(super) async fn verify_chain(&self, mut candidates: Vec<MultiSigned<Amendment>>) -> Chain {
         let mut charter = self.genesis.clone();
         let verify = move || {
             let network = charter.compute_network_id();
@@ -107,7 +115,15 @@ impl Discovery {
                 charter,
             }
         };
-        let verified = run_blocking(verify).await;
+        run_blocking(verify).await
+    }
+
+    /// Keeps the chain of `candidates` if it is longer.
+    async fn merge_amendments(&self, candidates: Vec<MultiSigned<Amendment>>) {
+        if candidates.len() <= self.get_chain().amendments.len() {
+            return;
+        }
+        let verified = self.verify_chain(candidates).await;
         let mut chain = self.chain.lock();
         if verified.amendments.len() > chain.amendments.len()
             && verified
@@ -168,6 +184,22 @@ impl Discovery {
         }
     }
 
+    /// Decodes an unauthenticated `body`. The permit bounds the work on such requests.
+    pub(super) async fn read_offer<T: BorshDeserialize>(
+        &self,
+        body: Body,
+    ) -> Result<(SemaphorePermit<'_>, T), HttpError> {
+        let permit = self.offers.try_acquire().map_err(HttpError::overloaded)?;
+        let body = timeout(EXCHANGE_TIMEOUT, axum::body::to_bytes(body, MAX_BODY_BYTES))
+            .await
+            .map_err(HttpError::bad_request)?
+            .map_err(HttpError::bad_request)?;
+        Ok((
+            permit,
+            borsh::from_slice(&body).map_err(HttpError::bad_request)?,
+        ))
+    }
+
     pub(super) fn create_router(self: &Arc<Self>) -> Router {
         let get_amendments =
             async |State(discovery): State<Arc<Self>>| discovery.get_chain().encoded.clone();
@@ -187,15 +219,7 @@ async fn receive_offer(
     if !discovery.is_waiting.load(Relaxed) {
         return Ok(());
     }
-    let _permit = discovery
-        .offers
-        .try_acquire()
-        .map_err(HttpError::overloaded)?;
-    let body = timeout(EXCHANGE_TIMEOUT, axum::body::to_bytes(body, MAX_BODY_BYTES))
-        .await
-        .map_err(HttpError::bad_request)?
-        .map_err(HttpError::bad_request)?;
-    let amendments = borsh::from_slice(&body).map_err(HttpError::bad_request)?;
+    let (_permit, amendments) = discovery.read_offer(body).await?;
     discovery.merge_amendments(amendments).await;
     Ok(())
 }
@@ -218,6 +242,17 @@ async fn read_logged_amendments(node: &Arc<Node>) -> anyhow::Result<Vec<MultiSig
         start = next_index;
     }
     Ok(amendments)
+}
+
+async fn send_offer(node: Arc<Node>, discovery: Arc<Discovery>, url: String) {
+    let request = (discovery.http.post([&url, KNOWN_AMENDMENTS_PATH].concat()))
+        .body(discovery.get_chain().encoded.clone())
+        .timeout(EXCHANGE_TIMEOUT);
+    // A replica that follows a leader may close the connection without reading the offer.
+    let _ = fetch_bytes(request, 0).await;
+    if let Err(error) = super::forks::compare_histories(&node, &discovery, &url).await {
+        tracing::debug!(url, %error, "cannot compare histories");
+    }
 }
 
 /// Runs for as long as `node`. It stops a waiting node whose key has got another id.
@@ -257,24 +292,21 @@ pub(super) async fn run_discovery(node: Arc<Node>, discovery: Arc<Discovery>, ke
         }
     };
     let offer = async {
+        // One task for each peer, so that a silent peer delays no other.
+        let mut tasks = BTreeMap::<u64, JoinHandle<_>>::new();
         loop {
-            sleep(EXCHANGE_INTERVAL).await;
-            let (chain, mut requests) = (discovery.get_chain(), Vec::new());
+            sleep(OFFER_INTERVAL).await;
+            tasks.retain(|_, task| !task.is_finished());
             for id in node.consensus.list_peer_ids() {
-                if !chain.amendments.is_empty()
+                if !discovery.get_chain().amendments.is_empty()
                     && node.consensus.has_peer_failed(id)
                     && let Some(url) = node.consensus.get_peer_url(id)
                 {
-                    let request = discovery.http.post(url + KNOWN_AMENDMENTS_PATH);
-                    requests.push(fetch_bytes(
-                        request
-                            .body(chain.encoded.clone())
-                            .timeout(EXCHANGE_TIMEOUT),
-                        0,
-                    ));
+                    (tasks.entry(id)).or_insert_with(|| {
+                        node.spawn(send_offer(node.clone(), discovery.clone(), url))
+                    });
                 }
             }
-            join_all(requests).await;
         }
     };
     let update_members = async {

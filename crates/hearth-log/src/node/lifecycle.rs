@@ -18,8 +18,10 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
 
 use super::applier::Applier;
-use super::discovery::{Discovery, run_discovery};
-use super::{Node, blobs, checkpoints, cosigners, ingress, metrics, peer, round, routes, seeds};
+use super::discovery::{Discovery, MIN_LISTEN_DURATION, run_discovery};
+use super::{
+    Node, blobs, checkpoints, cosigners, forks, ingress, metrics, peer, round, routes, seeds,
+};
 use crate::layout::{self, Layout};
 use crate::storage::ExpectedRoot;
 use crate::{Config, DiskLogStore, LogMachine, LogStore, ReplicaKeys, StoreError};
@@ -39,6 +41,8 @@ struct Process {
     /// The replica's id and its handle, until that has run. An operator's acceptance of a loss is
     /// bound to the handle.
     recovering: Option<(u64, Consensus)>,
+    /// How long it listens for unknown replicas before it continues without a leader.
+    listen_duration: Duration,
 }
 
 /// Runs a replica until `shutdown` or a disk failure.
@@ -49,6 +53,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     );
     let data_directory = &config.data_directory.clone();
     let _lock = DirectoryLock::acquire(data_directory)?;
+    layout::check_fork_marker(data_directory)?;
+    let raft_directory = Layout::new(data_directory).raft_directory;
+    let is_new_network = hearth_consensus::has_founding_marker(&raft_directory)?;
     layout::move_founding_marker(&config)?;
     let mut process = Process {
         discovery: Discovery::new(&genesis, config.url_overrides.clone())?,
@@ -56,6 +63,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         genesis,
         key,
         recovering: None,
+        listen_duration: match is_new_network {
+            true => Duration::ZERO,
+            false => MIN_LISTEN_DURATION,
+        },
     };
     let mut rebuild_count = 0;
     while !shutdown.is_cancelled() {
@@ -105,6 +116,7 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         discovery,
         key,
         recovering,
+        listen_duration,
         ..
     } = process;
     let listener = Listener::bind(config.listen, config.tls.as_ref())?;
@@ -118,11 +130,14 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         discovery.clone(),
         key.public_key(),
     ));
-    let router = create_router(&node).merge(discovery.create_router());
+    let router = create_router(&node)
+        .merge(discovery.create_router())
+        .merge(forks::create_router(node.clone(), discovery.clone()));
+    let recovery = recover(&node, Instant::now() + *listen_duration);
     let serve = listener.serve(router, stop.clone());
     let replicate = async {
         let _stop_on_return = stop.drop_guard_ref();
-        let Some(recovered) = stop.run_until_cancelled(recover(&node)).await.transpose()? else {
+        let Some(recovered) = stop.run_until_cancelled(recovery).await.transpose()? else {
             return Ok(());
         };
         *recovering = None;
@@ -175,6 +190,7 @@ async fn open_node(
         key,
         discovery,
         recovering,
+        ..
     } = process;
     let (layout, http) = (
         Layout::new(&config.data_directory),
@@ -310,13 +326,13 @@ fn create_router(node: &Arc<Node>) -> axum::Router {
 }
 
 /// Restores the Raft log, and then the blobs from the same peers: any blob that a majority held is
-/// on one of them.
-async fn recover(node: &Arc<Node>) -> anyhow::Result<Recovered> {
+/// on one of them. Without a leader, only answers after `listen_deadline` count.
+async fn recover(node: &Arc<Node>, listen_deadline: Instant) -> anyhow::Result<Recovered> {
     'recovery: loop {
         let expected_index =
             (node.expected_root.lock().as_ref()).map_or(0, ExpectedRoot::get_applied_index);
         let derived_index = expected_index.max(node.applied_index.load(Relaxed));
-        let recovered = node.consensus.recover(derived_index).await?;
+        let recovered = (node.consensus.recover(derived_index, listen_deadline)).await?;
         for peer_id in recovered.peer_ids.iter().filter(|id| **id != node.id) {
             if let Err(error) = node.copy_blobs(*peer_id, true).await {
                 tracing::warn!(peer_id, %error, "cannot copy blobs during recovery");

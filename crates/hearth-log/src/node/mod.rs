@@ -10,6 +10,7 @@ mod cosigners;
 mod discovery;
 mod error;
 mod fairness;
+mod forks;
 mod ingress;
 mod lifecycle;
 mod metrics;

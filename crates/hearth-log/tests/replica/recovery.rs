@@ -104,6 +104,57 @@ async fn an_index_that_outlived_its_raft_log_is_rebuilt() {
     cluster.stop().await;
 }
 
+fn copy_directory(source: &Path, destination: &Path) {
+    hearth_io::remove_tree(destination).unwrap();
+    let mut command = std::process::Command::new("cp");
+    assert!(
+        command
+            .arg("-a")
+            .args([source, destination])
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_founder_recovers_from_a_later_member_or_stops() {
+    let mut cluster = Cluster::start(1, Options::default()).await;
+    let (directory, backup) = (cluster.get_data_directory(0), cluster.get_data_directory(9));
+    cluster.fetch_checkpoint(0).await;
+    cluster.stop_replica(0).await;
+    copy_directory(&directory, &backup);
+    (0..2).for_each(|index| cluster.start_replica(index));
+    let genesis = &cluster.network.genesis;
+    let added = describe_replica(1, &cluster.urls[1], &create_key("replica", 1));
+    let amendment = Amendment {
+        previous: genesis.compute_hash(),
+        change: CharterChange::Replicas([&genesis.replicas[..], &[added]].concat()),
+    };
+    let amendment = MultiSigned::new(&cluster.network.id, [&create_key("replica", 0)], amendment);
+    cluster
+        .append_all(&[Submission::Amendment(amendment)])
+        .await;
+    let expected = cluster.fetch_checkpoint(1).await.checkpoint;
+    cluster.stop().await;
+
+    copy_directory(&backup, &directory);
+    cluster.start_replica(0);
+    cluster.fetch_checkpoint(0).await;
+    cluster.start_replica(1);
+    for _ in 0..2 {
+        let error = cluster.wait_for_failure(0).await;
+        assert!(format!("{error:#}").contains("holds a fork"), "{error:#}");
+        cluster.start_replica(0);
+    }
+    cluster.wait_for_failure(0).await;
+
+    copy_directory(&backup, &directory);
+    cluster.start_replica(0);
+    assert_eq!(cluster.fetch_checkpoint(0).await.checkpoint, expected);
+    cluster.stop().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replacement_replica_gives_shares_and_signatures() {
     let mut cluster = start_cluster(Options::default()).await;
