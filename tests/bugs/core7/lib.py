@@ -60,7 +60,8 @@ def run_leader_link_case(cut_links):
         return has_held, (
             f"after {time.monotonic() - start_time:.0f} s, publish exits {publish_version(3)[0]}; the first leader {leader.name} has role "
             f"{leader.get_status().get('role')} and is_healthy={leader.is_healthy()}; the others follow "
-            f"{[node.get_status().get('leader_id') for node in followers]}, with is_healthy={[node.is_healthy() for node in followers]}"
+            f"{[node.get_status().get('leader_id') for node in followers]}, with is_healthy={[node.is_healthy() for node in followers]} "
+            f"and log sizes {[node.get_status().get('log_size') for node in followers]}"
         )
 
     history_lib.run_case(check_promise, operator_count=4, scheduler_count=1, mirror_count=3)
