@@ -32,7 +32,7 @@ impl Yank {
     }
 
     fn covers_output(&self, name: &PackageName, version: &str, output: Option<BlobRef>) -> bool {
-        self.package == *name && is_covered_by_yank(&self.version, version, output)
+        self.package == *name && is_covered_by_yank(&self.version, version, output, &[])
     }
 }
 

@@ -1,12 +1,13 @@
 //! What the version of an advisory covers. The log stores advisories by that text, and never
 //! interprets it.
 
-use crate::{Advisory, BlobRef, PackageName};
+use crate::{Advisory, BlobId, BlobRef, PackageName};
 
 const FILE_MARKER: &str = "+build.";
 const FILE_DIGIT_COUNT: usize = 16;
 const PATCH_MARKER: &str = "+patch.";
 const PATCH_DIGIT_COUNT: usize = 8;
+const SIBLING_MARKER: &str = "+with.";
 
 /// The builds of one package that an advisory covers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,20 +16,64 @@ pub enum YankScope<'a> {
     File(&'a str),
     /// `VERSION+patch.DIGITS`: every version that ends with this digest of a patch.
     Patch(&'a str),
+    /// `VERSION[+build.DIGITS]+with.DIGITS.DIGITS...`: that output, or else every output, of each
+    /// build that has a blob id for all of `siblings`, in any version.
+    Combination {
+        version: &'a str,
+        file: Option<&'a str>,
+        siblings: &'a str,
+    },
     Version(&'a str),
 }
 
 impl<'a> YankScope<'a> {
     pub fn parse(yanked_version: &'a str) -> Self {
-        let find_digits = |marker, digit_count| {
-            let (_, digits) = yanked_version.rsplit_once(marker)?;
-            (digits.len() == digit_count && digits.bytes().all(|each| each.is_ascii_hexdigit()))
-                .then_some(digits)
+        let is_hex = |digits: &str, digit_count| {
+            digits.len() == digit_count && digits.bytes().all(|each| each.is_ascii_hexdigit())
         };
+        let split_digits = |text: &'a str, marker, digit_count| {
+            (text.rsplit_once(marker)).filter(|(_, digits)| is_hex(digits, digit_count))
+        };
+        if let Some((prefix, siblings)) = yanked_version.rsplit_once(SIBLING_MARKER)
+            && siblings
+                .split('.')
+                .all(|each| is_hex(each, FILE_DIGIT_COUNT))
+        {
+            let (version, file) = split_digits(prefix, FILE_MARKER, FILE_DIGIT_COUNT).unzip();
+            return Self::Combination {
+                version: version.unwrap_or(prefix),
+                file,
+                siblings,
+            };
+        }
+        let find_digits = |marker, count| Some(split_digits(yanked_version, marker, count)?.1);
         (find_digits(FILE_MARKER, FILE_DIGIT_COUNT).map(Self::File))
             .or_else(|| find_digits(PATCH_MARKER, PATCH_DIGIT_COUNT).map(Self::Patch))
             .unwrap_or(Self::Version(yanked_version))
     }
+
+    pub fn depends_on_content(self) -> bool {
+        matches!(self, Self::File(_) | Self::Combination { .. })
+    }
+}
+
+/// Returns the version of the advisory that yanks `blob`, or else every output, in each build that has
+/// all of `siblings`.
+pub fn format_combination_yank_version(
+    version: &str,
+    blob: Option<BlobRef>,
+    siblings: &[BlobRef],
+) -> String {
+    let prefix = blob.map_or(version.to_owned(), |blob| {
+        format_file_yank_version(version, blob)
+    });
+    let digits = siblings
+        .iter()
+        .map(|each| format!("{:.FILE_DIGIT_COUNT$}", each.id));
+    format!(
+        "{prefix}{SIBLING_MARKER}{}",
+        Vec::from_iter(digits).join(".")
+    )
 }
 
 /// Returns the version of the advisory that yanks only `blob`, an output of a recipe with `version`.
@@ -42,11 +87,20 @@ pub fn format_patch_suffix(digest: &str) -> String {
 }
 
 /// Whether the yank of `yanked_version` covers the output `blob` of the same package's `version`.
-pub fn is_covered_by_yank(yanked_version: &str, version: &str, blob: Option<BlobRef>) -> bool {
+/// `build` has the known outputs of its build.
+pub fn is_covered_by_yank(
+    yanked_version: &str,
+    version: &str,
+    blob: Option<BlobRef>,
+    build: &[BlobId],
+) -> bool {
+    let is_blob = |digits| blob.is_some_and(|blob| blob.id.to_string().starts_with(digits));
+    let is_in_build = |digits| build.iter().any(|id| id.to_string().starts_with(digits));
     yanked_version == version
         || match YankScope::parse(yanked_version) {
-            YankScope::File(digits) => {
-                blob.is_some_and(|blob| blob.id.to_string().starts_with(digits))
+            YankScope::File(digits) => is_blob(digits),
+            YankScope::Combination { file, siblings, .. } => {
+                file.is_none_or(is_blob) && siblings.split('.').all(is_in_build)
             }
             scope => scope == YankScope::parse(version),
         }
@@ -54,14 +108,39 @@ pub fn is_covered_by_yank(yanked_version: &str, version: &str, blob: Option<Blob
 
 impl Advisory {
     /// `blob` is `None` for an output that has no accepted files.
-    pub fn covers_output(&self, name: &PackageName, version: &str, blob: Option<BlobRef>) -> bool {
-        self.package == *name && is_covered_by_yank(&self.version, version, blob)
+    pub fn covers_output(
+        &self,
+        name: &PackageName,
+        version: &str,
+        blob: Option<BlobRef>,
+        build: &[BlobId],
+    ) -> bool {
+        self.package == *name && is_covered_by_yank(&self.version, version, blob, build)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn yank_of_a_combination_needs_all_of_its_files() {
+        let [tool, data, library] = [b"a", b"b", b"c"].map(|nar| BlobRef::from_nar(nar));
+        for (file, blob, build, expected) in [
+            (Some(tool), tool, &[data.id, library.id][..], true),
+            (Some(tool), tool, &[data.id], false),
+            (Some(tool), data, &[data.id, library.id], false),
+            (None, data, &[data.id, library.id], true),
+            (None, data, &[], false),
+        ] {
+            let yank = format_combination_yank_version("1+patch.0123abcd", file, &[data, library]);
+            assert_eq!(
+                is_covered_by_yank(&yank, "2", Some(blob), build),
+                expected,
+                "{yank}"
+            );
+        }
+    }
 
     #[test]
     fn yank_of_a_file_or_a_patch_holds_in_every_version() {
@@ -79,7 +158,7 @@ mod tests {
             ("1+patch.1", "2+patch.1", None, false),
             ("1+build.", "2", Some(blob), false),
         ] {
-            let actual = is_covered_by_yank(yanked_version, version, blob);
+            let actual = is_covered_by_yank(yanked_version, version, blob, &[]);
             assert_eq!(actual, expected, "{yanked_version} {version}");
         }
     }

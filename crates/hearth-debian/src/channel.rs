@@ -15,7 +15,7 @@ use crate::index::split_stanzas;
 use crate::installed::InstalledBinaries;
 use crate::release::{PackageState, ReleaseReader};
 use crate::siblings::{Candidate, Candidates, raise_with_siblings, remove_conflicting_builds};
-use crate::version::{Build, ChannelHistory, Offer, PackageHistory};
+use crate::version::{Build, ChannelHistory, Offer, PackageHistory, strip_recipe_suffixes};
 
 const MAX_CONCURRENT_FETCHES: usize = 32;
 /// The limit of the file `Packages` in an output.
@@ -184,15 +184,21 @@ impl PackageSearch<'_> {
     /// Beside another architecture's instance, the archive's file has to agree with them.
     fn has_consistent_builds(&self, state: &PackageState, names: &BTreeSet<&OutputName>) -> bool {
         (state.binaries.keys().filter(|name| names.contains(name))).all(|name| {
-            let output = OutputRef {
-                package: state.recipe.name.clone(),
-                output: name.clone(),
-            };
-            let foreign_instances = &self.installed.foreign_instances;
             state.find_installable_blob(name, self.head).is_ok()
                 && (state.can_share_archive_version()
-                    || foreign_instances.check_installable(&output).is_ok())
+                    || self.check_foreign_instances(state, name).is_ok())
         })
+    }
+
+    fn check_foreign_instances(
+        &self,
+        state: &PackageState,
+        name: &OutputName,
+    ) -> Result<(), String> {
+        (self.installed.foreign_instances)
+            .list_archive_stanzas(name.as_str(), strip_recipe_suffixes(&state.recipe.version))
+            .map(drop)
+            .map_err(|cause| format!("{}:{name} {cause}", state.recipe.name))
     }
 
     /// Whether each binary has an installable build that agrees with its siblings, and the history has
@@ -235,13 +241,7 @@ impl PackageSearch<'_> {
             output: name.clone(),
         }));
         let mut candidates = BTreeMap::from_iter(outputs.iter().map(|output| {
-            let candidates = match installed.foreign_instances.check_installable(output) {
-                Ok(()) => self.list_candidates(output, stanza_errors.get(&output.output)),
-                Err(error) => Candidates {
-                    refusal: Some(error.to_string()),
-                    ..Candidates::default()
-                },
-            };
+            let candidates = self.list_candidates(output, stanza_errors.get(&output.output));
             (output.output.as_str(), candidates)
         }));
         remove_conflicting_builds(&mut candidates, &installed.native);
@@ -253,6 +253,9 @@ impl PackageSearch<'_> {
         }));
         let create_binary = |(output, (sequence, refusal)): (&OutputRef, _)| {
             let name = &output.output;
+            let foreign_architectures = installed
+                .foreign_instances
+                .list_architectures(name.as_str());
             let (history, installed) = (
                 self.history.entry(name.clone()).or_default(),
                 installed.native.get(name.as_str()),
@@ -265,6 +268,7 @@ impl PackageSearch<'_> {
                 let offer = Offer {
                     sequence: state.sequence,
                     recipe_version: state.recipe.version.clone(),
+                    foreign_architectures,
                 };
                 history.offer_build(state.binaries[name].as_ref().ok()?.id, offer, installed)
             });
@@ -283,6 +287,7 @@ impl PackageSearch<'_> {
     fn list_candidates(&self, output: &OutputRef, stanza_error: Option<&String>) -> Candidates<'_> {
         let find_candidate = |state: &PackageState| {
             let blob = state.find_installable_blob(&output.output, self.head)?;
+            self.check_foreign_instances(state, &output.output)?;
             let build = (self
                 .history
                 .get(&output.output)

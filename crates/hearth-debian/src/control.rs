@@ -1,11 +1,13 @@
 //! The control fields of a built binary: in its index stanza, and in its `.deb`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, ensure};
 
 use crate::ARCHITECTURE;
-use crate::version::{REVISION_BOUND, parse_version, split_revision, strip_revisions};
+use crate::version::{
+    REVISION_BOUND, find_sibling_bound, parse_version, split_revision, strip_revisions,
+};
 
 /// Half of what apt reads of one stanza.
 const MAX_STANZA_BYTES: usize = 512 << 10;
@@ -23,6 +25,7 @@ const RELATION_KEYS: [&str; 9] = [
 ];
 
 /// Each key with its value, whose continuation lines keep their indentation.
+#[derive(Clone)]
 pub(crate) struct Control(Vec<(String, String)>);
 
 impl Control {
@@ -58,7 +61,7 @@ impl Control {
             !text.contains(['\0', '\r']),
             "it has a NUL or a carriage return"
         );
-        let mut control = Self::parse(text)?;
+        let control = Self::parse(text)?;
         let check_field = |key: &str, is_valid: &dyn Fn(&str) -> bool| {
             let value = control.get_value(key);
             ensure!(
@@ -84,10 +87,15 @@ impl Control {
                 text.is_empty() || text.split([',', '|']).all(is_relation)
             })?;
         }
+        Ok(control.remove_location_fields())
+    }
+
+    /// Removes the fields that refer to the other files of the stanza's repository.
+    pub(crate) fn remove_location_fields(mut self) -> Self {
         let is_dropped =
             |key: &str| ["filename", "description-md5"].contains(&&*key.to_ascii_lowercase());
-        control.0.retain(|(key, _)| !is_dropped(key));
-        Ok(control)
+        self.0.retain(|(key, _)| !is_dropped(key));
+        self
     }
 
     /// Returns an empty text for a missing field.
@@ -145,6 +153,26 @@ impl Control {
         (self.list_relations(&["Breaks", "Conflicts"], sibling)).any(|text| text.contains(&bound))
     }
 
+    /// Whether, as `version`, it breaks `sibling` only because that is shown above its built version.
+    pub(crate) fn breaks_revision(
+        &self,
+        version: &str,
+        sibling: &str,
+        (shown_version, built_version): (&str, &str),
+    ) -> bool {
+        let is_excluded = |control: &Self, version| {
+            (control.list_relations(&["Breaks", "Conflicts"], sibling))
+                .filter_map(|text| parse_version(text.split_once("(>> ")?.1.split_once(')')?.0))
+                .any(|bound| Some(bound) < parse_version(version))
+        };
+        if !is_excluded(self, shown_version) || is_excluded(self, built_version) {
+            return false;
+        }
+        let mut revised = self.clone();
+        revised.replace_version(version);
+        version == self.get_value("Version") || is_excluded(&revised, shown_version)
+    }
+
     pub(crate) fn depends_on(&self, name: &str) -> bool {
         let keys = ["Depends", "Pre-Depends", "Recommends"];
         self.list_relations(&keys, name).next().is_some()
@@ -155,6 +183,44 @@ impl Control {
         (keys.iter())
             .flat_map(|key| self.get_value(key).split([',', '|']))
             .filter(move |text| text.trim().split([' ', ':', '(']).next() == Some(name))
+    }
+
+    /// Takes the version of `native`, the same binary for amd64, and its versions of the siblings.
+    pub(crate) fn adopt_versions(&mut self, native: &Self) {
+        let [name, version] = ["Package", "Version"].map(|key| self.get_value(key).to_owned());
+        let source_version = self.get_source_version().to_owned();
+        for key in RELATION_KEYS {
+            let adopt_relation = |text: &str| {
+                let relation = text.trim_matches([',', '|', ' ', '\n']);
+                let (prefix, _) = (relation.rsplit_once(' ')).filter(|(_, bound)| {
+                    bound.contains(&version) || bound.contains(&source_version)
+                })?;
+                let mut relations = native.get_value(key).split([',', '|']).map(str::trim);
+                Some(text.replace(relation, relations.find(|each| each.starts_with(prefix))?))
+            };
+            let relations = self.get_value(key).split_inclusive([',', '|']);
+            let mut value = String::from_iter(
+                relations.map(|text| adopt_relation(text).unwrap_or(text.to_owned())),
+            );
+            if key == "Provides" {
+                for version in BTreeSet::from([&version, native.get_built_version()]) {
+                    let separator = if value.is_empty() { "" } else { ", " };
+                    value += &format!("{separator}{name} (= {version})");
+                }
+            }
+            if !value.is_empty() {
+                self.set_value(key, value);
+            }
+        }
+        let source = self
+            .get_value("Source")
+            .split(' ')
+            .find(|word| !word.is_empty());
+        self.set_value(
+            "Source",
+            format!("{} ({source_version})", source.unwrap_or(&name)),
+        );
+        self.set_value("Version", native.get_value("Version").to_owned());
     }
 
     /// The package then provides the version that it was built as, so an exact dependency on it
@@ -172,7 +238,9 @@ impl Control {
             format!("{provides}{separator}{name} (= {built_version})"),
         );
         // A sibling's revision is not the later version that such a relation excludes.
-        let raised_version = Some(strip_revisions(version)).filter(|base| *base != built_version);
+        let sibling_bound = find_sibling_bound(version);
+        let raised_version = (sibling_bound.as_deref())
+            .or(Some(strip_revisions(version)).filter(|base| *base != built_version));
         for sibling_version in [self.get_source_version().to_owned(), built_version] {
             let bound = format!("(>> {sibling_version})");
             let new_bound = format!(

@@ -7,10 +7,10 @@ use anyhow::{Context, bail};
 use crate::control::Control;
 
 /// The limit of the control member after decompression.
-const MAX_CONTROL_BYTES: u64 = 256 << 20;
+pub(crate) const MAX_CONTROL_BYTES: u64 = 256 << 20;
 const AR_MAGIC_BYTES: u64 = 8;
 const AR_HEADER_BYTES: u64 = 60;
-const XZ_LEVEL: u32 = 6;
+pub(crate) const XZ_LEVEL: u32 = 6;
 
 /// apt needs a file's size before any download, so [`replace_deb_version`] pads to this even size.
 pub(crate) fn compute_revised_size(built_size: u64) -> u64 {
@@ -23,6 +23,19 @@ pub(crate) fn replace_deb_version(
     built_size: u64,
     version: &str,
     output: impl Write,
+) -> anyhow::Result<()> {
+    let edit_control = |control: &mut Control| control.replace_version(version);
+    rewrite_deb(input, built_size, output, &edit_control, None)
+}
+
+/// Copies a `.deb`, and pads it to the revised size of `built_size`. `data` replaces its data member,
+/// and is compressed with xz.
+pub(crate) fn rewrite_deb(
+    input: impl Read,
+    built_size: u64,
+    output: impl Write,
+    edit_control: &dyn Fn(&mut Control),
+    data: Option<&[u8]>,
 ) -> anyhow::Result<()> {
     let (mut members, mut builder) = (ar::Archive::new(input), ar::Builder::new(output));
     let mut written_size = AR_MAGIC_BYTES;
@@ -37,10 +50,14 @@ pub(crate) fn replace_deb_version(
         let header = member.header().clone();
         size = match header.identifier().strip_prefix(b"control.tar") {
             Some(extension) => {
-                let bytes = rewrite_control_member(create_decoder(extension, member)?, version)?;
+                let bytes =
+                    rewrite_control_member(create_decoder(extension, member)?, edit_control)?;
                 append_member(b"control.tar.xz", bytes.len() as u64, &mut &bytes[..])?
             }
-            None => append_member(header.identifier(), header.size(), &mut member)?,
+            None => match data.filter(|_| header.identifier().starts_with(b"data.tar")) {
+                Some(mut bytes) => append_member(b"data.tar.xz", bytes.len() as u64, &mut bytes)?,
+                None => append_member(header.identifier(), header.size(), &mut member)?,
+            },
         };
     }
     // deb(5): a member after the data is ignored.
@@ -54,7 +71,7 @@ pub(crate) fn replace_deb_version(
     Ok(builder.into_inner()?.flush()?)
 }
 
-fn create_decoder<'a>(
+pub(crate) fn create_decoder<'a>(
     extension: &[u8],
     input: impl Read + 'a,
 ) -> anyhow::Result<Box<dyn Read + 'a>> {
@@ -70,7 +87,10 @@ fn create_decoder<'a>(
     })
 }
 
-fn rewrite_control_member(input: impl Read, version: &str) -> anyhow::Result<Vec<u8>> {
+fn rewrite_control_member(
+    input: impl Read,
+    edit_control: &dyn Fn(&mut Control),
+) -> anyhow::Result<Vec<u8>> {
     let mut builder = tar::Builder::new(liblzma::write::XzEncoder::new(Vec::new(), XZ_LEVEL));
     for entry in tar::Archive::new(input.take(MAX_CONTROL_BYTES))
         .entries()?
@@ -81,7 +101,7 @@ fn rewrite_control_member(input: impl Read, version: &str) -> anyhow::Result<Vec
         entry.read_to_end(&mut bytes)?;
         if matches!(&*header.path_bytes(), b"./control" | b"control") {
             let mut control = Control::parse(&String::from_utf8_lossy(&bytes))?;
-            control.replace_version(version);
+            edit_control(&mut control);
             bytes = control.to_string().into_bytes();
             header.set_size(bytes.len() as u64);
             header.set_cksum();

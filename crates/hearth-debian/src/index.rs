@@ -5,11 +5,11 @@ use std::collections::HashMap;
 use anyhow::{Context, anyhow, bail, ensure};
 use debian_control::lossy::Relation;
 use debian_control::relations::{BuildProfile, VersionConstraint};
-use debversion::Version;
 use hearth_core::PackageName;
 use rayon::prelude::*;
 
 use crate::ARCHITECTURE;
+use crate::version_order::Version;
 
 /// Relations of which one must hold.
 pub(crate) type Alternatives = Vec<Relation>;
@@ -272,7 +272,7 @@ impl Index {
                 .or_default()
                 .push((index, Some(binary.version.clone())));
             for relation in &binary.provides {
-                let version = relation.version.clone().map(|(_, version)| version);
+                let version = relation.version.clone().map(|(_, version)| version.into());
                 providers
                     .entry(relation.name.clone())
                     .or_default()
@@ -334,6 +334,7 @@ pub(crate) fn matches_version(relation: &Relation, version: Option<&Version>) ->
     let Some((constraint, bound)) = &relation.version else {
         return true;
     };
+    let bound = &Version::from(bound.clone());
     version.is_some_and(|version| match constraint {
         VersionConstraint::LessThan => version < bound,
         VersionConstraint::LessThanEqual => version <= bound,

@@ -9,6 +9,7 @@ mod compare;
 mod control;
 mod deb;
 mod extract;
+mod foreign_deb;
 mod import;
 mod index;
 mod installed;
@@ -25,6 +26,7 @@ mod siblings;
 #[cfg(test)]
 mod tests;
 mod version;
+mod version_order;
 mod yank_targets;
 
 pub use archive::Archive;

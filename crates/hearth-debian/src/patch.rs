@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
-use debversion::Version;
 use hearth_core::format_patch_suffix;
 use hearth_io::WithHint;
 use hearth_io::fs::ignore_not_found;
 
 use crate::archive::compute_sha256;
 use crate::recipe::find_value;
+use crate::version_order::Version;
 
 /// Separates the archive's version from the patch's digest in a recipe's version.
 pub(crate) const PATCH_MARKER: &str = "+patch";

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use anyhow::ensure;
-use debversion::Version;
 use hearth_core::MAX_PACKAGE_BYTES;
 
 use crate::index::{ArchiveFile, Binary, Index, Source};
 use crate::patch::{PATCH_MARKER, Patch};
 use crate::plan::Plan;
 use crate::resolve::Resolver;
+use crate::version_order::Version;
 
 static BASE_SCRIPT: LazyLock<String> =
     LazyLock::new(|| remove_comments(include_str!("scripts/base.sh")));
@@ -234,7 +234,7 @@ impl Formatter<'_> {
             build_types.join(if rebuild.is_some() { " " } else { "," }),
             quote_text(format!(
                 "{}-{}",
-                source.name, source.version.upstream_version
+                source.name, source.version.parts.upstream_version
             )),
             quote_text(Vec::from_iter(source.files.iter().map(get_file_name)).join(" ")),
         );

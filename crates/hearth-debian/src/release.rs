@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use hearth_client::{Client, ClientError, Recency, Yank};
 use hearth_core::{
-    BlobRef, Job, OutputName, OutputRef, Package, PackageName, Platform, Recipe, build_trie,
+    BlobId, BlobRef, Job, OutputName, OutputRef, Package, PackageName, Platform, Recipe, build_trie,
 };
 use hearth_evidence::{FetchError, LookupError, SearchRequest, search_packages};
 use hearth_io::SourceLocation;
@@ -25,6 +25,8 @@ pub(crate) struct PackageState {
     pub stanza_blob: Option<BlobRef>,
     /// Each binary's blob, or else why the policy refuses it. Yanks are not applied.
     pub binaries: BTreeMap<OutputName, Result<BlobRef, String>>,
+    /// The accepted outputs, including those that were not requested.
+    pub blob_ids: Vec<BlobId>,
 }
 
 impl PackageState {
@@ -44,7 +46,9 @@ impl PackageState {
         .filter_map(|output| Some((output.output.clone(), find_blob(&output)?)))
         .collect();
         let default_name = OutputRef::from(recipe.name.clone()).output;
+        let outputs = (graph.get_package(&recipe.name).into_iter()).flat_map(|each| &each.outputs);
         Self {
+            blob_ids: Vec::from_iter(outputs.filter_map(|each| Some(each.status.get_blob()?.id))),
             sequence: graph.release.sequence,
             recipe: recipe.clone(),
             stanza_blob: binaries.remove(&default_name).and_then(Result::ok),
@@ -65,7 +69,8 @@ impl PackageState {
         } = &*self.recipe;
         let blob = (self.binaries.get(name).cloned())
             .ok_or_else(|| format!("{package}:{name} has no files"))??;
-        match graph.find_output_yank(package, version, Some(blob)) {
+        let mut yanks = (graph.advisories.values()).filter(|yank| yank.package == *package);
+        match yanks.find(|yank| yank.covers_output(package, version, Some(blob), &self.blob_ids)) {
             Some(advisory) => Err(Yank::from(advisory).to_string()),
             None => Ok(blob),
         }

@@ -9,7 +9,9 @@ use debian_control::lossy::Relation;
 use crate::channel::Binary;
 use crate::control::Control;
 use crate::index::matches_version;
-use crate::version::{PackageHistory, find_raised_candidate, parse_version, strip_revisions};
+use crate::version::{
+    PackageHistory, append_sibling_bound, find_raised_candidate, parse_version, strip_revisions,
+};
 
 /// An installable build of a binary in one release.
 pub(crate) struct Candidate<'a> {
@@ -104,7 +106,8 @@ fn list_conflicts<'a>(
 }
 
 /// Raises each of `binaries` that is not `installed` and would break the raised version of a sibling.
-/// [`Control::replace_version`] then moves its bound above that version.
+/// [`Control::replace_version`] then moves its bound above that version. Any other binary that would
+/// break it gets that bound appended to its version.
 pub(crate) fn raise_with_siblings(
     binaries: &mut [Binary],
     history: &mut PackageHistory,
@@ -127,6 +130,29 @@ pub(crate) fn raise_with_siblings(
             {
                 (history.entry(name.clone()).or_default()).raise_build(build, &base_version);
                 pending.push((name.clone(), base_version.clone()));
+            }
+        }
+    }
+    let raised = Vec::from_iter(binaries.iter().filter_map(|binary| {
+        let name = &binary.output.output;
+        let (version, built_version) =
+            find_raised_candidate(installed.get(name.as_str()), binary.build.as_ref())?;
+        Some((name.clone(), version.to_owned(), built_version.to_owned()))
+    }));
+    for (sibling, version, built_version) in &raised {
+        for binary in binaries.iter_mut() {
+            if let Some(build) = &mut binary.build
+                && Control::parse(&build.stanza).is_ok_and(|control| {
+                    control.breaks_revision(
+                        &build.apt_version,
+                        sibling.as_str(),
+                        (version, built_version),
+                    )
+                })
+            {
+                let base_version = append_sibling_bound(&build.apt_version, version);
+                (history.entry(binary.output.output.clone()).or_default())
+                    .raise_build(build, &base_version);
             }
         }
     }
@@ -165,18 +191,21 @@ mod tests {
             ("plugin", "Breaks: tool (<< 1), tool (>> 1)"),
             ("doc", "Breaks: tool (<< 1), tool-data (>> 1)"),
             ("tool", ""),
+            ("epoch", "Source: demo (1)\nBreaks: tool (>> 1)"),
         ];
         let mut tool = Control::parse("Package: tool\nVersion: 1").unwrap();
         tool.replace_version("1+local1+~r2");
         let installed = HashMap::from([("tool".to_owned(), tool)]);
         let mut binaries = relations.map(|(name, relation)| {
-            let stanza = format!("Package: {name}\nVersion: 1\n{relation}");
+            let version = if name == "epoch" { "1:1" } else { "1" };
+            let stanza = format!("Package: {name}\nVersion: {version}\n{relation}");
             let id = hearth_core::BlobRef::from_nar(stanza.as_bytes()).id;
             let history = history.entry(name.parse().unwrap()).or_default();
             history.record_build(id, 2, &Control::parse(&stanza).unwrap(), true);
             let offer = crate::version::Offer {
                 sequence: 2,
                 recipe_version: String::new(),
+                foreign_architectures: Vec::new(),
             };
             Binary {
                 output: format!("demo:{name}").parse().unwrap(),
@@ -188,6 +217,7 @@ mod tests {
         for Binary { output, build, .. } in binaries {
             let expected = match output.output.as_str() {
                 "doc" => "1+~r2",
+                "epoch" => "1:1+~r2+~w312b6c6f63616c31+~r2",
                 _ => "1+local1+~r2",
             };
             assert_eq!(build.unwrap().apt_version, expected, "{output}");

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use debversion::Version;
 use hearth_core::{BlobId, OutputName, PackageName};
 use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
+use crate::patch::PATCH_MARKER;
+use crate::version_order::Version;
 
 /// Sorts after the version itself, and before Debian's `+b1`, `+deb13u1` and `.1`.
 const REVISION_MARKER: &str = "+~r";
@@ -17,6 +18,8 @@ const REVISION_MARKER: &str = "+~r";
 pub(crate) const REVISION_BOUND: &str = "+~s";
 /// The revision of a file from the archive. No release has this sequence.
 pub(crate) const ARCHIVE_REVISION: &str = "+~r0";
+/// Precedes the hexadecimal text of a sibling's raised version, which may have `:` and `-`.
+const SIBLING_BOUND_MARKER: &str = "+~w";
 /// How many builds of a binary a client remembers, to offer one if the later ones are yanked.
 const MAX_BUILD_COUNT: usize = 8;
 
@@ -41,6 +44,9 @@ pub(crate) struct Build {
     pub raised_version: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub offer: Option<Offer>,
+    /// In a history without `offer`, this starts with the recipe's version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    yank_version: Option<String>,
 }
 
 /// The release from which apt was last offered a build.
@@ -48,9 +54,21 @@ pub(crate) struct Build {
 pub(crate) struct Offer {
     pub sequence: u64,
     pub recipe_version: String,
+    /// The architectures whose files from the archive were offered under the same version.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub foreign_architectures: Vec<String>,
 }
 
 impl Build {
+    /// Returns the version of the archive's source to which a patch was applied, if apt was offered that.
+    pub(crate) fn find_patched_version(&self) -> Option<&str> {
+        let offered_version = self.offer.as_ref().map(|offer| &offer.recipe_version);
+        let version = offered_version.or(self.yank_version.as_ref())?;
+        version
+            .contains(PATCH_MARKER)
+            .then(|| strip_recipe_suffixes(version))
+    }
+
     /// A history from 4ae497b has raised versions in `apt_version`.
     pub(crate) fn migrate_raised_version(&mut self) {
         let base_version = strip_revisions(&self.apt_version);
@@ -133,6 +151,7 @@ impl BinaryHistory {
             apt_version,
             raised_version: None,
             offer: None,
+            yank_version: None,
         };
         self.builds.insert(index, build);
     }
@@ -231,6 +250,32 @@ pub(crate) fn find_raised_candidate<'a>(
         .filter(|(version, built_version)| strip_revisions(version) != *built_version)
 }
 
+/// Returns `version` with the limit up to which its file accepts a sibling's versions. A revision must
+/// follow. The limit is in the version because apt takes equal versions for equal files.
+pub(crate) fn append_sibling_bound(version: &str, sibling_version: &str) -> String {
+    format!(
+        "{version}{SIBLING_BOUND_MARKER}{}",
+        hex::encode(strip_revisions(sibling_version))
+    )
+}
+
+pub(crate) fn find_sibling_bound(version: &str) -> Option<String> {
+    let digits = strip_revisions(version.rsplit_once(SIBLING_BOUND_MARKER)?.1);
+    String::from_utf8(hex::decode(digits).ok()?)
+        .ok()
+        .filter(|text| parse_version(text).is_some())
+}
+
+/// Returns the source's version in that of an imported recipe, `VERSION[+bN][+patch.DIGEST]`.
+pub(crate) fn strip_recipe_suffixes(version: &str) -> &str {
+    let version = version
+        .rsplit_once(PATCH_MARKER)
+        .map_or(version, |(base, _)| base);
+    (version.rsplit_once("+b"))
+        .filter(|(_, number)| number.parse::<u32>().is_ok())
+        .map_or(version, |(base, _)| base)
+}
+
 pub(crate) fn strip_revisions(version: &str) -> &str {
     version
         .split_once(REVISION_MARKER)
@@ -286,6 +331,7 @@ mod tests {
             let offer = Offer {
                 sequence: 0,
                 recipe_version: String::new(),
+                foreign_architectures: Vec::new(),
             };
             let build = self.history.offer_build(id, offer, self.installed.as_ref());
             self.history

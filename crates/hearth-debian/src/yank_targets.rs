@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_client::{Client, Recency};
 use hearth_core::{
-    BlobRef, ChannelName, OutputName, PackageName, Platform, YankScope, format_file_yank_version,
+    BlobId, BlobRef, ChannelName, OutputName, PackageName, Platform, YankScope,
+    format_combination_yank_version, format_file_yank_version,
 };
 use hearth_transfer::{FetchError, Fetcher};
 use hearth_verify::Query;
@@ -23,6 +24,8 @@ pub struct YankTarget {
     pub recipe_version: String,
     /// `None` stands for every output.
     pub blob: Option<BlobRef>,
+    /// The outputs of its build.
+    pub blob_ids: Vec<BlobId>,
     /// The version of each advisory to publish.
     pub yank_versions: Vec<String>,
 }
@@ -36,9 +39,32 @@ pub struct AmbiguousVersion {
     builds: Vec<String>,
 }
 
+impl AmbiguousVersion {
+    fn new<'a>(
+        name: &PackageName,
+        apt_version: &str,
+        matches: impl Iterator<Item = &'a Match<'a>>,
+    ) -> Self {
+        let builds = BTreeMap::from_iter(matches.map(|each| {
+            let PackageState {
+                sequence, recipe, ..
+            } = each.state;
+            (
+                sequence,
+                format!("{} {} of release {sequence}", recipe.name, recipe.version),
+            )
+        }));
+        Self {
+            name: name.clone(),
+            apt_version: apt_version.to_owned(),
+            builds: builds.into_values().collect(),
+        }
+    }
+}
+
 /// Returns the files that apt shows as `apt_version` of the source or binary `name`. It fails with
 /// [`AmbiguousVersion`] if a binary has it under several patches. If `is_undo`, only yanked patches
-/// count as ambiguous, and `release_sequence` defaults to the release that the revision names.
+/// match, and that of the release which the revision names has precedence.
 pub async fn list_yank_targets(
     client: &Client,
     channel: ChannelName,
@@ -55,7 +81,6 @@ pub async fn list_yank_targets(
         client.fetch_graph_with_recency(query, Recency::RequireConfirmed)
     };
     let named_sequence = split_revision(apt_version).1.or(release_sequence);
-    let release_sequence = release_sequence.or(named_sequence.filter(|_| is_undo));
     let head = fetch_head(named_sequence).await?;
     let reader = ReleaseReader {
         client,
@@ -91,33 +116,52 @@ pub async fn list_yank_targets(
             }
             (None, None) => search.match_own_version(&states).await?,
         };
-        let matches = select_patches(&matches, &states, release_sequence);
         let is_yanked = |Match { state, .. }: &Match<'_>| {
             latest_head.advisories.values().any(|yank| {
                 yank.package == state.recipe.name
                     && YankScope::parse(&yank.version) == YankScope::parse(&state.recipe.version)
             })
         };
-        let candidates = Vec::from_iter(matches.iter().filter(|each| !is_undo || is_yanked(each)));
+        let is_file_yanked = |Match { state, blob, .. }: &Match<'_>| {
+            (latest_head.advisories.values())
+                .any(|yank| yank.covers_output(&state.recipe.name, "", Some(*blob), &[]))
+        };
+        let mut candidates = select_patches(&matches, &states, release_sequence);
+        if is_undo {
+            let named = select_patches(&matches, &states, release_sequence.or(named_sequence));
+            candidates.retain(is_yanked);
+            if candidates.is_empty() {
+                targets.extend(create_targets(&named, &states, name));
+            } else if named_sequence.is_some()
+                && named
+                    .iter()
+                    .any(|each| is_yanked(each) || is_file_yanked(each))
+            {
+                candidates = named;
+            } else if named_sequence.is_some() {
+                // A later patch may have been yanked for another of its files.
+                return Err(AmbiguousVersion::new(
+                    name,
+                    apt_version,
+                    named.iter().chain(&candidates),
+                )
+                .into());
+            }
+        }
         let binary_count = BTreeSet::from_iter(candidates.iter().map(|each| each.binary)).len();
         if binary_count < candidates.len() {
-            let builds = BTreeMap::from_iter(candidates.iter().map(|Match { state, .. }| {
-                (
-                    state.sequence,
-                    format!(
-                        "{} {} of release {}",
-                        state.recipe.name, state.recipe.version, state.sequence
-                    ),
-                )
-            }));
-            return Err(AmbiguousVersion {
-                name: name.clone(),
-                apt_version: apt_version.to_owned(),
-                builds: builds.into_values().collect(),
-            }
-            .into());
+            return Err(AmbiguousVersion::new(name, apt_version, candidates.iter()).into());
         }
-        targets.extend(create_targets(&matches, &states, name));
+        let mut new_targets = create_targets(&candidates, &states, name);
+        // `--undo` withdraws the combinations together with their patch.
+        for (target, file) in new_targets.iter_mut().zip(&candidates).filter(|_| !is_undo) {
+            if target.yank_versions == [&*target.recipe_version] {
+                target
+                    .yank_versions
+                    .extend(search.list_combination_yanks(file).await?);
+            }
+        }
+        targets.extend(new_targets);
     }
     Ok(targets)
 }
@@ -161,7 +205,7 @@ fn select_patches<'a>(
 
 /// A patched build is yanked with its patch. Its file is yanked too, so that no other patch brings it
 /// back, unless a correction may leave it unchanged: if `name` is a source of several files, or a
-/// binary that depends on a sibling.
+/// binary that depends on a sibling. [`VersionSearch::list_combination_yanks`] covers those.
 fn create_targets(
     matches: &[Match<'_>],
     states: &[PackageState],
@@ -188,10 +232,36 @@ fn create_targets(
             package: package.clone(),
             recipe_version: version.clone(),
             blob: Some(*blob),
+            blob_ids: state.blob_ids.clone(),
             yank_versions,
         }
     };
     matches.iter().map(create_target).collect()
+}
+
+/// Returns the advisories that cover `file` beside the `siblings` of each of `states` that has it.
+fn format_sibling_yanks<'a>(
+    file: &Match<'_>,
+    siblings: &BTreeSet<&OutputName>,
+    states: impl Iterator<Item = &'a PackageState>,
+) -> BTreeSet<String> {
+    let states = states.filter(|state| state.binaries.get(file.binary) == Some(&Ok(file.blob)));
+    let format_yank = |state: &PackageState| {
+        let blobs = (siblings.iter()).map(|name| state.binaries.get(*name)?.clone().ok());
+        match blobs
+            .collect::<Option<Vec<_>>>()
+            .filter(|blobs| !blobs.is_empty())
+        {
+            Some(blobs) => Some(format_combination_yank_version(
+                &file.state.recipe.version,
+                Some(file.blob),
+                &blobs,
+            )),
+            // A combination without the unaccepted sibling would cover its correction.
+            None => state.is_patched().then(|| state.recipe.version.clone()),
+        }
+    };
+    states.filter_map(format_yank).collect()
 }
 
 /// The search for `apt_version` of `name` among the builds of `package`.
@@ -214,6 +284,43 @@ impl VersionSearch<'_> {
             .fetch_existing_packages(std::slice::from_ref(&self.package))
             .await?;
         Ok(reader.fetch_states(packages).await?.pop())
+    }
+
+    /// Returns the advisories that cover `file` under any patch until a sibling corrects it. No earlier
+    /// release is a correction. For a source, they cover each build whose files are all identical.
+    async fn list_combination_yanks(&self, file: &Match<'_>) -> anyhow::Result<BTreeSet<String>> {
+        let state = file.state;
+        if self.package == *self.name {
+            // `out` has the digest of every binary.
+            let format_yank =
+                |blob| format_combination_yank_version(&state.recipe.version, None, &[blob]);
+            return Ok(state.stanza_blob.into_iter().map(format_yank).collect());
+        }
+        let (mut siblings, mut pending, mut all_stanzas) =
+            (BTreeSet::new(), vec![file.binary], None);
+        while let Some(name) = pending.pop() {
+            if let Ok(blob) = state.binaries[name] {
+                let stanza = fetch_stanza(&self.fetcher, state, name, blob, &mut all_stanzas).await;
+                match stanza {
+                    Ok(stanza) => pending.extend(state.binaries.keys().filter(|each| {
+                        *each != file.binary
+                            && stanza.depends_on(each.as_str())
+                            && siblings.insert(*each)
+                    })),
+                    Err(error) if error.is::<FetchError>() => return Err(error),
+                    Err(_) => {}
+                }
+            }
+        }
+        let mut earlier_states = Vec::new();
+        for sequence in 1..state.sequence {
+            earlier_states.extend(self.fetch_state(sequence).await?);
+        }
+        Ok(format_sibling_yanks(
+            file,
+            &siblings,
+            earlier_states.iter().chain([state]),
+        ))
     }
 
     /// Returns the accepted files of `state` that `name` selects.
@@ -373,6 +480,12 @@ mod tests {
                 sequence,
                 recipe: Recipe::new("demo".parse().unwrap(), &*version, job).into(),
                 stanza_blob: None,
+                blob_ids: Vec::from_iter(
+                    binaries
+                        .iter()
+                        .flat_map(|(_, blob)| blob)
+                        .map(|blob| blob.id),
+                ),
                 binaries: binaries.into(),
             }
         };
@@ -386,6 +499,39 @@ mod tests {
             binary,
             blob: *blob.as_ref().unwrap(),
             uses_sibling,
+        }
+    }
+
+    /// The model: the yank covers `tool` exactly beside each `lib` that it had up to the yanked release.
+    #[test]
+    fn only_a_new_sibling_corrects_a_yanked_binary() {
+        use rand::{RngExt, SeedableRng};
+        for seed in 0..200 {
+            let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+            let patches = [(); 6].map(|()| ["a", "b", "c", "d"][random.random_range(0..4)]);
+            let (states, index) = (
+                create_states(&patches),
+                random.random_range(0..patches.len()),
+            );
+            let (file, library) = (
+                create_tool_match(&states[index], true),
+                "lib".parse().unwrap(),
+            );
+            let yanks = format_sibling_yanks(&file, &[&library].into(), states[..=index].iter());
+            for (state, patch) in states.iter().zip(patches) {
+                for (name, blob) in &state.binaries {
+                    let is_covered = yanks.iter().any(|yank| {
+                        hearth_core::is_covered_by_yank(
+                            yank,
+                            "2",
+                            blob.clone().ok(),
+                            &state.blob_ids,
+                        )
+                    });
+                    let expected = name == file.binary && patches[..=index].contains(&patch);
+                    assert_eq!(is_covered, expected, "seed {seed}, {name} beside {patch}");
+                }
+            }
         }
     }
 

@@ -55,12 +55,12 @@ impl YankFinder {
     /// Returns the yank of the version of `recipe` itself.
     pub fn match_recipe(&self, recipe: &Recipe) -> Option<&Arc<Advisory>> {
         (self.yanks.get(&recipe.name)?.iter())
-            .find(|yank| yank.covers_output(&recipe.name, &recipe.version, None))
+            .find(|yank| yank.covers_output(&recipe.name, &recipe.version, None, &[]))
     }
 
     fn has_file_yank(&self, name: &PackageName) -> bool {
         (self.yanks.get(name).into_iter().flatten())
-            .any(|yank| matches!(YankScope::parse(&yank.version), YankScope::File(_)))
+            .any(|yank| YankScope::parse(&yank.version).depends_on_content())
     }
 
     /// Returns a yank of a file that the derivation `id` of the package `name` has bound: that of
@@ -81,11 +81,14 @@ impl YankFinder {
             self.bound_output_counts
                 .insert(id, derivation.outputs.len());
         }
+        let build = Vec::from_iter(
+            (derivation.outputs.values()).filter_map(|each| Some(each.content.get_blob()?.id)),
+        );
         let yank = (derivation.outputs.iter())
             .filter(|(each, _)| output_name.is_none_or(|output_name| output_name == *each))
             .find_map(|(_, output)| {
                 (self.yanks[name].iter()).find(|yank| {
-                    yank.covers_output(name, &recipe.version, output.content.get_blob())
+                    yank.covers_output(name, &recipe.version, output.content.get_blob(), &build)
                 })
             });
         Ok(yank.cloned())
@@ -128,8 +131,9 @@ impl YankFinder {
             {
                 blobs.extend(root.outputs.values().map(|each| each.content.get_blob()));
             }
+            let build = Vec::from_iter(blobs.iter().flatten().map(|blob| blob.id));
             let matches = self.yanks[name].iter().filter(|yank| {
-                (blobs.iter()).any(|blob| yank.covers_output(name, &recipe.version, *blob))
+                (blobs.iter()).any(|blob| yank.covers_output(name, &recipe.version, *blob, &build))
             });
             yanks.extend(matches.map(|yank| Advisory::clone(yank)));
         }

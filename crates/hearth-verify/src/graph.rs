@@ -96,7 +96,12 @@ impl VerifiedGraph {
         version: &str,
         blob: Option<BlobRef>,
     ) -> Option<&Advisory> {
-        (self.advisories.values()).find(|each| each.covers_output(name, version, blob))
+        let outputs = self
+            .get_package(name)
+            .into_iter()
+            .flat_map(|each| &each.outputs);
+        let build = Vec::from_iter(outputs.filter_map(|each| Some(each.status.get_blob()?.id)));
+        (self.advisories.values()).find(|each| each.covers_output(name, version, blob, &build))
     }
 
     /// Whether the release has expired. That does not change what is accepted.

@@ -1,8 +1,6 @@
-//! Offers an update from Debian's archive that a raised version would hide.
-//!
-//! A machine that has installed `1+local1` gets the build that replaces it as `1+local1+~rN`. No
-//! version is both above the first and below the archive's `1+deb13u1`, so that file is raised too.
+//! Reads Debian's archive through apt, which verifies it. [`super::archive_offers`] selects the files.
 
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::process::Command;
 
@@ -10,48 +8,50 @@ use anyhow::{Context, ensure};
 
 use super::message::Message;
 use super::privileges::run_program;
-use super::worker::{hash_file, write_revised_file};
+use super::worker::hash_file;
+use crate::ARCHITECTURE;
 use crate::control::Control;
 use crate::index::split_stanzas;
-use crate::version::{ARCHIVE_REVISION, Build, find_raised_candidate, parse_version};
+use crate::version::parse_version;
 
 /// apt does not upgrade to a version of a lower priority, such as a backport.
 const MIN_PRIORITY: i32 = 500;
 
-/// Returns the stanza of the archive's file that only a raised version of `installed` or `offered`
-/// outranks, and the version under which to offer it. `send_query` reaches [`answer_cache_query`].
-pub(super) fn find_hidden_update(
-    name: &str,
-    installed: Option<&Control>,
-    offered: Option<&Build>,
+/// Returns the stanza of the archive's highest version of each of `names`. The name of a binary of
+/// another architecture is `NAME:ARCHITECTURE`. `send_query` reaches [`answer_cache_query`].
+pub(super) fn fetch_archive_stanzas(
+    names: &BTreeSet<String>,
     mut send_query: impl FnMut(Message) -> anyhow::Result<Message>,
-) -> anyhow::Result<Option<(Control, String)>> {
-    let Some((shown_version, built_version)) = find_raised_candidate(installed, offered) else {
-        return Ok(None);
-    };
-    let mut query_cache = |operation: &str, argument: &str| {
-        let fields = [("Operation", operation), ("Argument", argument)];
+) -> anyhow::Result<HashMap<String, Control>> {
+    let mut query_cache = |operation: &str, arguments: Vec<String>| {
+        if arguments.is_empty() {
+            return Ok(String::new());
+        }
+        let fields = [("Operation", operation), ("Argument", &arguments.join(" "))];
         let answer = send_query(Message::new("900 Cache Query", &fields))?;
         serde_json::from_str::<Result<String, String>>(answer.get_field("Result")?)?
             .map_err(anyhow::Error::msg)
     };
-    let policy = query_cache("policy", name)?;
-    let Some(version) = (list_archive_versions(&policy).into_iter())
-        .max_by_key(|version| parse_version(version))
-        .filter(|version| {
-            [built_version, version, shown_version]
-                .map(parse_version)
-                .is_sorted_by(|left, right| left < right)
-        })
-    else {
-        return Ok(None);
-    };
-    let stanzas = query_cache("show", &format!("{name}={version}"))?;
-    let control = Control::parse_stanza(split_stanzas(&stanzas).next().unwrap_or_default())?;
-    Ok(Some((
-        control,
-        format!("{shown_version}{ARCHIVE_REVISION}"),
-    )))
+    let policies = query_cache("policy", names.iter().cloned().collect())?;
+    let lines = Vec::from_iter(policies.lines());
+    let arguments = lines
+        .chunk_by(|_, next| next.starts_with(' '))
+        .filter_map(|lines| {
+            let (name, policy) = (lines[0].strip_suffix(':')?, lines.join("\n"));
+            let version = (list_archive_versions(&policy).into_iter())
+                .max_by_key(|version| parse_version(version))?;
+            names.contains(name).then(|| format!("{name}={version}"))
+        });
+    let mut stanzas = HashMap::new();
+    for text in split_stanzas(&query_cache("show", arguments.collect())?) {
+        let control = Control::parse(text)?.remove_location_fields();
+        let name = match ["Package", "Architecture"].map(|key| control.get_value(key)) {
+            [name, "all" | ARCHITECTURE] => name.to_owned(),
+            parts => parts.join(":"),
+        };
+        stanzas.entry(name).or_insert(control);
+    }
+    Ok(stanzas)
 }
 
 /// Runs `apt-cache` for a worker, whose user may be unable to read apt's sources and preferences.
@@ -61,26 +61,29 @@ pub(super) fn answer_cache_query(query: &Message) -> anyhow::Result<Message> {
         ["policy", "show"].contains(&operation),
         "invalid apt-cache operation {operation:?}"
     );
-    let result = run_program(create_apt_command("apt-cache").args([operation, "--", argument]))
-        .map_err(|error| format!("{error:#}"));
+    let result = run_program(
+        create_apt_command("apt-cache")
+            .args([operation, "--"])
+            .args(argument.split(' ')),
+    )
+    .map_err(|error| format!("{error:#}"));
     Ok(Message::new(
         "901 Cache Result",
         &[("Result", &serde_json::to_string(&result)?)],
     ))
 }
 
-/// Has apt download and verify the archive's file, and writes its revision to `path`. `stem` is
-/// `BINARY_ARCHIVE-VERSION=VERSION`. Returns the SHA-256 of the archive's file.
+/// Has apt download and verify the archive's file beside `path`, and passes its path to `convert_file`.
+/// Returns its SHA-256.
 ///
 /// apt needs root's privileges to read its credentials, and then becomes `sandbox_user` by itself.
 pub(super) fn fetch_archive_binary(
-    stem: &str,
+    name: &str,
+    archive_version: &str,
     path: &Path,
     sandbox_user: Option<&str>,
+    convert_file: impl FnOnce(&Path) -> anyhow::Result<()>,
 ) -> anyhow::Result<String> {
-    let (name, (archive_version, version)) = (stem.split_once('_'))
-        .and_then(|(name, versions)| Some((name, versions.split_once('=')?)))
-        .with_context(|| format!("expected BINARY_VERSION=VERSION, got {stem}"))?;
     let directory = tempfile::tempdir_in(path.with_file_name("."))?;
     if let Some(user) = sandbox_user.filter(|_| rustix::process::geteuid().is_root()) {
         run_program(
@@ -98,7 +101,7 @@ pub(super) fn fetch_archive_binary(
     let archive_path = (fs_err::read_dir(directory.path())?.next())
         .with_context(|| format!("apt-get did not download {argument}"))??
         .path();
-    write_revised_file(&archive_path, version, path)?;
+    convert_file(&archive_path)?;
     hash_file(&archive_path)
 }
 

@@ -1,18 +1,20 @@
 //! The libraries that dpkg has installed for another architecture.
 //!
 //! All instances of a `Multi-Arch: same` binary must have one version, and a channel has only amd64.
-//! To install the channel's file, `apt full-upgrade` would remove the other instance and its dependents.
+//! So the archive's file of the other instance is offered under the same version. Without it,
+//! `apt full-upgrade` would remove that instance and its dependents.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::bail;
 use hearth_core::OutputRef;
 
 use crate::control::Control;
+use crate::version::Build;
 
-/// One other architecture for each name.
+/// The other architectures of each name, each with the archive's stanza if that is known.
 #[derive(Default)]
-pub(crate) struct ForeignInstances(HashMap<String, String>);
+pub(crate) struct ForeignInstances(HashMap<String, BTreeMap<String, Option<Control>>>);
 
 impl ForeignInstances {
     /// `control` describes an installed binary of another architecture.
@@ -20,15 +22,68 @@ impl ForeignInstances {
         if control.get_value("Multi-Arch") == "same" {
             let [name, architecture] =
                 ["Package", "Architecture"].map(|key| control.get_value(key).to_owned());
-            self.0.insert(name, architecture);
+            self.0.entry(name).or_default().insert(architecture, None);
         }
     }
 
-    /// Fails if `binary` cannot be installed without removing another architecture's instance.
-    pub(crate) fn check_installable(&self, binary: &OutputRef) -> anyhow::Result<()> {
-        let name = binary.output.as_str();
-        if let Some(architecture) = self.0.get(name) {
-            bail!("{binary} would remove {name}:{architecture}, which must have the same version");
+    /// Returns `NAME:ARCHITECTURE` of each instance.
+    pub(super) fn list_names(&self) -> BTreeSet<String> {
+        (self.0.iter())
+            .flat_map(|(name, instances)| {
+                instances.keys().map(move |each| format!("{name}:{each}"))
+            })
+            .collect()
+    }
+
+    pub(super) fn set_archive_stanzas(&mut self, mut stanzas: HashMap<String, Control>) {
+        for (name, instances) in &mut self.0 {
+            for (architecture, stanza) in instances {
+                *stanza = stanzas.remove(&format!("{name}:{architecture}"));
+            }
+        }
+    }
+
+    pub(crate) fn list_architectures(&self, name: &str) -> Vec<String> {
+        Vec::from_iter(
+            self.0
+                .get(name)
+                .into_iter()
+                .flat_map(BTreeMap::keys)
+                .cloned(),
+        )
+    }
+
+    /// Returns the archive's stanza of each instance of `name`. It fails if one has no file of
+    /// `source_version`.
+    pub(crate) fn list_archive_stanzas(
+        &self,
+        name: &str,
+        source_version: &str,
+    ) -> Result<Vec<&Control>, String> {
+        (self.0.get(name).into_iter().flatten())
+            .map(|(architecture, stanza)| {
+                (stanza.as_ref().filter(|each| each.get_source_version() == source_version))
+                    .ok_or_else(|| format!("would remove {name}:{architecture}, of which the archive has no build of {source_version}"))
+            })
+            .collect()
+    }
+
+    /// Fails if `binary` has an instance that apt was not offered together with `build`.
+    pub(super) fn check_installable(
+        &self,
+        binary: &OutputRef,
+        build: Option<&Build>,
+    ) -> anyhow::Result<()> {
+        let (name, offer) = (
+            binary.output.as_str(),
+            build.and_then(|build| build.offer.as_ref()),
+        );
+        for architecture in self.list_architectures(name) {
+            if offer.is_none_or(|offer| !offer.foreign_architectures.contains(&architecture)) {
+                bail!(
+                    "{binary} would remove {name}:{architecture}, which must have the same version; run `apt update`"
+                );
+            }
         }
         Ok(())
     }
@@ -53,7 +108,7 @@ mod tests {
             ));
             let result = installed
                 .foreign_instances
-                .check_installable(&"source:lib".parse().unwrap());
+                .check_installable(&"source:lib".parse().unwrap(), None);
             assert_eq!(result.is_ok(), is_installable, "{architecture} {state}");
         }
     }

@@ -54,7 +54,7 @@ impl HistoryFile {
         })
     }
 
-    pub(super) fn write(self) -> anyhow::Result<()> {
+    pub(super) fn write(&self) -> anyhow::Result<()> {
         let bytes = serde_json::to_vec(&self.history)?;
         if bytes != self.bytes {
             write_durable(&self.path, &bytes)?;

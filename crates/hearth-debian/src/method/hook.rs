@@ -19,7 +19,7 @@ use crate::ARCHITECTURE;
 use crate::control::Control;
 use crate::installed::InstalledBinaries;
 use crate::release::{MAX_QUERY_PACKAGE_COUNT, find_blob_to_install};
-use crate::version::{ARCHIVE_REVISION, Build, split_revision};
+use crate::version::{ARCHIVE_REVISION, Build, ChannelHistory, split_revision};
 
 /// Fails if `input`, which has one path on each line, names a build of `channel` that the client
 /// `home` may not install. Returns warnings. It changes the process's working directory and user.
@@ -72,7 +72,9 @@ pub async fn check_apt_files(
                     package: package.clone(),
                     output: name.clone(),
                 };
-                installed.foreign_instances.check_installable(&output)?;
+                installed
+                    .foreign_instances
+                    .check_installable(&output, Some(build))?;
                 let sequence = build
                     .offer
                     .as_ref()
@@ -95,7 +97,7 @@ pub async fn check_apt_files(
             let graph = match client.fetch_graph(query).await {
                 // Each file was verified when it was downloaded, and an offline upgrade must work.
                 Err(ClientError::Evidence(FetchError::Unavailable(_))) => {
-                    check_known_yanks(&client, channel, releases.values().flatten())?;
+                    check_known_yanks(&client, channel, &history, releases.values().flatten())?;
                     warnings.push(format!(
                         "no source of {channel} answered, so a cached file may have been yanked"
                     ));
@@ -118,6 +120,7 @@ pub async fn check_apt_files(
 fn check_known_yanks<'a>(
     client: &Client,
     channel: &ChannelName,
+    history: &ChannelHistory,
     builds: impl Iterator<Item = &'a (OutputRef, &'a Build)>,
 ) -> anyhow::Result<()> {
     let state = read_verified_state(
@@ -133,9 +136,19 @@ fn check_known_yanks<'a>(
             id: build.blob_id,
             size: 0,
         };
+        let sequence = (build.offer.as_ref()).map_or(build.sequence, |offer| offer.sequence);
+        let siblings = Vec::from_iter(history[&output.package].values().filter_map(|binary| {
+            Some(
+                binary
+                    .builds
+                    .iter()
+                    .find(|each| each.sequence >= sequence)?
+                    .blob_id,
+            )
+        }));
         if let Some(yank) = state.advisories.list_yanks().find(|yank| {
             (&yank.channel, &yank.package) == (channel, &output.package)
-                && is_covered_by_yank(&yank.version, version, Some(blob))
+                && is_covered_by_yank(&yank.version, version, Some(blob), &siblings)
         }) {
             bail!("cannot install {}: {}", output.output, Yank::from(yank));
         }

@@ -4,6 +4,7 @@
 //! process for each `HOME`, which drops its privileges before it reads from the network. For a file
 //! of the archive it runs apt, which does the same.
 
+mod archive_offers;
 mod archive_update;
 mod foreign;
 mod history;
@@ -19,15 +20,17 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use hearth_core::ChannelName;
 
+use crate::foreign_deb::convert_foreign_deb;
 use archive_update::{answer_cache_query, fetch_archive_binary};
 pub(crate) use foreign::ForeignInstances;
 pub use hook::check_apt_files;
 use message::Message;
 pub use setup::{get_default_apt_home, set_up_apt};
 pub use worker::serve_apt_worker;
+use worker::{create_destination, write_revised_file};
 
 /// The parts of `hearth:HOME/CHANNEL/FILE_NAME`.
 struct Uri<'a> {
@@ -76,25 +79,18 @@ pub fn serve_apt_method(
             // A worker has another working directory.
             let path = std::path::absolute(message.get_field("Filename")?)?;
             message.add_field("Absolute-Filename", &path.to_string_lossy());
-            let result = Uri::parse(&uri).and_then(
-                |Uri {
-                     home, file_name, ..
-                 }| {
-                    if let Some(stem) = file_name
-                        .strip_prefix("archive_")
-                        .and_then(|name| name.strip_suffix(".deb"))
-                    {
-                        let sha256 =
-                            fetch_archive_binary(stem, &path, configuration.find_sandbox_user())?;
-                        return Ok(Message::create_success(&message, &sha256)?.write(&mut output)?);
-                    }
+            let result = serve_request(
+                &message,
+                &configuration,
+                &mut output,
+                &mut |home, request, mut output| {
                     let worker = match workers.entry(home.to_owned()) {
                         Entry::Occupied(entry) => entry.into_mut(),
                         Entry::Vacant(entry) => {
                             entry.insert(Worker::start(create_command(home), &configuration)?)
                         }
                     };
-                    worker.forward_request(&message, &mut output)
+                    worker.forward_request(request, &mut output)
                 },
             );
             if let Err(error) = result {
@@ -103,6 +99,65 @@ pub fn serve_apt_method(
         }
     }
     Ok(())
+}
+
+/// Passes a request to the worker of a `HOME`.
+type Forwarder<'a> = dyn FnMut(&Path, &Message, &mut dyn Write) -> anyhow::Result<()> + 'a;
+
+fn serve_request(
+    request: &Message,
+    configuration: &Message,
+    mut output: &mut dyn Write,
+    forward: &mut Forwarder<'_>,
+) -> anyhow::Result<()> {
+    let (uri, destination) = (
+        request.get_field("URI")?,
+        request.get_field("Absolute-Filename")?,
+    );
+    let Uri {
+        home, file_name, ..
+    } = Uri::parse(uri)?;
+    let (path, user) = (Path::new(destination), configuration.find_sandbox_user());
+    let sha256 = match Vec::from_iter(file_name.splitn(4, '_'))[..] {
+        ["archive", name, versions] => {
+            let (archive_version, version) = (versions
+                .strip_suffix(".deb")
+                .and_then(|text| text.split_once('=')))
+            .with_context(|| format!("expected VERSION=VERSION.deb, got {versions}"))?;
+            fetch_archive_binary(name, archive_version, path, user, |file| {
+                write_revised_file(file, version, path)
+            })?
+        }
+        ["foreign", name, archive_version, native_name] => {
+            let native_uri = [&uri[..uri.len() - file_name.len()], native_name].concat();
+            let fields = [
+                ("URI", &*native_uri),
+                ("Filename", destination),
+                ("Absolute-Filename", destination),
+            ];
+            let mut responses = Vec::new();
+            serve_request(
+                &Message::new("600 URI Acquire", &fields),
+                configuration,
+                &mut responses,
+                forward,
+            )?;
+            let mut responses = &responses[..];
+            while let Some(response) = Message::read(&mut responses)? {
+                ensure!(
+                    !response.has_code("400"),
+                    "{}",
+                    response.get_field("Message")?
+                );
+            }
+            let native = fs_err::File::open(path)?;
+            fetch_archive_binary(name, archive_version, path, user, |file| {
+                convert_foreign_deb(fs_err::File::open(file)?, native, create_destination(path)?)
+            })?
+        }
+        _ => return forward(home, request, output),
+    };
+    Ok(Message::create_success(request, &sha256)?.write(&mut output)?)
 }
 
 /// The process ends when its stdin closes.

@@ -41,8 +41,7 @@ pub(super) fn open_client(home: &Path) -> anyhow::Result<Client> {
 }
 
 /// Gives the working directory to `user`, and becomes that user if the process is root. Returns a
-/// warning if `user` cannot read a source of `client`. If all sources are directories, the process then
-/// stays root, as apt does with a `file:` source.
+/// warning if `user` cannot read a source of `client`.
 pub(super) fn drop_privileges(client: &Client, user: &str) -> anyhow::Result<Option<String>> {
     if !rustix::process::geteuid().is_root() {
         return Ok(None);
@@ -51,11 +50,9 @@ pub(super) fn drop_privileges(client: &Client, user: &str) -> anyhow::Result<Opt
     let metadata = fs_err::metadata(".")?;
     let (user_id, group_id) = (metadata.uid(), metadata.gid());
     let settings = client.get_settings();
-    let (mut has_network_source, mut warning) =
-        (settings.use_mirrors || !settings.peers.is_empty(), None);
+    let mut warning = None;
     for source in &settings.sources {
         let SourceLocation::Directory(path) = SourceLocation::parse(source) else {
-            has_network_source = true;
             continue;
         };
         let path = client.get_directories().config.join(path);
@@ -64,11 +61,6 @@ pub(super) fn drop_privileges(client: &Client, user: &str) -> anyhow::Result<Opt
         if path.exists() && run_program(&mut command).is_err() {
             warning = Some(format!("the user {user} cannot read {}", path.display()));
         }
-    }
-    if let Some(warning) = warning.as_ref().filter(|_| !has_network_source) {
-        return Ok(Some(format!(
-            "the download runs as root, because {warning}"
-        )));
     }
     // SAFETY: `setgroups` reads one id. The C library applies each call to every thread.
     let is_dropped = unsafe {

@@ -6,6 +6,7 @@
 //! | `SEQUENCE_SOURCE_BINARY.deb` | that output, if the policy accepts it at the time of the request |
 //! | `SEQUENCE_SOURCE_BINARY=VERSION.deb` | the same, with that version in its control file |
 //! | `archive_BINARY_ARCHIVE-VERSION=VERSION.deb` | an update from the archive, with `VERSION` in its control file; the parent process serves it |
+//! | `foreign_BINARY:ARCHITECTURE_ARCHIVE-VERSION_FILE` | a file from the archive that dpkg accepts beside `FILE`; the parent process serves it |
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
@@ -20,7 +21,8 @@ use hearth_verify::Query;
 use sha2::{Digest, Sha256};
 
 use super::Uri;
-use super::archive_update::find_hidden_update;
+use super::archive_offers::ArchiveOffers;
+use super::archive_update::fetch_archive_stanzas;
 use super::history::{HistoryFile, compute_release_date};
 use super::message::Message;
 use super::privileges::{drop_privileges, open_client};
@@ -32,6 +34,7 @@ use crate::deb::{compute_revised_size, replace_deb_version};
 use crate::extract::fetch_output_file;
 use crate::installed::InstalledBinaries;
 use crate::release::find_blob_to_install;
+use crate::version::strip_recipe_suffixes;
 
 const MAX_REFUSAL_WARNING_COUNT: usize = 10;
 /// apt's default for `Acquire::Retries`.
@@ -178,6 +181,10 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         channel: &ChannelName,
     ) -> anyhow::Result<String> {
         let mut file = HistoryFile::read(client, channel)?;
+        let stanzas = self.query_archive(&self.installed.foreign_instances.list_names());
+        self.installed
+            .foreign_instances
+            .set_archive_stanzas(stanzas);
         let index = ChannelIndex::fetch_with_history(
             client,
             channel.clone(),
@@ -189,35 +196,64 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         file.write()?;
         self.warnings.extend(list_warnings(&index));
         let mut packages = String::new();
-        // An installed binary keeps its raised version after the channel has dropped it.
-        let mut builds =
-            BTreeMap::from_iter(self.installed.native.keys().map(|name| (&**name, None)));
+        let mut builds = BTreeMap::new();
         for Binary { output, build, .. } in &index.binaries {
             let OutputRef { package, output } = output;
             if let Some(build) = build {
-                let stem = format!("{channel}/{}_{package}_{output}", build.sequence);
-                packages +=
-                    &format_stanza(Control::parse(&build.stanza)?, stem, &build.apt_version)?;
-                builds.insert(output.as_str(), Some(build));
+                let stem = format!("{}_{package}_{output}", build.sequence);
+                let version = (build.offer.as_ref())
+                    .map_or("", |offer| strip_recipe_suffixes(&offer.recipe_version));
+                let instances = (self.installed.foreign_instances)
+                    .list_archive_stanzas(output.as_str(), version)
+                    .map_err(anyhow::Error::msg)?;
+                packages += &format_stanzas(
+                    channel,
+                    Control::parse(&build.stanza)?,
+                    stem,
+                    &build.apt_version,
+                    &instances,
+                )?;
+                builds.insert(output.as_str(), build);
             }
         }
-        for (name, build) in builds {
-            let send_query = |query: Message| {
-                query.write(&mut self.output)?;
-                Message::read(&mut self.input)?.context("the method's parent process has exited")
-            };
-            match find_hidden_update(name, self.installed.native.get(name), build, send_query) {
-                Ok(None) => {}
-                Ok(Some((control, version))) => {
-                    let stem = format!("{channel}/archive_{name}_{}", control.get_value("Version"));
-                    packages += &format_stanza(control, stem, &version)?;
+        let names = ArchiveOffers::new(&file.history, &self.installed.native, &builds).list_names();
+        let archive = self.query_archive(&names);
+        let offers = ArchiveOffers::new(&file.history, &self.installed.native, &builds);
+        for (name, version) in offers.select_versions(&archive) {
+            let control = &archive[name];
+            let archive_version = control.get_value("Version");
+            match (self.installed.foreign_instances)
+                .list_archive_stanzas(name, control.get_source_version())
+            {
+                Ok(instances) => {
+                    let stem = format!("archive_{name}_{archive_version}");
+                    packages +=
+                        &format_stanzas(channel, control.clone(), stem, &version, &instances)?;
+                    if offers.replaces_patch(name, control) {
+                        self.warnings.push(format!(
+                            "the archive's update {archive_version} replaces the patched {name}"
+                        ));
+                    }
                 }
-                Err(error) => self.warnings.push(format!(
-                    "the version of {name} may hide an update from the archive: {error:#}"
+                Err(cause) => (self.warnings).push(format!(
+                    "not offered: the archive's {name} {archive_version} {cause}"
                 )),
             }
         }
         Ok(packages)
+    }
+
+    fn query_archive(&mut self, names: &BTreeSet<String>) -> HashMap<String, Control> {
+        let send_query = |query: Message| {
+            query.write(&mut self.output)?;
+            Message::read(&mut self.input)?.context("the method's parent process has exited")
+        };
+        fetch_archive_stanzas(names, send_query).unwrap_or_else(|error| {
+            self.warnings.push(format!(
+                "a version may hide an update from the archive: {error:#}"
+            ));
+            HashMap::new()
+        })
     }
 
     /// Returns the SHA-256 of the file as it was built, because the index cannot know any other.
@@ -237,9 +273,16 @@ impl<R: BufRead, W: Write> Worker<R, W> {
             .with_context(|| format!("expected SEQUENCE_SOURCE_BINARY.deb, got {stem}.deb"))?;
         let output: OutputRef = format!("{source}:{binary}").parse()?;
         // The other instance may be newer than apt's lists.
-        self.installed
-            .foreign_instances
-            .check_installable(&output)?;
+        let instances = &self.installed.foreign_instances;
+        if !instances.list_architectures(binary).is_empty() {
+            let history = HistoryFile::read(client, &channel)?.history;
+            let builds =
+                (history.get(&output.package)).and_then(|binaries| binaries.get(&output.output));
+            let build = (builds.into_iter().flat_map(|binary| &binary.builds)).rfind(|build| {
+                (build.offer.as_ref()).is_some_and(|offer| offer.sequence == sequence)
+            });
+            instances.check_installable(&output, build)?;
+        }
         let query = Query {
             roots: [output.clone()].into(),
             release_sequence: Some(sequence),
@@ -288,7 +331,7 @@ pub(super) fn write_revised_file(
 }
 
 /// Replaces `path` with an empty file. A reader of the old one keeps its content.
-fn create_destination(path: &Path) -> std::io::Result<fs_err::File> {
+pub(super) fn create_destination(path: &Path) -> std::io::Result<fs_err::File> {
     ignore_not_found(fs_err::remove_file(path))?;
     fs_err::File::create_new(path)
 }
@@ -320,11 +363,14 @@ fn list_warnings(index: &ChannelIndex) -> Vec<String> {
     warnings
 }
 
-/// `stem` is the file's path below `HOME`, without the version and the extension.
-fn format_stanza(
+/// `stem` is the file's name, without the version and the extension. `instances` are the archive's
+/// stanzas of its other architectures.
+fn format_stanzas(
+    channel: &ChannelName,
     mut control: Control,
     mut stem: String,
     apt_version: &str,
+    instances: &[&Control],
 ) -> anyhow::Result<String> {
     if apt_version != control.get_value("Version") {
         control.replace_version(apt_version);
@@ -334,7 +380,19 @@ fn format_stanza(
         );
         stem += &format!("={apt_version}");
     }
-    Ok(format!("{control}Filename: {stem}.deb\n\n"))
+    let mut text = format!("{control}Filename: {channel}/{stem}.deb\n\n");
+    for &instance in instances {
+        let [name, architecture, version, size] =
+            ["Package", "Architecture", "Version", "Size"].map(|key| instance.get_value(key));
+        let size = size.parse::<u64>()? + control.get_value("Size").parse::<u64>()?;
+        let mut instance = instance.clone();
+        instance.adopt_versions(&control);
+        instance.set_value("Size", compute_revised_size(size).to_string());
+        text += &format!(
+            "{instance}Filename: {channel}/foreign_{name}:{architecture}_{version}_{stem}.deb\n\n"
+        );
+    }
+    Ok(text)
 }
 
 fn format_release(channel: &ChannelName, date: &str, packages: &str) -> String {

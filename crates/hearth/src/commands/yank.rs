@@ -140,10 +140,20 @@ async fn list_withdrawals(
     };
     let mut keys = list_keys(&targets);
     for yank in graph.advisories.values() {
-        let scope = YankScope::parse(&yank.version);
+        let scope = match YankScope::parse(&yank.version) {
+            // It was published together with the yank of that patch.
+            YankScope::Combination { version, .. } if !is_named(yank) => YankScope::parse(version),
+            scope => scope,
+        };
         let is_file_yank = matches!(scope, YankScope::File(_));
-        let covers_target = (targets.iter())
-            .any(|each| yank.covers_output(&each.package, &each.recipe_version, each.blob));
+        let covers_target = (targets.iter()).any(|each| {
+            yank.covers_output(
+                &each.package,
+                &each.recipe_version,
+                each.blob,
+                &each.blob_ids,
+            )
+        });
         // Advisories of different versions can name one file or one patch.
         if covers_target && is_file_yank
             || keys.iter().any(|(package, version)| {
@@ -174,6 +184,7 @@ fn create_version_target(arguments: &Arguments) -> YankTarget {
         package: arguments.package.clone(),
         recipe_version: arguments.package_version.clone(),
         blob: None,
+        blob_ids: Vec::new(),
         yank_versions: vec![arguments.package_version.clone()],
     }
 }

@@ -1,0 +1,243 @@
+//! Selects the files of Debian's archive that a channel offers under another version.
+//!
+//! A patch's `1+local1` is above the archive's `1+deb13u1`, and so is every build that replaces it. That
+//! update is therefore raised too. So is a file that would break a sibling because of its revision.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use crate::control::Control;
+use crate::version::{
+    ARCHIVE_REVISION, Build, ChannelHistory, append_sibling_bound, parse_version, strip_revisions,
+};
+
+/// The higher of the installed and the offered build of a binary.
+struct HighestBuild<'a> {
+    shown_version: &'a str,
+    built_version: &'a str,
+    /// The archive's version of the source, if a patch gave it a higher one of the same upstream release.
+    patched_version: Option<&'a str>,
+}
+
+impl<'a> HighestBuild<'a> {
+    fn from_build(shown_version: &'a str, build: &'a Build) -> Self {
+        let is_local_version = |archive_version: &str| {
+            let control = Control::parse(&build.stanza).ok()?;
+            let version = control.get_source_version();
+            let [upstream, archive_upstream] = [version, archive_version]
+                .map(|text| text.rsplit_once('-').map_or(text, |(upstream, _)| upstream));
+            let suffix = version.strip_prefix(archive_version).unwrap_or("0");
+            Some(
+                version != archive_version
+                    && (upstream == archive_upstream
+                        || !suffix.starts_with(|first: char| first.is_ascii_digit())),
+            )
+        };
+        Self {
+            shown_version,
+            built_version: &build.built_version,
+            patched_version: build
+                .find_patched_version()
+                .filter(|version| is_local_version(version) == Some(true)),
+        }
+    }
+
+    fn may_hide_update(&self) -> bool {
+        self.patched_version.is_some() || strip_revisions(self.shown_version) != self.built_version
+    }
+
+    fn hides_update(&self, update: &Control) -> bool {
+        let version = parse_version(update.get_value("Version"));
+        let has_newer_source = |patched_version| {
+            parse_version(patched_version) < parse_version(update.get_source_version())
+        };
+        version < parse_version(self.shown_version)
+            && (parse_version(self.built_version) < version
+                || self.patched_version.is_some_and(has_newer_source))
+    }
+}
+
+pub(super) struct ArchiveOffers<'a> {
+    history: &'a ChannelHistory,
+    offered: &'a BTreeMap<&'a str, &'a Build>,
+    builds: BTreeMap<&'a str, HighestBuild<'a>>,
+}
+
+impl<'a> ArchiveOffers<'a> {
+    /// `history` still has the sources that the channel has dropped.
+    pub(super) fn new(
+        history: &'a ChannelHistory,
+        installed: &'a HashMap<String, Control>,
+        offered: &'a BTreeMap<&'a str, &'a Build>,
+    ) -> Self {
+        let mut builds = BTreeMap::from_iter(installed.iter().map(|(name, control)| {
+            let build = HighestBuild {
+                shown_version: control.get_value("Version"),
+                built_version: control.get_built_version(),
+                patched_version: None,
+            };
+            (name.as_str(), build)
+        }));
+        for (name, binary) in history.values().flatten() {
+            if let Some(build) = builds.get_mut(name.as_str())
+                && let Some(index) = binary.find_version(build.shown_version)
+            {
+                *build = HighestBuild::from_build(build.shown_version, &binary.builds[index]);
+            }
+        }
+        for (name, build) in offered {
+            let installed_version = builds
+                .get(name)
+                .and_then(|each| parse_version(each.shown_version));
+            if installed_version < parse_version(&build.apt_version) {
+                builds.insert(name, HighestBuild::from_build(&build.apt_version, build));
+            }
+        }
+        Self {
+            history,
+            offered,
+            builds,
+        }
+    }
+
+    /// Returns the binaries whose stanzas [`Self::select_versions`] needs.
+    pub(super) fn list_names(&self) -> BTreeSet<String> {
+        let builds = self
+            .builds
+            .iter()
+            .filter(|(_, build)| build.may_hide_update());
+        let mut names = BTreeSet::from_iter(builds.map(|(name, _)| name.to_string()));
+        for binaries in self.history.values() {
+            let builds = || {
+                binaries
+                    .keys()
+                    .filter_map(|name| self.builds.get(name.as_str()))
+            };
+            let has_revision = builds().any(|build| build.shown_version != build.built_version);
+            let may_be_raised = builds().any(HighestBuild::may_hide_update);
+            names.extend((binaries.keys().map(ToString::to_string)).filter(|name| {
+                may_be_raised || has_revision && !self.offered.contains_key(&**name)
+            }));
+        }
+        names
+    }
+
+    /// Returns the version under which to offer each file of `archive` that needs one.
+    pub(super) fn select_versions(
+        &self,
+        archive: &HashMap<String, Control>,
+    ) -> BTreeMap<&'a str, String> {
+        let mut versions = BTreeMap::new();
+        for (&name, build) in &self.builds {
+            if archive
+                .get(name)
+                .is_some_and(|update| build.hides_update(update))
+            {
+                versions.insert(name, format!("{}{ARCHIVE_REVISION}", build.shown_version));
+            }
+        }
+        let updates = versions.clone();
+        let find_versions = |name: &str| match updates.get(name) {
+            Some(version) => Some((&**version, archive[name].get_value("Version"))),
+            None => (self.builds.get(name)).map(|build| (build.shown_version, build.built_version)),
+        };
+        for binaries in self.history.values() {
+            let names = || binaries.keys().map(|name| name.as_str());
+            for (name, control) in names().filter_map(|name| Some((name, archive.get(name)?))) {
+                let archive_version = control.get_value("Version");
+                let mut version = updates
+                    .get(name)
+                    .map_or(archive_version, String::as_str)
+                    .to_owned();
+                if parse_version(&version)
+                    <= self
+                        .builds
+                        .get(name)
+                        .and_then(|each| parse_version(each.shown_version))
+                {
+                    continue;
+                }
+                for (sibling, sibling_versions) in
+                    names().filter_map(|name| Some((name, find_versions(name)?)))
+                {
+                    if version == archive_version
+                        && control.breaks_revision(&version, sibling, sibling_versions)
+                    {
+                        version += ARCHIVE_REVISION;
+                    }
+                    if control.breaks_revision(&version, sibling, sibling_versions) {
+                        version =
+                            append_sibling_bound(&version, sibling_versions.0) + ARCHIVE_REVISION;
+                    }
+                }
+                if version != archive_version {
+                    versions.insert(name, version);
+                }
+            }
+        }
+        versions
+    }
+
+    /// Whether the file `update` replaces a patched build of `name`.
+    pub(super) fn replaces_patch(&self, name: &str, update: &Control) -> bool {
+        (self.builds.get(name))
+            .is_some_and(|build| build.patched_version.is_some() && build.hides_update(update))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn select_versions(
+        built_version: &str,
+        shown_version: &str,
+        archive_stanza: &str,
+    ) -> Vec<String> {
+        let stanza = format!("Package: tool\nVersion: {built_version}\n");
+        let history = serde_json::json!({"demo": {"plugin": {"builds": []}, "tool": {"builds": [{
+            "blob_id": hearth_core::BlobRef::from_nar(b"").id, "sequence": 1, "stanza": stanza,
+            "built_version": built_version, "apt_version": shown_version,
+            "yank_version": "1-1+b1+patch.0123abcd",
+        }]}}});
+        let (history, offered) = (serde_json::from_value(history).unwrap(), BTreeMap::new());
+        let mut tool = Control::parse(&stanza).unwrap();
+        tool.replace_version(shown_version);
+        let installed = HashMap::from([("tool".to_owned(), tool)]);
+        let offers = ArchiveOffers::new(&history, &installed, &offered);
+        let control = Control::parse(archive_stanza).unwrap();
+        let name = offers.list_names().take(control.get_value("Package"));
+        let archive = HashMap::from_iter(name.map(|name| (name, control)));
+        offers.select_versions(&archive).into_values().collect()
+    }
+
+    #[test]
+    fn newer_source_replaces_a_patch_of_the_same_upstream_release() {
+        for (version, archive_version, is_offered) in [
+            ("1-1+local1", "1-1+deb13u1", true),
+            ("1-1.1", "1-1+deb13u1", true),
+            ("1-1+local1", "1-1", false),
+            ("1-1+local1", "1-1+b2\nSource: demo (1-1)", false),
+            ("1-1+local1", "1-2", false),
+            ("2-1", "1-1+deb13u1", false),
+        ] {
+            let actual = select_versions(
+                version,
+                version,
+                &format!("Package: tool\nVersion: {archive_version}"),
+            );
+            let expected = Vec::from_iter(is_offered.then(|| format!("{version}+~r0")));
+            assert_eq!(actual, expected, "{version} {archive_version}");
+        }
+    }
+
+    #[test]
+    fn sibling_from_the_archive_accepts_a_revision() {
+        let stanza = "Package: plugin\nVersion: 1-1\nBreaks: tool (>> 1-1)";
+        for (version, bound) in [("1-1+~r1", "1-1+~s"), ("1-1+local1+~r2", "1-1+local1+~s")] {
+            let mut control = Control::parse(stanza).unwrap();
+            control.replace_version(&select_versions("1-1", version, stanza)[0]);
+            assert_eq!(control.get_value("Breaks"), format!("tool (>> {bound})"));
+        }
+        assert!(select_versions("1-1+local1", "1-1+local1", stanza).is_empty());
+    }
+}
