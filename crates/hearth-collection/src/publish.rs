@@ -4,7 +4,7 @@
 //! publication changes nothing for users, and repeating it continues where it stopped.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::{StreamExt, TryStreamExt};
 use hearth_api::log::{Receipt, Rejection};
@@ -26,7 +26,15 @@ use crate::objects::{list_missing_objects, split_batches};
 pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The maximum length of a release's message.
 const MAX_MESSAGE_BYTES: usize = 4096;
+/// An expiry that differs less from the requested one counts as equal, so a retry publishes nothing.
+const EXPIRY_TOLERANCE: Duration = Duration::from_secs(12 * 3600);
 const BATCHES_PER_APPEND: usize = 32;
+/// The number of batches doubles after a faster append, and halves after a slower one.
+const TARGET_APPEND_DURATION: Duration = Duration::from_secs(5);
+/// The uplink's assumed rate until an append has measured it.
+const INITIAL_BYTES_PER_SECOND: f64 = 25e3;
+/// How often a publication starts again after a replica has claimed an object that the log lacks.
+const MAX_MISSING_OBJECT_RETRIES: u32 = 3;
 const MAX_CONCURRENT_UPLOADS: usize = 8;
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(250);
 /// The number of consecutive rate-limited appends after which publishing fails.
@@ -84,7 +92,8 @@ pub enum PublishError {
 pub struct PublishOptions {
     pub channel: ChannelName,
     pub message: String,
-    pub lifetime: Duration,
+    /// `None` stands for [`DEFAULT_LIFETIME`], and keeps an equal release that has over half of that left.
+    pub lifetime: Option<Duration>,
     pub supersedes_previous: bool,
     /// `None` keeps the reference operator of the channel's previous release.
     pub reference_operator: Option<OperatorName>,
@@ -97,7 +106,7 @@ impl PublishOptions {
         Self {
             channel,
             message: String::new(),
-            lifetime: DEFAULT_LIFETIME,
+            lifetime: None,
             supersedes_previous: true,
             reference_operator: None,
             previous_sequence: None,
@@ -111,7 +120,7 @@ pub struct Publication {
     pub release: Release,
     /// The index of the release's leaf in the log.
     pub log_index: u64,
-    /// False if the channel already had these packages, with over half of the lifetime left.
+    /// False if the channel already had these packages, with the requested lifetime.
     pub is_new: bool,
     pub uploaded_recipe_count: usize,
 }
@@ -185,6 +194,30 @@ impl Publisher {
         let head = self.fetch_head(options).await?;
         let collection = &*(collection.to_domain(head.domain))
             .map_err(|error| PublishError::InvalidRelease(error.to_string()))?;
+        let mut retry_count = 0;
+        loop {
+            match self
+                .publish_missing_objects(collection, &head, options, &mut on_upload)
+                .await
+            {
+                // After an append, reads go to the leader that refused it.
+                Err(PublishError::Log(LogError::Rejected(Rejection::MissingObject(_))))
+                    if retry_count < MAX_MISSING_OBJECT_RETRIES =>
+                {
+                    retry_count += 1
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn publish_missing_objects(
+        &self,
+        collection: &Collection,
+        head: &ChannelHead,
+        options: &PublishOptions,
+        on_upload: &mut impl FnMut(u64, u64),
+    ) -> Result<Publication, PublishError> {
         let objects = list_missing_objects(&self.log, collection).await?;
         let recipes: Vec<_> = (objects.iter())
             .filter_map(|object| match object {
@@ -225,7 +258,7 @@ impl Publisher {
         Ok(Publication {
             uploaded_recipe_count,
             ..self
-                .append_release(objects, collection.get_root(), &head, options)
+                .append_release(objects, collection.get_root(), head, options)
                 .await?
         })
     }
@@ -372,11 +405,22 @@ impl Publisher {
             release.clone(),
         )));
         let (mut remaining, mut attempt_count) = (&submissions[..], 0);
+        // A copy to a second replica would halve a slow uplink, so each append gets the time that it needs.
+        let (mut batch_count, mut bytes_per_second) = (2, INITIAL_BYTES_PER_SECOND);
         loop {
-            let results = self
-                .log
-                .append_batch(&remaining[..remaining.len().min(BATCHES_PER_APPEND)])
-                .await?;
+            let (request, started_at) = (
+                &remaining[..remaining.len().min(batch_count)],
+                Instant::now(),
+            );
+            let results = self.log.append_at_rate(request, bytes_per_second).await?;
+            let byte_count = borsh::object_length(request).unwrap_or_default();
+            let duration = started_at.elapsed();
+            bytes_per_second =
+                (byte_count as f64 / duration.as_secs_f64() / 2.0).max(INITIAL_BYTES_PER_SECOND);
+            batch_count = match duration < TARGET_APPEND_DURATION {
+                true => (batch_count * 2).min(BATCHES_PER_APPEND),
+                false => batch_count.div_ceil(2),
+            };
             let admitted_count = results.iter().take_while(|result| result.is_ok()).count();
             remaining = &remaining[admitted_count..];
             if let ([], Some(Ok(receipt))) = (remaining, results.last()) {
@@ -414,11 +458,14 @@ impl Publisher {
             .elapsed()
             .unwrap_or_default()
             .as_secs();
-        let lifetime_seconds = options.lifetime.as_secs();
+        let lifetime_seconds = options.lifetime.unwrap_or(DEFAULT_LIFETIME).as_secs();
+        let expires_at = now.saturating_add(lifetime_seconds);
         let is_equivalent = |release: &Release| {
             (release.domain, release.root) == (Some(head.domain), root)
                 && release.reference_operator == head.reference_operator
                 && release.expires_at > now.saturating_add(lifetime_seconds / 2)
+                && (options.lifetime.is_none()
+                    || release.expires_at.abs_diff(expires_at) < EXPIRY_TOLERANCE.as_secs())
         };
         let previous = head.state.releases.get(&options.channel);
         if let Some((index, release)) = previous.filter(|(_, release)| is_equivalent(&release.body))
@@ -441,7 +488,7 @@ impl Publisher {
             domain: Some(head.domain),
             channel: options.channel.clone(),
             sequence: previous_sequence + 1,
-            expires_at: now.saturating_add(lifetime_seconds),
+            expires_at,
             root,
             supersedes_previous: options.supersedes_previous,
             reference_operator: head.reference_operator,

@@ -7,7 +7,7 @@ use hearth_api::log::LogState;
 use hearth_collection::{
     Collection, CollectionDraft, DownloadProgress, Selection, list_recipe_files,
 };
-use hearth_core::{ChannelName, Charter, Format, PackageName, TrustDomain};
+use hearth_core::{ChannelName, Format, PackageName, TrustDomain};
 use indicatif::DecimalBytes;
 use parking_lot::Mutex;
 
@@ -62,7 +62,7 @@ pub(crate) async fn load_next_release(
     directory: &Path,
     names: &[PackageName],
     network: &Network,
-    (charter, state): (&Charter, &LogState),
+    state: &LogState,
     channel: &ChannelName,
     context: &Context,
 ) -> anyhow::Result<Collection> {
@@ -73,21 +73,15 @@ pub(crate) async fn load_next_release(
     let domain = state.derive_domains(&network.genesis).get_domain(channel);
     let mut draft = load_draft(directory, &selection, domain.unwrap_or_default(), context)?;
     if let Some((_, release)) = state.releases.get(channel) {
-        // One replica supplied the release, and the publisher is about to sign a part of it.
-        let is_usable = release.body.channel == *channel
-            && release.body.format != Format::V1
-            && charter.is_publisher(channel, &release.signer)
-            && release
-                .verify(&network.genesis.compute_network_id())
-                .is_ok();
-        if is_usable {
+        // A majority attests the release, so its signer was a publisher when the log admitted it.
+        if release.body.format != Format::V1 {
             (draft
                 .apply_release(&network.log, release.body.root, !names.is_empty())
                 .await)
                 .map_err(convert_log_error)?;
         } else if !names.is_empty() {
             let error = anyhow!(
-                "the latest release of {channel} has format version 1 or no signature of a current publisher, so its packages cannot be kept"
+                "the latest release of {channel} has format version 1, so its packages cannot be kept"
             );
             return Err(ExitStatus::Refused.wrap_with_hint(error, "omit the package names once"));
         }

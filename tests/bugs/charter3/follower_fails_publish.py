@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O1, U1. docs/threat-model.md trusts the replicas only as a majority.
 Trigger: one follower answers POST /v1/has-objects with `true` for every id.
 Expected: `publish` succeeds through the other replicas.

@@ -168,6 +168,16 @@ impl LogClient {
         &self,
         submissions: &[Submission],
     ) -> Result<Vec<AppendResult>, LogError> {
+        self.append_at_rate(submissions, UPLOAD_BYTES_PER_SECOND)
+            .await
+    }
+
+    /// [`Self::append_batch`], which sends a second copy only if the first is slower than `bytes_per_second`.
+    pub async fn append_at_rate(
+        &self,
+        submissions: &[Submission],
+        bytes_per_second: f64,
+    ) -> Result<Vec<AppendResult>, LogError> {
         let body = Bytes::from(encode(&submissions));
         let leader_index = &self.replicas.leader_index;
         let create_request = |url: &str| {
@@ -175,7 +185,7 @@ impl LogClient {
                 .post([url, APPEND_PATH].concat())
                 .body(body.clone())
         };
-        let [wait, upload_time] = [UPLOAD_BYTES_PER_SECOND, MIN_UPLOAD_BYTES_PER_SECOND]
+        let [wait, upload_time] = [bytes_per_second, MIN_UPLOAD_BYTES_PER_SECOND]
             .map(|rate| Duration::from_secs_f64(body.len() as f64 / rate));
         let options = CallOptions {
             timeout: self.timeout,

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use hearth_api::status::{PackageStatus, ReleaseQuery, ReleaseStatus, StatusClient};
-use hearth_collection::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
+use hearth_collection::{Publication, PublishError, PublishOptions, Publisher};
 use hearth_core::{ChannelName, OperatorName, PackageName};
 use hearth_transfer::UploadError;
 use serde::Serialize;
@@ -50,14 +50,13 @@ pub(crate) struct ReleaseArguments {
     /// A note that is stored with the release.
     #[arg(long, short, default_value = "", hide_default_value = true)]
     message: String,
-    /// The number of days after which clients report the release as stale.
+    /// The number of days after which clients report the release as stale [default: 30].
     #[arg(
         long,
         value_name = "DAYS",
-        default_value_t = DEFAULT_LIFETIME.as_secs() / SECONDS_PER_DAY,
         value_parser = clap::value_parser!(u64).range(1..=3650),
     )]
-    lifetime_days: u64,
+    lifetime_days: Option<u64>,
     /// An operator that builds every disputed package, so that a waiver can name it [default: that
     /// of the previous release].
     #[arg(long, value_name = "NAME")]
@@ -99,7 +98,9 @@ impl ReleaseArguments {
     pub(crate) fn to_options(&self, channel: ChannelName) -> PublishOptions {
         PublishOptions {
             message: self.message.clone(),
-            lifetime: Duration::from_secs(self.lifetime_days * SECONDS_PER_DAY),
+            lifetime: self
+                .lifetime_days
+                .map(|days| Duration::from_secs(days * SECONDS_PER_DAY)),
             reference_operator: self.reference_operator.clone(),
             ..PublishOptions::new(channel)
         }
@@ -124,7 +125,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             &arguments.directory,
             &arguments.packages,
             &network,
-            (&charter, &state),
+            &state,
             &channel,
             context,
         )

@@ -97,7 +97,7 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
         &arguments.directory,
         &arguments.packages,
         &network,
-        (&charter, &state),
+        &state,
         &channel,
         context,
     )
@@ -250,43 +250,65 @@ fn build_targets(
     Ok(results.targets)
 }
 
-/// Moves each failure that the channel's evidence proves too to [`BuildResult::StillFailing`].
+/// Moves each failure that the channel's evidence proves too to [`BuildResult::StillFailing`]. If there is no
+/// other failure, a skipped package fails newly unless the channel cannot build it either.
 async fn separate_old_failures(
     arguments: &GraphArguments,
     report: &mut Report,
     context: &Context,
 ) -> anyhow::Result<()> {
-    let failures = report
-        .results
-        .get(&BuildResult::NewlyFailing)
-        .into_iter()
+    let results = [BuildResult::NewlyFailing, BuildResult::Skipped];
+    let names = results
+        .iter()
+        .filter_map(|result| report.results.get(result))
         .flatten();
     let query = Query {
         release_sequence: report.release_sequence,
         ..Query::new(
             report.channel.clone(),
-            failures
-                .filter(|name| !report.added.contains(name))
-                .cloned(),
+            names.filter(|name| !report.added.contains(name)).cloned(),
         )
     };
-    if query.roots.is_empty() {
-        return Ok(());
+    let mut graph = None;
+    if !query.roots.is_empty() {
+        let client =
+            (arguments.network).open_client(context, Some(report.channel.clone()), None)?;
+        graph = Some(
+            client
+                .fetch_graph(query)
+                .await
+                .map_err(convert_client_error)?,
+        );
     }
-    let client = arguments
-        .network
-        .open_client(context, Some(report.channel.clone()), None)?;
-    let graph = client
-        .fetch_graph(query)
-        .await
-        .map_err(convert_client_error)?;
+    let find_status = |name: &PackageName| Some(&graph.as_ref()?.get_package(name)?.status);
     for name in report
         .results
         .remove(&BuildResult::NewlyFailing)
         .unwrap_or_default()
     {
-        let result = match graph.get_package(&name).map(|package| &package.status) {
+        let result = match find_status(&name) {
             Some(Status::Failed) => BuildResult::StillFailing,
+            _ => BuildResult::NewlyFailing,
+        };
+        report.results.entry(result).or_default().push(name);
+    }
+    if [BuildResult::NewlyFailing, BuildResult::NotKnown]
+        .iter()
+        .any(|result| report.results.contains_key(result))
+    {
+        return Ok(());
+    }
+    for name in report
+        .results
+        .remove(&BuildResult::Skipped)
+        .unwrap_or_default()
+    {
+        let mut status = find_status(&name);
+        while let Some(Status::Blocked { dependency }) = status {
+            status = find_status(dependency);
+        }
+        let result = match status {
+            Some(Status::Failed | Status::Inconclusive) => BuildResult::Skipped,
             _ => BuildResult::NewlyFailing,
         };
         report.results.entry(result).or_default().push(name);

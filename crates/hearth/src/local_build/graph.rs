@@ -89,7 +89,7 @@ pub(crate) struct GraphBuild<'a> {
     pub(crate) source_fetcher: Option<Fetcher>,
     sources: HashSet<BlobRef>,
     resolution: Mutex<Resolution>,
-    /// Fetched when the first dependency is missing from the store.
+    /// Fetched for the first dependency that is no import.
     accepted: OnceLock<Option<AcceptedOutputs>>,
     runtime: Handle,
     cancel: CancellationToken,
@@ -264,7 +264,7 @@ impl<'a> GraphBuild<'a> {
         Ok(value)
     }
 
-    /// Returns at least `used_outputs`: from the store, or else from the network, or else built.
+    /// Returns at least `used_outputs`: as the network accepts them, or else from the store, or else built.
     fn obtain_outputs(
         &self,
         build: &Build,
@@ -273,8 +273,6 @@ impl<'a> GraphBuild<'a> {
         let action = build.compute_action_id();
         let outputs = if let Job::Import(source) = build.recipe.job {
             source.into()
-        } else if let Some(outputs) = self.store.find_outputs(action, build.level)? {
-            outputs
         } else if let Some(contents) = self
             .get_accepted()
             .and_then(|accepted| accepted.actions.get(&action))
@@ -282,11 +280,21 @@ impl<'a> GraphBuild<'a> {
                 .iter()
                 .all(|used| contents.contains_key(&used.output))
         {
-            self.context.print_progress(format_args!(
-                "Using the network's build of {}",
-                build.recipe.name
-            ));
+            let is_stored = self
+                .store
+                .find_outputs(action, build.level)?
+                .is_some_and(|outputs| {
+                    (contents.iter()).all(|(name, content)| outputs.get_content(name) == *content)
+                });
+            if !is_stored {
+                self.context.print_progress(format_args!(
+                    "Using the network's build of {}",
+                    build.recipe.name
+                ));
+            }
             return Ok(contents.clone());
+        } else if let Some(outputs) = self.store.find_outputs(action, build.level)? {
+            outputs
         } else {
             self.run_build(build, true)?.0
         };

@@ -117,7 +117,7 @@ fn expired_release_installs_and_is_shown_as_stale() {
         Default::default(),
     );
     let options = PublishOptions {
-        lifetime: Duration::ZERO,
+        lifetime: Some(Duration::ZERO),
         ..PublishOptions::new("stable".parse().unwrap())
     };
     let expires_at = network.runtime.block_on(async {
