@@ -9,6 +9,6 @@
   the combinations with their patch.
 - **Rejected.** Yanking the file brings back `debian3-yank_of_binary_blocks_correction.md`. A digest without timestamps would void the
   existing yanks at the next import, and misses an edit of an unrelated sibling.
-- **Cost.** Such a yank reads every earlier release. Earlier clients ignore combinations. So do `hearth install` and `list`, whose manifests
-  have no siblings.
+- **Cost.** Such a yank reads every earlier release. Earlier clients ignore combinations. So do `list` and a `sync` from
+  installed packages, whose manifests have no siblings.
 - **Tests.** `only_a_new_sibling_corrects_a_yanked_binary`, both scripts, and `debian4/yanked_files_return_under_another_patch.sh`.

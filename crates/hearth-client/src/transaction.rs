@@ -242,8 +242,15 @@ impl<'a> Transaction<'a> {
         let manifest = &self.profile.current.manifest;
         let yanks = Vec::from_iter(graph.advisories.values().map(Yank::from));
         for package in graph.to_closure_of([root])? {
-            if let Some(yank) = manifest.find_added_yank(&yanks, &root.package, &package) {
-                let yank = Box::new(yank.clone());
+            // Only the graph has the other outputs of a build, on which a yank may depend.
+            let find_combination_yank = || {
+                let yank =
+                    graph.find_output_yank(&package.name, &package.version, package.output)?;
+                (!manifest.has_build(&root.package, &package)).then(|| Yank::from(yank))
+            };
+            let added_yank = manifest.find_added_yank(&yanks, &root.package, &package);
+            if let Some(yank) = added_yank.cloned().or_else(find_combination_yank) {
+                let yank = Box::new(yank);
                 return Err(match graph.freshness.is_conclusive() {
                     true => ClientError::Yanked(yank),
                     false => ClientError::UnconfirmedYank(yank),

@@ -1,6 +1,7 @@
 //! The `.deb` files that a channel offers: the newest build of each that a client's policy accepts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
@@ -8,6 +9,7 @@ use hearth_client::{Client, Recency};
 use hearth_core::{BlobRef, ChannelName, OutputName, OutputRef, PackageName, Platform};
 use hearth_transfer::{Failure, FetchError, Fetcher};
 use hearth_verify::{Query, VerifiedGraph};
+use tokio::time::{Instant, timeout_at};
 
 use crate::control::Control;
 use crate::extract::fetch_output_file;
@@ -15,16 +17,21 @@ use crate::index::split_stanzas;
 use crate::installed::InstalledBinaries;
 use crate::release::{PackageState, ReleaseReader};
 use crate::siblings::{Candidate, Candidates, raise_with_siblings, remove_conflicting_builds};
-use crate::version::{Build, ChannelHistory, Offer, PackageHistory, strip_recipe_suffixes};
+use crate::version::{
+    Build, ChannelHistory, Offer, PackageHistory, parse_version, strip_recipe_suffixes,
+};
 
 const MAX_CONCURRENT_FETCHES: usize = 32;
 /// The limit of the file `Packages` in an output.
 const MAX_STANZA_FILE_BYTES: u64 = 16 << 20;
 /// How many releases are searched for the earlier builds of a package, besides those in the history.
+/// The search for an installable build has no limit.
 const MAX_SEARCH_DEPTH: usize = 64;
 /// With many packages to search for, the depth shrinks to this many lookups in all.
 const MAX_LOOKUP_COUNT: usize = 16_384;
 const MIN_SEARCH_DEPTH: usize = 2;
+/// How long a package waits for the stanzas of its obsolete builds, which mirrors may have evicted.
+const OBSOLETE_STANZA_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Binary {
     pub output: OutputRef,
@@ -78,6 +85,7 @@ impl ChannelIndex {
             head: &head,
             sequence: head.release.sequence,
             platform: Platform::get_host(),
+            is_log_silent: &Default::default(),
         };
         let packages = reader.fetch_all_packages().await?;
         let reads_earlier_releases = history.is_some();
@@ -92,6 +100,7 @@ impl ChannelIndex {
                 PackageSearch {
                     head: &head,
                     installed,
+                    last_sequence: state.sequence,
                     states: vec![state],
                     history,
                 },
@@ -134,7 +143,7 @@ async fn read_earlier_releases(
     let min_sequence = reader.sequence.saturating_sub(depth as u64).max(1);
     loop {
         let find_next_sequence =
-            |name: &PackageName| searches[name].find_next_sequence(reader.sequence, min_sequence);
+            |name: &PackageName| searches[name].find_next_sequence(min_sequence);
         let Some(sequence) = open_names.iter().filter_map(find_next_sequence).max() else {
             return Ok(());
         };
@@ -145,6 +154,9 @@ async fn read_earlier_releases(
                 .cloned(),
         );
         reader.sequence = sequence;
+        for name in &names {
+            (searches.entry(name.clone())).and_modify(|search| search.last_sequence = sequence);
+        }
         let packages = reader.fetch_existing_packages(&names).await?;
         for state in reader.fetch_states(packages).await? {
             (searches
@@ -163,6 +175,8 @@ struct PackageSearch<'a> {
     installed: &'a InstalledBinaries,
     /// The newest comes first, and is that of `head`.
     states: Vec<PackageState>,
+    /// The earliest release that was asked for the package.
+    last_sequence: u64,
     history: PackageHistory,
 }
 
@@ -201,14 +215,24 @@ impl PackageSearch<'_> {
             .map_err(|cause| format!("{}:{name} {cause}", state.recipe.name))
     }
 
+    /// Returns the newest release past which no binary falls back.
+    fn find_consistent_sequence(&self) -> Option<u64> {
+        let names = self.list_names();
+        let mut states = self.states.iter();
+        Some(
+            states
+                .find(|state| self.has_consistent_builds(state, &names))?
+                .sequence,
+        )
+    }
+
     /// Whether each binary has an installable build that agrees with its siblings, and the history has
     /// every build before `states`.
     fn is_complete(&self) -> bool {
-        let names = self.list_names();
-        if !(self.states.iter()).any(|state| self.has_consistent_builds(state, &names)) {
+        if self.find_consistent_sequence().is_none() {
             return false;
         }
-        names.into_iter().all(|name| {
+        self.list_names().into_iter().all(|name| {
             let last_build = self.history.get(name).and_then(|binary| binary.builds.last());
             let is_recorded = |state: &PackageState| {
                 last_build.is_some_and(|build| {
@@ -220,22 +244,36 @@ impl PackageSearch<'_> {
         })
     }
 
-    /// Returns the release to read after `sequence`: the one before it, as long as that had the
-    /// package and down to `min_sequence`, and then those of the recorded builds.
-    fn find_next_sequence(&self, sequence: u64, min_sequence: u64) -> Option<u64> {
-        if sequence > min_sequence && self.states.last()?.sequence == sequence {
-            return Some(sequence - 1);
-        }
+    /// Returns the release to read next: the one before the last, as long as that had the package, or
+    /// else that of a recorded build. Below `min_sequence` only the search for an installable build goes on.
+    fn find_next_sequence(&self, min_sequence: u64) -> Option<u64> {
+        let sequence = self.last_sequence;
+        let previous = if self.states.last()?.sequence != sequence {
+            0
+        } else if sequence > min_sequence {
+            sequence - 1
+        } else if self.find_consistent_sequence().is_none() {
+            let mut ranges = self
+                .history
+                .values()
+                .map(|binary| &binary.searched_sequences);
+            (ranges.find(|range| range.contains(&(sequence - 1))))
+                .map_or(sequence, |range| range.start)
+                .saturating_sub(1)
+        } else {
+            0
+        };
         let builds = self.history.values().flat_map(|binary| &binary.builds);
-        builds
-            .map(|build| build.sequence)
-            .filter(|each| *each < sequence)
+        (builds.map(|build| build.sequence).chain([previous]))
+            .filter(|each| (1..sequence).contains(each))
             .max()
     }
 
     async fn fetch_binaries(&mut self, fetcher: &Fetcher) -> anyhow::Result<Vec<Binary>> {
         let installed = self.installed;
         let stanza_errors = self.record_builds(fetcher).await?;
+        let searched_sequences =
+            self.find_consistent_sequence().unwrap_or(0) + 1..self.head.release.sequence;
         let outputs = Vec::from_iter(self.list_names().into_iter().map(|name| OutputRef {
             package: self.states[0].recipe.name.clone(),
             output: name.clone(),
@@ -273,6 +311,7 @@ impl PackageSearch<'_> {
                 history.offer_build(state.binaries[name].as_ref().ok()?.id, offer, installed)
             });
             history.remove_old_builds(build.as_ref(), installed);
+            history.searched_sequences = searched_sequences.clone();
             Binary {
                 output: output.clone(),
                 refusal,
@@ -313,31 +352,86 @@ impl PackageSearch<'_> {
         }
     }
 
+    /// Whether dpkg has a version of `name` that may be from the patch of `state`, and is not recorded.
+    fn may_be_installed(&self, state: &PackageState, name: &OutputName) -> bool {
+        self.installed
+            .native
+            .get(name.as_str())
+            .is_some_and(|control| {
+                let version = control.get_value("Version");
+                let is_from_archive = |state: &PackageState| {
+                    strip_recipe_suffixes(&state.recipe.version) == control.get_source_version()
+                };
+                !state.can_share_archive_version()
+                    && parse_version(version)
+                        > parse_version(strip_recipe_suffixes(&state.recipe.version))
+                    && !self.states.iter().any(is_from_archive)
+                    && (self.history.get(name))
+                        .is_none_or(|binary| binary.find_version(version).is_none())
+            })
+    }
+
     /// Records the accepted builds of `states`. Returns the last cause for each binary that lacks a stanza.
     async fn record_builds(
         &mut self,
         fetcher: &Fetcher,
     ) -> anyhow::Result<BTreeMap<OutputName, String>> {
-        let mut stanza_errors = BTreeMap::new();
-        for state in self.states.iter().rev() {
+        let (mut stanzas, mut stanza_errors, mut deadline) =
+            (HashMap::new(), BTreeMap::new(), None);
+        let consistent_sequence = self.find_consistent_sequence();
+        for state in &self.states {
             let mut all_stanzas = None;
-            for (name, blob) in (state.binaries.iter())
-                .filter_map(|(name, blob)| Some((name, *blob.as_ref().ok()?)))
-            {
-                let history = self.history.entry(name.clone()).or_default();
-                let stanza = match history.find_build(blob.id) {
+            for (name, blob) in state.list_accepted_binaries() {
+                if stanzas.contains_key(&blob.id) {
+                    continue;
+                }
+                let is_obsolete = Some(state.sequence) < consistent_sequence
+                    && stanza_errors.is_empty()
+                    && !self.may_be_installed(state, name);
+                let fetch = fetch_stanza(fetcher, state, name, blob, &mut all_stanzas);
+                let stanza = match self
+                    .history
+                    .get(name)
+                    .and_then(|binary| binary.find_build(blob.id))
+                {
                     Some(build) => Control::parse(&build.stanza),
-                    None => fetch_stanza(fetcher, state, name, blob, &mut all_stanzas).await,
+                    None if is_obsolete => {
+                        let deadline =
+                            *deadline.get_or_insert(Instant::now() + OBSOLETE_STANZA_TIMEOUT);
+                        // Each request for an evicted output schedules its rebuild.
+                        if Instant::now() < deadline
+                            && let Ok(Ok(stanza)) = timeout_at(deadline, fetch).await
+                        {
+                            stanzas.insert(blob.id, stanza);
+                        }
+                        continue;
+                    }
+                    None => fetch.await,
                 };
                 match stanza {
-                    Ok(stanza) => history.record_build(
-                        blob.id,
-                        state.sequence,
-                        &stanza,
-                        state.can_share_archive_version(),
-                    ),
+                    Ok(stanza) => drop(stanzas.insert(blob.id, stanza)),
                     Err(error) if is_outage(&error) => return Err(error),
-                    Err(error) => drop(stanza_errors.insert(name.clone(), format!("{error:#}"))),
+                    Err(error) => {
+                        (stanza_errors.entry(name.clone())).or_insert_with(|| format!("{error:#}"));
+                    }
+                }
+            }
+        }
+        // A patch whose stanza is not known may have the version of a later one.
+        let mut ambiguous_names = BTreeSet::new();
+        for state in self.states.iter().rev() {
+            for (name, blob) in state.list_accepted_binaries() {
+                let history = self.history.entry(name.clone()).or_default();
+                let needs_revision = state.can_share_archive_version()
+                    || ambiguous_names.contains(name) && history.find_build(blob.id).is_none();
+                match stanzas.get(&blob.id) {
+                    Some(stanza) => {
+                        history.record_build(blob.id, state.sequence, stanza, needs_revision)
+                    }
+                    None if !needs_revision && !stanza_errors.contains_key(name) => {
+                        ambiguous_names.insert(name);
+                    }
+                    None => {}
                 }
             }
         }

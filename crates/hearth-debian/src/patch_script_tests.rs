@@ -253,6 +253,63 @@ fn change_of_applied_patches_carries_over_to_an_update_that_appends_to_it() {
 }
 
 #[test]
+fn committed_quilt_patch_carries_over_to_an_update_that_inserts_one() {
+    let workspace = Workspace::new("3.0 (quilt)\n", "original\n");
+    for name in ["first", "security", "last"] {
+        workspace.write_file(
+            &format!("demo/debian/patches/{name}"),
+            &format_new_file(name, name),
+        );
+    }
+    workspace.write_file(
+        "demo/debian/patches/series",
+        "first\nsecurity\n\n# Own\nlast\n",
+    );
+    for (tree, name) in [("old", ""), ("new", "local\n")] {
+        workspace.write_file(
+            &format!("{tree}/debian/patches/series"),
+            &format!("first\n\n# Own\nlast\n{name}"),
+        );
+        workspace.write_file(
+            &format!("{tree}/.pc/applied-patches"),
+            &format!("first\nlast\n{name}"),
+        );
+    }
+    workspace.write_file("new/debian/patches/local", QUILT_PATCH);
+    workspace.expect_success(
+        "tar -czf demo_1.orig.tar.gz demo/file; dpkg-source --build demo; mkdir files; mv demo_* files
+        rm -r demo; dpkg-source --no-copy --extract files/*.dsc demo
+        diff -ruN old new >own.patch || true; cd demo; apply_patch ~/own.patch",
+    );
+    assert_eq!(workspace.read_file("demo/file"), "fixed\n");
+    assert_eq!(
+        workspace.read_file("demo/.pc/applied-patches"),
+        "first\nsecurity\nlast\nlocal\n"
+    );
+}
+
+#[test]
+fn quilt_patch_may_be_applied_to_a_copy_that_the_build_deletes() {
+    for name in ["fix", "other"] {
+        let workspace = Workspace::new("1.0\n", "original\n");
+        workspace.write_file(
+            "demo/debian/patches/other",
+            &QUILT_PATCH.replace("fixed", "other"),
+        );
+        workspace.write_file("demo/debian/rules", &format!("#!/bin/sh\nmkdir copy; cp file copy; patch -d copy -p1 <debian/patches/{name}; rm -r copy\n"));
+        workspace.write_file(
+            "own.patch",
+            &format_new_file("debian/patches/fix", QUILT_PATCH),
+        );
+        let script = "build_type=any; cd demo; chmod +x debian/rules; apply_patch ~/own.patch; check_patched_build";
+        match name {
+            "fix" => workspace.expect_success(script),
+            _ => workspace.expect_error(script, "did not apply debian/patches/fix"),
+        }
+    }
+}
+
+#[test]
 fn binary_that_a_patch_adds_fails_the_build() {
     let workspace = Workspace::new("1.0\n", "original\n");
     workspace.write_file(

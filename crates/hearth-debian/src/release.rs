@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, ensure};
 use hearth_client::{Client, ClientError, Recency, Yank};
@@ -10,7 +11,7 @@ use hearth_core::{
 };
 use hearth_evidence::{FetchError, LookupError, SearchRequest, search_packages};
 use hearth_io::SourceLocation;
-use hearth_verify::{Query, Status, VerifiedGraph};
+use hearth_verify::{Freshness, Query, Status, VerifiedGraph};
 
 use crate::recipe::BOOTSTRAP_NAME;
 
@@ -76,6 +77,10 @@ impl PackageState {
         }
     }
 
+    pub(crate) fn list_accepted_binaries(&self) -> impl Iterator<Item = (&OutputName, BlobRef)> {
+        (self.binaries.iter()).filter_map(|(name, blob)| Some((name, *blob.as_ref().ok()?)))
+    }
+
     pub(crate) fn is_patched(&self) -> bool {
         self.has_source("patch") || self.has_source("versionless_patch")
     }
@@ -122,6 +127,8 @@ pub(crate) struct ReleaseReader<'a> {
     pub head: &'a VerifiedGraph,
     pub sequence: u64,
     pub platform: Platform,
+    /// Set once the log has left a query unconfirmed, so that no later one waits for it.
+    pub is_log_silent: &'a AtomicBool,
 }
 
 impl ReleaseReader<'_> {
@@ -248,9 +255,26 @@ impl ReleaseReader<'_> {
             roots,
             ..self.create_query()
         };
-        self.client
+        let mut client = self.client.clone();
+        if self.is_log_silent.load(Relaxed)
+            || matches!(self.head.freshness, Freshness::Current | Freshness::Old)
+        {
+            // A client without mirrors asks no replica.
+            let settings = client.get_settings_mut();
+            if std::mem::take(&mut settings.use_mirrors) {
+                (settings.sources).extend(self.head.charter.services.mirror_urls.iter().cloned());
+            }
+        }
+        let graph = client
             .fetch_graph_with_recency(query, Recency::Current)
-            .await
+            .await?;
+        let has_unconfirmed_status = graph.packages.iter().any(|each| !each.status.is_known());
+        if graph.freshness == Freshness::Old
+            || graph.freshness == Freshness::Current && has_unconfirmed_status
+        {
+            self.is_log_silent.store(true, Relaxed);
+        }
+        Ok(graph)
     }
 
     fn create_query(&self) -> Query {

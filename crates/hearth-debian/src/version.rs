@@ -4,6 +4,7 @@
 //! changed. So the client appends a *revision*, `+~rSEQUENCE`, which names the release that changed it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use hearth_core::{BlobId, OutputName, PackageName};
 use serde::{Deserialize, Serialize};
@@ -83,6 +84,9 @@ impl Build {
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BinaryHistory {
     pub builds: Vec<Build>,
+    /// The releases that the last search for an installable build has passed. Their builds are recorded.
+    #[serde(default, skip_serializing_if = "Range::is_empty")]
+    pub searched_sequences: Range<u64>,
 }
 
 impl BinaryHistory {
@@ -168,10 +172,10 @@ impl BinaryHistory {
             .builds
             .iter()
             .rposition(|build| build.blob_id == blob_id)?;
+        let sequence = self.builds[index].offer.insert(offer).sequence;
         let raised_version =
             installed.and_then(|installed| self.find_raised_version(index, installed));
-        let (build, sequence) = (&mut self.builds[index], offer.sequence);
-        build.offer = Some(offer);
+        let build = &mut self.builds[index];
         build.raised_version = raised_version.clone().or(build.raised_version.take());
         Some(Build {
             sequence,
@@ -196,6 +200,13 @@ impl BinaryHistory {
             return None;
         }
         let (base_version, installed_revision) = split_revision(installed_version);
+        let lacks_update =
+            |version| parse_version(version) < parse_version(installed.get_source_version());
+        if installed_version.ends_with(ARCHIVE_REVISION)
+            && build.find_patched_version().is_some_and(lacks_update)
+        {
+            return None;
+        }
         let sequence = split_revision(&build.apt_version)
             .1
             .unwrap_or(build.sequence);
@@ -406,6 +417,23 @@ mod tests {
                     assert_eq!(actual, (&*content, version), "{context}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn patch_of_an_older_source_does_not_replace_the_archives_update() {
+        for (version, expected) in [("1-1", "1-1+local1"), ("1-1+deb13u1", "1-1+local1+~r1")] {
+            let mut machine = Machine::default();
+            let mut installed = Control::parse("Package: tool\nVersion: 1-1+deb13u1").unwrap();
+            installed.replace_version("1-1+local1+~r0");
+            let id = machine.record_build(1, "patched", &format!("{version}+local1"), false);
+            let offer = Offer {
+                sequence: 1,
+                recipe_version: format!("{version}+patch.0123abcd"),
+                foreign_architectures: Vec::new(),
+            };
+            let build = machine.history.offer_build(id, offer, Some(&installed));
+            assert_eq!(build.unwrap().apt_version, expected);
         }
     }
 

@@ -87,6 +87,7 @@ pub async fn list_yank_targets(
         head: &head,
         sequence: head.release.sequence,
         platform: Platform::get_host(),
+        is_log_silent: &Default::default(),
     };
     let mut packages = reader.fetch_all_packages().await?;
     packages.retain(|package| {

@@ -18,6 +18,8 @@ publish_patch
 yank_version tool 1.0-1+~r1 --release 2
 ! apt-get install -y tool >install.log 2>&1 || report_failure "apt installed the yanked tool from its old lists"
 grep -q yanked install.log || report_setup_error "apt failed: $(cat install.log)"
+! hearth install demo:tool --release 1 >install.log 2>&1 || report_failure "hearth installed the yanked tool"
+grep -q yanked install.log || report_setup_error "hearth install failed: $(cat install.log)"
 for release in 2 ${CONTROL:+1}; do
   hearth yank --undo tool 1.0-1+~r1 --release "$release" --channel staging >undo.log 2>&1 || report_failure "--undo failed: $(cat undo.log)"
 done

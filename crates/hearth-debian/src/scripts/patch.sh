@@ -62,11 +62,19 @@ apply_with_series_update() {
 
 # Applies the file $1 to the extracted source in the working directory, once and completely, or fails.
 apply_patch() {
-  rm -rf "$HOME"/a "$HOME"/b
+  rm -rf "$HOME"/a "$HOME"/b "$HOME"/traced
   cp -a . "$HOME"/a
+  if grep -qsF '3.0 (quilt)' debian/source/format && grep -aq '^+++ [^/]*/debian/patches/' "$1"; then
+    # The patched series gives a new .pc below.
+    remove_hunks '\.pc/[^\t\n]*' <"$1" >"$HOME"/source.patch
+    set -- "$HOME"/source.patch
+  fi
   apply_with_series_update "$1"
   list_changed_patches >"$HOME"/unverified
-  if ! grep -qsF '3.0 (quilt)' debian/source/format || [ -z "$(diff -rqN "$HOME"/a/debian/patches debian/patches 2>/dev/null)" ]; then return; fi
+  if ! grep -qsF '3.0 (quilt)' debian/source/format || [ -z "$(diff -rqN "$HOME"/a/debian/patches debian/patches 2>/dev/null)" ]; then
+    if [ -s "$HOME"/unverified ]; then mkdir "$HOME"/traced && cp -a . "$HOME/traced/$directory"; fi
+    return
+  fi
   # dpkg-buildpackage skips a quilt patch that is changed or does not apply, so the series starts again.
   dpkg-source --no-check --no-copy --skip-patches --extract "$HOME"/files/*.dsc "$HOME"/b
   rm -rf "$HOME"/b/debian .pc
@@ -109,10 +117,15 @@ merge_series_change() {
   fi
 }
 
+# Copies a patch without the hunks for the paths that match the regular expression $1.
+remove_hunks() {
+  path=$1 perl -0777 -pe 's{^(diff .*\n(new file .*\n)?(index .*\n)?)?--- .*\n\+\+\+ [^/\n]*/$ENV{path}(\t.*)?\r?\n(((?!--- .*\n\+\+\+ )([-+ \t\\@].*|\r?)\n){1,999})*}{}mg;
+    $_ = "" unless /^(@@|diff --git) /m'
+}
+
 # Applies the file $1 without its hunks for debian/changelog.
 apply_versionless_patch() {
-  perl -0777 -pe 's{^(diff .*\n(index .*\n)?)?--- .*\n\+\+\+ [^/\n]*/debian/changelog(\t.*)?\r?\n((?!--- .*\n\+\+\+ )([-+ \t\\@].*|\r?)\n)*}{}mg;
-    $_ = "" unless /^(@@|diff --git) /m' <"$1" >"$HOME"/versionless.patch
+  remove_hunks debian/changelog <"$1" >"$HOME"/versionless.patch
   apply_patch "$HOME"/versionless.patch
 }
 
@@ -145,11 +158,48 @@ is_patch_applied() {
   return 1
 }
 
+# Succeeds if the build gives some directory the result of debian/patches/$1. It repeats the build in a copy of the source, with a
+# `patch` that records each result, because the path of that program must not reach the binaries.
+is_patch_traced() {
+  if [ ! -d "$HOME"/traced/bin ]; then
+    mkdir "$HOME"/traced/bin
+    echo '#!/bin/sh' >"$HOME"/traced/bin/patch
+    cat >>"$HOME"/traced/bin/patch <<'END'
+tree=. previous=
+for argument; do
+  case $previous:$argument in
+    -d:* | --directory:*) tree=$argument ;;
+    *:--directory=*) tree=${argument#*=} ;;
+    *:-d?*) tree=${argument#-d} ;;
+  esac
+  previous=$argument
+done
+list_results() {
+  while read -r name; do
+    for count in 1 0; do
+      if "$real_patch" -d "$tree" -p$count -Rf -F0 --dry-run <"$patch_directory/$name" >/dev/null 2>&1; then echo "$name"; fi
+    done
+  done <"${0%/*}"/../../unverified
+}
+before=$(list_results)
+"$real_patch" "$@" || exit
+list_results | grep -vxF -e "$before" >>"${0%/*}"/results || true
+END
+    chmod +x "$HOME"/traced/bin/patch
+    (
+      real_patch=$(command -v patch)
+      export real_patch patch_directory="$PWD"/debian/patches PATH="$HOME/traced/bin:$PATH"
+      cd "$HOME/traced/$directory" && dpkg-buildpackage --build="$build_type" --no-sign </dev/null
+    ) || true
+  fi
+  grep -qsxF "$1" "$HOME"/traced/bin/results
+}
+
 # Fails if the build has not applied a patch in debian/patches, or has produced a binary that is no output because the patch adds it.
 check_patched_build() {
   while read -r name; do
-    grep -qsxF "$name" .pc/applied-patches || is_patch_applied "debian/patches/$name" ||
-      report_error "the build did not apply debian/patches/$name, or did not keep its result; list it in the series, or change the source's files directly"
+    grep -qsxF "$name" .pc/applied-patches || is_patch_applied "debian/patches/$name" || is_patch_traced "$name" ||
+      report_error "the build did not apply debian/patches/$name; list it in the series, or change the source's files directly"
   done <"$HOME"/unverified
   for file in ../*.deb; do
     name=${file#../} && name=${name%%_*}
