@@ -7,6 +7,6 @@
   version, also for dropped sources. A patch that sets a later upstream release is kept, since the update would be a downgrade. One pair of
   `apt-cache` runs now serves all binaries.
 - **Cost.** The machine lacks the patch until the next import, as with a patch without a changelog entry. `apt update` warns of that.
-- **Not covered.** A dropped source on a machine that has lost its history or changed its channel: nothing then says that the installed
-  version is a patch's.
+- **Not covered.** A dropped source on a machine that has no history of it in any channel: nothing then tells the installed version from one
+  that the administrator built.
 - **Tests.** `newer_source_replaces_a_patch_of_the_same_upstream_release` and the script.

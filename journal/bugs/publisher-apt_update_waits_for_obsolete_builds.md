@@ -6,4 +6,4 @@
 - **Fix.** Obsolete stanzas of a package get 2 s in all. Without one, later builds get a revision, which is always safe. The update still
   waits for a build that it may offer, or that the machine may have installed without a record.
 - **Cost.** One obsolete build of a package may still be rebuilt.
-- **Test.** The script.
+- **Tests.** `unavailable_obsolete_build_does_not_block_the_latest` and the script.

@@ -483,3 +483,7 @@ pub(crate) async fn fetch_stanza(
             .context("its file Packages is for another binary")?,
     }
 }
+
+#[cfg(test)]
+#[path = "channel_tests.rs"]
+mod tests;

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D8 and C1: `yank --undo` exits 0 and prints "Restored" only if it withdraws the yank.
 # Trigger: the patch of release 2 leaves `tool` 1.0-1+~r1 unchanged. The maintainer yanks that version with --release 2, and runs
 # --undo for the same version without --release. It is the channel's only yank.

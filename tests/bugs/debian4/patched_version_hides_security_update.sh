@@ -1,9 +1,9 @@
 #!/bin/bash
 # Promise: D6, no version of the channel hides a security update.
 # Trigger: a machine installs a patch as 1.0-1+local1. Debian releases 1.0-1+deb13u1, which the maintainer imports later. A second
-# machine does not upgrade until the channel has dropped the source with its patch.
-# Expected: both get the update, and the first gets the patch again with the import.
-# Got: both keep the vulnerable file.
+# machine does not upgrade until the channel has dropped the source with its patch. A third then changes its channel.
+# Expected: all get the update, and the first gets the patch again with the import.
+# Got: all keep the vulnerable file.
 # CONTROL=1 omits the changelog entry.
 # shellcheck source=/dev/null disable=SC2154,SC2016,SC2034
 . "$(dirname "$(readlink -f "$0")")/lib.sh"
@@ -13,7 +13,7 @@ upload_source main other
 echo patched >b/files/tool/content
 is_control || add_changelog_entry b demo 1.0-1+local1
 publish_patch
-for machine in second first; do
+for machine in third second first; do
   create_apt_root $machine
   update_apt_lists
   install_packages tool
@@ -34,4 +34,9 @@ publish_collection
 apt_root=$work_directory/second APT_CONFIG=$work_directory/second/apt.conf
 upgrade_packages
 [ -f "$apt_root/usr/share/tool/secured" ] || report_failure "the dropped tool $(get_installed_version tool) hides the update"
-report_pass "both machines have the update"
+hearth -q publish collection --channel stable --wait --timeout 200 >publish.log 2>&1 || report_setup_error "publish failed"
+apt_root=$work_directory/third APT_CONFIG=$work_directory/third/apt.conf
+hearth -q --home "$apt_root/hearth" debian setup-apt --trust-file "$HEARTH_TRUST_FILE" --channel stable >/dev/null || report_setup_error "setup-apt failed"
+upgrade_packages
+[ -f "$apt_root/usr/share/tool/secured" ] || report_failure "tool $(get_installed_version tool) of the other channel hides the update"
+report_pass "all machines have the update"

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D4 and D3: apt does not install a yanked `.deb`.
 # Trigger: `tool` depends on its sibling `data`. The patch of release 1 breaks `tool`; release 2 extends it and changes only `data`.
 # `yank tool 1.0-1+local1` reports the ambiguity, so the maintainer selects the latest release with --release 2.

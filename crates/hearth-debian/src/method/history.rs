@@ -54,6 +54,34 @@ impl HistoryFile {
         })
     }
 
+    /// Returns the history with the builds of the network's other channels before its own. The machine
+    /// may have installed those before a change of channel.
+    pub(super) fn merge_other_channels(mut self) -> anyhow::Result<ChannelHistory> {
+        let directory = self.path.with_file_name("");
+        for entry in ignore_not_found(fs_err::read_dir(&directory))?
+            .into_iter()
+            .flatten()
+        {
+            let path = entry?.path();
+            let name = path
+                .file_name()
+                .and_then(|name| name.to_str()?.strip_suffix(".json"));
+            let Some(channel) = name
+                .and_then(|name| name.parse().ok())
+                .filter(|_| path != self.path)
+            else {
+                continue;
+            };
+            for (package, binaries) in Self::read_from_directory(&directory, &channel)?.history {
+                let own_binaries = self.history.entry(package).or_default();
+                for (name, binary) in binaries {
+                    (own_binaries.entry(name).or_default().builds).splice(..0, binary.builds);
+                }
+            }
+        }
+        Ok(self.history)
+    }
+
     pub(super) fn write(&self) -> anyhow::Result<()> {
         let bytes = serde_json::to_vec(&self.history)?;
         if bytes != self.bytes {

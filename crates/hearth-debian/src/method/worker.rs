@@ -216,9 +216,10 @@ impl<R: BufRead, W: Write> Worker<R, W> {
                 builds.insert(output.as_str(), build);
             }
         }
-        let names = ArchiveOffers::new(&file.history, &self.installed.native, &builds).list_names();
+        let history = file.merge_other_channels()?;
+        let names = ArchiveOffers::new(&history, &self.installed.native, &builds).list_names();
         let archive = self.query_archive(&names);
-        let offers = ArchiveOffers::new(&file.history, &self.installed.native, &builds);
+        let offers = ArchiveOffers::new(&history, &self.installed.native, &builds);
         for (name, version) in offers.select_versions(&archive) {
             let control = &archive[name];
             let archive_version = control.get_value("Version");
