@@ -49,6 +49,8 @@ pub struct LocalStore {
     directory: PathBuf,
     scratch_directory: PathBuf,
     derived: DerivedCache,
+    /// Starts empty, and ends with this process.
+    independent_derived: DerivedCache,
     _scratch_lock: File,
     verified_trees: Mutex<HashMap<BlobRef, VerifiedTree>>,
     /// Keeps parallel builds from each copying the same toolchain.
@@ -86,6 +88,11 @@ impl LocalStore {
         Ok(Self {
             derived: DerivedCache::open(
                 directory.join("derived"),
+                scratch_directory.clone(),
+                max_derived_bytes,
+            )?,
+            independent_derived: DerivedCache::open(
+                scratch_directory.join("derived"),
                 scratch_directory.clone(),
                 max_derived_bytes,
             )?,
@@ -232,6 +239,13 @@ impl LocalStore {
         self.probe_plan(Plan::new(task, &self.derived)?)
     }
 
+    /// Returns a plan that shares no root layer or local input with [`Self::create_plan`], as on another machine.
+    pub fn create_independent_plan(&self, task: &Task) -> anyhow::Result<Plan> {
+        let mut plan = Plan::new(task, &self.independent_derived)?;
+        plan.is_independent = true;
+        self.probe_plan(plan)
+    }
+
     fn probe_plan(&self, plan: Plan) -> anyhow::Result<Plan> {
         for build in plan.builds.values() {
             if let Job::Command(job) = &build.recipe.job {
@@ -263,7 +277,10 @@ impl LocalStore {
         run(Execution {
             plan,
             trees: &trees,
-            cache: &self.derived,
+            cache: match plan.is_independent {
+                true => &self.independent_derived,
+                false => &self.derived,
+            },
             failure_directory: None,
             options,
         })

@@ -76,7 +76,10 @@ pub(crate) fn hash_trees<'a>(
     trees: impl IntoIterator<Item = (&'a OutputName, TemporaryTree)>,
 ) -> Result<OutputTrees, BlobError> {
     let hash_tree = |(name, tree): (&OutputName, TemporaryTree)| match hash_path(&tree)? {
-        blob if blob.size <= MAX_BLOB_BYTES => Ok((name.clone(), blob, tree)),
+        blob if blob.size <= MAX_BLOB_BYTES => {
+            hearth_sandbox::check_writeback(&tree)?;
+            Ok((name.clone(), blob, tree))
+        }
         blob => Err(BlobError::Unarchivable {
             path: tree.to_path_buf(),
             reason: format!(

@@ -24,6 +24,8 @@ pub struct Plan {
     pub(crate) cached_copies: HashMap<ActionId, DerivedTrees>,
     /// Keeps the cached root layers from being evicted.
     pins: Vec<DerivedTrees>,
+    /// See [`crate::LocalStore::create_independent_plan`].
+    pub(crate) is_independent: bool,
 }
 
 impl Plan {
@@ -52,6 +54,7 @@ impl Plan {
             needs: Resources::default(),
             cached_copies: HashMap::new(),
             pins: Vec::new(),
+            is_independent: false,
         };
         for action in copies.list_inputs(plan.action) {
             if skipped_actions.contains(&action) || copies.is_selected(action) {

@@ -148,6 +148,7 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
         .collect::<io::Result<Vec<_>>>()?;
     let started = Instant::now();
     let (report, mut log) = run_watched(build, &request, cgroup.as_ref())?;
+    hearth_io::remove_tree(&build.scratch_directory.join(protocol::WRITEBACK_DIRECTORY))?;
     (generated_trees.iter()).try_for_each(TreeSnapshot::check_unchanged)?;
     match report {
         Report::Exited(0) => {}
@@ -157,6 +158,7 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
             return Ok(Outcome::Failure { exit_code: 1, log });
         }
         Report::Signalled(signal) => return Err(HostError::Signalled(signal)),
+        Report::Disturbed(cause) => return Err(HostError::Disturbed(cause)),
         Report::LimitExceeded(resource) => return Err(create_limit_error(build, resource)),
         Report::Exhausted(resource) => return Err(HostError::Exhausted(resource)),
         Report::Unsupported(cause) => return Err(HostError::Unsupported(cause)),
@@ -224,6 +226,8 @@ fn run_monitor(build: &Build<'_>, request: &Request) -> Result<(Report, Vec<u8>)
         command.stderr(io::stdin().as_fd().try_clone_to_owned()?);
     } else {
         let (reader, writer) = io::pipe()?;
+        // The build can open the pipe for reading too, and take the bytes that `poll` has reported.
+        rustix::io::ioctl_fionbio(&reader, true).context("make the log pipe non-blocking")?;
         command
             .stdout(writer.try_clone()?)
             .stderr(writer)
@@ -262,7 +266,10 @@ fn wait_for_report(
             let report = receive_message(control).context("the monitor ended without a report")?;
             return Ok((report, log.into_bytes()));
         };
-        let length = pipe.read(&mut buffer)?;
+        let length = match pipe.read(&mut buffer) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
+            result => result?,
+        };
         if length == 0 {
             log_pipe = None;
         } else if let Console::Stream(on_log) = build.console {

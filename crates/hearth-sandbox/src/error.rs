@@ -17,6 +17,8 @@ pub enum HostError {
     Exhausted(Resource),
     #[error("a program outside the sandbox sent signal {0} to the build")]
     Signalled(i32),
+    #[error("this machine may have changed the result of the build: {0}")]
+    Disturbed(String),
     #[error("{} changed on this machine's disk during the build", .0.display())]
     InputChanged(PathBuf),
     #[error("this machine cannot run the sandbox profile: {0}")]

@@ -39,4 +39,4 @@ pub use input::{Input, find_in_tree, group_children};
 pub use limits::{Limits, Resource};
 pub use probe::probe;
 pub use snapshot::TreeSnapshot;
-pub use tree::normalize_tree;
+pub use tree::{check_writeback, normalize_tree};

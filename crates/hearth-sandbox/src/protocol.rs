@@ -28,6 +28,7 @@ pub(crate) const OUTPUT_DIRECTORY: &str = "output";
 pub(crate) const ROOT_DIRECTORY: &str = "root";
 pub(crate) const OVERLAY_DIRECTORY: &str = "overlay";
 pub(crate) const OVERLAY_WORK_DIRECTORY: &str = "overlay-work";
+pub(crate) const WRITEBACK_DIRECTORY: &str = "writeback";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Request {
@@ -81,6 +82,8 @@ pub(crate) enum Report {
     Invalid(String),
     /// A program outside the sandbox sent this signal to a process of the build.
     Signalled(i32),
+    /// This event on the host may have changed the result.
+    Disturbed(String),
     LimitExceeded(Resource),
     Exhausted(Resource),
     Unsupported(String),

@@ -3,7 +3,7 @@
 use std::ffi::CStr;
 use std::fs::File;
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
@@ -11,7 +11,7 @@ use hearth_core::Format;
 use hearth_io::tree::visit_tree;
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, SeekFrom, Stat, Timespec, Timestamps};
 
-use crate::error::Context;
+use crate::error::{Context, check_errno};
 
 /// The longest relative path in an output. It leaves 1 KiB of `PATH_MAX` for the tree's own path.
 const MAX_PATH_BYTES: usize = 3072;
@@ -77,6 +77,21 @@ pub fn normalize_tree(path: &Path) -> io::Result<()> {
         )?)
     })
     .context(format_args!("normalize {}", path.display()))
+}
+
+/// Fails if the writeback of a file of the normalized tree at `path` has failed, after which a read can
+/// return other bytes than were written. It starts no writeback.
+pub fn check_writeback(path: &Path) -> io::Result<()> {
+    visit_tree(path, |parent, name, status| {
+        if FileType::from_raw_mode(status.st_mode) == FileType::RegularFile {
+            let file = fs::openat(parent, name, OFlags::CLOEXEC, Mode::empty())?;
+            let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE;
+            // SAFETY: the call takes no pointer.
+            check_errno(unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) })?;
+        }
+        Ok(())
+    })
+    .context(format_args!("write back {}", path.display()))
 }
 
 /// Fails with [`io::ErrorKind::InvalidData`] if a path in the directory `root` is too long for `format`.

@@ -10,8 +10,8 @@ use libc::{EAFNOSUPPORT, ENOSYS, EOPNOTSUPP, EPERM, c_long, sock_filter};
 
 use super::resources::FIXED_LIMITS;
 use super::seal::{
-    EMULATED_CALLS, MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS, SIGNAL_CALLS, TIMEOUT_OPTIONS,
-    TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS, is_stub_call,
+    EMULATED_CALLS, MASK_CALLS, MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS, SIGNAL_CALLS,
+    TIMEOUT_OPTIONS, TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS, is_stub_call,
 };
 use crate::error::{Context, check_errno};
 
@@ -169,19 +169,12 @@ pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
 pub(super) fn compile_notification_filter(mmap_rule: Vec<sock_filter>) -> Vec<sock_filter> {
     let mut filter = Filter(vec![load_word(NUMBER)]);
     filter.add_rule(&[libc::SYS_mmap], mmap_rule);
-    let attach_requests = [
-        libc::PTRACE_TRACEME as _,
-        libc::PTRACE_ATTACH as _,
-        libc::PTRACE_SEIZE as _,
-    ];
+    let notify = libc::SECCOMP_RET_USER_NOTIF;
+    filter.add_unconditional(&[libc::SYS_ptrace], notify);
     let mut add_rule = |call, index, values: &[u32]| {
-        let notify = libc::SECCOMP_RET_USER_NOTIF;
         filter.add_conditional(call, index, BPF_JEQ, values, notify, ALLOW)
     };
-    add_rule(libc::SYS_ptrace, 0, &attach_requests);
     add_rule(libc::SYS_prctl, 0, &[libc::PR_SET_PDEATHSIG as u32]);
-    add_rule(libc::SYS_setrlimit, 0, &[libc::RLIMIT_CPU as _]);
-    add_rule(libc::SYS_prlimit64, 1, &[libc::RLIMIT_CPU as _]);
     for (call, index) in SIGNAL_CALLS {
         add_rule(call, index as u32, &[libc::SIGKILL as u32]);
     }
@@ -226,6 +219,21 @@ impl Filter {
             &stub_calls,
             [&allow_marked_call[..], &[return_action(TRACE)]].concat(),
         );
+        self.add_unconditional(&[libc::SYS_flock, libc::SYS_mq_open], TRACE);
+        if !profile.is_version_2() {
+            // The kernel does not restart the first three, and the last three receive signals.
+            let calls = [
+                libc::SYS_semop,
+                libc::SYS_semtimedop,
+                libc::SYS_rt_sigtimedwait,
+                libc::SYS_signalfd,
+                libc::SYS_signalfd4,
+            ];
+            self.add_unconditional(&calls, TRACE);
+            if matches!(profile, SandboxProfile::Serial(_)) {
+                self.add_unconditional(&MASK_CALLS, TRACE);
+            }
+        }
         // A wait without a timeout cannot advance the clock.
         for &(call, index) in POINTER_TIMEOUTS {
             let trace_unless_null = [
@@ -257,7 +265,6 @@ impl Filter {
             (libc::SYS_clock_gettime, 0, &WALL_CLOCKS[..]),
             (libc::SYS_setitimer, 0, &[libc::ITIMER_REAL]),
             (libc::SYS_kill, 1, &[0, libc::SIGKILL]),
-            (libc::SYS_setrlimit, 0, &[libc::RLIMIT_CPU as i32]),
             (
                 libc::SYS_prctl,
                 0,
@@ -278,16 +285,7 @@ impl Filter {
         }
         // The limits that init does not set to fixed values are the host's or the operator's.
         let fixed_limits = FIXED_LIMITS.map(|(resource, ..)| resource as u32);
-        let mut untraced_limits = fixed_limits.to_vec();
-        untraced_limits.retain(|&limit| limit != rustix::process::Resource::Cpu as u32);
-        self.add_conditional(
-            libc::SYS_prlimit64,
-            1,
-            BPF_JEQ,
-            &untraced_limits,
-            ALLOW,
-            TRACE,
-        );
+        self.add_conditional(libc::SYS_prlimit64, 1, BPF_JEQ, &fixed_limits, ALLOW, TRACE);
         self.add_conditional(libc::SYS_getrlimit, 0, BPF_JEQ, &fixed_limits, ALLOW, TRACE);
         self.add_unconditional(EMULATED_CALLS, TRACE);
         self.add_unconditional(

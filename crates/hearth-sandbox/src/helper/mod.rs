@@ -29,6 +29,8 @@ mod resources;
 mod seal;
 #[cfg(target_arch = "x86_64")]
 mod usage;
+#[cfg(target_arch = "x86_64")]
+mod writeback;
 
 use std::process::Command;
 

@@ -13,6 +13,7 @@ use rustix::thread::UnshareFlags;
 
 use super::overlay::open_upper_layer;
 use super::usage::DiskMeter;
+use super::writeback::WritebackWatch;
 use super::{exit_process, init, namespaces, resources, take_control_socket};
 use crate::Resource;
 use crate::error::{Context, check_errno};
@@ -51,10 +52,11 @@ fn supervise_build(control: &File) -> io::Result<Report> {
         .map(|_| resources::watch_large_allocations(host_memory.total_bytes))
         .transpose()?;
 
+    let writeback = WritebackWatch::start(request.scratch_directory.as_path())?;
     let mut disk_meter = DiskMeter::new(&request, open_upper_layer(&request)?);
     let (report_reader, report_writer) = io::pipe()?;
     let Some(init_pid) = fork_process()? else {
-        drop(report_reader);
+        drop((report_reader, writeback));
         init::run_init(&request, host_memory, disk_meter, &report_writer);
         exit_process(0);
     };
@@ -64,10 +66,16 @@ fn supervise_build(control: &File) -> io::Result<Report> {
     // The kernel reports init's exit only after every other process of its namespace is gone.
     waitpid(Some(init_pid), WaitOptions::empty()).context("wait for init")?;
     Ok(match report? {
+        Report::Exited(_) | Report::Invalid(_) if let Err(error) = writeback.check_disk() => {
+            Report::Disturbed(format!("a write to the disk failed: {error}"))
+        }
         Report::Exited(exit_code) => match disk_meter.advance_scan(usize::MAX) {
             None => Report::from_excess_depth(),
             Some(usage) if usage.bytes > request.limits.disk_bytes => {
                 Report::LimitExceeded(Resource::Disk)
+            }
+            Some(usage) if exit_code == 0 && !usage.can_allocate_output()? => {
+                Report::Exhausted(Resource::Disk)
             }
             Some(_) => Report::Exited(exit_code),
         },

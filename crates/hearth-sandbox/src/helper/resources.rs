@@ -15,7 +15,7 @@ use crate::error::Context;
 use crate::protocol::Request;
 
 const UNLIMITED: u64 = u64::MAX;
-/// Each resource with its name, its soft limit and its hard limit. The host must allow the former.
+/// Each resource with its name, its soft limit and its hard limit. The host must allow both.
 pub(super) const FIXED_LIMITS: [(Resource, &str, u64, u64); 8] = [
     (Resource::As, "RLIMIT_AS", UNLIMITED, UNLIMITED),
     (Resource::Core, "RLIMIT_CORE", 0, 0),
@@ -37,7 +37,7 @@ pub(super) fn raise_soft_limits() -> Result<(), String> {
         (Resource::Nproc, "RLIMIT_NPROC", 0, 0),
         (Resource::Sigpending, "RLIMIT_SIGPENDING", 0, 0),
     ];
-    for (resource, name, required, _) in FIXED_LIMITS.into_iter().chain(counted) {
+    for (resource, name, _, required) in FIXED_LIMITS.into_iter().chain(counted) {
         let maximum = getrlimit(resource).maximum;
         if let Some(maximum) = maximum.filter(|maximum| *maximum < required) {
             let required = match required {

@@ -1,6 +1,7 @@
 //! Real builds in both profiles, with the host's `/usr` as the root dependency.
 
 mod dependencies;
+mod host_faults;
 mod isolation;
 mod limits;
 mod sealing;

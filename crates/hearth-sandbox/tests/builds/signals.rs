@@ -6,15 +6,68 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{Fixture, list_profiles};
 
-/// Returns the last of the chain of processes that the calling thread has started.
-fn find_innermost_process() -> Pid {
+/// Returns the chain of processes that the calling thread has started.
+pub(crate) fn list_process_chain() -> Vec<Pid> {
     let read_child = |task: &str| {
         let children = std::fs::read_to_string(format!("/proc/{task}/children")).unwrap();
         children.split_whitespace().next()?.parse::<i32>().ok()
     };
     let find_child = |id: &i32| read_child(&format!("{id}/task/{id}"));
     let chain = std::iter::successors(read_child("thread-self"), find_child);
-    Pid::from_raw(chain.last().unwrap()).unwrap()
+    chain.filter_map(Pid::from_raw).collect()
+}
+
+fn find_innermost_process() -> Pid {
+    list_process_chain().pop().unwrap()
+}
+
+/// Sends `signal` once `script` has printed a line.
+fn assert_signal_voids_run(profile: SandboxProfile, script: &str, signal: Signal) {
+    let mut fixture = Fixture::new(profile);
+    fixture.add_c_program("receive", include_str!("receive_signal.c"), &["-w"]);
+    let is_sent = std::sync::Once::new();
+    let send_signal =
+        |_: &[u8]| is_sent.call_once(|| kill_process(find_innermost_process(), signal).unwrap());
+    let result = fixture.run_with_console(script, Console::Stream(&send_signal));
+    assert!(
+        is_sent.is_completed()
+            && matches!(result, Err(HostError::Signalled(number)) if number == signal.as_raw()),
+        "{script}: {result:?}"
+    );
+}
+
+#[test]
+fn own_kill_of_another_process_hides_no_outside_kill() {
+    for step in [
+        "ulimit -t 9999",
+        "kill -9 -3000",
+        "sleep 20 & kill -9 -1; wait",
+        "timeout -s KILL 0.1 sleep 20",
+        "/src/receive parent-death | cat",
+    ] {
+        for profile in list_profiles() {
+            let script = format!("exec 2> /dev/null; {step} || :; /src/receive plain || :");
+            assert_signal_voids_run(profile, &script, Signal::KILL);
+        }
+    }
+}
+
+#[test]
+fn blocked_outside_signal_voids_the_run_when_it_is_dequeued() {
+    for profile in list_profiles() {
+        for script in ["/src/receive sigwait", "/src/receive signalfd"] {
+            assert_signal_voids_run(profile.clone(), script, Signal::TERM);
+        }
+    }
+}
+
+#[test]
+fn outside_kill_of_a_process_that_the_build_traces_voids_the_run() {
+    assert_signal_voids_run(
+        SandboxProfile::ISOLATED,
+        "/src/receive traced",
+        Signal::KILL,
+    );
 }
 
 #[test]

@@ -264,7 +264,7 @@ fn start_shell(
     if let Ok(terminal) = std::env::var("TERM") {
         job.environment.insert("TERM".into(), terminal);
     }
-    let plan = graph.create_plan(&build)?;
+    let plan = graph.create_plan(&build, true)?;
     context.print_progress("Run the recipe with: sh -euc \"$script\"");
     // The shell's exit code is that of the user's last command, so it is not an error.
     (arguments.build.sandbox)

@@ -334,7 +334,7 @@ impl<'a> GraphBuild<'a> {
     }
 
     /// Also copies or downloads the blobs of the plan into the store.
-    pub(crate) fn create_plan(&self, build: &Build) -> anyhow::Result<Plan> {
+    pub(crate) fn create_plan(&self, build: &Build, is_first_run: bool) -> anyhow::Result<Plan> {
         let resolution = self.resolution.lock();
         let task = create_task(
             build.clone(),
@@ -342,9 +342,11 @@ impl<'a> GraphBuild<'a> {
             |action| resolution.builds.get(action).cloned(),
         );
         drop(resolution);
-        let plan = self
-            .store
-            .create_plan(&task.context("a dependency is not built")?)?;
+        let task = task.context("a dependency is not built")?;
+        let plan = match is_first_run {
+            true => self.store.create_plan(&task)?,
+            false => self.store.create_independent_plan(&task)?,
+        };
         let mut other_blobs = Vec::new();
         for blob in plan.list_blobs() {
             match self.collection.get_source(blob.id) {
@@ -379,7 +381,7 @@ impl<'a> GraphBuild<'a> {
         let (name, suffix) = (&build.recipe.name, if is_first_run { "" } else { " again" });
         self.context
             .print_progress(format_args!("Building {name}{suffix}"));
-        let plan = self.create_plan(build)?;
+        let plan = self.create_plan(build, is_first_run)?;
         let failure_directory = self.store.get_failure_directory(name);
         let options = RunOptions {
             cancel: self.cancel.clone(),

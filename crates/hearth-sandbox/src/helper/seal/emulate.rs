@@ -6,6 +6,7 @@ use libc::c_long;
 use rustix::fs::FileType;
 
 use super::Shared;
+use super::call_results::{add_signal_buffer, is_signal_descriptor};
 use super::directory::OpenDirectory;
 use super::file_clock::{MICROSECOND, SECOND};
 use super::process::Task;
@@ -102,7 +103,11 @@ impl<'a, 'b> Call<'a, 'b> {
     /// Handles a seccomp stop and resumes the thread.
     pub(super) fn handle_entry(mut self) -> io::Result<()> {
         let arguments = self.get_arguments();
-        if self.shared.own_kills.record_call(self.number, arguments) {
+        if self
+            .shared
+            .own_kills
+            .record_call(self.tracee, self.number, arguments)
+        {
             return self.tracee.resume(0);
         }
         let (tracee, process) = (self.tracee, self.task.process.borrow());
@@ -332,7 +337,27 @@ impl<'a, 'b> Call<'a, 'b> {
                 Disposition::Run
             }
             libc::SYS_setsockopt if TIMEOUT_OPTIONS.contains(&(third as i32)) => {
+                match second as i32 {
+                    libc::SOL_SOCKET => self.install_socket_filter().unwrap_or(Disposition::Run),
+                    _ => Disposition::Run,
+                }
+            }
+            libc::SYS_signalfd | libc::SYS_signalfd4 => {
                 self.install_socket_filter().unwrap_or(Disposition::Run)
+            }
+            // `CallResults` examines the next four at their exit.
+            libc::SYS_read if is_signal_descriptor(tracee, first) => {
+                Disposition::RunUntilExit(Completion::RestoreArguments)
+            }
+            libc::SYS_mq_open => Disposition::RunUntilExit(Completion::RestoreArguments),
+            libc::SYS_flock => {
+                self.shared.call_results.record_lock_call(tracee, first);
+                Disposition::RunUntilExit(Completion::RestoreArguments)
+            }
+            libc::SYS_rt_sigtimedwait if !self.shared.is_version_2 => {
+                add_signal_buffer(&mut self.registers);
+                (self.start_wait())
+                    .unwrap_or(Disposition::RunUntilExit(Completion::RestoreArguments))
             }
             libc::SYS_setsockopt => {
                 self.shared.has_socket_timestamps = true;
@@ -355,9 +380,15 @@ impl<'a, 'b> Call<'a, 'b> {
             | libc::SYS_semctl
             | libc::SYS_shmctl => Disposition::RunUntilExit(Completion::ReplaceTimestamps),
             // Without a timeout, the stop at the exit serves only to repeat an interrupted call.
-            libc::SYS_epoll_wait | libc::SYS_epoll_pwait if !self.shared.is_version_2 => (self
-                .start_wait())
-            .unwrap_or(Disposition::RunUntilExit(Completion::RestoreArguments)),
+            libc::SYS_epoll_wait
+            | libc::SYS_epoll_pwait
+            | libc::SYS_semop
+            | libc::SYS_semtimedop
+                if !self.shared.is_version_2 =>
+            {
+                (self.start_wait())
+                    .unwrap_or(Disposition::RunUntilExit(Completion::RestoreArguments))
+            }
             _ => self.start_wait().unwrap_or(Disposition::Run),
         })
     }

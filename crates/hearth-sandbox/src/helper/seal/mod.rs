@@ -6,11 +6,14 @@
 
 mod access_times;
 mod address_space;
+mod call_results;
 mod clock;
+mod detached;
 mod directory;
 mod directory_positions;
 mod emulate;
 mod exec;
+mod fault_mask;
 mod file_clock;
 mod paths;
 mod placement;
@@ -21,6 +24,7 @@ mod random;
 mod random_device;
 mod restarts;
 mod scheduling;
+mod signal_target;
 pub(super) mod signal_watch;
 mod signals;
 mod socket_timeouts;
@@ -28,6 +32,7 @@ mod stub;
 mod substitute;
 mod timestamps;
 mod tracee;
+mod transfers;
 mod waits;
 mod writes;
 
@@ -44,10 +49,12 @@ use rustix::fs::Stat;
 use rustix::process::Pid;
 
 use self::address_space::CallSiteCache;
+use self::call_results::CallResults;
 use self::directory::DirectorySnapshots;
 use self::directory_positions::DirectoryListings;
 use self::emulate::Call;
 pub(super) use self::emulate::EMULATED_CALLS;
+pub(super) use self::fault_mask::MASK_CALLS;
 use self::file_clock::{FileClock, SECOND};
 use self::placement::Placement;
 use self::process::{Process, Task};
@@ -65,7 +72,6 @@ use self::writes::WriteHistory;
 use super::init::create_exit_report;
 use super::mounts::SupervisorMounts;
 use crate::error::Context;
-use crate::host::FreeSpace;
 use crate::protocol::{Report, Request};
 use crate::{Limits, Resource};
 
@@ -88,6 +94,7 @@ struct Shared<'a> {
     /// The build has tried to rename a directory of a lower layer of its writable root.
     has_moved_lower_directory: bool,
     own_kills: OwnKills,
+    call_results: CallResults,
     /// Version 2 uses the first, and later versions the second.
     directories: DirectorySnapshots,
     listings: DirectoryListings,
@@ -139,6 +146,7 @@ impl<'a> Supervisor<'a> {
             output_name: &request.name,
             has_moved_lower_directory: false,
             own_kills: OwnKills::default(),
+            call_results: CallResults::default(),
             directories: DirectorySnapshots::default(),
             call_sites: CallSiteCache::default(),
             random_stream_token: Arc::default(),
@@ -169,6 +177,9 @@ impl<'a> Supervisor<'a> {
             if let Some(signal) = own_kills.find_outside_signal(tracee, status, is_process) {
                 return Ok(Report::Signalled(signal));
             }
+            if let Some(report) = self.shared.call_results.find_host_fault(tracee, status) {
+                return Ok(report);
+            }
             if !libc::WIFSTOPPED(status) {
                 if tracee == self.shell {
                     return Ok(create_exit_report(status));
@@ -196,16 +207,16 @@ impl<'a> Supervisor<'a> {
     }
 
     /// Returns the next wait status, and meanwhile enforces the deadlines of repeated calls.
-    fn wait_for_task(&self, child_signals: &OwnedFd) -> io::Result<(Tracee, i32)> {
+    fn wait_for_task(&mut self, child_signals: &OwnedFd) -> io::Result<(Tracee, i32)> {
         while let Some(timeout) = self.restarts.interrupt_expired_calls() {
-            if let Some(event) = tracee::poll_task()? {
+            if let Some(event) = self.shared.own_kills.poll_task()? {
                 return Ok(event);
             }
             let mut descriptors = [PollFd::new(child_signals, PollFlags::IN)];
             rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&timeout))).context("poll")?;
             let _ = rustix::io::read(child_signals, &mut [0; 128]);
         }
-        tracee::wait_for_task()
+        self.shared.own_kills.wait_for_task()
     }
 
     /// Returns the modification time that the build sees for a file of its own.
@@ -231,13 +242,14 @@ impl<'a> Supervisor<'a> {
         };
         if let Some(has_timeout) = self.restarts.finish_call(tracee, status)? {
             Call::new(&mut self.shared, tracee, task)?.handle_restarted_exit(has_timeout);
-            if self.restarts.is_wait_cancelled(tracee) {
-                task.count_interrupted_wait();
-            }
         }
         if (self.restarts).handle_stop(tracee, status, |call| {
             task.waits.measure_interrupted_wait(call)
         })? {
+            return Ok(());
+        }
+        let has_fault_mask = self.shared.is_serial && !self.shared.is_version_2;
+        if has_fault_mask && task.fault_mask.handle_stop(tracee, status)? {
             return Ok(());
         }
         match event {
@@ -258,7 +270,7 @@ impl<'a> Supervisor<'a> {
             _ if signal == tracee::SYSCALL_STOP_SIGNAL => {
                 if Call::new(&mut self.shared, tracee, task)?.handle_exit()? {
                     let measure_wait = |call| task.waits.measure_interrupted_wait(call);
-                    if (self.restarts).rewind_interrupted_call(tracee, None, measure_wait)? {
+                    if (self.restarts).rewind_interrupted_call(tracee, measure_wait)? {
                         return tracee.resume_until_call_exit();
                     }
                     task.count_interrupted_wait();
@@ -267,23 +279,12 @@ impl<'a> Supervisor<'a> {
             _ if signal == libc::SIGSEGV
                 && self.shared.is_serial
                 && processor::emulate_instruction(tracee, task)? => {}
-            // A write through a mapping has no result. The signal's cause still holds at this stop.
-            _ if signal == libc::SIGBUS
-                && FreeSpace::measure("/build".as_ref())?.is_exhausted() =>
-            {
-                self.shared.is_disk_full = true;
-            }
             _ => {
                 if task.waits.has_uncounted_wait() && !is_signal_ignored(tracee, signal) {
                     task.count_interrupted_wait();
                 }
-                let process = &self.tasks[&tracee].process;
-                if Rc::strong_count(process) > 1 && !is_signal_ignored(tracee, signal) {
-                    for (&thread, task) in &self.tasks {
-                        if thread != tracee && Rc::ptr_eq(&task.process, process) {
-                            self.restarts.cancel_wait(thread);
-                        }
-                    }
+                if has_fault_mask {
+                    return task.fault_mask.deliver_signal(tracee, signal);
                 }
                 return tracee.resume(signal);
             }

@@ -8,6 +8,7 @@ use rustix::fs::FileType;
 use super::address_space::AddressSpace;
 use super::clock::{ProcessClock, READ_DURATION, WaitStart};
 use super::emulate::Completion;
+use super::fault_mask::FaultMask;
 use super::programs::Program;
 use super::random::RandomStream;
 use super::stub::{NEXT_READING_ADDRESS, READING_LIMIT_ADDRESS};
@@ -27,6 +28,7 @@ pub(super) struct Task {
     pub cpu_mask: Option<Vec<u8>>,
     /// The last value of the emulated time stamp counter.
     pub cycle_count: u64,
+    pub fault_mask: FaultMask,
     /// The registers at the entry of a call that stops again at its exit, and what happens then.
     pub running_call: Option<(Box<Registers>, Completion)>,
 }
@@ -72,6 +74,7 @@ impl Task {
             nice_value: 0,
             cpu_mask: None,
             cycle_count: 0,
+            fault_mask: FaultMask::default(),
             running_call: None,
         }
     }
@@ -114,6 +117,7 @@ impl Task {
             nice_value: self.nice_value,
             cpu_mask: self.cpu_mask.clone(),
             cycle_count: self.cycle_count,
+            fault_mask: self.fault_mask.copy_for_child(),
             ..Self::new(process, random)
         }
     }

@@ -3,8 +3,10 @@
 //! Linux discards an ignored signal, but queues it for a traced thread. The kernel restarts most calls
 //! afterwards. For the others, the tracer repeats the call with the remaining data, interrupts it at the
 //! original deadline, and restores the registers at its exit. It never writes to the program's memory.
+//!
+//! A call ends early only if its own thread then handles a signal or stops, as on Linux.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -12,8 +14,11 @@ use hearth_core::SandboxProfile;
 use libc::c_long;
 use rustix::time::Timespec;
 
+use super::call_results::add_signal_buffer;
+use super::signal_target::SignalTargets;
 use super::socket_timeouts::read_socket_timeout;
-use super::tracee::{Registers, SYSCALL_STOP_SIGNAL, Tracee, decode_words, rewind_call};
+use super::tracee::{Registers, SYSCALL_STOP_SIGNAL, Tracee, rewind_call};
+use super::transfers::{has_transferred_data, is_blocking_stream, skip_transferred_bytes};
 use super::waits::decode_time;
 
 const DEFAULT_IGNORED_SIGNALS: [i32; 4] =
@@ -36,12 +41,14 @@ pub(super) struct CallTimeout {
     pub duration: Duration,
     /// The error number with which the call expires, or 0.
     pub expiry_error: i32,
+    /// The timeout starts again whenever the call sends data, as on a Unix socket.
+    pub is_renewed_by_progress: bool,
 }
 
 #[derive(Clone, Copy)]
 struct Deadline {
     time: Instant,
-    expiry_error: i32,
+    timeout: CallTimeout,
 }
 
 #[derive(Clone, Copy)]
@@ -50,15 +57,24 @@ struct Restart {
     /// The program's arguments, and the result so far.
     registers: Registers,
     deadline: Option<Deadline>,
-    /// The result at which a `writev` has completed its partly written buffer, and continues with the next.
+    /// The result at which the call continues without a signal, as with the next buffer of a vector.
     buffer_end: Option<u64>,
+}
+
+impl Restart {
+    /// Returns the time at which the tracer must end the call. It cannot see when a running call sends
+    /// data, so it leaves a timeout that progress has renewed to the kernel.
+    fn get_interruption_time(&self) -> Option<Instant> {
+        let deadline = self.deadline.filter(|_| self.phase == Phase::Running)?;
+        (!deadline.timeout.is_renewed_by_progress || self.registers.rax == INTERRUPTED_RESULT)
+            .then_some(deadline.time)
+    }
 }
 
 pub(super) struct Restarts {
     is_enabled: bool,
     calls: HashMap<Tracee, Restart>,
-    /// The threads whose process has handled a signal on another thread since their last traced call began.
-    signalled_threads: HashSet<Tracee>,
+    signal_targets: SignalTargets,
 }
 
 impl Restarts {
@@ -66,35 +82,18 @@ impl Restarts {
         Self {
             is_enabled: !profile.is_version_2(),
             calls: HashMap::new(),
-            signalled_threads: HashSet::new(),
+            signal_targets: SignalTargets::default(),
         }
     }
 
     pub(super) fn remove_thread(&mut self, tracee: Tracee) {
         self.calls.remove(&tracee);
-        self.signalled_threads.remove(&tracee);
     }
 
-    /// Makes the thread's current wait fail with EINTR if it is or will be repeated. Another thread has
-    /// dequeued a signal that is not ignored, which may be the one that interrupted the wait.
-    pub(super) fn cancel_wait(&mut self, tracee: Tracee) {
-        self.signalled_threads.insert(tracee);
-    }
-
-    pub(super) fn is_wait_cancelled(&self, tracee: Tracee) -> bool {
-        self.signalled_threads.contains(&tracee)
-            && (self.calls.get(&tracee))
-                .is_some_and(|call| call.registers.rax == INTERRUPTED_RESULT)
-    }
-
-    /// Interrupts each repeated call that is cancelled or expired. Returns the time until the next deadline.
+    /// Interrupts each repeated call that has expired. Returns the time until the next deadline.
     pub(super) fn interrupt_expired_calls(&self) -> Option<Timespec> {
         let timeouts = self.calls.iter().filter_map(|(tracee, call)| {
-            let timeout = match call.phase {
-                Phase::Running if self.is_wait_cancelled(*tracee) => None,
-                Phase::Running => call.deadline?.time.checked_duration_since(Instant::now()),
-                _ => return None,
-            };
+            let timeout = (call.get_interruption_time()?).checked_duration_since(Instant::now());
             if timeout.is_none() {
                 // This fails only if the thread was killed, and then its exit status follows.
                 let _ = tracee.interrupt();
@@ -122,7 +121,18 @@ impl Restarts {
             && [INTERRUPTED_RESULT, -libc::EALREADY as u64].contains(&result)
             && deadline.time <= Instant::now()
         {
-            result = -deadline.expiry_error as u64;
+            result = -deadline.timeout.expiry_error as u64;
+        }
+        let is_interrupted =
+            (call.get_interruption_time()).is_some_and(|time| time <= Instant::now());
+        if let Some(deadline) = &mut call.deadline
+            && deadline.timeout.is_renewed_by_progress
+            && result as i64 > 0
+        {
+            deadline.time = Instant::now() + deadline.timeout.duration;
+            if is_interrupted {
+                call.buffer_end = Some(result);
+            }
         }
         call.registers.rax = match call.registers.rax {
             INTERRUPTED_RESULT => result,
@@ -156,9 +166,6 @@ impl Restarts {
         let (signal, event) = (libc::WSTOPSIG(status), status >> 16);
         if signal == SYSCALL_STOP_SIGNAL || event == libc::PTRACE_EVENT_SECCOMP {
             let Some(call) = self.calls.get_mut(&tracee) else {
-                if event == libc::PTRACE_EVENT_SECCOMP {
-                    self.signalled_threads.remove(&tracee);
-                }
                 return Ok(false);
             };
             match call.phase {
@@ -167,15 +174,13 @@ impl Restarts {
                 Phase::Returned => {
                     call.phase = Phase::Resumed;
                     let (call, result) = (*call, call.registers.rax);
-                    if result == INTERRUPTED_RESULT && !self.is_wait_cancelled(tracee)
-                        || Some(result) == call.buffer_end
-                    {
+                    if result == INTERRUPTED_RESULT || Some(result) == call.buffer_end {
                         self.repeat_call(tracee, call.registers, call.deadline)?;
                     }
                 }
                 Phase::Resumed => {
                     self.remove_thread(tracee);
-                    return tracee.resume(0).map(|()| true);
+                    return Ok(false);
                 }
             }
         } else if (event, signal) == (libc::PTRACE_EVENT_STOP, libc::SIGTRAP) {
@@ -183,50 +188,80 @@ impl Restarts {
             if !self.calls.contains_key(&tracee) {
                 return Ok(false);
             }
-        } else if !(event == 0
-            && self.rewind_interrupted_call(tracee, Some(signal), measure_wait)?)
-        {
+        } else if event == 0 && self.is_enabled {
+            let is_forwarded = self.signal_targets.forward_signal(tracee)?;
+            // A failed write raises these signals itself, so each repetition would raise another.
+            let is_spurious = |registers: &Registers| {
+                is_forwarded
+                    || (registers.rax == INTERRUPTED_RESULT
+                        || !matches!(signal, libc::SIGPIPE | libc::SIGXFSZ))
+                        && is_signal_ignored(tracee, signal)
+            };
+            if !self.rewind_call_if(tracee, is_spurious, measure_wait)? {
+                self.cancel_call(tracee)?;
+                if !is_forwarded {
+                    return Ok(false);
+                }
+            }
+        } else {
+            if (libc::PTRACE_EVENT_FORK..=libc::PTRACE_EVENT_CLONE).contains(&event) {
+                self.signal_targets.record_fork(tracee)?;
+            }
             return self.cancel_call(tracee).map(|()| false);
         }
         tracee.resume_until_call_exit().map(|()| true)
     }
 
-    /// Returns whether the thread's call was interrupted and runs again. `signal` is the one that has
-    /// stopped the thread, and must be ignored. It is `None` at the exit of the call, where another
-    /// thread may yet dequeue the signal. The stop for a signal that is not ignored cancels the repetition.
+    /// At the exit of a call, returns whether a signal has interrupted it and it runs again. Another
+    /// thread may yet dequeue that signal. A stop for one that is not ignored cancels the repetition.
     pub(super) fn rewind_interrupted_call(
         &mut self,
         tracee: Tracee,
-        signal: Option<i32>,
         measure_wait: impl FnOnce(c_long) -> Duration,
     ) -> io::Result<bool> {
-        if !self.is_enabled {
-            return Ok(false);
-        }
+        // Only a signal ends such a transfer early.
+        let is_interrupted = |registers: &Registers| {
+            registers.rax == INTERRUPTED_RESULT
+                || skip_transferred_bytes(tracee, &mut { *registers })
+                    && is_blocking_stream(tracee, registers.rdi)
+                    && read_timeout(tracee, registers).is_none()
+        };
+        Ok(self.is_enabled && self.rewind_call_if(tracee, is_interrupted, measure_wait)?)
+    }
+
+    /// Repeats the thread's call if it can have ended early and `is_spurious` holds for its registers.
+    fn rewind_call_if(
+        &mut self,
+        tracee: Tracee,
+        is_spurious: impl FnOnce(&Registers) -> bool,
+        measure_wait: impl FnOnce(c_long) -> Duration,
+    ) -> io::Result<bool> {
         let previous = self.calls.get(&tracee).copied();
         let registers = match previous {
             Some(call) if call.phase == Phase::Rewound => call.registers,
             _ => tracee.get_registers()?,
         };
         let number = registers.orig_rax as c_long;
-        // A failed write raises these signals itself, so each repetition would raise another.
-        let has_written = [libc::SYS_write, libc::SYS_writev, libc::SYS_sendto].contains(&number)
-            && registers.rax as i64 > 0
-            && !matches!(signal, Some(libc::SIGPIPE | libc::SIGXFSZ));
-        if !(number >= 0 && registers.rax == INTERRUPTED_RESULT || has_written)
-            || signal.is_some_and(|signal| !is_signal_ignored(tracee, signal))
+        let has_data = has_transferred_data(tracee, &registers);
+        if !(number >= 0 && registers.rax == INTERRUPTED_RESULT || has_data)
+            || !is_spurious(&registers)
         {
             return Ok(false);
         }
-        if let Some(call) = previous {
-            return self.repeat_call(tracee, registers, call.deadline);
+        if let Some(Restart { deadline, .. }) = previous {
+            let is_expired = deadline.is_some_and(|deadline| deadline.time <= Instant::now());
+            return Ok(!(has_data && is_expired) && self.repeat_call(tracee, registers, deadline)?);
         }
-        let Some(timeout) = read_timeout(tracee, &registers).or(has_written.then_some(None)) else {
+        let Some(timeout) = read_timeout(tracee, &registers).or(has_data.then_some(None)) else {
             return Ok(false);
         };
-        let deadline = timeout.map(|timeout| Deadline {
-            time: Instant::now() + timeout.duration.saturating_sub(measure_wait(number)),
-            expiry_error: timeout.expiry_error,
+        let deadline = timeout.map(|timeout| {
+            let elapsed = match has_data && timeout.is_renewed_by_progress {
+                true => Duration::ZERO,
+                false => measure_wait(number),
+            };
+            let time = Instant::now() + timeout.duration.saturating_sub(elapsed);
+            Deadline { time, timeout }
         });
         self.repeat_call(tracee, registers, deadline)
     }
@@ -239,11 +274,12 @@ impl Restarts {
         deadline: Option<Deadline>,
     ) -> io::Result<bool> {
         let mut remainder = registers;
-        if registers.rax != INTERRUPTED_RESULT && !skip_written_bytes(tracee, &mut remainder) {
+        if registers.rax != INTERRUPTED_RESULT && !skip_transferred_bytes(tracee, &mut remainder) {
             return Ok(false);
         }
         let buffer_end =
             (remainder.orig_rax != registers.orig_rax).then(|| registers.rax + remainder.rdx);
+        add_signal_buffer(&mut remainder);
         rewind_call(&mut remainder);
         tracee.set_registers(&remainder)?;
         let call = Restart {
@@ -257,23 +293,8 @@ impl Restarts {
     }
 }
 
-/// Returns the numbers that follow `names` in the thread's `status` file.
-fn read_status_fields<const COUNT: usize>(
-    tracee: Tracee,
-    names: [&str; COUNT],
-    radix: u32,
-) -> [Option<u64>; COUNT] {
-    let status = std::fs::read(format!("/proc/{}/status", tracee.0)).unwrap_or_default();
-    let status = String::from_utf8_lossy(&status);
-    names.map(|name| {
-        let field = status.lines().find_map(|line| line.strip_prefix(name))?;
-        u64::from_str_radix(field, radix).ok()
-    })
-}
-
 pub(super) fn is_signal_ignored(tracee: Tracee, signal: i32) -> bool {
-    let [is_ignored, is_caught] = read_status_fields(tracee, ["SigIgn:\t", "SigCgt:\t"], 16)
-        .map(|signals| signals.map(|signals| signals >> (signal - 1) & 1 == 1));
+    let [is_ignored, is_caught] = tracee.test_signal_sets(["SigIgn:\t", "SigCgt:\t"], signal);
     is_ignored == Some(true)
         || DEFAULT_IGNORED_SIGNALS.contains(&signal) && is_caught == Some(false)
 }
@@ -292,43 +313,11 @@ fn read_timeout(tracee: Tracee, registers: &Registers) -> Option<Option<CallTime
         libc::SYS_semop => return Some(None),
         libc::SYS_rt_sigtimedwait => (read_duration(registers.rdx), libc::EAGAIN),
         libc::SYS_semtimedop => (read_duration(registers.r10), libc::EAGAIN),
-        _ => {
-            let [process_id] = read_status_fields(tracee, ["Tgid:\t"], 10);
-            return read_socket_timeout(tracee, process_id? as i32, registers).map(Some);
-        }
+        _ => return read_socket_timeout(tracee, tracee.read_process_id()?, registers).map(Some),
     };
     Some(duration.map(|duration| CallTimeout {
         duration,
         expiry_error,
+        is_renewed_by_progress: false,
     }))
-}
-
-/// Removes the bytes that the call has written from its arguments. Returns whether any remain.
-/// A `writev` that has ended within a buffer becomes a `write` of the remainder of that buffer.
-fn skip_written_bytes(tracee: Tracee, registers: &mut Registers) -> bool {
-    const ENTRY_BYTES: u64 = size_of::<libc::iovec>() as u64;
-    let mut written_bytes = registers.rax;
-    if registers.orig_rax as c_long != libc::SYS_writev {
-        registers.rsi = registers.rsi.wrapping_add(written_bytes);
-        registers.rdx = registers.rdx.saturating_sub(written_bytes);
-        return registers.rdx > 0;
-    }
-    let vector_bytes = registers.rdx.min(libc::UIO_MAXIOV as u64) * ENTRY_BYTES;
-    let words = decode_words(&tracee.read_memory(registers.rsi, vector_bytes as usize));
-    for (index, &[address, length]) in (0..).zip(words.as_chunks().0) {
-        if written_bytes >= length {
-            written_bytes -= length;
-            continue;
-        }
-        if written_bytes == 0 {
-            registers.rsi += index * ENTRY_BYTES;
-            registers.rdx -= index;
-        } else {
-            registers.orig_rax = libc::SYS_write as u64;
-            registers.rsi = address.wrapping_add(written_bytes);
-            registers.rdx = length - written_bytes;
-        }
-        return true;
-    }
-    false
 }

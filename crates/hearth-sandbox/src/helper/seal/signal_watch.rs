@@ -1,22 +1,25 @@
-//! The tracer of an isolated build, which only looks for signals from outside the sandbox.
+//! The tracer of an isolated build, which only looks for signals from outside and for refusals of the host.
 //!
 //! A thread has one tracer, so this one detaches from each thread that the build itself traces. The
 //! filter uses seccomp notification, because a call that traps to the tracer would fail in those.
+//! For the same reason, it can see the result of one call only by stopping at every call.
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hearth_core::SandboxProfile;
 use libc::{c_long, seccomp_notif};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::Pid;
 
+use super::call_results::{CallResults, add_signal_buffer, remove_signal_buffer};
+use super::detached::DetachedProcesses;
 use super::restarts::Restarts;
 use super::signals::{OwnKills, SIGNAL_CALLS};
-use super::tracee::{SYSCALL_STOP_SIGNAL, Tracee, poll_task};
+use super::tracee::{SYSCALL_STOP_SIGNAL, Tracee};
 use crate::Resource;
 use crate::error::{Context, check_errno};
 use crate::helper::filter::{compile_notification_filter, install_filter};
@@ -27,6 +30,13 @@ use crate::protocol::Report;
 /// The kernel's results for an interrupted call. Only the second is restarted after every handler.
 const ERESTARTSYS: i64 = -512;
 const ERESTARTNOINTR: i64 = -513;
+const ATTACH_REQUESTS: [u32; 3] = [
+    libc::PTRACE_TRACEME as _,
+    libc::PTRACE_ATTACH as _,
+    libc::PTRACE_SEIZE as _,
+];
+const OPTION_REQUESTS: [u32; 2] = [libc::PTRACE_SEIZE as _, libc::PTRACE_SETOPTIONS as _];
+const KILL_REQUEST: u32 = libc::PTRACE_KILL as _;
 
 /// Installs the filter in the shell's process, and names its listener to [`SignalWatch::attach`].
 pub(in crate::helper) fn install_listener(
@@ -58,6 +68,12 @@ pub(in crate::helper) struct SignalWatch {
     child_signals: OwnedFd,
     own_kills: OwnKills,
     restarts: Restarts,
+    /// False in version 2, where the additional stops would make signals interrupt more calls.
+    is_tracing_calls: bool,
+    call_results: CallResults,
+    /// The time at which each thread began its latest call.
+    call_start_times: HashMap<Tracee, Instant>,
+    detached_processes: DetachedProcesses,
     /// The traced threads that lead a process.
     processes: HashSet<Tracee>,
     /// Each thread to detach from at its next stop, with the ids of the calls that wait for that.
@@ -82,6 +98,10 @@ impl SignalWatch {
             child_signals,
             own_kills: OwnKills::default(),
             restarts: Restarts::new(profile),
+            is_tracing_calls: !profile.is_version_2(),
+            call_results: CallResults::default(),
+            call_start_times: HashMap::new(),
+            detached_processes: DetachedProcesses::default(),
             processes: HashSet::from([shell]),
             pending_detaches: HashMap::new(),
         })
@@ -90,8 +110,10 @@ impl SignalWatch {
     /// Handles stops and notifications until the shell exits.
     pub(in crate::helper) fn run(&mut self) -> io::Result<Report> {
         loop {
-            let mut descriptors =
-                [&self.listener, &self.child_signals].map(|fd| PollFd::new(fd, PollFlags::IN));
+            let mut descriptors = Vec::from(
+                [&self.listener, &self.child_signals].map(|fd| PollFd::new(fd, PollFlags::IN)),
+            );
+            descriptors.extend(self.detached_processes.list_descriptors());
             let timeout = self.restarts.interrupt_expired_calls();
             rustix::io::retry_on_intr(|| poll(&mut descriptors, timeout.as_ref()))
                 .context("poll")?;
@@ -101,11 +123,40 @@ impl SignalWatch {
                 return Ok(report);
             }
             let _ = rustix::io::read(&self.child_signals, &mut [0; 128]);
-            while let Some((tracee, status)) = poll_task()? {
+            // Each task has at most one status, so busy threads delay no notification or deadline.
+            let mut statuses = Vec::new();
+            while let Some((tracee, status)) = self.own_kills.poll_task()? {
+                statuses.push((tracee, status));
+                if tracee == self.shell && !libc::WIFSTOPPED(status) {
+                    break;
+                }
+            }
+            if let Some(signal) = self.find_detached_kill() {
+                return Ok(Report::Signalled(signal));
+            }
+            for (tracee, status) in statuses {
                 if let Some(report) = self.handle_status(tracee, status) {
                     return Ok(report);
                 }
             }
+        }
+    }
+
+    fn find_detached_kill(&mut self) -> Option<i32> {
+        (self.detached_processes.take_statuses().into_iter()).find_map(|(process, status)| {
+            self.own_kills.inspect_killed_task(process);
+            self.own_kills.find_outside_signal(process, status, true)
+        })
+    }
+
+    /// Records a `ptrace` request of `caller` that kills `target`, at once or when `caller` exits.
+    fn record_trace_request(&mut self, caller: Tracee, request: u32, target: Tracee, data: u64) {
+        if OPTION_REQUESTS.contains(&request) {
+            if data as i32 & libc::PTRACE_O_EXITKILL != 0 {
+                self.own_kills.record_fatal_threads(target, vec![caller]);
+            }
+        } else if request == KILL_REQUEST || data == libc::SIGKILL as u64 {
+            self.own_kills.record_kill(target);
         }
     }
 
@@ -115,19 +166,25 @@ impl SignalWatch {
         // This fails if a signal has interrupted the call, which then starts again.
         (self.control_listener(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call)).ok()?;
         let [request, target, third, fourth, fifth, _] = call.data.args;
+        let caller = Tracee(call.pid as i32);
         match c_long::from(call.data.nr) {
             libc::SYS_mmap => return Some(Report::Exhausted(Resource::Memory)),
             libc::SYS_ptrace => {
                 let is_caller = request == libc::PTRACE_TRACEME as u64;
                 let target = Tracee(if is_caller { call.pid } else { target as u32 } as i32);
-                if target.interrupt().is_ok() {
+                self.record_trace_request(caller, request as u32, target, fourth);
+                if ATTACH_REQUESTS.contains(&(request as u32)) && target.interrupt().is_ok() {
                     let ids = self.pending_detaches.entry(target).or_default();
                     ids.push(call.id);
                     return None;
                 }
             }
             number => {
-                (self.own_kills).record_call(number, [request, target, third, fourth, fifth]);
+                (self.own_kills).record_call(
+                    caller,
+                    number,
+                    [request, target, third, fourth, fifth],
+                );
             }
         }
         self.continue_call(call.id);
@@ -157,6 +214,9 @@ impl SignalWatch {
         if let Some(signal) = (self.own_kills).find_outside_signal(tracee, status, is_process) {
             return Some(Report::Signalled(signal));
         }
+        if let Some(report) = self.call_results.find_host_fault(tracee, status) {
+            return Some(report);
+        }
         if libc::WIFSTOPPED(status) {
             // This fails only if the thread was killed, and then its exit status follows.
             let _ = self.handle_stop(tracee, status, waiting_calls.is_some());
@@ -164,6 +224,7 @@ impl SignalWatch {
             return Some(create_exit_report(status));
         } else {
             self.restarts.remove_thread(tracee);
+            self.call_start_times.remove(&tracee);
         }
         (waiting_calls.into_iter().flatten()).for_each(|id| self.continue_call(id));
         None
@@ -181,13 +242,21 @@ impl SignalWatch {
         };
         (self.processes).extend(new_thread.filter(|thread| thread.is_process()));
         self.restarts.finish_call(tracee, status)?;
+        let start_time = self.call_start_times.get(&tracee).copied();
+        let measure_wait = |_| start_time.map_or(Duration::ZERO, |time| time.elapsed());
         if is_detaching {
             self.restarts.cancel_call(tracee)?;
-        } else if self
-            .restarts
-            .handle_stop(tracee, status, |_| Duration::ZERO)?
-        {
+        } else if self.restarts.handle_stop(tracee, status, measure_wait)? {
             return Ok(());
+        }
+        if signal == SYSCALL_STOP_SIGNAL && tracee.is_at_call_exit()? {
+            remove_signal_buffer(tracee)?;
+            if !is_detaching {
+                self.restarts
+                    .rewind_interrupted_call(tracee, measure_wait)?;
+            }
+        } else if signal == SYSCALL_STOP_SIGNAL && !is_detaching {
+            self.handle_call_entry(tracee)?;
         }
         let is_delivery = event == 0 && signal != SYSCALL_STOP_SIGNAL;
         if is_delivery {
@@ -195,25 +264,36 @@ impl SignalWatch {
         }
         let delivered_signal = if is_delivery { signal } else { 0 };
         if is_detaching {
-            self.processes.remove(&tracee);
+            if self.processes.remove(&tracee) {
+                self.detached_processes.add_process(tracee);
+            }
             tracee.detach(delivered_signal)
         } else if event == libc::PTRACE_EVENT_STOP && signal != libc::SIGTRAP {
             tracee.stay_in_group_stop()
+        } else if self.is_tracing_calls {
+            tracee.resume_until_call(delivered_signal)
         } else {
             tracee.resume(delivered_signal)
         }
+    }
+
+    fn handle_call_entry(&mut self, tracee: Tracee) -> io::Result<()> {
+        self.call_start_times.insert(tracee, Instant::now());
+        let mut registers = tracee.get_registers()?;
+        if registers.orig_rax as c_long == libc::SYS_flock {
+            self.call_results.record_lock_call(tracee, registers.rdi);
+        } else if add_signal_buffer(&mut registers) {
+            tracee.set_registers(&registers)?;
+        }
+        Ok(())
     }
 }
 
 /// A call that waited for the listener would fail with EINTR, which programs do not expect of it.
 fn restart_notified_call(tracee: Tracee) -> io::Result<()> {
     let mut registers = tracee.get_registers()?;
-    let mut calls = (SIGNAL_CALLS.iter().map(|(call, _)| *call)).chain([
-        libc::SYS_prctl,
-        libc::SYS_prlimit64,
-        libc::SYS_ptrace,
-        libc::SYS_setrlimit,
-    ]);
+    let mut calls =
+        (SIGNAL_CALLS.iter().map(|(call, _)| *call)).chain([libc::SYS_prctl, libc::SYS_ptrace]);
     if registers.rax as i64 == ERESTARTSYS && calls.any(|call| call == registers.orig_rax as i64) {
         registers.rax = ERESTARTNOINTR as u64;
         tracee.set_registers(&registers)?;

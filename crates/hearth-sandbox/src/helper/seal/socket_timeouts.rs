@@ -1,7 +1,7 @@
 //! Finds the timeout of a call that waits on a socket with `SO_RCVTIMEO` or `SO_SNDTIMEO`.
 //!
 //! These calls are too frequent to stop for in every process. One that sets such an option gets a
-//! further seccomp filter, which its descendants inherit.
+//! further seccomp filter, which its descendants inherit. So does one that creates a `signalfd`.
 
 use libc::{BPF_JEQ, c_long};
 use rustix::fs::{OFlags, fcntl_getfl};
@@ -36,7 +36,7 @@ pub(super) fn read_socket_timeout(
 ) -> Option<CallTimeout> {
     let number = registers.orig_rax as c_long;
     let direction = match number {
-        libc::SYS_write | libc::SYS_writev => Timeout::Send,
+        libc::SYS_write | libc::SYS_writev | libc::SYS_sendfile => Timeout::Send,
         _ => TRAPPED_CALLS.iter().find(|(call, _)| *call == number)?.1,
     };
     let flags = match number {
@@ -46,10 +46,9 @@ pub(super) fn read_socket_timeout(
     };
     let socket = (tracee.duplicate_descriptor(process_id, registers.rdi as i32)).ok()?;
     let duration = socket_timeout(&socket, direction).ok()??;
+    let is_unix_socket = socket_domain(&socket).ok()? == AddressFamily::UNIX;
     let expiry_error = match number {
-        libc::SYS_connect if socket_domain(&socket).ok()? != AddressFamily::UNIX => {
-            libc::EINPROGRESS
-        }
+        libc::SYS_connect if !is_unix_socket => libc::EINPROGRESS,
         _ => libc::EAGAIN,
     };
     let is_blocking = flags & (libc::MSG_DONTWAIT | libc::MSG_ERRQUEUE) == 0
@@ -57,15 +56,15 @@ pub(super) fn read_socket_timeout(
     is_blocking.then_some(CallTimeout {
         duration,
         expiry_error,
+        is_renewed_by_progress: is_unix_socket && direction == Timeout::Send
+            || number == libc::SYS_sendfile,
     })
 }
 
 impl Call<'_, '_> {
-    /// Makes the thread install the further filter, and then repeat its `setsockopt`.
+    /// Makes the thread install the further filter, and then repeat its call.
     pub(super) fn install_socket_filter(&mut self) -> Option<Disposition> {
-        if self.get_arguments()[1] as i32 != libc::SOL_SOCKET
-            || self.task.process.borrow().has_socket_filter
-        {
+        if self.task.process.borrow().has_socket_filter {
             return None;
         }
         let mut filter = vec![load_word(NUMBER)];

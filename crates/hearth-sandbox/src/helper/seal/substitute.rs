@@ -8,7 +8,6 @@ use rustix::fs::{AtFlags, FileType, Mode, OFlags};
 
 use super::emulate::{Call, Completion};
 use super::stub::WRITE_FLAGS;
-use super::tracee;
 
 const SUBSTITUTE_NAME: &str = "substitute";
 const RANDOM_DEVICES: [u64; 2] = [libc::makedev(1, 8), libc::makedev(1, 9)];
@@ -72,7 +71,7 @@ impl Call<'_, '_> {
             .run_until_exit(Completion::RestoreArguments)
             .and_then(|()| {
                 loop {
-                    let (stopped, status) = tracee::wait_for_task()?;
+                    let (stopped, status) = self.shared.own_kills.wait_for_task()?;
                     self.shared.deferred_statuses.push_back((stopped, status));
                     if stopped == self.tracee {
                         return Ok(());

@@ -15,6 +15,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::error::{Context, check_errno};
+use crate::host::read_text;
 
 pub(super) type Registers = libc::user_regs_struct;
 
@@ -22,7 +23,7 @@ pub(super) type Registers = libc::user_regs_struct;
 pub(super) const SYSCALL_STOP_SIGNAL: i32 = libc::SIGTRAP | 0x80;
 
 /// Below the stack pointer, this much belongs to the interrupted function.
-const RED_ZONE_BYTES: u64 = 128;
+pub(super) const RED_ZONE_BYTES: u64 = 128;
 
 /// Changes the registers at the exit of a call so that the thread executes its `syscall` again.
 pub(super) fn rewind_call(registers: &mut Registers) {
@@ -33,22 +34,47 @@ pub(super) fn rewind_call(registers: &mut Registers) {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Tracee(pub i32);
 
-/// Returns the next wait status of any task.
-pub(super) fn wait_for_task() -> io::Result<(Tracee, i32)> {
-    wait_with_flags(0)
+/// Returns the next wait status of any task. With `WNOHANG` in `flags` it can be `None`.
+/// `inspect_killed_task` gets a task that `SIGKILL` has ended, before any process can reap it.
+pub(super) fn wait_with_flags(
+    flags: i32,
+    inspect_killed_task: impl FnOnce(Tracee),
+) -> io::Result<Option<(Tracee, i32)>> {
+    let flags = flags | libc::__WALL | libc::WEXITED | libc::WNOWAIT;
+    // SAFETY: `event` holds only integers, and `waitid` sets the fields that are read.
+    let wait = |id_type, id: i32, flags| unsafe {
+        let mut event: libc::siginfo_t = std::mem::zeroed();
+        check_errno(libc::waitid(id_type, id as u32, &raw mut event, flags))
+            .map(|_| (event.si_pid(), event.si_code, event.si_status()))
+    };
+    loop {
+        let (id, code, value) = wait(libc::P_ALL, 0, flags).context("waitid")?;
+        let status = match code {
+            _ if id == 0 => return Ok(None),
+            libc::CLD_EXITED => value << 8,
+            libc::CLD_KILLED | libc::CLD_DUMPED => value,
+            // The task can be killed between the two calls, and its exit must then be inspected first.
+            _ => match wait(
+                libc::P_PID,
+                id,
+                libc::__WALL | libc::WSTOPPED | libc::WNOHANG,
+            ) {
+                Ok((1.., _, value)) => return Ok(Some((Tracee(id), libc::W_STOPCODE(value)))),
+                _ => continue,
+            },
+        };
+        if status == libc::SIGKILL {
+            inspect_killed_task(Tracee(id));
+        }
+        wait(libc::P_PID, id, libc::__WALL | libc::WEXITED).context("waitid")?;
+        return Ok(Some((Tracee(id), status)));
+    }
 }
 
-/// Returns `None` if no task has a wait status.
-pub(super) fn poll_task() -> io::Result<Option<(Tracee, i32)>> {
-    Ok(Some(wait_with_flags(libc::WNOHANG)?).filter(|(tracee, _)| tracee.0 != 0))
-}
-
-fn wait_with_flags(flags: i32) -> io::Result<(Tracee, i32)> {
-    let mut status = 0;
-    // SAFETY: `status` is a valid destination.
-    let id = unsafe { libc::waitpid(-1, &raw mut status, libc::__WALL | flags) };
-    check_errno(id).context("waitpid")?;
-    Ok((Tracee(id), status))
+/// Returns the tasks that have an entry in `directory` of procfs.
+pub(super) fn list_tasks(directory: &str) -> impl Iterator<Item = Tracee> + use<> {
+    (std::fs::read_dir(directory).into_iter().flatten().flatten())
+        .filter_map(|entry| entry.file_name().to_str()?.parse().ok().map(Tracee))
 }
 
 /// Returns the processes whose parent is init.
@@ -95,7 +121,17 @@ impl Tracee {
     }
 
     pub(super) fn resume_until_call_exit(self) -> io::Result<()> {
-        self.send_request(libc::PTRACE_SYSCALL as _, 0)
+        self.resume_until_call(0)
+    }
+
+    /// Delivers `signal`, and stops the thread with SIGTRAP before its handler's first instruction.
+    pub(super) fn resume_until_handler(self, signal: i32) -> io::Result<()> {
+        self.send_request(libc::PTRACE_SINGLESTEP as _, signal)
+    }
+
+    /// Delivers `signal` unless it is 0, and stops the thread at the next entry or exit of a call.
+    pub(super) fn resume_until_call(self, signal: i32) -> io::Result<()> {
+        self.send_request(libc::PTRACE_SYSCALL as _, signal)
     }
 
     /// Leaves the thread stopped by job control, so that SIGCONT can resume it.
@@ -121,16 +157,91 @@ impl Tracee {
         Ok(message)
     }
 
-    /// Returns whether the signal that stopped the thread came from outside the pid namespace.
-    pub(super) fn has_outside_signal(self) -> bool {
-        // SAFETY: the structure holds only integers, the request writes one such structure, and
-        // `si_pid` is its field for these codes.
+    /// Call it at a stop with [`SYSCALL_STOP_SIGNAL`].
+    pub(super) fn is_at_call_exit(self) -> io::Result<bool> {
+        const PTRACE_EVENTMSG_SYSCALL_EXIT: u64 = 2;
+        Ok(self.get_event_message()? == PTRACE_EVENTMSG_SYSCALL_EXIT)
+    }
+
+    /// Returns the signal that stopped the thread.
+    pub(super) fn get_signal(self) -> io::Result<libc::siginfo_t> {
+        // SAFETY: the structure holds only integers, and the request writes one such structure.
         unsafe {
             let mut signal: libc::siginfo_t = std::mem::zeroed();
-            libc::ptrace(libc::PTRACE_GETSIGINFO, self.0, 0usize, &raw mut signal) == 0
-                && [libc::SI_USER, libc::SI_TKILL, libc::SI_QUEUE].contains(&signal.si_code)
-                && signal.si_pid() == 0
+            check_errno(libc::ptrace(
+                libc::PTRACE_GETSIGINFO,
+                self.0,
+                0usize,
+                &raw mut signal,
+            ))?;
+            Ok(signal)
         }
+    }
+
+    pub(super) fn set_signal(self, signal: &libc::siginfo_t) -> io::Result<()> {
+        let pointer = std::ptr::from_ref(signal);
+        // SAFETY: the request reads one such structure.
+        check_errno(unsafe { libc::ptrace(libc::PTRACE_SETSIGINFO, self.0, 0usize, pointer) })
+            .map(drop)
+    }
+
+    /// Sends `signal`, whose code must be negative, to this thread alone.
+    pub(super) fn queue_signal(self, process_id: i32, signal: &libc::siginfo_t) -> io::Result<()> {
+        let (call, pointer) = (libc::SYS_rt_tgsigqueueinfo, std::ptr::from_ref(signal));
+        // SAFETY: the call reads one such structure.
+        check_errno(unsafe { libc::syscall(call, process_id, self.0, signal.si_signo, pointer) })
+            .map(drop)
+    }
+
+    pub(super) fn get_signal_mask(self) -> io::Result<u64> {
+        let mut mask = 0u64;
+        // SAFETY: the request writes 8 bytes.
+        check_errno(unsafe {
+            libc::ptrace(libc::PTRACE_GETSIGMASK, self.0, 8usize, &raw mut mask)
+        })?;
+        Ok(mask)
+    }
+
+    pub(super) fn set_signal_mask(self, mask: u64) -> io::Result<()> {
+        // SAFETY: the request reads 8 bytes.
+        check_errno(unsafe {
+            libc::ptrace(libc::PTRACE_SETSIGMASK, self.0, 8usize, &raw const mask)
+        })
+        .map(drop)
+    }
+
+    /// Returns the numbers that follow `names` in the thread's `status` file.
+    pub(super) fn read_status_fields<const COUNT: usize>(
+        self,
+        names: [&str; COUNT],
+        radix: u32,
+    ) -> [Option<u64>; COUNT] {
+        let status = read_text(format!("/proc/{}/status", self.0));
+        names.map(|name| {
+            let field = status.lines().find_map(|line| line.strip_prefix(name))?;
+            u64::from_str_radix(field, radix).ok()
+        })
+    }
+
+    /// Returns whether each of the sets `names` of the thread's `status` file has `signal`.
+    pub(super) fn test_signal_sets<const COUNT: usize>(
+        self,
+        names: [&str; COUNT],
+        signal: i32,
+    ) -> [Option<bool>; COUNT] {
+        (self.read_status_fields(names, 16)).map(|set| set.map(|set| set >> (signal - 1) & 1 == 1))
+    }
+
+    pub(super) fn read_process_id(self) -> Option<i32> {
+        self.read_status_fields(["Tgid:\t"], 10)[0].map(|id| id as i32)
+    }
+
+    /// Returns whether the thread has begun to exit, or is gone.
+    pub(super) fn is_exiting(self) -> bool {
+        let status = read_text(format!("/proc/{0}/task/{0}/stat", self.0));
+        let flags = (status.rsplit_once(") "))
+            .and_then(|(_, fields)| fields.split(' ').nth(6)?.parse::<u32>().ok());
+        flags.is_none_or(|flags| flags & libc::PF_EXITING as u32 != 0)
     }
 
     pub(super) fn get_registers(self) -> io::Result<Registers> {
@@ -243,6 +354,11 @@ impl Tracee {
         let process =
             open(self.0, thread_flag).or_else(|_| open(process_id, PidfdFlags::empty()))?;
         pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())
+    }
+
+    /// Duplicates the descriptor in the argument `descriptor` of a call.
+    pub(super) fn open_descriptor(self, descriptor: u64) -> Option<OwnedFd> {
+        (self.duplicate_descriptor(self.read_process_id()?, descriptor as i32)).ok()
     }
 
     pub(super) fn get_descriptor_status(self, process_id: i32, descriptor: i32) -> Option<Stat> {

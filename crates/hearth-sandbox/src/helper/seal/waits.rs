@@ -16,7 +16,7 @@ use super::process::{Process, Task};
 use super::stub::{LATEST_FILE_TIME_ADDRESS, MONOTONIC_READINGS_ADDRESS};
 
 /// The results with which the kernel reports an interrupted call to a tracer.
-const RESTART_RESULTS: std::ops::RangeInclusive<i64> = -516..=-512;
+pub(super) const RESTART_RESULTS: std::ops::RangeInclusive<i64> = -516..=-512;
 /// No monotonic clock reaches the earliest epoch, so a deadline's value identifies its clock.
 const MIN_WALL_TIME: u64 = hearth_core::MIN_EPOCH * SECOND;
 /// The kernel rounds a socket's timeout up to its tick. This is a multiple of every usual tick.

@@ -6,6 +6,8 @@ use std::os::fd::{AsFd, OwnedFd};
 use hearth_io::tree::{is_directory, open_directory};
 use rustix::fs::{AtFlags, CWD, Dir, statat};
 
+use super::compute_headroom;
+use crate::host::FreeSpace;
 use crate::limits::MAX_DIRECTORY_DEPTH;
 use crate::protocol::{Request, WORK_DIRECTORIES};
 
@@ -16,6 +18,16 @@ const MIN_ENTRY_BYTES: u64 = 4096;
 pub(in crate::helper) struct DiskUsage {
     pub bytes: u64,
     pub entry_count: u64,
+    /// The part of `bytes` that is in holes and further hard links of the output.
+    unallocated_bytes: u64,
+}
+
+impl DiskUsage {
+    /// Returns whether the headroom remains after normalization has allocated every byte of the output.
+    pub(in crate::helper) fn can_allocate_output(self) -> std::io::Result<bool> {
+        let required_bytes = (self.unallocated_bytes).saturating_add(compute_headroom(self.bytes));
+        Ok(FreeSpace::measure("/build".as_ref())?.bytes >= required_bytes)
+    }
 }
 
 pub(in crate::helper) struct DiskMeter {
@@ -72,6 +84,7 @@ impl DiskMeter {
         Some(DiskUsage {
             bytes: self.completed.bytes.max(self.current.bytes),
             entry_count: self.completed.entry_count.max(self.current.entry_count),
+            unallocated_bytes: self.completed.unallocated_bytes,
         })
     }
 
@@ -90,11 +103,14 @@ impl DiskMeter {
         let Ok(status) = statat(parent, name, AtFlags::SYMLINK_NOFOLLOW) else {
             return;
         };
+        let allocated_bytes = (status.st_blocks as u64 * 512).div_ceil(status.st_nlink.max(1));
         // The output's archive holds every byte of a sparse file, and of each hard link.
         let bytes = match self.opened_count {
             1 => status.st_size as u64,
-            _ => (status.st_blocks as u64 * 512).div_ceil(status.st_nlink.max(1)),
+            _ => allocated_bytes,
         };
+        self.current.unallocated_bytes =
+            (self.current.unallocated_bytes).saturating_add(bytes.saturating_sub(allocated_bytes));
         self.current.bytes = self
             .current
             .bytes

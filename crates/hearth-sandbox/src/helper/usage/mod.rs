@@ -4,6 +4,7 @@
 //! of its calls fail, so an overshoot between two samples changes no result.
 
 mod disk;
+mod pause;
 mod processes;
 
 use std::fs::File;
@@ -30,6 +31,7 @@ const DIRECTORY_ENTRIES_PER_SAMPLE: usize = 2000;
 
 pub(super) struct UsageMeter {
     limits: Limits,
+    is_interactive: bool,
     host_memory: HostMemory,
     disk: DiskMeter,
     /// `/proc/loadavg`, whose last field is the newest process id of the namespace.
@@ -64,7 +66,9 @@ impl UsageMeter {
             .into_iter()
             .filter_map(|(path, columns)| Some((open_file(path).ok()?, columns)))
             .collect();
+        pause::block_continue_signal();
         Ok(Self {
+            is_interactive: request.is_interactive,
             limits: request.limits.clone(),
             host_memory,
             disk,
@@ -88,7 +92,11 @@ impl UsageMeter {
             let interval = Duration::from_millis(slack_bytes / MAX_BYTES_PER_MILLISECOND / 4)
                 .max(started_at.elapsed())
                 .clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+            let wake_time = Instant::now() + interval;
             final_report = shell_report.recv_timeout(interval).ok();
+            if !self.is_interactive && pause::detect_pause(wake_time.elapsed()) {
+                return Report::Disturbed("the sandbox was paused".into());
+            }
         }
     }
 

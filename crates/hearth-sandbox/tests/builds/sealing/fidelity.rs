@@ -27,6 +27,45 @@ fn check_behavior(mode: &str) {
     }
 }
 
+/// Runs one mode of `signals.c` on the host and in each of `profiles`.
+fn check_signal_behavior(mode: &str, profiles: &[SandboxProfile]) {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    fixture.add_c_program("signals", include_str!("signals.c"), &["-w"]);
+    let mut command = Command::new(fixture.directory.join("signals"));
+    let status = command.arg(mode).current_dir(&fixture.directory).status();
+    assert!(status.unwrap().success(), "on the host");
+    for profile in profiles {
+        fixture.profile = profile.clone();
+        fixture.read_log(&format!("/src/signals {mode}"));
+    }
+}
+
+#[test]
+fn handler_runs_on_the_thread_whose_wait_the_signal_interrupts() {
+    check_signal_behavior("handler-thread", &list_profiles());
+}
+
+#[test]
+fn ignored_signal_does_not_interrupt_semop_in_a_threaded_process() {
+    check_signal_behavior("semaphore", &list_profiles());
+}
+
+#[test]
+fn ignored_signal_shortens_no_transfer() {
+    check_signal_behavior("transfers", &list_profiles());
+}
+
+#[test]
+fn emulated_instruction_keeps_a_blocked_fault_handler() {
+    let profile = SandboxProfile::default().to_level(hearth_core::Level::Serial);
+    if std::fs::read_to_string("/proc/cpuinfo")
+        .unwrap()
+        .contains("cpuid_fault")
+    {
+        check_signal_behavior("fault-handler", &[profile]);
+    }
+}
+
 /// Returns the log of one mode of `fidelity.c` in a sealed build.
 fn run_sealed_probe(mode: &str) -> String {
     let mut fixture = Fixture::new(SandboxProfile::default());

@@ -1,0 +1,91 @@
+//! Delivers a signal for a process to the thread that Linux selects without a tracer.
+//!
+//! Linux wakes the main thread, or for SIGCHLD the thread that forked, unless that blocks the signal.
+//! But every thread that leaves a ptrace stop dequeues the signals of its process. The tracer forwards
+//! such a signal, so the thread whose call is interrupted is the one that runs the handler.
+
+use std::collections::HashMap;
+use std::io;
+
+use libc::siginfo_t;
+
+use super::tracee::Tracee;
+use crate::host::read_text;
+
+/// The `si_code` of a forwarded signal, whose `si_errno` holds the original code.
+const FORWARDED_CODE: i32 = -0x4800;
+
+#[derive(Default)]
+pub(super) struct SignalTargets {
+    /// The thread that forked each process, unless that was a main thread.
+    parent_threads: HashMap<i32, Tracee>,
+}
+
+impl SignalTargets {
+    /// Call it at the stop of `parent` for a new task.
+    pub(super) fn record_fork(&mut self, parent: Tracee) -> io::Result<()> {
+        let child_id = parent.get_event_message()? as i32;
+        match parent.is_process() {
+            true => self.parent_threads.remove(&child_id),
+            false => self.parent_threads.insert(child_id, parent),
+        };
+        Ok(())
+    }
+
+    /// Call it at the stop for a signal. Returns whether another thread receives the signal instead.
+    pub(super) fn forward_signal(&self, tracee: Tracee) -> io::Result<bool> {
+        let mut signal = tracee.get_signal()?;
+        if signal.si_code == FORWARDED_CODE {
+            signal.si_code = std::mem::take(&mut signal.si_errno);
+            return tracee.set_signal(&signal).map(|()| false);
+        }
+        let Some((process_id, target)) = self.find_target(tracee, &signal) else {
+            return Ok(false);
+        };
+        signal.si_errno = std::mem::replace(&mut signal.si_code, FORWARDED_CODE);
+        Ok(target.queue_signal(process_id, &signal).is_ok())
+    }
+
+    /// Returns the process and the thread that must handle `signal`, unless `tracee` may.
+    fn find_target(&self, tracee: Tracee, signal: &siginfo_t) -> Option<(i32, Tracee)> {
+        if signal.si_code == libc::SI_TKILL {
+            return None;
+        }
+        let process_id = tracee.read_process_id()?;
+        // SAFETY: the union holds only integers. A timer's id has the offset of `si_pid`.
+        let source_id = unsafe { signal.si_pid() };
+        let target = match (signal.si_signo, signal.si_code) {
+            (libc::SIGCHLD, 1..) => (self.parent_threads.get(&source_id).copied())
+                .filter(|thread| !thread.is_exiting())
+                .unwrap_or(Tracee(process_id)),
+            // A failed write raises these in its own thread.
+            (libc::SIGPIPE | libc::SIGXFSZ, _) => return None,
+            // `pthread_sigqueue` names a thread.
+            (_, libc::SI_QUEUE) if source_id == process_id => return None,
+            (_, libc::SI_TIMER) if !is_process_timer(process_id, source_id) => return None,
+            (_, libc::SI_USER | libc::SI_QUEUE | libc::SI_TIMER | libc::SI_MESGQ)
+            | (
+                libc::SIGALRM | libc::SIGHUP | libc::SIGINT | libc::SIGQUIT | libc::SIGWINCH,
+                libc::SI_KERNEL,
+            ) => Tracee(process_id),
+            _ => return None,
+        };
+        let is_eligible = target != tracee
+            && !target.is_exiting()
+            && target.test_signal_sets(["SigCgt:\t", "SigBlk:\t"], signal.si_signo)
+                == [Some(true), Some(false)];
+        is_eligible.then_some((process_id, target))
+    }
+}
+
+/// Returns whether the timer signals no particular thread. One on a CPU clock signals the running one.
+fn is_process_timer(process_id: i32, timer_id: i32) -> bool {
+    let timers = read_text(format!("/proc/{process_id}/timers"));
+    timers.split("ID: ").any(|timer| {
+        timer.starts_with(&format!("{timer_id}\n"))
+            && timer.contains("/pid.")
+            && !["ClockID: -", "ClockID: 2\n", "ClockID: 3\n"]
+                .iter()
+                .any(|clock| timer.contains(clock))
+    })
+}

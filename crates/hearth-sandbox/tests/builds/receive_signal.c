@@ -1,0 +1,27 @@
+// Waits for a signal in the way that the first argument selects.
+#include <signal.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+int main(int argument_count, char **arguments) {
+  const char *mode = arguments[1];
+  struct signalfd_siginfo record;
+  sigset_t signals;
+  sigemptyset(&signals), sigaddset(&signals, SIGTERM), sigprocmask(SIG_BLOCK, &signals, 0);
+  if (!strcmp(mode, "parent-death")) {
+    if (fork()) return waitpid(-1, 0, WUNTRACED) < 0;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    return raise(SIGSTOP);
+  }
+  if (!strcmp(mode, "traced")) {
+    if (fork()) return wait(0) < 0;
+    ptrace(PTRACE_TRACEME, 0, 0, 0);
+  }
+  write(1, "ready\n", 6);
+  if (!strcmp(mode, "signalfd")) return read(signalfd(-1, &signals, 0), &record, sizeof record) < 0;
+  return sigwaitinfo(&signals, 0) < 0;
+}

@@ -1,0 +1,157 @@
+// Checks one behavior of signals on Linux, which the first argument selects.
+#define _GNU_SOURCE
+#include <assert.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/sem.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+#include <x86intrin.h>
+
+static _Atomic int handler_thread, sender, signal_code;
+
+static void record_signal(int number, siginfo_t *signal, void *context) {
+  sender = signal->si_pid, signal_code = signal->si_code, handler_thread = gettid();
+}
+
+static void *create_files(void *unused) {
+  for (;;) close(creat("file", 0644));
+}
+
+static int is_sleeping(pid_t thread) {
+  char path[32], status[64] = {0};
+  sprintf(path, "/proc/%d/stat", thread);
+  int file = open(path, O_RDONLY);
+  read(file, status, sizeof status - 1), close(file);
+  return strstr(status, ") S") != 0;
+}
+
+// Without `is_child_signal`, the caller is the main thread.
+static void *check_handler_thread(void *is_child_signal) {
+  int epoll = epoll_create1(0), thread = gettid(), number = is_child_signal ? SIGCHLD : SIGTERM;
+  sigaction(number, &(struct sigaction){.sa_sigaction = record_signal, .sa_flags = SA_SIGINFO}, 0);
+  for (int index = 0; index < 10; index++) {
+    struct epoll_event event;
+    handler_thread = 0;
+    pid_t child = fork();
+    if (!child) {
+      for (int count = 0; count < 3; usleep(5000)) count = is_sleeping(thread) ? count + 1 : 0;
+      _exit(!is_child_signal && kill(thread, number));
+    }
+    assert((index % 2 ? epoll_wait(epoll, &event, 1, 20000) : usleep(20000000)) < 0 && errno == EINTR);
+    assert(handler_thread == thread && sender == child && signal_code == (is_child_signal ? CLD_EXITED : SI_USER));
+    waitpid(child, 0, 0);
+  }
+  return 0;
+}
+
+static void start_signal_sender(void) {
+  pid_t parent = getpid();
+  if (fork()) return;
+  while (getppid() == parent && !kill(parent, SIGCHLD)) usleep(5000);
+  _exit(0);
+}
+
+static void check_semaphore(void) {
+  int semaphore = semget(IPC_PRIVATE, 1, 0600);
+  if (!fork()) usleep(300000), _exit(semop(semaphore, &(struct sembuf){0, 1, 0}, 1));
+  int result = semop(semaphore, &(struct sembuf){0, -1, 0}, 1);
+  semctl(semaphore, 0, IPC_RMID);
+  assert(!result);
+}
+
+static void check_transfers(void) {
+  static unsigned char data[1 << 20], copy[sizeof data];
+  int sockets[2], status, file = memfd_create("data", 0);
+  for (int index = 0; index < sizeof data; index++) data[index] = index % 251;
+  write(file, data, sizeof data);
+  socketpair(AF_UNIX, SOCK_STREAM, 0, sockets);
+  pid_t peer = fork();
+  if (!peer) {
+    close(sockets[0]);
+    for (int offset = 0; offset < 2 * sizeof data; offset += 1 << 16, usleep(5000))
+      assert(recv(sockets[1], copy, 1 << 16, MSG_WAITALL) == 1 << 16 && !memcmp(copy, data + offset % sizeof data, 1 << 16));
+    for (int offset = 0; offset < 2 * sizeof data; offset += 1 << 16, usleep(5000))
+      write(sockets[1], data + offset % sizeof data, 1 << 16);
+    _exit(0);
+  }
+  struct iovec parts[] = {{data, 500000}, {data + 500000, sizeof data - 500000}};
+  struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
+  assert(sendmsg(sockets[0], &message, 0) == sizeof data);
+  assert(sendfile(sockets[0], file, &(off_t){0}, 2 * sizeof data) == sizeof data);
+  assert(recv(sockets[0], copy, sizeof data, MSG_WAITALL) == sizeof data && !memcmp(copy, data, sizeof data));
+  memset(copy, 0, sizeof copy);
+  parts[0].iov_base = copy, parts[1].iov_base = copy + 500000;
+  assert(recvmsg(sockets[0], &message, MSG_WAITALL) == sizeof data && !memcmp(copy, data, sizeof data));
+  assert(waitpid(peer, &status, 0) == peer && status == 0);
+  // A send without a reader must expire although signals keep arriving.
+  socketpair(AF_UNIX, SOCK_STREAM, 0, sockets);
+  setsockopt(sockets[0], SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){0, 100000}, sizeof(struct timeval));
+  long length = send(sockets[0], data, sizeof data, 0);
+  assert(length > 0 && length < sizeof data);
+}
+
+static volatile char *page;
+
+static int is_fault_blocked(void) {
+  sigset_t signals;
+  volatile long cycle_count = __rdtsc();
+  sigprocmask(SIG_BLOCK, 0, &signals);
+  return sigismember(&signals, SIGSEGV);
+}
+
+static void unprotect_page(int number) {
+  assert(is_fault_blocked());
+  mprotect((void *)page, 4096, PROT_READ | PROT_WRITE);
+}
+
+static void write_protected_page(void) {
+  mprotect((void *)page, 4096, PROT_READ);
+  *page = 1;
+}
+
+static void check_fault_handler(void) {
+  sigset_t signals, previous;
+  int status;
+  page = mmap(0, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  signal(SIGSEGV, unprotect_page), signal(SIGUSR1, unprotect_page);
+  write_protected_page();
+  assert(!is_fault_blocked());
+  sigfillset(&signals), sigprocmask(SIG_BLOCK, &signals, &previous);
+  raise(SIGUSR1), sigdelset(&signals, SIGUSR1), sigsuspend(&signals);
+  assert(is_fault_blocked());
+  if (!fork()) write_protected_page(), _exit(0);
+  assert(wait(&status) > 0 && WTERMSIG(status) == SIGSEGV);
+  sigprocmask(SIG_SETMASK, &previous, 0);
+  write_protected_page();
+}
+
+int main(int argument_count, char **arguments) {
+  const char *mode = arguments[1];
+  pthread_t thread;
+  if (!strcmp(mode, "handler-thread")) {
+    pthread_create(&thread, 0, create_files, 0);
+    check_handler_thread(0);
+    pthread_create(&thread, 0, check_handler_thread, ""), pthread_join(thread, 0);
+  } else if (!strcmp(mode, "semaphore")) {
+    start_signal_sender();
+    pthread_create(&thread, 0, create_files, 0);
+    check_semaphore();
+  } else if (!strcmp(mode, "transfers")) {
+    start_signal_sender();
+    check_transfers();
+  } else if (!strcmp(mode, "fault-handler")) {
+    check_fault_handler();
+  } else {
+    return 2;
+  }
+}
