@@ -49,8 +49,6 @@ pub struct LocalStore {
     directory: PathBuf,
     scratch_directory: PathBuf,
     derived: DerivedCache,
-    /// Starts empty, and ends with this process.
-    independent_derived: DerivedCache,
     _scratch_lock: File,
     verified_trees: Mutex<HashMap<BlobRef, VerifiedTree>>,
     /// Keeps parallel builds from each copying the same toolchain.
@@ -88,11 +86,6 @@ impl LocalStore {
         Ok(Self {
             derived: DerivedCache::open(
                 directory.join("derived"),
-                scratch_directory.clone(),
-                max_derived_bytes,
-            )?,
-            independent_derived: DerivedCache::open(
-                scratch_directory.join("derived"),
                 scratch_directory.clone(),
                 max_derived_bytes,
             )?,
@@ -241,8 +234,14 @@ impl LocalStore {
 
     /// Returns a plan that shares no root layer or local input with [`Self::create_plan`], as on another machine.
     pub fn create_independent_plan(&self, task: &Task) -> anyhow::Result<Plan> {
-        let mut plan = Plan::new(task, &self.independent_derived)?;
-        plan.is_independent = true;
+        let scratch_directory = self.scratch_directory.clone();
+        let cache = DerivedCache::open(
+            scratch_directory.join("derived"),
+            scratch_directory,
+            MAX_DERIVED_BYTES,
+        )?;
+        let mut plan = Plan::new(task, &cache)?;
+        plan.independent_cache = Some(cache);
         self.probe_plan(plan)
     }
 
@@ -277,10 +276,7 @@ impl LocalStore {
         run(Execution {
             plan,
             trees: &trees,
-            cache: match plan.is_independent {
-                true => &self.independent_derived,
-                false => &self.derived,
-            },
+            cache: plan.independent_cache.as_ref().unwrap_or(&self.derived),
             failure_directory: None,
             options,
         })

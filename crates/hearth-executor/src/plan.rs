@@ -25,7 +25,7 @@ pub struct Plan {
     /// Keeps the cached root layers from being evicted.
     pins: Vec<DerivedTrees>,
     /// See [`crate::LocalStore::create_independent_plan`].
-    pub(crate) is_independent: bool,
+    pub(crate) independent_cache: Option<DerivedCache>,
 }
 
 impl Plan {
@@ -54,7 +54,7 @@ impl Plan {
             needs: Resources::default(),
             cached_copies: HashMap::new(),
             pins: Vec::new(),
-            is_independent: false,
+            independent_cache: None,
         };
         for action in copies.list_inputs(plan.action) {
             if skipped_actions.contains(&action) || copies.is_selected(action) {

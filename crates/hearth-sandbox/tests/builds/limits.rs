@@ -205,3 +205,35 @@ fn preallocation_request_is_unsupported() {
         );
     }
 }
+
+/// A build can empty the pipe between the caller's `poll` and its `read`, which must then not block.
+#[test]
+fn log_pipe_is_read_without_blocking() {
+    let checked_count = std::sync::atomic::AtomicUsize::new(0);
+    let check_pipe = |log: &[u8]| {
+        let name = String::from_utf8_lossy(log);
+        for entry in std::fs::read_dir("/proc/self/fd").unwrap().flatten() {
+            if entry
+                .path()
+                .read_link()
+                .is_ok_and(|target| target.as_os_str() == name.trim())
+            {
+                let path = format!("/proc/self/fdinfo/{}", entry.file_name().display());
+                let details = std::fs::read_to_string(path).unwrap();
+                let flags = details
+                    .lines()
+                    .find_map(|line| line.strip_prefix("flags:\t"));
+                assert_ne!(
+                    i32::from_str_radix(flags.unwrap(), 8).unwrap() & libc::O_NONBLOCK,
+                    0
+                );
+                checked_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            }
+        }
+    };
+    let fixture = Fixture::new(Default::default());
+    fixture
+        .run_with_console("readlink /proc/self/fd/1", Console::Stream(&check_pipe))
+        .unwrap();
+    assert_eq!(checked_count.into_inner(), 1);
+}

@@ -63,6 +63,14 @@ fn blocked_outside_signal_voids_the_run_when_it_is_dequeued() {
 
 #[test]
 fn outside_kill_of_a_process_that_the_build_traces_voids_the_run() {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version = release
+        .split(['.', '-'])
+        .take(2)
+        .map(|number| number.parse::<u32>().unwrap());
+    if version.lt([6, 15]) {
+        return eprintln!("skipped: a pidfd has no exit status before Linux 6.15");
+    }
     assert_signal_voids_run(
         SandboxProfile::ISOLATED,
         "/src/receive traced",

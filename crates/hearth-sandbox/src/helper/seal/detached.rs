@@ -32,9 +32,10 @@ impl DetachedProcesses {
 
     /// Removes the reaped processes, and returns the wait statuses that the kernel has kept.
     pub(super) fn take_statuses(&mut self) -> Vec<(Tracee, i32)> {
-        let reaped_processes = self.0.extract_if(|_, descriptor| {
+        let reaped_processes = self.0.extract_if(|process, descriptor| {
             let mut descriptors = [PollFd::new(descriptor, PollFlags::empty())];
-            poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
+            // Before Linux 6.9 there is no `POLLHUP`.
+            poll(&mut descriptors, Some(&Timespec::default())) == Ok(1) || !process.is_process()
         });
         reaped_processes
             .filter_map(|(process, descriptor)| Some((process, read_exit_status(&descriptor)?)))

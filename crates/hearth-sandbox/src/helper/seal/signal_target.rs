@@ -9,7 +9,7 @@ use std::io;
 
 use libc::siginfo_t;
 
-use super::tracee::Tracee;
+use super::tracee::{Registers, Tracee};
 use crate::host::read_text;
 
 /// The `si_code` of a forwarded signal, whose `si_errno` holds the original code.
@@ -70,7 +70,12 @@ impl SignalTargets {
             ) => Tracee(process_id),
             _ => return None,
         };
+        // Linux moves a signal of the process, but no forwarded one, from a thread that blocks it or exits.
+        let may_lose_signal = |registers: Registers| {
+            [libc::SYS_exit, libc::SYS_rt_sigprocmask].contains(&(registers.orig_rax as i64))
+        };
         let is_eligible = target != tracee
+            && !target.get_registers().is_ok_and(may_lose_signal)
             && !target.is_exiting()
             && target.test_signal_sets(["SigCgt:\t", "SigBlk:\t"], signal.si_signo)
                 == [Some(true), Some(false)];
