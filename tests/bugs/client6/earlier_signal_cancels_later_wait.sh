@@ -3,6 +3,7 @@
 # Trigger: a second thread raises and handles SIGUSR1, and blocks all signals. Only then does the main thread call semop. One child exits
 # after 0.5 s, with SIGCHLD ignored, and another posts the semaphore after 1 s.
 # Expected: semop succeeds, since no handler runs during it. Got: EINTR. CONTROL=1 omits SIGUSR1.
+# CI: required
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../sandbox3/lib.sh"
 has_signal=1; is_control && has_signal=0

@@ -2,6 +2,7 @@
 # X4 ("A sealed build computes what it would on an ordinary Linux machine"). Incomplete fix: 4ae497b fails too.
 # Trigger: a child exits during a `send` of 4 MiB on a Unix socket with SO_SNDTIMEO of 1 s. The reader takes 64 KiB every 40 ms.
 # Expected: all bytes, because Linux applies that timeout to each wait for buffer space. Got: a short count. CONTROL=1 omits the child.
+# CI: required
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../sandbox3/lib.sh"
 has_exiting_child=1; is_control && has_exiting_child=0
