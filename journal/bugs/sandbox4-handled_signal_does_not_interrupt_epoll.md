@@ -9,3 +9,5 @@ Found by an independent model-run test of sandbox version 3, before its release.
 **Cost.** A wait that an ignored signal has interrupted can fail with EINTR because of a signal for another thread. Isolated builds, which repeat a wait only after an ignored signal, are unchanged.
 
 **Test.** The script `sandbox4/handled_signal_does_not_interrupt_epoll` in tests/bugs.
+
+[This fix was later undone](client6-epoll_returns_before_handler.md).
