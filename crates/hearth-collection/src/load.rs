@@ -146,22 +146,26 @@ impl CollectionDraft {
 
     /// Takes the blob ids of unchanged recipes' downloads from the release whose trie is `root`, which
     /// the caller must trust as it does the recipe files. With `keeps_others`, its other packages join
-    /// the collection.
+    /// the collection. Returns the released packages that the collection replaces.
     pub async fn apply_release(
         &mut self,
         log: &LogClient,
         root: TrieLink,
         keeps_others: bool,
-    ) -> Result<(), LogError> {
+    ) -> Result<Vec<Arc<Package>>, LogError> {
         if !self.has_placeholders && !keeps_others {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let difference = Difference::fetch(log, &self.collection, root).await?;
         self.released_blobs = self.list_released_blobs(&difference.replaced);
         if keeps_others {
             self.kept_packages = difference.removed;
         }
-        Ok(())
+        Ok(difference.replaced)
+    }
+
+    pub fn get_kept_packages(&self) -> &[Arc<Package>] {
+        &self.kept_packages
     }
 
     /// A release states no URL, so a changed recipe may have a new one beside the old `sha256`.

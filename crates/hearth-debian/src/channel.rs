@@ -6,12 +6,13 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
 use hearth_client::{Client, Recency};
-use hearth_core::{BlobRef, ChannelName, OutputName, OutputRef, PackageName, Platform};
+use hearth_core::{BlobId, BlobRef, ChannelName, OutputName, OutputRef, PackageName, Platform};
 use hearth_transfer::{Failure, FetchError, Fetcher};
 use hearth_verify::{Query, VerifiedGraph};
 use tokio::time::{Instant, timeout_at};
 
 use crate::control::Control;
+use crate::dependents::{list_unsatisfied_builds, mark_replacers};
 use crate::extract::fetch_output_file;
 use crate::index::split_stanzas;
 use crate::installed::InstalledBinaries;
@@ -102,27 +103,49 @@ impl ChannelIndex {
                     installed,
                     last_sequence: state.sequence,
                     states: vec![state],
+                    unsatisfied_builds: HashMap::new(),
                     history,
                 },
             );
         }
-        if reads_earlier_releases {
-            read_earlier_releases(reader, &mut searches).await?;
-        }
         let fetcher = client.create_output_fetcher(&head.charter).await;
-        let binaries = futures::stream::iter(
-            searches
-                .values_mut()
-                .map(|search| search.fetch_binaries(&fetcher)),
-        )
-        .buffered(MAX_CONCURRENT_FETCHES)
-        .try_concat()
-        .await?;
+        let mut binaries = loop {
+            if reads_earlier_releases {
+                let reader = ReleaseReader {
+                    platform: reader.platform.clone(),
+                    ..reader
+                };
+                read_earlier_releases(reader, &mut searches).await?;
+            }
+            let binaries = futures::stream::iter(
+                searches
+                    .values_mut()
+                    .map(|search| search.fetch_binaries(&fetcher)),
+            )
+            .buffered(MAX_CONCURRENT_FETCHES)
+            .try_concat()
+            .await?;
+            let builds = list_unsatisfied_builds(&binaries, |package| {
+                let states = &searches[package].states;
+                (states
+                    .iter()
+                    .any(|state| !state.can_share_archive_version()))
+                .then(|| strip_recipe_suffixes(&states[0].recipe.version))
+            });
+            if builds.is_empty() || !reads_earlier_releases {
+                break binaries;
+            }
+            for (package, blob_id, cause) in builds {
+                (searches.entry(package))
+                    .and_modify(|search| drop(search.unsatisfied_builds.insert(blob_id, cause)));
+            }
+        };
         history.extend(
             searches
                 .into_iter()
                 .map(|(name, search)| (name, search.history)),
         );
+        mark_replacers(&mut binaries, history, &installed.native);
         Ok(Self { head, binaries })
     }
 }
@@ -177,14 +200,25 @@ struct PackageSearch<'a> {
     states: Vec<PackageState>,
     /// The earliest release that was asked for the package.
     last_sequence: u64,
+    /// Why each of these builds cannot be installed with the offers of another source.
+    unsatisfied_builds: HashMap<BlobId, String>,
     history: PackageHistory,
 }
 
 impl PackageSearch<'_> {
+    /// Returns the blob of the binary `name`, or why it may not be offered.
+    fn find_blob(&self, state: &PackageState, name: &OutputName) -> Result<BlobRef, String> {
+        let blob = state.find_installable_blob(name, self.head)?;
+        self.unsatisfied_builds
+            .get(&blob.id)
+            .cloned()
+            .map_or(Ok(blob), Err)
+    }
+
     /// A binary that a release drops stays until that release has an installable one.
     fn list_names(&self) -> BTreeSet<&OutputName> {
         let has_installable_binary = |state: &&PackageState| {
-            (state.binaries.keys()).any(|name| state.find_installable_blob(name, self.head).is_ok())
+            (state.binaries.keys()).any(|name| self.find_blob(state, name).is_ok())
         };
         let states = self
             .states
@@ -198,7 +232,7 @@ impl PackageSearch<'_> {
     /// Beside another architecture's instance, the archive's file has to agree with them.
     fn has_consistent_builds(&self, state: &PackageState, names: &BTreeSet<&OutputName>) -> bool {
         (state.binaries.keys().filter(|name| names.contains(name))).all(|name| {
-            state.find_installable_blob(name, self.head).is_ok()
+            self.find_blob(state, name).is_ok()
                 && (state.can_share_archive_version()
                     || self.check_foreign_instances(state, name).is_ok())
         })
@@ -240,7 +274,7 @@ impl PackageSearch<'_> {
                 })
             };
             self.states.iter().any(is_recorded)
-                && (self.states.iter()).any(|state| state.find_installable_blob(name, self.head).is_ok())
+                && (self.states.iter()).any(|state| self.find_blob(state, name).is_ok())
         })
     }
 
@@ -325,7 +359,7 @@ impl PackageSearch<'_> {
 
     fn list_candidates(&self, output: &OutputRef, stanza_error: Option<&String>) -> Candidates<'_> {
         let find_candidate = |state: &PackageState| {
-            let blob = state.find_installable_blob(&output.output, self.head)?;
+            let blob = self.find_blob(state, &output.output)?;
             self.check_foreign_instances(state, &output.output)?;
             let build = (self
                 .history

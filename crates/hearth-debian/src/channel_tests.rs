@@ -49,6 +49,7 @@ fn search_reaches_the_newest_accepted_build_at_any_depth() {
             head,
             installed,
             states: vec![create_state(200, false)],
+            unsatisfied_builds: HashMap::new(),
             last_sequence: 200,
             history: PackageHistory::new(),
         };
@@ -85,6 +86,7 @@ async fn unavailable_obsolete_build_does_not_block_the_latest() {
         head,
         installed,
         states,
+        unsatisfied_builds: HashMap::new(),
         last_sequence: 1,
         history,
     };

@@ -3,10 +3,13 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, ensure};
+use debian_control::lossy::Relation;
 
 use crate::ARCHITECTURE;
+use crate::index::matches_version;
 use crate::version::{
-    REVISION_BOUND, find_sibling_bound, parse_version, split_revision, strip_revisions,
+    REPLACES_MARKER, REVISION_BOUND, find_sibling_bound, parse_version, split_revision,
+    strip_revisions,
 };
 
 /// Half of what apt reads of one stanza.
@@ -173,6 +176,20 @@ impl Control {
         version == self.get_value("Version") || is_excluded(&revised, shown_version)
     }
 
+    /// Whether `Replaces` misses a binary only because of its revision. `find_versions` returns the
+    /// shown and the built version of each instance of a binary.
+    pub(crate) fn misses_replaced_revision<'a>(
+        &self,
+        find_versions: impl Fn(&str) -> Vec<(&'a str, &'a str)>,
+    ) -> bool {
+        let relations = self.get_value("Replaces").split(',');
+        (relations.filter_map(|text| text.trim().parse::<Relation>().ok())).any(|relation| {
+            let is_match = |version| matches_version(&relation, parse_version(version).as_ref());
+            (find_versions(&relation.name).into_iter())
+                .any(|(shown, built)| is_match(built) && !is_match(shown))
+        })
+    }
+
     pub(crate) fn depends_on(&self, name: &str) -> bool {
         let keys = ["Depends", "Pre-Depends", "Recommends"];
         self.list_relations(&keys, name).next().is_some()
@@ -251,6 +268,16 @@ impl Control {
                 if self.get_value(key).contains(&bound) {
                     self.set_value(key, self.get_value(key).replace(&bound, &new_bound));
                 }
+            }
+        }
+        if version.contains(REPLACES_MARKER) {
+            let relations = self.get_value("Replaces");
+            let names = (relations.split(',')).filter_map(|text| {
+                Some(text.split_once("(<=").or(text.split_once("(="))?.0.trim())
+            });
+            let value = Vec::from_iter([relations].into_iter().chain(names)).join(", ");
+            if !value.is_empty() {
+                self.set_value("Replaces", value);
             }
         }
         self.set_value("Version", version.to_owned());

@@ -1,6 +1,6 @@
 //! Gives a `.deb` another version. Its data member is copied unchanged.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 
 use anyhow::{Context, bail};
 
@@ -8,6 +8,8 @@ use crate::control::Control;
 
 /// The limit of the control member after decompression.
 pub(crate) const MAX_CONTROL_BYTES: u64 = 256 << 20;
+/// The length of the hexadecimal SHA-256 that ends the padding.
+const DIGEST_BYTES: usize = 64;
 const AR_MAGIC_BYTES: u64 = 8;
 const AR_HEADER_BYTES: u64 = 60;
 pub(crate) const XZ_LEVEL: u32 = 6;
@@ -18,21 +20,36 @@ pub(crate) fn compute_revised_size(built_size: u64) -> u64 {
 }
 
 /// Copies the `.deb` of `built_size` bytes from `input` to `output`, with `version` in its control file.
+/// The copy ends with `built_sha256`.
 pub(crate) fn replace_deb_version(
     input: impl Read,
-    built_size: u64,
+    (built_size, built_sha256): (u64, &str),
     version: &str,
     output: impl Write,
 ) -> anyhow::Result<()> {
     let edit_control = |control: &mut Control| control.replace_version(version);
-    rewrite_deb(input, built_size, output, &edit_control, None)
+    rewrite_deb(
+        input,
+        (built_size, built_sha256),
+        output,
+        &edit_control,
+        None,
+    )
+}
+
+/// Returns the SHA-256 of the file from which [`replace_deb_version`] made `file`. Earlier releases wrote none.
+pub(crate) fn read_built_sha256(mut file: impl Read + Seek) -> io::Result<Option<String>> {
+    let mut digits = [0; DIGEST_BYTES];
+    file.seek(SeekFrom::End(-(DIGEST_BYTES as i64)))?;
+    file.read_exact(&mut digits)?;
+    Ok((digits != [0; DIGEST_BYTES]).then(|| String::from_utf8_lossy(&digits).into_owned()))
 }
 
 /// Copies a `.deb`, and pads it to the revised size of `built_size`. `data` replaces its data member,
 /// and is compressed with xz.
 pub(crate) fn rewrite_deb(
     input: impl Read,
-    built_size: u64,
+    (built_size, built_sha256): (u64, &str),
     output: impl Write,
     edit_control: &dyn Fn(&mut Control),
     data: Option<&[u8]>,
@@ -50,8 +67,21 @@ pub(crate) fn rewrite_deb(
         let header = member.header().clone();
         size = match header.identifier().strip_prefix(b"control.tar") {
             Some(extension) => {
-                let bytes =
+                let control =
                     rewrite_control_member(create_decoder(extension, member)?, edit_control)?;
+                let max_size = header.size() + compute_revised_size(built_size)
+                    - built_size
+                    - 2 * AR_HEADER_BYTES
+                    - DIGEST_BYTES as u64;
+                let mut bytes = liblzma::encode_all(&control[..], XZ_LEVEL)?;
+                for level in [XZ_LEVEL, 9] {
+                    if bytes.len() as u64 > max_size {
+                        bytes = liblzma::encode_all(
+                            &control[..],
+                            level | liblzma::stream::PRESET_EXTREME,
+                        )?;
+                    }
+                }
                 append_member(b"control.tar.xz", bytes.len() as u64, &mut &bytes[..])?
             }
             None => match data.filter(|_| header.identifier().starts_with(b"data.tar")) {
@@ -61,12 +91,15 @@ pub(crate) fn rewrite_deb(
         };
     }
     // deb(5): a member after the data is ignored.
-    let padding_size = (compute_revised_size(built_size).checked_sub(size + AR_HEADER_BYTES))
-        .context("the recompressed control member exceeds the space that is reserved for it")?;
+    let padding_size = (compute_revised_size(built_size)
+        .checked_sub(size + AR_HEADER_BYTES + built_sha256.len() as u64))
+    .context("the recompressed control member exceeds the space that is reserved for it")?;
     append_member(
         b"_padding",
-        padding_size,
-        &mut io::repeat(0).take(padding_size),
+        padding_size + built_sha256.len() as u64,
+        &mut io::repeat(0)
+            .take(padding_size)
+            .chain(built_sha256.as_bytes()),
     )?;
     Ok(builder.into_inner()?.flush()?)
 }
@@ -91,7 +124,7 @@ fn rewrite_control_member(
     input: impl Read,
     edit_control: &dyn Fn(&mut Control),
 ) -> anyhow::Result<Vec<u8>> {
-    let mut builder = tar::Builder::new(liblzma::write::XzEncoder::new(Vec::new(), XZ_LEVEL));
+    let mut builder = tar::Builder::new(Vec::new());
     for entry in tar::Archive::new(input.take(MAX_CONTROL_BYTES))
         .entries()?
         .raw(true)
@@ -108,7 +141,7 @@ fn rewrite_control_member(
         }
         builder.append(&header, &bytes[..])?;
     }
-    Ok(builder.into_inner()?.finish()?)
+    Ok(builder.into_inner()?)
 }
 
 #[cfg(test)]
@@ -151,7 +184,18 @@ mod tests {
                     .unwrap();
             }
             let (built, mut revised) = (builder.into_inner().unwrap(), Vec::new());
-            replace_deb_version(&built[..], built.len() as u64, "1+~r2", &mut revised).unwrap();
+            let sha256 = "a".repeat(DIGEST_BYTES);
+            replace_deb_version(
+                &built[..],
+                (built.len() as u64, &sha256),
+                "1+~r2",
+                &mut revised,
+            )
+            .unwrap();
+            assert_eq!(
+                read_built_sha256(io::Cursor::new(&revised)).unwrap(),
+                Some(sha256)
+            );
             assert_eq!(
                 revised.len() as u64,
                 compute_revised_size(built.len() as u64)

@@ -55,7 +55,7 @@ pub(crate) fn convert_foreign_deb(
     foreign.rewind()?;
     rewrite_deb(
         BufReader::new(foreign),
-        size,
+        (size, ""),
         BufWriter::new(output),
         &|each| each.adopt_versions(&control),
         Some(&data),

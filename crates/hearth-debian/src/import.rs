@@ -13,7 +13,7 @@ use crate::bootstrap::{BOOTSTRAP_PREFIX, create_bootstrap};
 use crate::index::Index;
 use crate::patch::{check_patches, read_patches};
 use crate::plan::Plan;
-use crate::recipe::{Formatter, find_value, parse_archive_version};
+use crate::recipe::{Formatter, find_value, list_recipe_fields, parse_archive_version};
 use crate::resolve::Resolver;
 use crate::version_order::Version;
 use crate::{Archive, Selection};
@@ -218,7 +218,7 @@ impl RecipeDirectory {
     /// Returns the file's path, and its text if that changed.
     ///
     /// A build's clock must not start before its changelog's date, which no index has. The release's
-    /// date is a bound. It advances without the source, so an otherwise equal file keeps its epoch.
+    /// date is a bound. It advances without the source, so an otherwise equal recipe keeps its epoch.
     fn format_file(
         &self,
         name: &str,
@@ -229,8 +229,12 @@ impl RecipeDirectory {
         let Some(existing) = self.existing_files.get(&file) else {
             return Ok((file, Some(add_header(self.release_seconds))));
         };
-        if fs_err::read_to_string(&file)? == add_header(existing.epoch.unwrap_or_default()) {
-            return Ok((file, None));
+        let (old_text, text) = (
+            fs_err::read_to_string(&file)?,
+            add_header(existing.epoch.unwrap_or_default()),
+        );
+        if list_recipe_fields(&old_text).eq(list_recipe_fields(&text)) {
+            return Ok((file, (text != old_text).then_some(text)));
         }
         let text = add_header(self.release_seconds);
         // Without its security suite, an import would take back that suite's updates.

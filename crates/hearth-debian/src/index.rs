@@ -177,6 +177,10 @@ pub(crate) struct Source {
     pub build_conflicts: Vec<Relation>,
     /// The indexes of the archive's binaries of this version.
     pub binaries: Vec<usize>,
+    /// Those that it lists, and of which the archive has only a build of an earlier version.
+    pub outdated_binaries: Vec<usize>,
+    /// The field `Binary`.
+    binary_names: String,
 }
 
 impl Source {
@@ -199,6 +203,8 @@ impl Source {
             build_depends: parse_relations("Build-Depends")?,
             build_conflicts: parse_relations("Build-Conflicts")?.concat(),
             binaries: Vec::new(),
+            outdated_binaries: Vec::new(),
+            binary_names: stanza.find_field("Binary").unwrap_or_default().to_owned(),
         }))
     }
 }
@@ -279,9 +285,15 @@ impl Index {
                     .push((index, version));
             }
             if let Ok(source) = sources.binary_search_by(|each| each.name.cmp(&binary.source_name))
-                && sources[source].version == binary.source_version
             {
-                sources[source].binaries.push(index);
+                let source = &mut sources[source];
+                if source.version == binary.source_version {
+                    source.binaries.push(index);
+                } else if source.version > binary.source_version
+                    && (source.binary_names.split(',')).any(|name| name.trim() == binary.name)
+                {
+                    source.outdated_binaries.push(index);
+                }
             }
         }
         for (name, candidates) in &mut providers {

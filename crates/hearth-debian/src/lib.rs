@@ -8,11 +8,13 @@ mod channel;
 mod compare;
 mod control;
 mod deb;
+mod dependents;
 mod extract;
 mod foreign_deb;
 mod import;
 mod index;
 mod installed;
+mod kept_sources;
 mod method;
 mod patch;
 #[cfg(test)]
@@ -33,11 +35,12 @@ pub use archive::Archive;
 pub use channel::ChannelIndex;
 pub use compare::{Comparison, Verdict, compare_channel};
 pub use import::{ImportReport, check_imports, import_sources};
+pub use kept_sources::check_kept_sources;
 pub use method::{
     check_apt_files, get_default_apt_home, serve_apt_method, serve_apt_worker, set_up_apt,
 };
 pub use plan::Selection;
-pub use yank_targets::{AmbiguousVersion, YankTarget, list_yank_targets};
+pub use yank_targets::{AmbiguousVersion, UnacceptedBinaries, YankTarget, list_yank_targets};
 
 /// The sandbox runs only on x86-64.
 const ARCHITECTURE: &str = "amd64";

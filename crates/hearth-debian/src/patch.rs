@@ -56,7 +56,10 @@ impl Patch {
                     "the hunk {line:?} has more lines than its header states"
                 );
                 if start <= 1 && matches!(path, Some((_, "debian/changelog"))) {
-                    patch.old_version = old_lines.first().copied().and_then(parse_heading);
+                    // A later diff in the file starts from the result of the first.
+                    if patch.new_version.is_none() {
+                        patch.old_version = old_lines.first().copied().and_then(parse_heading);
+                    }
                     patch.new_version = new_lines.first().copied().and_then(parse_heading);
                 }
                 hunk_count += 1;

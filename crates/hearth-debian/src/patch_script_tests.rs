@@ -327,6 +327,28 @@ fn binary_that_a_patch_adds_fails_the_build() {
 }
 
 #[test]
+fn binary_of_another_build_type_fails_the_build() {
+    Workspace::new("1.0\n", "original\n").expect_error(
+        "cp -a demo b; printf '\\nPackage: added\\nArchitecture: all\\n' >>b/debian/control
+        diff -ru demo b >own.patch || true
+        build_types=any; touch tool_1.deb; cd demo; apply_patch ~/own.patch; check_patched_build",
+        "adds the binary added",
+    );
+}
+
+#[test]
+fn consecutive_diffs_span_both_changelog_entries() {
+    let text = String::from_iter([(1, 2), (2, 3)].map(|(old, new)| {
+        format!("--- a/debian/changelog\n+++ b/debian/changelog\n@@ -1 +1,2 @@\n+demo ({new})\n demo ({old})\n")
+    }));
+    let patch = crate::patch::Patch::parse(text.as_bytes()).unwrap();
+    assert_eq!(
+        [patch.old_version, patch.new_version],
+        ["1", "3"].map(crate::version::parse_version)
+    );
+}
+
+#[test]
 fn versionless_patch_applies_whatever_the_changelog_has() {
     let workspace = Workspace::new("1.0\n", "original\n");
     let old_entry = format_changelog_entry("0.9-1~deb13u1");

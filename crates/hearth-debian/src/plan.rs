@@ -164,6 +164,17 @@ fn resolve_source(
         "the archive has no {ARCHITECTURE} binary of version {}",
         source.version
     );
+    // Debian builds `all` and amd64 separately. Beside a finished build, an outdated binary was dropped.
+    let is_independent =
+        |index: &usize| resolver.index.binaries[*index].is_architecture_independent;
+    for outdated in &source.outdated_binaries {
+        ensure!(
+            (source.binaries.iter()).any(|each| is_independent(each) == is_independent(outdated)),
+            "the archive has not built {} of version {} yet",
+            resolver.index.binaries[*outdated].name,
+            source.version
+        );
+    }
     ensure!(
         binary_count < MAX_OUTPUT_COUNT,
         "it has {binary_count} binaries, and the limit is {}",

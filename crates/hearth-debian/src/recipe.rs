@@ -25,7 +25,7 @@ static INSTALL_SCRIPT: LazyLock<String> =
 /// Where the base layer leaves [`INSTALL_SCRIPT`] for the next one.
 const INSTALL_SCRIPT_PATH: &str = "/var/install-packages";
 /// Debian's names have no `_`, so generated names cannot collide with a source's.
-const PINNED_SUFFIX: &str = "_archive";
+pub(crate) const PINNED_SUFFIX: &str = "_archive";
 pub(crate) const BOOTSTRAP_NAME: &str = "debian_bootstrap";
 /// A bound on the encoded size of the metadata and the other small fields.
 const FIXED_RECIPE_BYTES: usize = 4096;
@@ -271,6 +271,21 @@ impl Formatter<'_> {
         }
         text
     }
+}
+
+/// Returns the lines of the generated file `text` that its action depends on, each split at its URL.
+pub(crate) fn list_recipe_fields(text: &str) -> impl Iterator<Item = (&str, &str)> {
+    (text.lines())
+        .filter(|line| !line.starts_with("description = ") && !line.starts_with("homepage = "))
+        .map(|line| {
+            match (
+                line.split_once(" = { url = "),
+                line.rsplit_once(", sha256 = "),
+            ) {
+                (Some((key, _)), Some((_, digest))) => (key, digest),
+                _ => (line, ""),
+            }
+        })
 }
 
 /// Returns the unquoted value of `key` in the generated file `text`.

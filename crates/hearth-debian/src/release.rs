@@ -18,6 +18,9 @@ use crate::recipe::BOOTSTRAP_NAME;
 /// Bounds the size of each evidence bundle.
 pub(crate) const MAX_QUERY_PACKAGE_COUNT: usize = 256;
 
+/// For more absent packages than this, one complete listing is cheaper than a query for each.
+const MAX_ABSENCE_QUERY_COUNT: usize = 64;
+
 /// A package in one release.
 pub(crate) struct PackageState {
     pub sequence: u64,
@@ -132,7 +135,7 @@ pub(crate) struct ReleaseReader<'a> {
 }
 
 impl ReleaseReader<'_> {
-    /// Returns every package that the release of `head` has for `platform`.
+    /// Returns every package that the release has for `platform`.
     pub(crate) async fn fetch_all_packages(&self) -> anyhow::Result<Vec<Arc<Package>>> {
         let mut failure = None;
         for sources in self.client.list_evidence_sources()?.chunks(1) {
@@ -151,17 +154,44 @@ impl ReleaseReader<'_> {
         &self,
         names: &[PackageName],
     ) -> anyhow::Result<Vec<Arc<Package>>> {
-        let mut result = self.fetch_packages(names).await;
-        if let Some(LookupError::UnknownPackage(_)) = find_lookup_error(&result) {
-            let listed_names = self
-                .search_names(&self.client.list_evidence_sources()?)
-                .await?;
-            let names = names.iter().filter(|name| listed_names.contains(*name));
-            result = self.fetch_packages(&Vec::from_iter(names.cloned())).await;
+        if let Some(packages) = self.fetch_if_present(names).await? {
+            return Ok(packages);
         }
+        // The listing is not signed, so it only selects the names to query together.
+        let sources = self.client.list_evidence_sources()?;
+        let listed_names = match names {
+            [_] => return Ok(Vec::new()),
+            _ => self.search_names(&sources).await?,
+        };
+        let (listed, mut remaining): (Vec<_>, Vec<_>) =
+            (names.iter().cloned()).partition(|name| listed_names.contains(name));
+        let mut packages = self.fetch_if_present(&listed).await?.unwrap_or_else(|| {
+            remaining.extend(listed);
+            Vec::new()
+        });
+        if remaining.len() > MAX_ABSENCE_QUERY_COUNT
+            && let Ok(mut packages) = self.fetch_all_packages().await
+        {
+            let names = BTreeSet::from_iter(names);
+            packages.retain(|package| names.contains(&package.recipe.name));
+            return Ok(packages);
+        }
+        for names in remaining.chunks(1) {
+            packages.extend(self.fetch_if_present(names).await?.into_iter().flatten());
+        }
+        Ok(packages)
+    }
+
+    /// Returns `None` if the release lacks one of `names`, and no package if it is not valid.
+    async fn fetch_if_present(
+        &self,
+        names: &[PackageName],
+    ) -> Result<Option<Vec<Arc<Package>>>, ClientError> {
+        let result = self.fetch_packages(names).await;
         match find_lookup_error(&result) {
-            Some(_) => Ok(Vec::new()),
-            None => Ok(result?),
+            Some(LookupError::UnknownPackage(_)) => Ok(None),
+            Some(_) => Ok(Some(Vec::new())),
+            None => result.map(Some),
         }
     }
 
@@ -206,8 +236,12 @@ impl ReleaseReader<'_> {
             packages.extend(reader.fetch_packages(&names).await?);
         }
         let (root, _) = build_trie(packages.iter().map(|package| package.to_trie_leaf()))?;
+        let expected_root = match self.sequence == self.head.release.sequence {
+            true => self.head.release.root,
+            false => self.fetch_graph(BTreeSet::new()).await?.release.root,
+        };
         ensure!(
-            root == self.head.release.root,
+            root == expected_root,
             "the listing omits packages, or the release has a platform that no operator builds"
         );
         packages.retain(|package| package.recipe.platform == self.platform);

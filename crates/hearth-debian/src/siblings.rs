@@ -159,7 +159,9 @@ pub(crate) fn raise_with_siblings(
 }
 
 /// Returns each relation that has a version and no alternative, and whether it must hold or must not.
-fn list_versioned_relations(control: &Control) -> impl Iterator<Item = (Relation, bool)> {
+pub(crate) fn list_versioned_relations(
+    control: &Control,
+) -> impl Iterator<Item = (Relation, bool)> {
     let keys = [
         ("Depends", true),
         ("Pre-Depends", true),

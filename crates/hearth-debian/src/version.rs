@@ -21,6 +21,8 @@ pub(crate) const REVISION_BOUND: &str = "+~s";
 pub(crate) const ARCHIVE_REVISION: &str = "+~r0";
 /// Precedes the hexadecimal text of a sibling's raised version, which may have `:` and `-`.
 const SIBLING_BOUND_MARKER: &str = "+~w";
+/// Marks a file whose `Replaces` covers every version of a binary, since dpkg ignores `Provides` there.
+pub(crate) const REPLACES_MARKER: &str = "+~x";
 /// How many builds of a binary a client remembers, to offer one if the later ones are yanked.
 const MAX_BUILD_COUNT: usize = 8;
 
@@ -61,6 +63,10 @@ pub(crate) struct Offer {
 }
 
 impl Build {
+    pub(crate) fn has_version(&self, version: &str) -> bool {
+        self.apt_version == version || self.raised_version.as_deref() == Some(version)
+    }
+
     /// Returns the version of the archive's source to which a patch was applied, if apt was offered that.
     pub(crate) fn find_patched_version(&self) -> Option<&str> {
         let offered_version = self.offer.as_ref().map(|offer| &offer.recipe_version);
@@ -96,9 +102,7 @@ impl BinaryHistory {
 
     /// Returns the index of the build that apt has seen as `version`.
     pub(crate) fn find_version(&self, version: &str) -> Option<usize> {
-        (self.builds.iter()).rposition(|build| {
-            build.apt_version == version || build.raised_version.as_deref() == Some(version)
-        })
+        (self.builds.iter()).rposition(|build| build.has_version(version))
     }
 
     /// Records that the release `sequence` has the file `blob_id`. With `can_share_archive_version`,
@@ -254,11 +258,19 @@ pub(crate) fn find_raised_candidate<'a>(
     installed: Option<&'a Control>,
     offered: Option<&'a Build>,
 ) -> Option<(&'a str, &'a str)> {
-    let offered = offered.map(|build| (&*build.apt_version, &*build.built_version));
-    let installed = installed.map(|each| (each.get_value("Version"), each.get_built_version()));
-    (offered.into_iter().chain(installed))
+    (list_version_pairs(installed, offered).into_iter())
         .max_by_key(|(version, _)| parse_version(version))
         .filter(|(version, built_version)| strip_revisions(version) != *built_version)
+}
+
+/// Returns apt's version and the built version of `offered` and of `installed`.
+pub(crate) fn list_version_pairs<'a>(
+    installed: Option<&'a Control>,
+    offered: Option<&'a Build>,
+) -> Vec<(&'a str, &'a str)> {
+    let offered = offered.map(|build| (&*build.apt_version, &*build.built_version));
+    let installed = installed.map(|each| (each.get_value("Version"), each.get_built_version()));
+    offered.into_iter().chain(installed).collect()
 }
 
 /// Returns `version` with the limit up to which its file accepts a sibling's versions. A revision must
@@ -271,7 +283,11 @@ pub(crate) fn append_sibling_bound(version: &str, sibling_version: &str) -> Stri
 }
 
 pub(crate) fn find_sibling_bound(version: &str) -> Option<String> {
-    let digits = strip_revisions(version.rsplit_once(SIBLING_BOUND_MARKER)?.1);
+    let digits = version
+        .rsplit_once(SIBLING_BOUND_MARKER)?
+        .1
+        .split('+')
+        .next()?;
     String::from_utf8(hex::decode(digits).ok()?)
         .ok()
         .filter(|text| parse_version(text).is_some())

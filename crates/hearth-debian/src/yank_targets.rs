@@ -39,6 +39,15 @@ pub struct AmbiguousVersion {
     builds: Vec<String>,
 }
 
+/// A source has binaries whose files are not known, and no patch by which to yank them.
+#[derive(Debug, thiserror::Error)]
+#[error("a yank of this version would miss these binaries of {package} {recipe_version}, which have no accepted file: {}", .names.join(", "))]
+pub struct UnacceptedBinaries {
+    package: PackageName,
+    recipe_version: String,
+    names: Vec<String>,
+}
+
 impl AmbiguousVersion {
     fn new<'a>(
         name: &PackageName,
@@ -152,6 +161,22 @@ pub async fn list_yank_targets(
         let binary_count = BTreeSet::from_iter(candidates.iter().map(|each| each.binary)).len();
         if binary_count < candidates.len() {
             return Err(AmbiguousVersion::new(name, apt_version, candidates.iter()).into());
+        }
+        // A waiver installs a disputed binary, and a pending one may still be accepted.
+        for Match { state, .. } in candidates
+            .iter()
+            .filter(|each| !is_undo && !each.state.is_patched())
+        {
+            let refused = state.binaries.iter().filter(|(_, blob)| blob.is_err());
+            let names = Vec::from_iter(refused.map(|(name, _)| name.to_string()));
+            if state.recipe.name == *name && !names.is_empty() {
+                return Err(UnacceptedBinaries {
+                    package: name.clone(),
+                    recipe_version: state.recipe.version.clone(),
+                    names,
+                }
+                .into());
+            }
         }
         let mut new_targets = create_targets(&candidates, &states, name);
         // `--undo` withdraws the combinations together with their patch.

@@ -75,10 +75,18 @@ pub(crate) async fn load_next_release(
     if let Some((_, release)) = state.releases.get(channel) {
         // A majority attests the release, so its signer was a publisher when the log admitted it.
         if release.body.format != Format::V1 {
-            (draft
+            let replaced = (draft
                 .apply_release(&network.log, release.body.root, !names.is_empty())
                 .await)
                 .map_err(convert_log_error)?;
+            if !names.is_empty() {
+                hearth_debian::check_kept_sources(
+                    &list_recipe_files(directory)?,
+                    draft.get_kept_packages(),
+                    &replaced,
+                )
+                .with_exit_status(ExitStatus::Refused)?;
+            }
         } else if !names.is_empty() {
             let error = anyhow!(
                 "the latest release of {channel} has format version 1, so its packages cannot be kept"

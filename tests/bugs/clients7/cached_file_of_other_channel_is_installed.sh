@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promises: B1 and D3 ("`install` rechecks policy, yanks and every byte").
 # Trigger: a machine on staging downloads the faulty tool 1.0-1+~r2, which is then yanked there. The machine moves to stable, whose
 # release 2 has a correct build of the same size. It runs `apt-get update` and `apt-get install tool`.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promises: D2 and D11 ("A patch carries over to a security update"). docs/debian.md: a repeated import "fails, and changes nothing, if
 # one of those sources is in no suite or cannot be resolved".
 # Trigger: a patch changes `tool`. The archive then has a new source version with its `Architecture: all` binary, while the amd64 build is

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promises: U2 ("Publishing the same packages again changes nothing") and D1.
 # Trigger: the maintainer imports the unchanged sources from another mirror of the archive, whose InRelease has a later date.
 # Expected: nothing is rebuilt, since a recipe does not contain its URLs.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: U2, "With names, the channel's other packages stay." docs/maintainers.md recommends names for a directory of Debian sources.
 # Trigger: Debian updates libc6, which is in every root, and libc6-extra, which requires its exact version and which only `other` needs.
 # The maintainer imports again and runs `hearth publish collection demo`.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promises: B10 (no trust in the fetch source) and D4 (for a failed .deb, "apt gets the newest earlier accepted build").
 # Trigger: release 1 has a patched `tool`. In release 2 its build fails, and another source is added. apt's client has one extra source, a
 # proxy that answers the listing of release 1 with that of another channel. The log and all mirrors are reachable.

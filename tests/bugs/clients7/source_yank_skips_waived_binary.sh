@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promises: D3 and docs/debian.md, "Yank a build": "A source's name selects all of its files that have this version."
 # Trigger: the unpatched source `demo` has the reproducible binary `data` and the disputed binary `tool`. Under a waiver, apt shows both as
 # 1.0-1+~r1. The publisher runs `hearth yank demo 1.0-1+~r1`.

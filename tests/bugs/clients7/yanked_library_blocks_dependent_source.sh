@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D4, for a yanked .deb "apt gets the newest earlier accepted build. A bad one hides no other."
 # Trigger: a patch gives `libdemo1` the version 1.0-1+local1. The source `application` is rebuilt against it, and so depends on
 # `libdemo1 (>= 1.0-1+local1)`, as dpkg-shlibdeps writes for a new symbol. The publisher yanks the library's patch.

@@ -1,13 +1,15 @@
 //! Selects the files of Debian's archive that a channel offers under another version.
 //!
 //! A patch's `1+local1` is above the archive's `1+deb13u1`, and so is every build that replaces it. That
-//! update is therefore raised too. So is a file that would break a sibling because of its revision.
+//! update is therefore raised too. So is a file that would break a sibling, or fail to replace a binary,
+//! because of its revision.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::control::Control;
 use crate::version::{
-    ARCHIVE_REVISION, Build, ChannelHistory, append_sibling_bound, parse_version, strip_revisions,
+    ARCHIVE_REVISION, Build, ChannelHistory, REPLACES_MARKER, append_sibling_bound,
+    list_version_pairs, parse_version, strip_revisions,
 };
 
 /// The higher of the installed and the offered build of a binary.
@@ -58,6 +60,7 @@ impl<'a> HighestBuild<'a> {
 
 pub(super) struct ArchiveOffers<'a> {
     history: &'a ChannelHistory,
+    installed: &'a HashMap<String, Control>,
     offered: &'a BTreeMap<&'a str, &'a Build>,
     builds: BTreeMap<&'a str, HighestBuild<'a>>,
 }
@@ -94,18 +97,24 @@ impl<'a> ArchiveOffers<'a> {
         }
         Self {
             history,
+            installed,
             offered,
             builds,
         }
     }
 
     /// Returns the binaries whose stanzas [`Self::select_versions`] needs.
-    pub(super) fn list_names(&self) -> BTreeSet<String> {
-        let builds = self
-            .builds
-            .iter()
-            .filter(|(_, build)| build.may_hide_update());
+    pub(super) fn list_names(&self, replacers: &[Control]) -> BTreeSet<String> {
+        // A revision alone is above an update such as `1.2a` or `1.2-1` of `1.2`.
+        let builds = self.builds.iter().filter(|(name, build)| {
+            build.may_hide_update()
+                || build.shown_version != build.built_version && self.installed.contains_key(**name)
+        });
         let mut names = BTreeSet::from_iter(builds.map(|(name, _)| name.to_string()));
+        let replacers = replacers
+            .iter()
+            .filter(|control| self.misses_replaced_revision(control));
+        names.extend(replacers.map(|control| control.get_value("Package").to_owned()));
         for binaries in self.history.values() {
             let builds = || {
                 binaries
@@ -121,10 +130,16 @@ impl<'a> ArchiveOffers<'a> {
         names
     }
 
+    fn misses_replaced_revision(&self, control: &Control) -> bool {
+        control.misses_replaced_revision(|name| {
+            list_version_pairs(self.installed.get(name), self.offered.get(name).copied())
+        })
+    }
+
     /// Returns the version under which to offer each file of `archive` that needs one.
     pub(super) fn select_versions(
         &self,
-        archive: &HashMap<String, Control>,
+        archive: &'a HashMap<String, Control>,
     ) -> BTreeMap<&'a str, String> {
         let mut versions = BTreeMap::new();
         for (&name, build) in &self.builds {
@@ -174,6 +189,22 @@ impl<'a> ArchiveOffers<'a> {
                 }
             }
         }
+        for (name, control) in archive
+            .iter()
+            .filter(|(_, control)| self.misses_replaced_revision(control))
+        {
+            let version = versions
+                .get(&**name)
+                .map_or(control.get_value("Version"), String::as_str);
+            if parse_version(version)
+                > (self.builds.get(&**name)).and_then(|each| parse_version(each.shown_version))
+            {
+                versions.insert(
+                    name,
+                    format!("{version}{ARCHIVE_REVISION}{REPLACES_MARKER}{ARCHIVE_REVISION}"),
+                );
+            }
+        }
         versions
     }
 
@@ -205,9 +236,23 @@ mod tests {
         let installed = HashMap::from([("tool".to_owned(), tool)]);
         let offers = ArchiveOffers::new(&history, &installed, &offered);
         let control = Control::parse(archive_stanza).unwrap();
-        let name = offers.list_names().take(control.get_value("Package"));
+        let name = offers
+            .list_names(std::slice::from_ref(&control))
+            .take(control.get_value("Package"));
         let archive = HashMap::from_iter(name.map(|name| (name, control)));
         offers.select_versions(&archive).into_values().collect()
+    }
+
+    #[test]
+    fn revision_hides_no_update_and_defeats_no_replaces() {
+        assert_eq!(
+            select_versions("1-1", "1-1+~r1", "Package: tool\nVersion: 1-1a"),
+            ["1-1+~r1+~r0"]
+        );
+        let stanza = "Package: successor\nVersion: 1\nReplaces: tool (<= 1-1)";
+        let mut control = Control::parse(stanza).unwrap();
+        control.replace_version(&select_versions("1-1", "1-1+~r1", stanza)[0]);
+        assert_eq!(control.get_value("Replaces"), "tool (<= 1-1), tool");
     }
 
     #[test]

@@ -27,10 +27,7 @@ pub(super) fn fetch_archive_stanzas(
         if arguments.is_empty() {
             return Ok(String::new());
         }
-        let fields = [("Operation", operation), ("Argument", &arguments.join(" "))];
-        let answer = send_query(Message::new("900 Cache Query", &fields))?;
-        serde_json::from_str::<Result<String, String>>(answer.get_field("Result")?)?
-            .map_err(anyhow::Error::msg)
+        run_cache_query(operation, &arguments.join(" "), &mut send_query)
     };
     let policies = query_cache("policy", names.iter().cloned().collect())?;
     let lines = Vec::from_iter(policies.lines());
@@ -54,18 +51,58 @@ pub(super) fn fetch_archive_stanzas(
     Ok(stanzas)
 }
 
+/// Returns `Package` and `Replaces` of each of apt's candidates that replaces some versions of a binary.
+pub(super) fn fetch_replacers(
+    send_query: impl FnMut(Message) -> anyhow::Result<Message>,
+) -> anyhow::Result<Vec<Control>> {
+    split_stanzas(&run_cache_query("dumpavail", "", send_query)?)
+        .map(Control::parse)
+        .collect()
+}
+
+fn run_cache_query(
+    operation: &str,
+    argument: &str,
+    mut send_query: impl FnMut(Message) -> anyhow::Result<Message>,
+) -> anyhow::Result<String> {
+    let fields = [("Operation", operation), ("Argument", argument)];
+    let answer = send_query(Message::new("900 Cache Query", &fields))?;
+    serde_json::from_str::<Result<String, String>>(answer.get_field("Result")?)?
+        .map_err(anyhow::Error::msg)
+}
+
+fn select_replacers(stanzas: &str) -> String {
+    let format_replacer = |text: &str| {
+        let control = Control::parse(text).ok()?;
+        let [name, relations] = ["Package", "Replaces"].map(|key| control.get_value(key));
+        relations
+            .contains('=')
+            .then(|| format!("Package: {name}\nReplaces: {relations}\n\n"))
+    };
+    (split_stanzas(stanzas).filter(|text| text.contains("\nReplaces:")))
+        .filter_map(format_replacer)
+        .collect()
+}
+
 /// Runs `apt-cache` for a worker, whose user may be unable to read apt's sources and preferences.
 pub(super) fn answer_cache_query(query: &Message) -> anyhow::Result<Message> {
     let (operation, argument) = (query.get_field("Operation")?, query.get_field("Argument")?);
     ensure!(
-        ["policy", "show"].contains(&operation),
+        ["policy", "show", "dumpavail"].contains(&operation),
         "invalid apt-cache operation {operation:?}"
     );
     let result = run_program(
         create_apt_command("apt-cache")
             .args([operation, "--"])
-            .args(argument.split(' ')),
+            .args(argument.split_whitespace()),
     )
+    .map(|text| {
+        if operation == "dumpavail" {
+            select_replacers(&text)
+        } else {
+            text
+        }
+    })
     .map_err(|error| format!("{error:#}"));
     Ok(Message::new(
         "901 Cache Result",
@@ -73,7 +110,7 @@ pub(super) fn answer_cache_query(query: &Message) -> anyhow::Result<Message> {
     ))
 }
 
-/// Has apt download and verify the archive's file beside `path`, and passes its path to `convert_file`.
+/// Has apt download and verify the archive's file beside `path`, and passes its path and SHA-256 to `convert_file`.
 /// Returns its SHA-256.
 ///
 /// apt needs root's privileges to read its credentials, and then becomes `sandbox_user` by itself.
@@ -82,7 +119,7 @@ pub(super) fn fetch_archive_binary(
     archive_version: &str,
     path: &Path,
     sandbox_user: Option<&str>,
-    convert_file: impl FnOnce(&Path) -> anyhow::Result<()>,
+    convert_file: impl FnOnce(&Path, &str) -> anyhow::Result<()>,
 ) -> anyhow::Result<String> {
     let directory = tempfile::tempdir_in(path.with_file_name("."))?;
     if let Some(user) = sandbox_user.filter(|_| rustix::process::geteuid().is_root()) {
@@ -101,8 +138,9 @@ pub(super) fn fetch_archive_binary(
     let archive_path = (fs_err::read_dir(directory.path())?.next())
         .with_context(|| format!("apt-get did not download {argument}"))??
         .path();
-    convert_file(&archive_path)?;
-    hash_file(&archive_path)
+    let sha256 = hash_file(&archive_path)?;
+    convert_file(&archive_path, &sha256)?;
+    Ok(sha256)
 }
 
 /// The command leaves the cache of the running apt alone.

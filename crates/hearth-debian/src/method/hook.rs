@@ -17,9 +17,10 @@ use super::setup::read_apt_option;
 use super::worker::hash_file;
 use crate::ARCHITECTURE;
 use crate::control::Control;
+use crate::deb::read_built_sha256;
 use crate::installed::InstalledBinaries;
 use crate::release::{MAX_QUERY_PACKAGE_COUNT, find_blob_to_install};
-use crate::version::{ARCHIVE_REVISION, Build, ChannelHistory, split_revision};
+use crate::version::{ARCHIVE_REVISION, BinaryHistory, Build, ChannelHistory, split_revision};
 
 /// Fails if `input`, which has one path on each line, names a build of `channel` that the client
 /// `home` may not install. Returns warnings. It changes the process's working directory and user.
@@ -54,6 +55,7 @@ pub async fn check_apt_files(
     let user = read_apt_option("APT::Sandbox::User")?;
     let client = open_client(home)?;
     let history = HistoryFile::read(&client, channel)?.history;
+    let all_channels = HistoryFile::read(&client, channel)?.merge_other_channels()?;
     ensure!(
         !history.is_empty() || !has_revision,
         "the builds of the channel {channel} are not known: run `apt update`"
@@ -64,9 +66,7 @@ pub async fn check_apt_files(
             if let Some((version, path)) = files.get(name.as_str())
                 && let Some(index) = binary.find_version(version)
                 && let build = &binary.builds[index]
-                // The archive may have another file of a version without a revision.
-                && (*version != build.built_version
-                    || Control::parse(&build.stanza)?.get_value("SHA256").eq_ignore_ascii_case(&hash_file(path)?))
+                && is_file_of_build(path, version, build, &all_channels[package][name])?
             {
                 let output = OutputRef {
                     package: package.clone(),
@@ -106,15 +106,54 @@ pub async fn check_apt_files(
                 result => result?,
             };
             warnings.extend(format_recency_warning(&graph));
-            for (output, _) in builds {
-                find_blob_to_install(&graph, output).with_context(|| {
+            for (output, build) in builds {
+                let blob = find_blob_to_install(&graph, output).with_context(|| {
                     format!("cannot install {}; run `apt update`", output.output)
                 })?;
+                ensure!(
+                    blob.id == build.blob_id,
+                    "the policy now selects another build of {}; run `apt update`",
+                    output.output
+                );
             }
         }
     }
     warnings.dedup();
     Ok(warnings)
+}
+
+/// Returns false if `path` may be the archive's file of `version`. It fails for another build, which apt
+/// takes from its cache if the name and the size are equal, and removes that from the cache.
+fn is_file_of_build(
+    path: &Path,
+    version: &str,
+    build: &Build,
+    all_channels: &BinaryHistory,
+) -> anyhow::Result<bool> {
+    let has_revision = version != build.built_version;
+    let sha256 = match has_revision {
+        true => read_built_sha256(fs_err::File::open(path)?)?,
+        false => Some(hash_file(path)?),
+    };
+    let may_be_file = |build: &Build| {
+        build.has_version(version)
+            && sha256.as_ref().is_none_or(|sha256| {
+                Control::parse(&build.stanza)
+                    .is_ok_and(|control| control.get_value("SHA256").eq_ignore_ascii_case(sha256))
+            })
+    };
+    let may_be_other_build = (all_channels.builds.iter())
+        .any(|other| other.blob_id != build.blob_id && may_be_file(other));
+    if may_be_other_build || has_revision && !may_be_file(build) {
+        if path.parent() == Some(Path::new(&read_apt_option("Dir::Cache::archives/d")?)) {
+            fs_err::remove_file(path)?;
+        }
+        bail!(
+            "{} is not the channel's build of that version; run the command again to download it",
+            path.display()
+        );
+    }
+    Ok(may_be_file(build))
 }
 
 fn check_known_yanks<'a>(

@@ -124,8 +124,8 @@ fn serve_request(
                 .strip_suffix(".deb")
                 .and_then(|text| text.split_once('=')))
             .with_context(|| format!("expected VERSION=VERSION.deb, got {versions}"))?;
-            fetch_archive_binary(name, archive_version, path, user, |file| {
-                write_revised_file(file, version, path)
+            fetch_archive_binary(name, archive_version, path, user, |file, sha256| {
+                write_revised_file(file, sha256, version, path)
             })?
         }
         ["foreign", name, archive_version, native_name] => {
@@ -151,7 +151,7 @@ fn serve_request(
                 );
             }
             let native = fs_err::File::open(path)?;
-            fetch_archive_binary(name, archive_version, path, user, |file| {
+            fetch_archive_binary(name, archive_version, path, user, |file, _| {
                 convert_foreign_deb(fs_err::File::open(file)?, native, create_destination(path)?)
             })?
         }

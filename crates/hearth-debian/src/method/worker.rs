@@ -22,7 +22,7 @@ use sha2::{Digest, Sha256};
 
 use super::Uri;
 use super::archive_offers::ArchiveOffers;
-use super::archive_update::fetch_archive_stanzas;
+use super::archive_update::{fetch_archive_stanzas, fetch_replacers};
 use super::history::{HistoryFile, compute_release_date};
 use super::message::Message;
 use super::privileges::{drop_privileges, open_client};
@@ -181,7 +181,8 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         channel: &ChannelName,
     ) -> anyhow::Result<String> {
         let mut file = HistoryFile::read(client, channel)?;
-        let stanzas = self.query_archive(&self.installed.foreign_instances.list_names());
+        let names = self.installed.foreign_instances.list_names();
+        let stanzas = self.query_archive(|send| fetch_archive_stanzas(&names, send));
         self.installed
             .foreign_instances
             .set_archive_stanzas(stanzas);
@@ -217,8 +218,10 @@ impl<R: BufRead, W: Write> Worker<R, W> {
             }
         }
         let history = file.merge_other_channels()?;
-        let names = ArchiveOffers::new(&history, &self.installed.native, &builds).list_names();
-        let archive = self.query_archive(&names);
+        let replacers = self.query_archive(|send| fetch_replacers(send));
+        let names =
+            ArchiveOffers::new(&history, &self.installed.native, &builds).list_names(&replacers);
+        let archive = self.query_archive(|send| fetch_archive_stanzas(&names, send));
         let offers = ArchiveOffers::new(&history, &self.installed.native, &builds);
         for (name, version) in offers.select_versions(&archive) {
             let control = &archive[name];
@@ -244,16 +247,19 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         Ok(packages)
     }
 
-    fn query_archive(&mut self, names: &BTreeSet<String>) -> HashMap<String, Control> {
-        let send_query = |query: Message| {
+    fn query_archive<T: Default>(
+        &mut self,
+        fetch: impl FnOnce(&mut dyn FnMut(Message) -> anyhow::Result<Message>) -> anyhow::Result<T>,
+    ) -> T {
+        let mut send_query = |query: Message| {
             query.write(&mut self.output)?;
             Message::read(&mut self.input)?.context("the method's parent process has exited")
         };
-        fetch_archive_stanzas(names, send_query).unwrap_or_else(|error| {
+        fetch(&mut send_query).unwrap_or_else(|error| {
             self.warnings.push(format!(
                 "a version may hide an update from the archive: {error:#}"
             ));
-            HashMap::new()
+            T::default()
         })
     }
 
@@ -308,7 +314,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         .await?;
         let sha256 = hash_file(path)?;
         if let Some(version) = version {
-            write_revised_file(path, version, path)
+            write_revised_file(path, &sha256, version, path)
                 .with_context(|| format!("cannot give {output} the version {version}"))?;
         }
         Ok(sha256)
@@ -318,6 +324,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
 /// The two paths may be equal.
 pub(super) fn write_revised_file(
     built_path: &Path,
+    built_sha256: &str,
     version: &str,
     path: &Path,
 ) -> anyhow::Result<()> {
@@ -325,7 +332,7 @@ pub(super) fn write_revised_file(
     let size = built_file.metadata()?.len();
     replace_deb_version(
         BufReader::new(built_file),
-        size,
+        (size, built_sha256),
         version,
         BufWriter::new(create_destination(path)?),
     )

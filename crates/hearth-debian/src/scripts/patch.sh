@@ -134,6 +134,11 @@ print_build_conditions() {
   awk -v name="$1" '/^Package:/ { is_selected = $2 == name } is_selected && /^(Package|Architecture|Build-Profiles):/' "$2"
 }
 
+# Prints the binaries for amd64 whose build type no binary of the archive has.
+list_unbuilt_binaries() {
+  awk -v types="${build_types-}" '/^Package:/ { name = $2 } /^Architecture:.* (all|any|linux-any|(any-)?amd64)( |$)/ && types !~ ($2 == "all" ? "all" : "any") { print name }' debian/control
+}
+
 # Prints each directory that has a file of the patch $1, whose paths lose $2 components.
 list_target_directories() {
   sed -n "s|^+++ \([^/]*/\)\{$2\}\([^\t\r]*\).*|\2|p" "$1" | while IFS= read -r path; do
@@ -201,7 +206,7 @@ check_patched_build() {
     grep -qsxF "$name" .pc/applied-patches || is_patch_applied "debian/patches/$name" || is_patch_traced "$name" ||
       report_error "the build did not apply debian/patches/$name; list it in the series, or change the source's files directly"
   done <"$HOME"/unverified
-  for file in ../*.deb; do
+  for file in ../*.deb $(list_unbuilt_binaries); do
     name=${file#../} && name=${name%%_*}
     case " $binaries " in *" ${name%-dbgsym} "* | *" $name "*) continue ;; esac
     [ "$(print_build_conditions "$name" debian/control)" = "$(print_build_conditions "$name" "$HOME"/a/debian/control)" ] ||

@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use anyhow::anyhow;
 use hearth_client::{Client, ClientError, Recency, Yank};
 use hearth_core::{Advisory, ChannelName, PackageName, YankScope};
-use hearth_debian::{AmbiguousVersion, YankTarget};
+use hearth_debian::{AmbiguousVersion, UnacceptedBinaries, YankTarget};
 use hearth_verify::Query;
 use serde::Serialize;
 
@@ -212,6 +212,8 @@ async fn list_targets(
             Err(Ok(error)) => convert_client_error(error),
             Err(Err(error)) if error.is::<AmbiguousVersion>() => ExitStatus::InvalidInput
                 .wrap_with_hint(error, "name the release of the patch with --release"),
+            Err(Err(error)) if error.is::<UnacceptedBinaries>() => ExitStatus::Refused
+                .wrap_with_hint(error, "name the recipe's version, which covers every build"),
             Err(Err(error)) if error.is::<hearth_transfer::FetchError>() => ExitStatus::Unavailable
                 .wrap_with_hint(error, "retry, pass --release, or name the recipe's version"),
             // That error also explains why the channel cannot be read as a Debian one.
