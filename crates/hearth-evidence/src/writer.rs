@@ -25,6 +25,12 @@ use crate::layout::{
 };
 use crate::{ReadError, WriteError};
 
+/// Files count as damaged only if they are still unreadable after each of these delays.
+const READ_RETRY_DELAYS: [Duration; 3] = [
+    Duration::from_secs(1),
+    Duration::from_secs(3),
+    Duration::from_secs(6),
+];
 /// How long a merged run stays on disk for readers of an older head.
 const RETIRED_RUN_LIFETIME: Duration = Duration::from_secs(120);
 /// Enough levels for 2^48 leaves.
@@ -111,13 +117,27 @@ pub struct EvidenceWriter {
     retired_runs: VecDeque<(Instant, Run)>,
 }
 
+/// Returns whether `error` is a failed read that says nothing about the contents of the files.
+fn may_be_transient(error: &WriteError) -> bool {
+    use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error, WriteError::Io(error) | WriteError::Read(ReadError::Io(error))
+        if !matches!(error.kind(), InvalidData | NotFound | UnexpectedEof))
+}
+
 impl EvidenceWriter {
     /// Resumes from the head in `mirror_directory`. Files that are damaged, or of another network,
     /// are removed.
     pub fn open(mirror_directory: &Path, genesis: &Charter) -> Result<Self, WriteError> {
         let directory = mirror_directory.join(EVIDENCE_DIRECTORY);
         for file in [FileName::Head, FileName::SyncedHead] {
-            match read_checked_state(&directory, file, genesis) {
+            let mut result = read_checked_state(&directory, file, genesis);
+            for delay in READ_RETRY_DELAYS {
+                if result.as_ref().is_err_and(may_be_transient) {
+                    std::thread::sleep(delay);
+                    result = read_checked_state(&directory, file, genesis);
+                }
+            }
+            match result {
                 Ok(Some((head, prefix))) => {
                     if file != FileName::Head {
                         write_durable(

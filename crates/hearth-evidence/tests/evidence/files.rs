@@ -262,3 +262,21 @@ fn unknown_names_and_cycles_are_reported() {
         );
     }
 }
+
+#[test]
+fn a_transient_read_error_discards_no_evidence() {
+    let directory = tempfile::tempdir().unwrap();
+    let (log, _) = build_pair(4);
+    log.write_mirror(directory.path());
+    let [path, saved_path] = ["evidence/hashes/0", "saved"].map(|name| directory.path().join(name));
+    std::fs::rename(&path, &saved_path).unwrap();
+    // Opening it fails with ELOOP.
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let restorer = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        std::fs::rename(saved_path, path)
+    });
+    let writer = EvidenceWriter::open(directory.path(), &log.genesis).unwrap();
+    assert_eq!(writer.get_size(), log.leaves.len() as u64);
+    restorer.join().unwrap().unwrap();
+}
